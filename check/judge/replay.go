@@ -37,7 +37,10 @@ func (t *trial) replay() {
 				t.count("batches ordered and dropped", reason)
 			}
 		}
-		t.hold(SerialResults, wire.ResultsRoot(results) == entry.Results, "the outcomes differ at height %d", height)
+		// The views are this ledger's own. Answers to questions are taken from the log.
+		logged, _ := entry.Secrets()
+		secrets := append(state.Secrets.Leaves(), logged.Answers...)
+		t.hold(SerialResults, wire.ResultsRoot(results, secrets...) == entry.Results, "the outcomes differ at height %d", height)
 		t.hold(SerialResults, state.Root() == entry.State, "the state root differs at height %d", height)
 		for _, c := range t.claims[height] {
 			t.judgeClaim(c, height, state, state.Outstanding())

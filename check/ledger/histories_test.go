@@ -20,9 +20,9 @@ func TestRandomHistoriesGiveTheSameResultsAndRoots(t *testing.T) {
 		Seed    uint64
 		Genesis wire.Genesis
 		Heights []struct {
-			Time             [2]uint64
-			Batches, Results []string
-			Root             wire.Digest
+			Time              [2]uint64
+			Batches, Results  []string
+			Root, ResultsRoot wire.Digest
 		}
 	}
 	text, err := os.ReadFile(path)
@@ -49,6 +49,9 @@ func TestRandomHistoriesGiveTheSameResultsAndRoots(t *testing.T) {
 				if want, _ := wire.Decode(unhex(text), wire.ReadResult); !reflect.DeepEqual(results[i], want) {
 					t.Fatalf("seed %d, height %d: %+v, not %+v", history.Seed, number, results[i], want)
 				}
+			}
+			if wire.ResultsRoot(results, state.Secrets.Leaves()...) != height.ResultsRoot {
+				t.Fatalf("seed %d, height %d: the root of the results and views differs", history.Seed, number)
 			}
 			if state.Root() != height.Root {
 				t.Fatalf("seed %d, height %d: the root differs", history.Seed, number)

@@ -12,6 +12,7 @@ import (
 type State struct {
 	Position uint64 // the next to be given
 	Venues   []wire.VenueLeaf
+	Secrets  wire.Secrets // of the last height if it is private, without its answers
 
 	nowMs    uint64 // of the height that is running
 	balances []uint64
@@ -87,11 +88,16 @@ func (s *State) setProfile(id uint64, profile *wire.Profile) {
 
 // Root is the state root.
 func (s *State) Root() wire.Digest {
+	if s.isPrivate() { // A new seed changes every leaf.
+		for venue := range s.Venues {
+			s.venueTree.touch(uint64(venue))
+		}
+	}
 	return wire.Summary{
 		Accounts: uint64(len(s.balances)),
-		Balances: s.balanceTree.root(wire.BalanceDepth, s.balanceLeaf),
-		Profiles: s.profileTree.root(wire.ProfileDepth, s.profileLeaf),
-		Venues:   s.venueTree.root(wire.VenueDepth, func(i uint64) wire.Digest { return s.Venues[i].Digest() }),
+		Balances: s.blind(wire.BalancesSalt, 0, s.balanceTree.root(wire.BalanceDepth, s.balanceLeaf)),
+		Profiles: s.blind(wire.ProfilesSalt, 0, s.profileTree.root(wire.ProfileDepth, s.profileLeaf)),
+		Venues:   s.venueTree.root(wire.VenueDepth, func(i uint64) wire.Digest { return s.blind(wire.NoncesSalt, i, s.Venues[i].Digest()) }),
 
 		HasCouncil: s.charter.Version != 9,
 		Council:    s.council.digest(),

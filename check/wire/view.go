@@ -23,6 +23,9 @@ type Line struct {
 	Ref                              string
 }
 
+// The flags of a line, above its cause.
+const IsJoined, HasTrade, HasRef, SameRef = 1 << 4, 1 << 5, 1 << 6, 1 << 7
+
 // ReadView reads one frame of a venue's views, of a private height.
 func ReadView(r *Reader) *View {
 	r.tag(0)
@@ -36,7 +39,8 @@ func ReadView(r *Reader) *View {
 	return v
 }
 
-func (v *View) contents() Digest {
+// Contents is the digest that the view's leaf covers.
+func (v *View) Contents() Digest {
 	if len(v.Committed)+len(v.Lines) == 0 && len(v.Decrees) == 1 {
 		return Digest{}
 	}
@@ -49,6 +53,10 @@ func (v *View) contents() Digest {
 	return Hash("tidewater/view", v.Lines, binary.LittleEndian.AppendUint64(rest, uint64(len(rest))))
 }
 
+func viewLeaf(salt []byte, venue uint64, contents Digest) Digest {
+	return Hash("tidewater/view-leaf", salt, binary.LittleEndian.AppendUint16(nil, uint16(venue)), contents[:])
+}
+
 // View checks that a view is all that a height has for its venue, and gives its lines.
 func (v *Verifier) View(view *View) ([]Line, error) {
 	if len(view.Batches) != len(view.Committed) {
@@ -59,8 +67,8 @@ func (v *Verifier) View(view *View) ([]Line, error) {
 			return nil, errors.New("a result is of another batch")
 		}
 	}
-	contents := view.contents()
-	leaf := Hash("tidewater/view-leaf", view.Salt, binary.LittleEndian.AppendUint16(nil, uint16(view.Venue)), contents[:])
+	contents := view.Contents()
+	leaf := viewLeaf(view.Salt, view.Venue, contents)
 	isEmpty := view.Transactions == 0 && contents == Digest{}
 	if !isEmpty && (view.Sides>>len(view.Siblings) != 0 || climb(leaf, view.Sides, view.Siblings) != view.Results) {
 		return nil, errors.New("the path does not lead to the header's results")
@@ -70,20 +78,19 @@ func (v *Verifier) View(view *View) ([]Line, error) {
 }
 
 func readLines(r *Reader, first uint64) (lines []Line) {
-	const hasTrade, hasRef, sameRef = 1 << 5, 1 << 6, 1 << 7
 	le, ref := binary.LittleEndian, ""
 	for len(r.rest) >= 21 {
 		b := r.raw(21)
 		line := Line{Position: first + uint64(le.Uint32(b)), Account: uint64(le.Uint32(b[4:])),
 			Delta: int64(le.Uint64(b[8:])), Asset: uint64(le.Uint16(b[16:])), Signer: uint64(le.Uint16(b[18:]))}
-		if b[20]&hasTrade != 0 {
+		if b[20]&HasTrade != 0 {
 			trade := r.u32()
 			line.Trade = &trade
 		}
-		if b[20]&hasRef != 0 {
+		if b[20]&HasRef != 0 {
 			ref = string(r.raw(int(r.byte() & 0x7f)))
 		}
-		if b[20]&(hasRef|sameRef) != 0 {
+		if b[20]&(HasRef|SameRef) != 0 {
 			line.Ref = ref
 		}
 		lines = append(lines, line)

@@ -47,4 +47,8 @@ A question is answered by every validator's execution thread, and a page takes a
 ## Tests
 `crates/ledger/tests/privacy.rs` adds up all venues' lines against the state on hostile blocks, and refuses every dropped, added, moved or changed line. The lab's `snoop` knows each true height but for its salts. It finds the others' trades on an open chain, and under the mutant `zero-salts`. A route can be added only with its policy, and a lint refuses the other way.
 
+The Go check's ledger makes the seed, the salts and every view again, on half of the differential's histories and under `-private`. It takes answers to questions from the log. It was written beside the Rust, so it finds slips and is no independent reading of the formats.
+
+Running the gateway's tests on a private chain found that a directory failed once its accounts lay in two pages.
+
 **A wrong guess.** We put a height's secrets at the head of its ordering state, and took that for opaque. The first run killed every validator at its first payment, since ordering reads its state back from certified heights.

@@ -9,7 +9,7 @@ use common::council::{Politics, with_council};
 use common::{NOW, World};
 use serde_json::{Value, json};
 use tidewater_ledger::{Block, State, reference};
-use tidewater_types::{Position, Wire};
+use tidewater_types::{HeightRecord, Position, Wire};
 
 fn main() {
     let numbers = Vec::from_iter(std::env::args().skip(1).filter_map(|it| it.parse::<u64>().ok()));
@@ -19,7 +19,8 @@ fn main() {
 
 fn history(seed: u64) -> Value {
     let (mut world, mut politics) = (World::with_nets(seed, 0), Politics::new(seed));
-    let genesis = with_council(world.genesis.clone());
+    let mut genesis = with_council(world.genesis.clone());
+    genesis.private = seed % 2 == 1;
     let mut state = State::genesis(&genesis);
     let height = |number| {
         let mut batches = world.batches(60);
@@ -28,11 +29,13 @@ fn history(seed: u64) -> Value {
         let time = (NOW - u64::from(number < 20)).into();
         let block = Block { time, first_position: Position(0), batches: &batches };
         let results = reference::execute(&mut state, block).results;
+        let secrets = state.secrets(&batches, &results, &[]);
         json!({
             "time": time,
             "batches": Vec::from_iter(batches.iter().map(|batch| hex::encode(batch.bytes()))),
             "results": Vec::from_iter(results.iter().map(|result| hex::encode(result.encode()))),
             "root": state.root(),
+            "resultsRoot": HeightRecord::tree_of(&results, secrets.as_ref()).root(),
         })
     };
     json!({"seed": seed, "genesis": genesis, "heights": Value::from_iter((0..40).map(height))})
