@@ -108,3 +108,31 @@ func TestAHeaderIsVerifiedInItsOwnEpoch(t *testing.T) {
 		t.Error("a header that does not fit the new epoch passes")
 	}
 }
+
+func TestAnOnlineHandOverMustBeWhatTheCouncilDecreed(t *testing.T) {
+	follow := func(councillors uint64, forge func(*HandOver)) error {
+		v, h := ending()
+		decree := &Decree{Chain: v.Chain, Serial: 1, HandOver: v.Chain,
+			Orders: []Order{{Kind: Set, Parameters: map[string]uint64{"notice_s": 5}}}}
+		for number := range councillors {
+			decree.Approve(number, secret(firstCouncillor+number))
+		}
+		h.Online = &Online{Decree: decree}
+		h.Charter, _ = v.Genesis.FirstCharter().After(decree)
+		forge(h)
+		signed(v, h).Councillors = nil
+		return v.Follow(h)
+	}
+	if err := follow(2, func(*HandOver) {}); err != nil {
+		t.Fatal(err)
+	}
+	if follow(1, func(*HandOver) {}) == nil {
+		t.Error("followed a decree of one councillor")
+	}
+	if follow(2, func(h *HandOver) { h.Charter.Venues = []Member{{}} }) == nil {
+		t.Error("followed a venue that no decree admits")
+	}
+	if follow(2, func(h *HandOver) { h.GivesUp = true }) == nil {
+		t.Error("followed running validators that give heights up")
+	}
+}

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{AddAssign, Range};
 
 use serde::{Deserialize, Serialize};
-use tidewater_types::{Digest, Height, Protocol, ValidatorId, VenueId};
+use tidewater_types::{Chain, Digest, Epoch, Height, Protocol, ValidatorId, VenueId};
 use tidewater_workload::netting::Netting;
 use tidewater_workload::{Behaviour, PestKind, Scenario, to_ms};
 
@@ -204,6 +204,12 @@ pub struct VenuesRecord {
     /// The terms that each honest validator left in the timed part.
     #[serde(default)]
     pub ended_terms: Vec<EndedTerm>,
+    /// Each decree that failed or took effect.
+    #[serde(default)]
+    pub decrees: Vec<DecreeRecord>,
+    /// Each epoch that was known at the end.
+    #[serde(default)]
+    pub epochs: Vec<EpochRecord>,
     /// How long each validator that came back took to be current.
     pub catch_ups: Vec<CatchUp>,
     /// Some of the headers that were replayed, to compare with other machines'.
@@ -216,6 +222,47 @@ pub struct VenuesRecord {
     pub unchecked: Vec<String>,
     /// What went wrong without breaking a promise.
     pub warnings: Vec<String>,
+}
+
+/// What became of one decree.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DecreeRecord {
+    /// Its serial.
+    pub serial: u64,
+    /// `ok`, or the name of its failure.
+    pub outcome: String,
+    /// When it was sent.
+    pub sent_ms: u64,
+    /// From then until its receipt, or until a client learnt of its epoch if it needs one.
+    pub effective_ms: Option<u64>,
+    /// The epoch that it began, if any.
+    pub epoch: Option<Epoch>,
+}
+
+/// One epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EpochRecord {
+    /// Its number.
+    pub epoch: Epoch,
+    /// Its first height.
+    pub first_height: Height,
+    /// Its validators' numbers.
+    pub validators: Vec<ValidatorId>,
+    /// Its version of the protocol.
+    pub protocol_version: u32,
+}
+
+impl EpochRecord {
+    /// Every epoch that `chain` knows.
+    pub fn all_of(chain: &Chain) -> Vec<Self> {
+        let record = |chain: Chain| Self {
+            epoch: chain.epoch(),
+            first_height: chain.base_height() + 1,
+            validators: chain.charter().validator_set().iter().collect(),
+            protocol_version: chain.version(),
+        };
+        (0..).map_while(|epoch| chain.in_epoch(Epoch(epoch))).map(record).collect()
+    }
 }
 
 /// What became of one line.

@@ -31,6 +31,9 @@ pub struct NodeConfig {
     pub key_file: PathBuf,
     /// The number that the council is to seat it under, if it is not in the genesis.
     pub number: Option<ValidatorId>,
+    /// Set only by `tidewater-next`, the program with which tests rehearse an upgrade.
+    #[serde(skip)]
+    pub is_next_program: bool,
     /// The folder for the log and the checkpoints.
     pub data_dir: PathBuf,
     /// Where to listen for other validators.
@@ -153,6 +156,7 @@ impl Default for NodeConfig {
             epochs_file: "epochs.json".into(),
             key_file: "validator.key".into(),
             number: None,
+            is_next_program: false,
             data_dir: "data".into(),
             peer_listen: ([0, 0, 0, 0], 7400).into(),
             api_listen: ([127, 0, 0, 1], 7401).into(),

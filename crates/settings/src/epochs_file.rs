@@ -34,7 +34,10 @@ pub fn save_epochs(path: &Path, chain: &Chain) -> Result<(), FileError> {
 impl NodeConfig {
     /// The chain of its genesis, in the latest epoch of its epochs file if there is one.
     pub fn load_chain(&self) -> Result<Chain, FileError> {
-        let (chain, path) = (load_chain(&self.genesis)?, &self.epochs_file);
+        let (mut chain, path) = (load_chain(&self.genesis)?, &self.epochs_file);
+        if self.is_next_program {
+            chain = chain.rehearsing_next_version().map_err(|why| EPOCHS.error(path, why))?;
+        }
         if path.try_exists().map_err(|error| EPOCHS.error(path, error))? {
             load_epochs(path, &chain)?;
         }

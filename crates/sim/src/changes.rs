@@ -9,10 +9,11 @@ use tidewater_types::state::CouncilState;
 use tidewater_types::{
     Contribution, Decree, KeyUse, Order, Parameters, Role, SecretKey, Time, ValidatorSet, VenueId,
 };
+use tidewater_workload::Behaviour;
 
 use crate::council;
 use crate::judge::tolerated;
-use crate::plan::{Crash, Fault, Harm, Moment, Plan, ms, pick};
+use crate::plan::{Crash, Fault, Harm, Moment, Plan, Traitor, ms, pick};
 use crate::venues::{VENUES, key, validator_key};
 
 impl Plan {
@@ -35,6 +36,10 @@ impl Plan {
         let mut plan = self.changing_epochs(pick(rng, &[0, 2, 3, most + 1]));
         // The steady load's venues know only the founders.
         plan.rate *= u64::from(plan.spares == 0);
+        if rng.random_ratio(1, 3) {
+            let liar = Traitor::Liar(pick(rng, &Behaviour::AGAINST_EPOCHS), ms(0));
+            plan.traitors.values_mut().for_each(|traitor| *traitor = liar);
+        }
         let span = plan.calm.max(ms(8000));
         plan.calm = span;
         for _ in 0..rng.random_range(0..5) {

@@ -220,6 +220,15 @@ impl Judge {
         })
     }
 
+    /// A running honest validator enters `epoch` with this `memory`.
+    pub(super) fn enters(&self, validator: ValidatorId, epoch: Epoch, memory: &Memory) -> Verdict {
+        let has_signed = epoch_of(self.last_sent[validator.index()]) >= epoch;
+        let is_safe = !has_signed || matches!(memory, Memory::Forgotten);
+        Promise::NoTwins.holds_if(is_safe || self.rolled_back.contains(validator), || {
+            format!("validator {validator} has signed in epoch {epoch}, and enters it as new")
+        })
+    }
+
     /// What a validator acknowledged in an earlier epoch binds it no more.
     fn entered(&mut self, validator: ValidatorId, epoch: Epoch) {
         if epoch > epoch_of(self.last_sent[validator.index()]) {

@@ -10,7 +10,6 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::NEWEST_VERSION;
 use crate::{
     Chain, Charter, Claim, Committee, Decree, Digest, Epoch, Flaw, Header, Height, Kind, Nonce,
     Plan, ProofError, Protocol, Signature, ValidatorId, ValidatorSet, VenueId, wire_struct,
@@ -87,7 +86,7 @@ impl Plan {
         require(self.base.epoch() == ending.epoch(), "has a base outside its epoch")?;
         let decreed = Self::online(ending, self.base, online.clone());
         require(decreed.is_ok_and(|decreed| decreed == *self), "is not what its decree orders")?;
-        if self.charter.version > NEWEST_VERSION {
+        if self.charter.version > ending.newest_version() {
             // Receipts of a later version still verify, and only a validator needs its parameters.
             return Ok(*ending.protocol());
         }

@@ -17,7 +17,8 @@ const DATA_FOLDER: u32 = 5;
 /// What a program speaks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Versions {
-    /// Everything that decides a header: see [`protocol`].
+    /// Everything that decides a header: see [`protocol`]. A program that runs several versions names
+    /// the oldest, so that it links to its predecessors until a decree has raised the chain's.
     pub protocol: u32,
     /// What validators send each other.
     pub links: u32,

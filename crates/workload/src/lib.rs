@@ -1,6 +1,7 @@
 //! Workloads: a ledger, a trace of what venues send, and a scenario. `docs/lab.md` gives the files.
 
 mod casting;
+mod decrees;
 pub mod netting;
 mod pest;
 mod regions;
@@ -15,6 +16,7 @@ use tidewater_node::{DelayProfile, FileKind, load_ledger};
 use tidewater_types::{Flaw, Genesis, LedgerFile, SecretKey, ValidatorEntry};
 
 pub use casting::Casting;
+pub use decrees::PlannedDecree;
 pub use pest::{Pest, PestKind};
 pub use regions::worst_regions_first;
 pub use scenario::{Action, Behaviour, Fault, Liars, Scenario};

@@ -35,12 +35,14 @@ pub enum PestKind {
     Noops,
     /// The last venue calls every route, and tests guesses at the others' trades on each answer.
     Snoop,
+    /// A thief has the last venue's key, and uses up its ids, even once that key is replaced.
+    Thief,
 }
 
 impl PestKind {
     /// Whether it has the last venue's key.
     pub fn is_a_venue(self) -> bool {
-        matches!(self, Self::Wide | Self::Noops | Self::Snoop)
+        matches!(self, Self::Wide | Self::Noops | Self::Snoop | Self::Thief)
     }
 }
 

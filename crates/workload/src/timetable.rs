@@ -16,6 +16,8 @@ pub struct Standing {
     pub cut_off: ValidatorSet,
     /// The validators on one side of each partition in force.
     partitions: Vec<ValidatorSet>,
+    /// The committee.
+    seated: ValidatorSet,
 }
 
 impl Standing {
@@ -26,7 +28,7 @@ impl Standing {
                 self.dead |= named;
                 self.paused = self.paused - named;
             }
-            Action::Restart => {
+            Action::Restart | Action::Upgrade | Action::Downgrade => {
                 self.dead = self.dead - named;
                 self.paused = self.paused - named;
             }
@@ -45,8 +47,9 @@ impl Standing {
     }
 
     /// The running validators that reach a quorum, liars included. Empty when there is none.
-    pub fn with_quorum(&self, committee: Committee) -> ValidatorSet {
-        let mut sides = vec![committee.members().filter(|&id| self.is_running(id)).collect()];
+    pub fn with_quorum(&self) -> ValidatorSet {
+        let committee = Committee::of(self.seated.len());
+        let mut sides = vec![self.seated.iter().filter(|&id| self.is_running(id)).collect()];
         for &cut in &self.partitions {
             sides = (sides.into_iter().flat_map(|side: ValidatorSet| [side & cut, side - cut]))
                 .filter(|&side| committee.is_quorum(side))
@@ -89,16 +92,23 @@ impl Scenario {
         Committee::of(self.validators)
     }
 
-    /// When the last fault is due or the last liar or pest begins.
+    /// When the last fault or decree is due, or the last liar or pest begins.
     pub fn last_event_ms(&self) -> u64 {
         let lies = self.liars.iter().map(|liars| to_ms(liars.at_s));
         let pests = self.pests.iter().map(|pest| to_ms(pest.at_s));
-        self.faults.iter().map(Fault::at_ms).chain(lies).chain(pests).max().unwrap_or(0)
+        self.faults
+            .iter()
+            .map(Fault::at_ms)
+            .chain(lies)
+            .chain(pests)
+            .chain(self.decrees.iter().map(|it| to_ms(it.at_s)))
+            .max()
+            .unwrap_or(0)
     }
 
     /// The state of the network once every fault due by `at_ms` has happened.
     pub fn standing(&self, at_ms: u64) -> Standing {
-        let mut standing = Standing::default();
+        let mut standing = Standing { seated: self.seated(at_ms), ..Standing::default() };
         for fault in self.faults.iter().take_while(|fault| fault.at_ms() <= at_ms) {
             standing.apply(fault);
         }
@@ -110,7 +120,8 @@ impl Scenario {
         let (mut standing, mut blackouts) = (Standing::default(), Vec::<Blackout>::new());
         for (index, fault) in self.faults.iter().enumerate() {
             standing.apply(fault);
-            let dark = standing.with_quorum(self.committee()).is_empty();
+            standing.seated = self.seated(fault.at_ms());
+            let dark = standing.with_quorum().is_empty();
             match blackouts.last_mut().filter(|last| last.until_ms.is_none()) {
                 Some(open) if !dark => open.until_ms = Some(fault.at_ms()),
                 None if dark => blackouts.push(Blackout { cause: index, until_ms: None }),
@@ -134,7 +145,7 @@ impl Scenario {
     /// When one validator is restarted, resumed or healed from a cut, in order.
     pub fn returns(&self, id: ValidatorId) -> Vec<u64> {
         let started = (self.faults.iter())
-            .filter(|fault| matches!(fault.action, Action::Restart | Action::Resume))
+            .filter(|fault| fault.action.restarts() || fault.action == Action::Resume)
             .filter(|fault| fault.validators.contains(&id))
             .map(Fault::at_ms);
         let cuts = self.cuts().into_iter().filter(|cut| cut.validators.contains(&id));
@@ -188,6 +199,6 @@ mod tests {
     fn the_side_that_is_named_may_be_the_quorum() {
         let scenario = scenario(&[(Action::Partition, &[0, 1, 2, 3, 4])]);
         assert_eq!(scenario.blackouts(), []);
-        assert_eq!(scenario.standing(1000).with_quorum(scenario.committee()).len(), 5);
+        assert_eq!(scenario.standing(1000).with_quorum().len(), 5);
     }
 }

@@ -5,7 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_consensus::Statement;
 use tidewater_ordering::{Anchor, Body, EDGES, Head, Marks, Name, Rounds, Vertex};
-use tidewater_types::{Digest, ParcelId, Round, Slot, Ticket, ValidatorId, ValidatorSet, Wire};
+use tidewater_types::{
+    Digest, Note, ParcelId, Round, Slot, Ticket, ValidatorId, ValidatorSet, Wire,
+};
 
 use super::garble;
 use super::lead::Lead;
@@ -151,6 +153,7 @@ impl Author {
             !view.is_seated() || matches!(tactic.ballot, Ballot::Early | Ballot::Ready);
         let ticket = shows_ticket.then(|| self.ticket.get_or_insert_with(draw).1);
         let stamp = face.stamp(pen.now.timestamp);
+        let payload = Note::add_to_payload(&pen.notes, payload);
         Body { stamp, ticket, payload, edges: Rounds((1..=EDGES).map(cited).collect()) }
     }
 }

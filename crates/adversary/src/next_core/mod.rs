@@ -8,6 +8,7 @@
 //! Invariant: a liar signs twins only when its tactic says so, since twins get it shunned.
 
 mod author;
+mod changes;
 mod garble;
 mod lead;
 mod noise;
@@ -61,6 +62,7 @@ pub struct NextLiar {
     real_round: Round,
     /// What the real validator has for those who have no seat. They are told no lies.
     for_guests: Vec<Effect>,
+    meddler: changes::Meddler,
     pinged_at: Duration,
     wake_at: Option<Duration>,
 }
@@ -84,6 +86,7 @@ impl NextLiar {
             heard: Vec::new(),
             real_round: Round(0),
             for_guests: Vec::new(),
+            meddler: Default::default(),
             pinged_at: Duration::ZERO,
             wake_at: None,
         }
@@ -327,6 +330,21 @@ impl Participant for NextLiar {
     }
 
     fn step(&mut self, now: Now) -> Vec<Effect> {
+        let effects = self.step_by_tactic(now);
+        self.meddle(effects, now)
+    }
+
+    fn deadline(&self) -> Duration {
+        self.wake_at.into_iter().fold(self.validator.deadline(), Duration::min)
+    }
+
+    fn status(&self) -> Status {
+        self.validator.status()
+    }
+}
+
+impl NextLiar {
+    fn step_by_tactic(&mut self, now: Now) -> Vec<Effect> {
         let Some(accomplices) = self.pen.role.accomplices() else {
             return self.validator.step(now);
         };
@@ -372,13 +390,5 @@ impl Participant for NextLiar {
         }
         self.wake_at = tactic.and_then(|tactic| self.act(tactic));
         self.take_effects()
-    }
-
-    fn deadline(&self) -> Duration {
-        self.wake_at.into_iter().fold(self.validator.deadline(), Duration::min)
-    }
-
-    fn status(&self) -> Status {
-        self.validator.status()
     }
 }

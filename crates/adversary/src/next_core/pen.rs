@@ -8,7 +8,7 @@ use bytes::Bytes;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidewater_ordering::{self as ordering, Anchor, Body, Epoch, Head, Name, Vertex};
-use tidewater_types::{Timestamp, ValidatorSet, Wire};
+use tidewater_types::{Note, Timestamp, ValidatorSet, Wire};
 use tidewater_validator::{Config, Effect, Message, Now, Urgency, core_params};
 
 use crate::Role;
@@ -24,6 +24,8 @@ pub(super) struct Pen {
     /// What this step will return.
     pub effects: Vec<Effect>,
     delayed: BTreeMap<Duration, Vec<(ValidatorSet, Bytes)>>,
+    /// What each of its vertices notes.
+    pub notes: Vec<Note>,
 }
 
 impl Pen {
@@ -40,6 +42,7 @@ impl Pen {
             random: ChaCha8Rng::seed_from_u64(u64::from_le_bytes(config.salt)),
             now: Now { elapsed: Duration::ZERO, timestamp: Timestamp(0) },
             effects: Vec::new(),
+            notes: Vec::new(),
             delayed: BTreeMap::new(),
             config,
             liars: ValidatorSet::EMPTY,

@@ -151,7 +151,8 @@ impl Tactic {
             }
             Behaviour::Forge => Self { noise: Noise::Forge, ..honest },
             Behaviour::Flood => Self { noise: Noise::Flood, ..honest },
-            Behaviour::Abstain => hostile,
+            Behaviour::OldKeys => honest,
+            Behaviour::Abstain | Behaviour::FalseReady => hostile,
             Behaviour::Hide => Self { show: Show::Lure, reach: Reach::Starve, ..heavy },
             Behaviour::Mule => Self { show: Show::Mule, ..heavy },
             Behaviour::Ambush => Self { show: Show::Ambush, ..heavy },

@@ -209,8 +209,8 @@ impl fmt::Display for Report {
         if !anchored {
             write!(
                 f,
-                "\nIt is NOT ANCHORED. Epoch {epoch} may have forked before it ended, and this file \
-                 does not show that the chain went on from its side. Look its nonce up on the chain."
+                "\nIt is NOT ANCHORED. Epoch {epoch} may have forked, or its keys have retired, and this \
+                 file does not show that the chain went on from it. Look its nonce up on the chain."
             )?;
         } else if epoch_ended {
             write!(f, "\nIt is of epoch {epoch}, which has ended, and the chain has kept it.")?;

@@ -7,7 +7,9 @@ use std::path::Path;
 
 use serde::Serialize;
 use tidewater_ledger::State;
-use tidewater_types::{AccountId, Height, HeightRecord, Instruction, Outcome, Position, VenueId};
+use tidewater_types::{
+    AccountId, Chain, Epoch, Height, HeightRecord, Instruction, Outcome, Position, VenueId,
+};
 
 const BUFFER_BYTES: usize = 1 << 20;
 
@@ -24,6 +26,9 @@ struct Entry<'a> {
     venue: VenueId,
     /// A number, as in a trace, and unlike the API's.
     nonce: u64,
+    /// The epoch in which a new key last freed that nonce, if one has.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    series: Option<Epoch>,
     #[serde(skip_serializing_if = "<[_]>::is_empty")]
     cosigners: &'a [VenueId],
     tx: Instruction,
@@ -45,7 +50,8 @@ impl Export {
     }
 
     /// Writes a line for each transaction of a height, with the outcome that the validators gave.
-    pub fn add(&mut self, record: &HeightRecord) -> io::Result<()> {
+    pub fn add(&mut self, record: &HeightRecord, chain: &Chain) -> io::Result<()> {
+        let epoch = chain.in_epoch(record.header().epoch()).expect("the height was verified");
         let batches: HashMap<_, _> =
             record.batches.iter().map(|batch| (batch.digest(), batch)).collect();
         let mut earlier = None;
@@ -63,6 +69,10 @@ impl Export {
                     position: result.first_position + index,
                     venue: result.venue,
                     nonce: (result.first_nonce + index).0,
+                    series: epoch
+                        .charter()
+                        .series_of(result.venue, (result.first_nonce + index).cycle())
+                        .map(|it| it.epoch),
                     cosigners,
                     tx,
                     outcome: outcome.code(),

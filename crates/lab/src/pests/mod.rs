@@ -20,7 +20,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use tidewater_cli::testnet::Testnet;
-use tidewater_types::{ValidatorId, VenueId};
+use tidewater_types::{Nonce, ValidatorId, VenueId};
 use tidewater_workload::{PestKind, Scenario, to_ms};
 
 pub use self::process::{Options, run};
@@ -29,6 +29,9 @@ use crate::clock::Clock;
 
 /// What a pest's process needs beside its connections.
 const SPARE_DESCRIPTORS: u64 = 64;
+
+/// The first nonce that a thief uses up. It is far from the trace's.
+pub(crate) const STOLEN_NONCE: Nonce = Nonce(1 << 60);
 
 /// What pests of one kind did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,7 +75,7 @@ fn connections(kind: PestKind) -> usize {
         PestKind::SlowLog => 64,
         PestKind::Bodies | PestKind::Forged | PestKind::Pages => 8,
         PestKind::Wide | PestKind::Noops => 2,
-        PestKind::Snoop => 1,
+        PestKind::Snoop | PestKind::Thief => 1,
     }
 }
 

@@ -36,7 +36,11 @@ impl Stranger {
             PestKind::SlowLog => {
                 head(&format!("GET /v1/log?wait_ms={MAX_WAIT_MS}"), &format!("Accept: {BINARY}"))
             }
-            PestKind::Idle | PestKind::Wide | PestKind::Noops | PestKind::Snoop => Vec::new(),
+            PestKind::Idle
+            | PestKind::Wide
+            | PestKind::Noops
+            | PestKind::Snoop
+            | PestKind::Thief => Vec::new(),
         };
         Self { kind, request }
     }

@@ -1,5 +1,5 @@
-//! The pests that have a venue's key: `wide` and `noops`. All that they send is valid, and costs far
-//! more to execute or to hold than its bytes suggest.
+//! The pests that have a venue's key. All that `wide` and `noops` send is valid, and costs far more to
+//! execute or to hold than its bytes suggest. A `thief` spoils one id with each batch.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,12 +7,14 @@ use std::time::Duration;
 use tidewater_client::{Fault, Remote};
 use tidewater_node::wall_clock;
 use tidewater_types::api::{Answer, Reply};
+use tidewater_types::protocol::CYCLE_NONCES;
 use tidewater_types::{
     AccountId, Batch, BatchTerms, Chain, MAX_BATCH_TRANSACTIONS, MAX_POSTINGS, Nonce, Posting,
     SecretKey, Transaction, VenueId,
 };
 use tidewater_workload::PestKind;
 
+use super::STOLEN_NONCE;
 use super::target::{PAUSE, Target};
 use crate::check::HeldReceipt;
 
@@ -21,6 +23,7 @@ const VALID_FOR_MS: u64 = 60_000;
 /// How many batches are on their way at once. Fourteen wide ones are about a megabyte.
 const WIDE_BATCHES: usize = 14;
 const NOOP_BATCHES: usize = 256;
+const THIEF_BATCHES: usize = 8;
 
 /// One stream of requests to one validator.
 pub(super) struct HostileVenue {
@@ -38,6 +41,7 @@ impl HostileVenue {
     pub fn new(kind: PestKind, chain: Arc<Chain>, key: SecretKey, validator: Remote) -> Self {
         // Far from the trace's nonces, and from those of every other stream.
         let next_nonce = Nonce((1 << 62) + (rand::random::<u64>() >> 2));
+        let next_nonce = if kind == PestKind::Thief { STOLEN_NONCE } else { next_nonce };
         Self { chain, key, validator, kind, next_nonce, unanswered: Vec::new() }
     }
 
@@ -57,6 +61,7 @@ impl HostileVenue {
     fn top_up(&mut self) {
         let (batches, transactions) = match self.kind {
             PestKind::Wide => (WIDE_BATCHES, vec![wide(&self.chain)]),
+            PestKind::Thief => (THIEF_BATCHES, vec![Transaction::Noop {}]),
             _ => (NOOP_BATCHES, vec![Transaction::Noop {}; MAX_BATCH_TRANSACTIONS]),
         };
         while self.unanswered.len() < batches {
@@ -69,7 +74,9 @@ impl HostileVenue {
             };
             let batch = Batch::sign(&self.chain, &self.key, terms, &transactions);
             self.unanswered.push(batch.expect("it is well-formed"));
-            self.next_nonce = self.next_nonce + transactions.len() as u64;
+            let is_thief = self.kind == PestKind::Thief;
+            let stride = if is_thief { CYCLE_NONCES } else { transactions.len() as u64 };
+            self.next_nonce = self.next_nonce + stride;
         }
     }
 

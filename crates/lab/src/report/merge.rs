@@ -121,6 +121,8 @@ impl Merged {
         for (stage, counts) in record.stages {
             add_all(all.stages.entry(stage).or_default(), counts);
         }
+        all.decrees.extend(record.decrees);
+        all.epochs.extend(record.epochs.into_iter().skip(all.epochs.len()));
         all.catch_ups.extend(record.catch_ups);
         all.milestones.extend(record.milestones);
         all.ended_ms = all.ended_ms.max(record.ended_ms);

@@ -1,5 +1,6 @@
 //! The report of a run, made from its machines' records. `docs/lab.md` defines every key.
 
+mod changes;
 mod conditions;
 mod html;
 mod merge;
@@ -95,7 +96,11 @@ impl Verdict {
         // A lost record may be the one that counted the lies.
         let lied = merged.run.scenario.liars().is_empty() || lies.values().any(|&lies| lies > 0);
         let pestered = merged.venues.pests.values().all(|nuisance| nuisance.requests > 0);
-        if !merged.violations.is_empty() || unanswered > 0 || (is_whole && !(lied && pestered)) {
+        let has_decreed = merged.venues.decrees.len() == merged.run.scenario.decrees.len();
+        if !merged.violations.is_empty()
+            || unanswered > 0
+            || (is_whole && !(lied && pestered && has_decreed))
+        {
             Self::Failed
         } else if is_whole {
             Self::Passed
@@ -134,6 +139,8 @@ struct Report {
     duplicate_share: Option<f64>,
     terms: Option<u64>,
     ended_terms: Vec<terms::Ending>,
+    #[serde(flatten)]
+    changes: changes::Changes,
     violations: Vec<Violation>,
     unchecked: Vec<String>,
     targets: Vec<Target>,
@@ -222,6 +229,7 @@ impl Report {
             duplicate_share: duplicates.is_finite().then(|| round(duplicates, 4)),
             terms: venues.protocol.get("terms").map(|it| (it.rate() * timed_s).round() as u64),
             ended_terms: terms::endings(&venues.ended_terms, scenario, timed_ms.end),
+            changes: changes::Changes::of(venues, &timed),
             violations: merged.violations.clone().into_vec(),
             unchecked: merged.unchecked.clone(),
             targets: Vec::new(),
@@ -341,7 +349,10 @@ fn warnings(merged: &Merged) -> Vec<String> {
     let truthful = truthful.map(|(behaviour, _)| format!("the `{behaviour}` liars told no lie"));
     let harmless = merged.venues.pests.iter().filter(|(_, nuisance)| nuisance.requests == 0);
     let harmless = harmless.map(|(kind, _)| format!("the `{kind}` pests sent nothing"));
-    merged.warnings.iter().cloned().chain(truthful).chain(harmless).collect()
+    let unfinished = merged.run.scenario.decrees.get(merged.venues.decrees.len());
+    let unfinished =
+        unfinished.map(|it| format!("the decree due at {} s never took effect", it.at_s));
+    merged.warnings.iter().cloned().chain(truthful).chain(harmless).chain(unfinished).collect()
 }
 
 fn slowest(mut timed: Vec<LineRecord>) -> Vec<LineRecord> {

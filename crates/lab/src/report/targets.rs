@@ -58,6 +58,7 @@ impl CycleTargets {
             ("besieged" | "smother", _) => lied_to(1600.0),
             ("split" | "unseat", _) => lied_to(3000.0),
             _ if !scenario.liars.is_empty() => lied_to(2400.0),
+            _ if !scenario.decrees.is_empty() => Self::default(),
             // Without a quorum, transactions are promised only to wait.
             _ if !scenario.blackouts().is_empty() => Self::default(),
             _ if !scenario.faults.is_empty() => p99(1500.0),
@@ -84,10 +85,16 @@ pub(super) fn of(report: &Report, scenario: &Scenario, timed: &[LineRecord]) -> 
     let most_duplicates = report.duplicate_share.map(|_| if is_healthy { 0.02 } else { 0.25 });
     let slowest_return = Waits::of(report.catch_up_s.iter().copied()).max;
     let turned_away = report.checked.get("newcomers_with_a_key_turned_away");
+    let near_a_change = report.changes.change_cycle_ms;
     let rows = [
         ("Cycle p99, ms", p99, cycles.p99),
         ("Last 15 s p99, ms", last.p99, cycles.last_15_s_p99),
         ("Longest cycle, ms", max, cycles.longest),
+        (
+            "Longest near a change, ms",
+            near_a_change.unwrap_or_default().max,
+            near_a_change.map(|_| 2500.0),
+        ),
         ("p99 over that before pests", round(p99 / calm_p99, 2), with_pests),
         ("Longest over last 15 s's", round(max / last.max, 2), at_the_bell),
         ("Lines unanswered", report.unanswered as f64, Some(0.0)),

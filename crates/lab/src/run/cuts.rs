@@ -26,7 +26,7 @@ pub(super) fn plan(scenario: &Scenario, hosts: &Hosts) -> Result<Vec<PlannedCut>
     let planned = |Cut { from_ms, until_ms, validators }| {
         let mut names = Vec::new();
         let is_cut = |id| validators.contains(id);
-        let machines = hosts.index.map(|_| hosts.all(scenario.committee())).unwrap_or_default();
+        let machines = hosts.index.map(|_| hosts.all(scenario.with_spares())).unwrap_or_default();
         for host in machines.iter().filter(|host| host.validators.iter().any(is_cut)) {
             ensure!(
                 host.validators.iter().all(is_cut),

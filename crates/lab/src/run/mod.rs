@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
-use tidewater_cli::testnet::{self, Endpoint, Founding, Ports, Scratch, Testnet};
+use tidewater_cli::testnet::{self, CouncilSize, Endpoint, Founding, Ports, Scratch, Testnet};
 use tidewater_node::{Emulation, NodeConfig, wall_clock};
 use tidewater_types::{Timestamp, ValidatorId, VenueId};
 use tidewater_workload::{Action, Cut, Trace, Workload};
@@ -34,6 +34,7 @@ pub use options::Options;
 const LEAD_MS: u64 = 300;
 /// A machine that holds validators may lose power, so it saves its record this often.
 const SAVE_EVERY: Duration = Duration::from_secs(2);
+const COUNCIL: CouncilSize = CouncilSize { threshold: 3, size: 5 };
 const LATE: &str = "the network was not ready at --start-at; set it later";
 
 /// Runs a workload, or this machine's part of one, and says whether it passed.
@@ -68,7 +69,7 @@ pub fn run(options: &Options) -> Result<bool> {
 /// Everything on this machine.
 async fn run_alone(options: &Options, workload: &Workload, trace: Trace) -> Result<bool> {
     let name = format!("lab-{}-{}", wall_clock(), std::process::id());
-    let ports = Ports::claim(workload.scenario.validators)?;
+    let ports = Ports::claim(workload.scenario.with_spares().size())?;
     let dir = options.data.as_ref().unwrap_or(&options.out).join(&name);
     let scratch = Scratch::new(&dir)?;
     let mut site = Site::new(options, workload, &trace, &dir, &name, ports.endpoints())?;
@@ -119,12 +120,12 @@ async fn run_part(
     // No sweeper here: the data must outlive a crash of this program, and only an orderly end
     // deletes it.
     let _tidy = Tidy(dir.clone());
-    let endpoints = hosts.endpoints(workload.scenario.committee());
+    let endpoints = hosts.endpoints(workload.scenario.with_spares());
     let site = Site::new(options, workload, &trace, &dir, &name, endpoints)?;
     let path = options.out.join(format!("host-{index}-{}{}", wall_clock(), report::RECORD_SUFFIX));
     match hosts.share() {
         Some(share) => {
-            let (_, port) = hosts.presence_addresses(workload.scenario.committee())[share.part];
+            let (_, port) = hosts.presence_addresses(workload.scenario.with_spares())[share.part];
             let _present = presence::show(port).await?;
             play_venues(&site, site.venues(trace, share)?, clock, &path).await
         }
@@ -168,7 +169,7 @@ async fn hold_validators(site: &Site<'_>, clock: Clock, path: &Path) -> Result<b
     site.meter(clock, validators.roster());
     let supervisor = validators.follow_scenario(clock, next_ms);
     let stop_ms = site.run.script_end_ms() + site.options.hosts.linger_s * 1000;
-    let venues = site.options.hosts.presence_addresses(site.run.scenario.committee());
+    let venues = site.options.hosts.presence_addresses(site.run.scenario.with_spares());
     while !clock.until(stop_ms).is_zero() || presence::any(&venues).await {
         tokio::time::sleep(SAVE_EVERY).await;
         save(&site.record(Some(&supervisor), None), path)?;
@@ -216,10 +217,12 @@ impl<'a> Site<'a> {
         name: &str,
         endpoints: Vec<Endpoint>,
     ) -> Result<Self> {
-        let ours = options.hosts.validators(workload.scenario.committee());
+        let ours = options.hosts.validators(workload.scenario.with_spares());
         let disk::Fit { protocol, retention_mb, footprints } =
             disk::fit(options, workload, trace, dir, &ours)?;
-        let founding = Founding { private: workload.scenario.private, ..protocol.into() };
+        let council = (!workload.scenario.decrees.is_empty()).then_some(COUNCIL);
+        let (private, spares) = (workload.scenario.private, workload.scenario.spares);
+        let founding = Founding { council, private, spares, ..protocol.into() };
         let testnet = Testnet::create(dir, name, &workload.ledger, founding, endpoints)?;
         let testnet = if options.tls { testnet.with_tls()? } else { testnet };
         // So that a command from outside, such as `tidewater index`, can follow the run as a venue.
@@ -230,7 +233,7 @@ impl<'a> Site<'a> {
             accounts: workload.ledger.account_count(),
             end_ms: trace.end_ms(),
             protocol,
-            hosts: options.hosts.all(workload.scenario.committee()),
+            hosts: options.hosts.all(workload.scenario.with_spares()),
         };
         let network = Emulation {
             network: Some(testnet::portable_profile(&workload.network())?),
@@ -265,6 +268,10 @@ impl<'a> Site<'a> {
         ensure!(node.is_file(), "there is no {}; build the whole workspace", node.display());
 
         let scenario = &self.run.scenario;
+        let next =
+            self.options.next_program.clone().unwrap_or(lab.with_file_name("tidewater-next"));
+        let upgrades = scenario.faults.iter().any(|fault| fault.action == Action::Upgrade);
+        ensure!(next.is_file() || !upgrades, "there is no {}; give --next-program", next.display());
         let has_partitions = scenario.faults.iter().any(|fault| fault.action == Action::Partition)
             || !self.imitated_cuts().is_empty();
         let emulation = Emulation {
@@ -274,7 +281,7 @@ impl<'a> Site<'a> {
         let config = self.options.node_config(emulation, self.ours.len(), self.retention_mb)?;
         self.ours.par_iter().try_for_each(|&id| self.testnet.install(id, &config))?;
         let (programs, NodeConfig { execution_threads, retention_mb, fast_signatures, .. }) =
-            (Programs { node, lab }, config);
+            (Programs { node, next, lab }, config);
         self.setup.get_or_init(|| Setup {
             commit: programs.commit(),
             execution_threads,

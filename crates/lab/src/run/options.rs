@@ -44,6 +44,9 @@ pub struct Options {
     /// The program that honest validators run [default: the `tidewater` beside this program].
     #[arg(long, value_name = "FILE")]
     pub node_program: Option<PathBuf>,
+    /// The program that the action `upgrade` starts [default: tidewater-next, beside this one].
+    #[arg(long, value_name = "FILE")]
+    pub next_program: Option<PathBuf>,
     /// Sets a key of every validator's config, such as timers.min_round_ms=80 or retention_mb=256.
     #[arg(long, value_name = "KEY=VALUE")]
     pub node_set: Vec<String>,

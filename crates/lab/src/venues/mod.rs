@@ -4,6 +4,7 @@
 //!
 //! All of it goes through the validators' public API, so they may be on any machine.
 
+mod council;
 mod follow;
 mod newcomer;
 mod outlook;
@@ -31,7 +32,7 @@ use tokio::time::timeout;
 use crate::check::{self, Evidence, Export, Replay};
 use crate::clock::Clock;
 use crate::pests::Swarm;
-use crate::record::{Run, VenuesRecord};
+use crate::record::{EpochRecord, Run, VenuesRecord};
 use crate::run::Share;
 use follow::Replayer;
 use outlook::Outlook;
@@ -163,8 +164,9 @@ impl Venues {
         let (end, ending) = watch::channel(None);
         let (mut probes, mut counters) = (JoinSet::new(), JoinSet::new());
         let ours =
-            Vec::from_iter(scenario.committee().members().filter(|&id| self.share.watches(id)));
-        let swarm = Swarm::start(&self.testnet, scenario, &ours, &clock)?;
+            Vec::from_iter(scenario.with_spares().members().filter(|&id| self.share.watches(id)));
+        let founders = &ours[..ours.partition_point(|id| scenario.committee().contains(*id))];
+        let swarm = Swarm::start(&self.testnet, scenario, founders, &clock)?;
         let visits = tokio::spawn(newcomer::visit(outlook.clone()));
         for id in ours {
             if !scenario.liars().contains(id) {
@@ -174,6 +176,11 @@ impl Venues {
                 counters.spawn(probe::counters(id, outlook.clone()));
             }
         }
+        let (tell, mut decrees) = tokio::sync::mpsc::unbounded_channel();
+        let carrier = players.iter().rev().find(|(id, _)| Some(*id) != outlook.hostile);
+        let council = carrier.filter(|_| self.share.part == 0).map(|(_, carrier)| {
+            tokio::spawn(council::sit(self.testnet.clone(), carrier.clone(), outlook.clone(), tell))
+        });
         let mut playing: JoinSet<_> = players
             .into_iter()
             .map(|(id, venue)| play::play(id, venue, lines.clone(), clock))
@@ -181,12 +188,20 @@ impl Venues {
 
         eprintln!("playing {} lines over {} s", lines.len(), self.run.script_end_ms() / 1000);
         clock.reach(self.run.script_end_ms()).await;
-        let has_quorum = !scenario.standing(u64::MAX).with_quorum(scenario.committee()).is_empty();
+        let has_quorum = !scenario.standing(u64::MAX).with_quorum().is_empty();
         let patience = Duration::from_secs(self.options.patience_s);
         let patience = if has_quorum { patience } else { HOPELESS_PATIENCE };
         let mut record = VenuesRecord::default();
         let mut evidence = outlast(swarm, lines, outlook.hostile, patience, &mut record).await?;
         playing.shutdown().await;
+        if let Some(mut council) = council {
+            if let Ok(Ok(Err(error))) = timeout(patience, &mut council).await {
+                record.warnings.push(format!("the council gave up: {error:#}"));
+            }
+            council.abort();
+        }
+        record.decrees.extend(std::iter::from_fn(|| decrees.try_recv().ok()));
+        record.epochs = EpochRecord::all_of(outlook.chain());
 
         record.ended_ms = outlook.now_ms();
         for Played { line, log } in lines.iter() {

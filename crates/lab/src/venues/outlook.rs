@@ -49,6 +49,11 @@ impl Outlook {
         self.client.chain()
     }
 
+    /// False for a spare until it has been seated.
+    pub fn knows(&self, id: ValidatorId) -> bool {
+        self.chain().last_entry(id).is_some()
+    }
+
     pub fn validator(&self, id: ValidatorId) -> Remote {
         self.client.validator(id)
     }
@@ -62,11 +67,11 @@ impl Outlook {
     pub fn best_sources(&self) -> Vec<ValidatorId> {
         let scenario = &self.run.scenario;
         let (committee, standing) = (scenario.committee(), scenario.standing(self.now_ms()));
-        let mut sources = standing.with_quorum(committee) - scenario.liars();
+        let mut sources = standing.with_quorum() - scenario.liars();
         if sources.is_empty() {
             sources = committee.members().filter(|&id| standing.is_running(id)).collect();
         }
-        sources.iter().collect()
+        sources.iter().filter(|&id| self.knows(id)).collect()
     }
 
     /// Notes a certified header.

@@ -8,7 +8,6 @@ use rand::seq::IndexedRandom;
 use serde::Deserialize;
 use tidewater_client::Remote;
 use tidewater_types::{AccountId, Header, Height, ValidatorId, api};
-use tidewater_workload::Action;
 use tokio::sync::watch;
 
 use super::Outlook;
@@ -45,6 +44,8 @@ pub struct Findings {
 #[derive(Clone, Debug, Default, Deserialize)]
 struct Status {
     phase: String,
+    #[serde(default)]
+    epoch: u64,
     round: u64,
     term: Option<u64>,
     #[serde(default)]
@@ -107,7 +108,7 @@ impl Probe {
     /// Reads one account, and gives the height if that was answered.
     async fn read(&mut self) -> Option<Height> {
         let (validator, outlook) = (self.id, self.outlook.clone());
-        let id = *self.accounts.choose(&mut rand::rng())?;
+        let id = *self.accounts.choose(&mut rand::rng()).filter(|_| outlook.knows(validator))?;
         let (asked_ms, tip_timestamp) = (outlook.now_ms(), outlook.tip_timestamp());
         let read = outlook.validator(validator).account(id).await;
         let read =
@@ -156,7 +157,7 @@ impl Probe {
     /// Takes a header that chains over every receipt, and asks for some of the receipts again.
     async fn examine(&mut self, ending: &Ending) {
         let scenario = &self.outlook.run.scenario;
-        if !scenario.standing(u64::MAX).with_quorum(scenario.committee()).contains(self.id) {
+        if !scenario.standing(u64::MAX).with_quorum().contains(self.id) {
             return;
         }
         while self.read().await < Some(ending.height) || !self.returns.is_empty() {
@@ -169,7 +170,12 @@ impl Probe {
         let remote = self.outlook.validator(self.id).at_least(ending.height);
         let sample: Vec<_> =
             ending.receipts.sample(&mut rand::rng(), LOOKUPS_EACH).copied().collect();
-        for held in sample {
+        let chain = self.outlook.chain();
+        let is_freed = |held: &HeldReceipt| {
+            let series = chain.in_epoch(chain.series_of(held.venue, held.first_nonce));
+            series.is_some_and(|series| held.height <= series.base_height())
+        };
+        for held in sample.into_iter().filter(|held| !is_freed(held)) {
             let found = match remote.lookup(held.venue, held.first_nonce).await {
                 Ok(api::Lookup::Committed(receipt)) => {
                     Some(HeldReceipt::of(&receipt.certified.header, &receipt.result))
@@ -191,18 +197,19 @@ pub async fn counters(
     id: ValidatorId,
     outlook: Arc<Outlook>,
 ) -> Option<(BTreeMap<String, Tally>, Vec<EndedTerm>)> {
-    let (timed, validator) = (outlook.run.timed(), outlook.validator(id));
+    let (timed, scenario) = (outlook.run.timed(), &outlook.run.scenario);
+    let stays = scenario.committee().contains(id) && scenario.seated(timed.end).contains(id);
+    let validator = stays.then(|| outlook.validator(id))?;
     outlook.clock.reach(timed.start).await;
     let first = status(&validator).await;
     outlook.clock.reach(timed.end).await;
-    let scenario = &outlook.run.scenario;
     if !scenario.standing(timed.end).is_running(id) {
         return None;
     }
     let last = status(&validator).await?;
 
     // A restart puts the counters back to zero, though not the round or the height.
-    let restarts = scenario.faults.iter().filter(|fault| fault.action == Action::Restart);
+    let restarts = scenario.faults.iter().filter(|fault| fault.action.restarts());
     let restarted_ms = (restarts.filter(|fault| fault.validators.contains(&id)))
         .map(|fault| fault.at_ms())
         .rfind(|ms| timed.contains(ms));
@@ -230,11 +237,12 @@ pub async fn counters(
         since_start("transactions_committed", |status| status.transactions_committed),
         moved("honest_transactions_dropped", &dropped_of_honest, &base, base_ms),
     ]);
-    if let Some(first) = &first {
-        counters.extend([
-            moved("rounds", &|status| status.round, first, timed.start),
-            moved("heights", &|status| status.certified_height, first, timed.start),
-        ]);
+    counters.extend(
+        first.iter().map(|first| moved("heights", &|it| it.certified_height, first, timed.start)),
+    );
+    // Rounds and terms begin again in each epoch.
+    if let Some(first) = first.as_ref().filter(|first| first.epoch == last.epoch) {
+        counters.extend([moved("rounds", &|status| status.round, first, timed.start)]);
         let term = |status: &Status| status.term.unwrap_or_default();
         counters.extend(first.term.map(|_| moved("terms", &term, first, timed.start)));
     }

@@ -3,6 +3,7 @@
 //! They need the `tidewater` program beside `tidewater-lab`, as `cargo test --workspace` leaves it.
 
 mod disk;
+mod epochs;
 mod export;
 mod faults;
 mod liars;

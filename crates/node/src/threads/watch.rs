@@ -107,6 +107,8 @@ impl Watch {
             if self.stall_reported.take().is_some() {
                 tracing::info!(seconds, %height, "certifying again");
             }
+        } else if status.phase == Phase::Unseated {
+            self.grew_at = now;
         } else if now - self.grew_at >= self.warn_after
             && self.stall_reported.is_none_or(|reported| now - reported >= REPEAT_EVERY)
         {

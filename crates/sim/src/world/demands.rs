@@ -173,7 +173,8 @@ impl World<'_> {
         for wait in waits.iter().filter(|wait| in_calm(wait) > bounds.wait) {
             let Wait { carrier, since, lasted } = *wait;
             let terms = lying_terms.entry(carrier).or_insert_with(|| self.lying_terms(carrier));
-            let allowed = super::lots::allowed(bounds, since.max(calm)..since + lasted, terms);
+            let allowed = super::lots::allowed(bounds, since.max(calm)..since + lasted, terms)
+                + self.while_a_newcomer_starts(since.max(calm), since + lasted);
             Promise::BoundedWait.holds_if(in_calm(wait) <= allowed, || {
                 format!(
                     "it has been calm since {calm:?}, and a batch that validator {carrier} took at \

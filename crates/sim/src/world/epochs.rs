@@ -1,6 +1,7 @@
 //! Follows the hosts from epoch to epoch: what each saves, and what the venues and the judge learn.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::RngExt;
 use tidewater_types::{Chain, Epoch, Order, Round, ValidatorSet, Wire};
@@ -37,6 +38,15 @@ impl World<'_> {
         self.chain.latest().charter().validator_set()
     }
 
+    /// How much of a wait a newcomer spent as after a restart: without a vote, since some liar had
+    /// not answered its challenge.
+    pub(super) fn while_a_newcomer_starts(&self, since: Duration, until: Duration) -> Duration {
+        let overlap = |at: Duration| {
+            until.min(at + self.plan.tuning.hear_all_within).saturating_sub(since.max(at))
+        };
+        self.seated_at.map(overlap).unwrap_or_default()
+    }
+
     /// A machine may lose its file of hand-overs with its disk.
     pub(super) fn maybe_lose_hand_overs(&mut self, host: HostId) {
         if self.plan.changes_epochs && self.rng.random() {
@@ -64,6 +74,25 @@ impl World<'_> {
         }
     }
 
+    /// Takes an honest host's message. Once it has signed a hand-over, it must not help anyone to
+    /// rejoin the epoch that has ended.
+    pub(super) fn judge_closing(&mut self, host: HostId, message: &Message) -> Verdict {
+        let (epoch, certified) = (self.process(host).chain.epoch(), self.process(host).certified);
+        self.hosts[host].has_spoken = true;
+        match message {
+            Message::HandingOver(_) => self.hosts[host].closed = Some((epoch, certified)),
+            Message::Core(bytes) if self.hosts[host].closed.is_some_and(|it| it.0 == epoch) => {
+                let answers =
+                    matches!(Wire::decode(bytes), Ok(tidewater_ordering::Message::Answer { .. }));
+                return Promise::NoTwins.holds_if(!answers, || {
+                    format!("host {host} answers a challenge for epoch {epoch}, which it has ended")
+                });
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
     /// A running host has entered `epoch`.
     pub(super) fn enter(&mut self, host: HostId, epoch: Epoch) -> Verdict {
         let process = self.process(host);
@@ -72,14 +101,14 @@ impl World<'_> {
         for hand_over in process.chain.hand_overs() {
             let rival = |error| Promise::OneLog.broken(format!("host {host}: {error}"));
             if self.chain.follow(hand_over).map_err(rival)? {
-                self.begin_epoch();
+                self.begin_epoch()?;
             }
         }
         Ok(())
     }
 
     /// The first host has entered the latest epoch.
-    fn begin_epoch(&mut self) {
+    fn begin_epoch(&mut self) -> Verdict {
         let chain = self.chain.latest();
         tracing::info!(epoch = %chain.epoch(), seated = ?self.seated(), "begins");
         self.tally.add(Count::EpochChanges, 1);
@@ -91,7 +120,15 @@ impl World<'_> {
                     self.uploads.rekey(venue, new_key(decree.serial), &self.chain);
                     self.tally.add(Count::Rekeys, 1);
                 }
-                Order::Seat(_) => self.tally.add(Count::Seatings, 1),
+                Order::Seat(newcomer) => {
+                    Promise::Progress.holds_if(self.hosts[newcomer.index()].has_spoken, || {
+                        format!("validator {newcomer} is seated, and has never run")
+                    })?;
+                    if self.plan.traitors.keys().any(|liar| self.seated().contains(*liar)) {
+                        self.seated_at = Some(self.agenda.now());
+                    }
+                    self.tally.add(Count::Seatings, 1);
+                }
                 Order::Unseat(leaver) => {
                     self.waits.abandon(leaver);
                     self.tally.add(Count::Unseatings, 1);
@@ -101,5 +138,6 @@ impl World<'_> {
         }
         self.waits.keep_signed_in(&chain);
         self.upload_again();
+        Ok(())
     }
 }

@@ -87,6 +87,8 @@ pub(super) struct World<'a> {
     recovered_at: Option<Duration>,
     pub waits: Waits,
     longest_wait: Duration,
+    /// When the last epoch began that has a newcomer beside a liar.
+    seated_at: Option<Duration>,
     refusals: Refusals,
     pub gauges: Gauges,
     /// When honest validators asked for vertices, lately.
@@ -119,6 +121,7 @@ impl<'a> World<'a> {
             recovered_at: None,
             waits: Waits::default(),
             longest_wait: Duration::ZERO,
+            seated_at: None,
             refusals: Refusals::default(),
             gauges: Gauges::default(),
             fetches: Vec::new(),

@@ -19,10 +19,11 @@ impl World<'_> {
         to: Option<ValidatorId>,
         message: &Bytes,
     ) -> Verdict {
-        let message = &Message::open(message).1;
+        let (tag, message) = &Message::open(message);
         tracing::trace!(?to, "sends {:.400}", format!("{:?}", Message::decode(message)));
         if !self.hosts[host].is_honest() {
             if self.plan.protocol.preview.core
+                && *tag == Message::tag_in(&self.process(host).chain)
                 && let Ok(message) = Message::decode(message)
             {
                 let vertices = self.vertices_in(host, &message, Start::default());
@@ -45,6 +46,7 @@ impl World<'_> {
             self.cycles.carried(id, &batches, self.agenda.now());
         }
         self.count_cargo(to, &message);
+        self.judge_closing(host, &message)?;
         self.judge_signed(host, &message)
     }
 

@@ -314,9 +314,17 @@ impl Chain {
     }
 
     fn with(&self, terms: Arc<Terms>) -> Self {
-        let Self { id, genesis, accelerator, epochs, trusted, terms: _ } = self;
+        let Self { id, genesis, accelerator, epochs, trusted, terms: _, newest_version } = self;
         let (genesis, accelerator, epochs) = (genesis.clone(), accelerator.clone(), epochs.clone());
-        Self { id: *id, genesis, accelerator, epochs, trusted: trusted.clone(), terms }
+        Self {
+            id: *id,
+            genesis,
+            accelerator,
+            epochs,
+            trusted: trusted.clone(),
+            terms,
+            newest_version: *newest_version,
+        }
     }
 }
 

@@ -77,6 +77,7 @@ pub struct Chain {
     epochs: Arc<Known>,
     trusted: Arc<OnceLock<Digest>>,
     terms: Arc<Terms>,
+    newest_version: u32,
 }
 
 impl Chain {
@@ -89,7 +90,15 @@ impl Chain {
         let terms = Arc::new(Terms::first(id, &genesis));
         let epochs = Arc::new(Known::new(vec![terms.clone()]));
         let (accelerator, trusted) = (Arc::default(), Arc::default());
-        Ok(Self { id, genesis: Arc::new(genesis), accelerator, epochs, trusted, terms })
+        Ok(Self {
+            id,
+            genesis: Arc::new(genesis),
+            accelerator,
+            epochs,
+            trusted,
+            terms,
+            newest_version: crate::protocol::VERSION,
+        })
     }
 
     /// From now on, takes `accelerator`'s word that a signature is good. Only a test chain may: a
@@ -100,6 +109,18 @@ impl Chain {
         }
         self.accelerator.get_or_init(|| accelerator);
         Ok(())
+    }
+
+    /// Has this program pass for the next one, whose version has one more rule. Only a test chain
+    /// may, so that an upgrade can be rehearsed. Call it before any hand-over is followed.
+    pub fn rehearsing_next_version(self) -> Result<Self, NotATestChain> {
+        let newest_version = crate::protocol::VERSION + 1;
+        self.genesis.test.then_some(Self { newest_version, ..self }).ok_or(NotATestChain)
+    }
+
+    /// The highest version of the protocol that a decree can have this program run.
+    pub fn newest_version(&self) -> u32 {
+        self.newest_version
     }
 
     pub(crate) fn accelerator(&self) -> Option<&dyn Accelerator> {

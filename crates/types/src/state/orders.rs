@@ -114,6 +114,9 @@ impl CouncilState {
             Err("lists an asset whose name is not 1 to 64 bytes, or has a NUL")
         } else if decimals > MAX_DECIMALS {
             Err("lists an asset with more than 18 decimals")
+        } else if supply == 0 && self.test && self.charter.version > crate::protocol::VERSION {
+            // The one rule of `Chain::rehearsing_next_version`. No other program runs that version.
+            Err("lists an asset with no supply")
         } else if supply >= 1 << 63 {
             Err("lists a supply of 2^63 or more")
         } else if self.assets.iter().any(|other| other.name == name) {

@@ -344,3 +344,62 @@ fn a_header_of_epoch_0_outlives_every_key_and_retired_keys_anchor_nothing() {
     let path = Anchor::Path(tree.path(2));
     assert!(path.joins(&real.at(3), &base) && !path.joins(&forged.at(3), &base));
 }
+
+#[test]
+fn validators_can_hand_over_only_to_what_the_council_decreed() {
+    let council = Some(Council { threshold: 1, notice_s: 0, members: vec![key(100).public()] });
+    let chain = Chain::new(Genesis { council, ..chain("decreed", 7).genesis().clone() }).unwrap();
+    let base = Branch::default().grow(&chain, 3, 0).at(3);
+    let plan = |hand_over, leavers: &[u16], councillor| {
+        let orders = leavers.iter().map(|&id| Order::Unseat(ValidatorId(id))).collect();
+        let (deadline, (contributions, signatures)) = (base.time(), Default::default());
+        let mut decree = Decree {
+            chain: chain.id(),
+            serial: 1,
+            hand_over,
+            deadline,
+            orders,
+            contributions,
+            signatures,
+        };
+        decree.sign(0, &key(councillor));
+        Plan::online(&chain, base, Online { decree: decree.into(), leader: ValidatorId(0) })
+            .unwrap()
+    };
+    let (decreed, quorum) = (plan(chain.id(), &[6], 100), [0, 1, 2, 3, 6]);
+    let forgeries = [
+        plan(chain.id(), &[6], 101),
+        plan(Digest([1; 32]), &[6], 100),
+        Plan { charter: plan(chain.id(), &[5], 100).charter, ..decreed.clone() },
+        Plan { gives_up: true, ..decreed.clone() },
+        Plan { online: None, ..decreed.clone() },
+    ];
+    for forged in forgeries {
+        assert!(chain.follow(signed(&chain, forged.clone(), &quorum, &[])).is_err(), "{forged:?}");
+    }
+    assert!(chain.follow(signed(&chain, decreed.clone(), &quorum[1..], &[])).is_err());
+    assert_eq!(chain.follow(signed(&chain, decreed, &quorum, &[])), Ok(true));
+}
+
+#[test]
+fn a_hand_over_needs_an_honest_signer_who_stays() {
+    let council = Some(Council { threshold: 1, notice_s: 0, members: vec![key(100).public()] });
+    let chain = Chain::new(Genesis { council, ..chain("shrunk", 10).genesis().clone() }).unwrap();
+    let base = Branch::default().grow(&chain, 3, 0).at(3);
+    let orders = (0..6).map(|id| Order::Unseat(ValidatorId(id))).collect();
+    let (deadline, (contributions, signatures)) = (base.time(), Default::default());
+    let mut decree = Decree {
+        chain: chain.id(),
+        serial: 1,
+        hand_over: chain.id(),
+        deadline,
+        orders,
+        contributions,
+        signatures,
+    };
+    decree.sign(0, &key(100));
+    let plan = Plan::online(&chain, base, Online { decree: decree.into(), leader: ValidatorId(0) })
+        .unwrap();
+    assert!(chain.follow(signed(&chain, plan.clone(), &[0, 1, 2, 3, 4, 5, 6], &[])).is_err());
+    assert_eq!(chain.follow(signed(&chain, plan, &[1, 2, 3, 4, 5, 6, 7], &[])), Ok(true));
+}

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_types::protocol::NEWEST_VERSION;
 use tidewater_types::state::{CouncilState, Pending};
 use tidewater_types::{
     Chain, Charter, Committee, Decree, Digest, HandOver, Header, Height, Online, Plan, Signature,
@@ -151,7 +150,7 @@ impl Closing {
 
 /// Says why this program could not run the `next` charter.
 fn check_can_run(chain: &Chain, next: &Charter) -> Result<(), String> {
-    if next.version > NEWEST_VERSION {
+    if next.version > chain.newest_version() {
         return Err(format!("it needs a program that has protocol {}", next.version));
     }
     chain.protocol_under(next).map(drop).map_err(|flaw| flaw.to_string())

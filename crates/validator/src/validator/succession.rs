@@ -6,7 +6,6 @@
 use std::sync::Arc;
 
 use tidewater_ordering::Standing;
-use tidewater_types::protocol::NEWEST_VERSION;
 use tidewater_types::state::CouncilState;
 use tidewater_types::{Batch, Chain, Domain, Height, Roster, ValidatorId, Verified, Wire};
 
@@ -158,7 +157,7 @@ impl Validator {
         if later.any(|hand_over| hand_over.plan.online.is_none()) {
             Some(Effect::EpochEnded)
         } else {
-            (version > NEWEST_VERSION).then_some(Effect::UpgradeNeeded(version))
+            (version > chain.newest_version()).then_some(Effect::UpgradeNeeded(version))
         }
     }
 

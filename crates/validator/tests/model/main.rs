@@ -9,6 +9,7 @@
 //! ```
 
 mod coming_back;
+mod epochs;
 mod history;
 mod keeping;
 mod order;

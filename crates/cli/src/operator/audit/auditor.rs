@@ -87,6 +87,12 @@ impl<'a> Auditor<'a> {
 
     fn replay(&mut self, record: &HeightRecord) -> Result<(), String> {
         let chain = self.chain.place(record.header()).map_err(|why| why.to_string())?;
+        if chain.version() > chain.newest_version() {
+            return Err(format!(
+                "protocol {} begins, and only a later program can audit it",
+                chain.version()
+            ));
+        }
         self.state.enter_epoch(&chain);
         if let Err((index, error)) = Batch::verify_all(&record.batches, &chain) {
             return Err(format!("batch {} is false: {error}", record.batches[index].digest()));

@@ -1,0 +1,43 @@
+//! The council changes the chain under load.
+
+use serde_json::{Value, json};
+
+use crate::{Bench, count, list};
+
+fn column<'a>(rows: &'a Value, key: &str) -> Vec<&'a Value> {
+    list(rows).iter().map(|row| &row[key]).collect()
+}
+
+#[test]
+fn five_changes_fail_no_cycle_even_while_f_validators_are_down() {
+    for name in ["epochs", "epochs-crash"] {
+        let report = Bench::generated(name, 12).passes(&[]);
+        assert_eq!(column(&report["decrees"], "outcome"), ["ok"; 7]);
+        let committees = column(&report["epochs"], "validators");
+        assert_eq!((committees.len(), &list(committees[5])[5..]), (6, list(&json!([7, 8]))));
+    }
+}
+
+#[test]
+fn the_next_program_keeps_the_old_rule_until_the_version_is_raised() {
+    let report = Bench::generated("upgrade", 24).passes(&[]);
+    assert_eq!(column(&report["decrees"], "outcome"), ["ok", "ok", "bad_orders"]);
+    assert_eq!(column(&report["epochs"], "protocol_version"), [10, 11]);
+}
+
+/// The lab warns unless the new key pays the thief's first id, and its replay checks every key.
+#[test]
+fn a_new_key_pays_an_id_that_a_thief_has_used() {
+    let scenario = r#"
+        validators = 4
+        preview = ["core"]
+        pests = [{ kind = "thief" }]
+        decrees = [{ at_s = 4, orders = [{ suspend = 59 }, { rekey = 59 }] }]
+    "#;
+    let line = |at_ms| format!("{}\n", json!({"at_ms": at_ms, "venue": 0, "txs": [{"noop": {}}]}));
+    let trace = String::from_iter((0..8000).step_by(100).map(line));
+    let bench = Bench::generated("standard", 1).with("scenario.toml", scenario);
+    let report = bench.with("trace.jsonl", &trace).passes(&[]);
+    assert_eq!(list(&report["epochs"]).len(), 2);
+    assert!(count(&report["pests"]["thief"]["receipts"]) > 0, "{}", report["pests"]);
+}
