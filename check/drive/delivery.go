@@ -24,7 +24,7 @@ func (d *driver) sign(b wire.Batch, life time.Duration) *wire.Batch {
 	d.awaitVenues()
 	b.Chain, b.IsProtocol9, b.Deadline = d.verifier.Chain, d.runsRelease(), wire.Deadline{}
 	if life != forever || b.IsProtocol9 || len(b.Cosigners) > 0 {
-		setbacks := max(d.setbacks.Load(), uint64(len(d.verifier.HandOvers()))<<32)
+		setbacks := max(d.setbacks.Load(), d.verifier.FewestSetbacks())
 		b.Deadline = wire.Deadline{Set: true, Time: wire.Time{Setbacks: setbacks, Ms: uint64(time.Now().Add(life).UnixMilli())}}
 	}
 	var keys []ed25519.PrivateKey

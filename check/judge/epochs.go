@@ -49,7 +49,7 @@ func (t *trial) isLost(h wire.Header) bool {
 // standing is the height of the log whose state a header has. The heights that a drained hand-over
 // drops are empty, so they have that of its base.
 func (t *trial) standing(epoch, height uint64) uint64 {
-	if all := t.verifier.HandOvers(); epoch < uint64(len(all)) {
+	if all := t.verifier.HandOvers(); epoch < uint64(len(all)) && all[epoch].Online == nil {
 		return min(height, all[epoch].Base.Height)
 	}
 	return height
@@ -73,5 +73,6 @@ func (t *trial) admitGivenUp(s *Seen, h wire.Header) {
 // mayBeOfDroppedHeight says whether a reply that names no height came between an epoch's base and its end.
 func (t *trial) mayBeOfDroppedHeight(s *Seen) bool {
 	epoch, all := t.epochAt(s), t.verifier.HandOvers()
-	return epoch < uint64(len(all)) && s.End >= time.UnixMilli(int64(all[epoch].Base.Timestamp)).Sub(t.Started)
+	return epoch < uint64(len(all)) && all[epoch].Online == nil &&
+		s.End >= time.UnixMilli(int64(all[epoch].Base.Timestamp)).Sub(t.Started)
 }

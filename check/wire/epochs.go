@@ -102,6 +102,12 @@ func (v *Verifier) HandOvers() []*HandOver {
 	return v.handOvers
 }
 
+// FewestSetbacks is the fewest that a header of the latest epoch has.
+func (v *Verifier) FewestSetbacks() uint64 {
+	latest, _ := v.epoch(uint64(len(v.HandOvers())))
+	return latest.setbacks
+}
+
 // epoch is what a header is verified against.
 type epoch struct {
 	id       Digest
