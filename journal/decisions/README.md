@@ -152,6 +152,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 108 | [The next core ends a term when its proofs stop](108-ending-a-barren-term-sooner.md) | A validator wishes when its lock has not risen for `T/2` and half a lap. A new term is spared for `T/4`, `T` doubles at every brief term after the first two, and a chain of anchors goes on until a rival's is proved. | on test chains |
 | 114 | [A term of the next core opens on a quorum, and its timeout is shared](114-a-term-opens-on-a-quorum.md) | The lot and every timer run from when a quorum is in the term. Vertices carry their author's `T`, which doubles quickly only while some validator looks slow. | on test chains |
 | 115 | [Pipelined rounds are a preview, and receipts on locks are only reserved](115-pipelined-rounds.md) | The preview `pipeline` keeps two rounds in flight, and one while CPU is short. A stripe still needs `2f + 1` acknowledgements. Receipts on locks have room in the format, and are not built. | on test chains |
+| 121 | [An epoch ends in the ledger, and only the core starts again](121-changing-the-epoch-while-the-chain-runs.md) | A quorum's `ready` notes end an epoch. Validators sign the hand-over, and start a new core in the same process, with the same links, log, time and queued batches. | in force |
 | 021 | [How many anchors, and which](021-anchor-schedule.md) | Each round has four anchors, drawn from the best placed third of the validators. | superseded by [047](047-lineups.md) |
 | 023 | [The first second of a fault](023-the-first-second-of-a-fault.md) | Validators shun peers that make them fetch, to shorten the first second of a fault. | superseded by [038](038-doubts.md) |
 | 044 | [A bench of anchors, and one deadline](044-the-bench.md) | A small bench of anchors keeps its seats until they fail, and a round has one deadline. | superseded by [047](047-lineups.md) |

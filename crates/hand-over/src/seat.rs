@@ -56,7 +56,7 @@ impl Seat<'_> {
             return Err(Refusal::Sealed(plan));
         }
         let (last, _) = self.replay(&folder, Height(u64::MAX), &Heights::default())?;
-        let problem = folder.undrained(&last)?.map(|why| why.to_string());
+        let problem = self.undrained(&folder, &last)?;
         Ok(Report {
             validator: self.options.validator,
             previous: self.chain().epoch_id(),
@@ -107,6 +107,20 @@ impl Seat<'_> {
         Ok(gives_up)
     }
 
+    /// A validator whose ledger has ended the epoch may have signed its online hand-over, of which
+    /// this one would be a rival.
+    fn undrained(
+        &self,
+        folder: &Stopped,
+        at: &Replayed<Execution>,
+    ) -> Result<Option<String>, Refusal> {
+        let council = at.execution.council().filter(|it| it.hand_over == self.chain().epoch_id());
+        if council.is_some_and(|council| council.closing_decree().is_some()) {
+            return Ok(Some("a decree has ended the epoch, and the next may have begun".into()));
+        }
+        Ok(folder.undrained(at)?.map(|why| why.to_string()))
+    }
+
     fn judge(&self, proposal: &Proposal) -> Result<(Stopped, Option<Height>), Refusal> {
         let (plan, validator) = (proposal.plan(), self.options.validator);
         let ending = proposal.check(&self.chain())?;
@@ -124,8 +138,8 @@ impl Seat<'_> {
             if let Some(height) = lost.max(logged) {
                 return Err(Refusal::WouldGiveUp { validator, height });
             }
-            if let Some(why) = folder.undrained(&at)? {
-                return Err(Refusal::NotDrained { validator, problem: why.to_string() });
+            if let Some(problem) = self.undrained(&folder, &at)? {
+                return Err(Refusal::NotDrained { validator, problem });
             }
             let height = at.record.map(|record| record.height()).unwrap_or_default();
             if height != plan.base.height {

@@ -2,6 +2,7 @@
 //! release's folders, on real processes.
 
 mod converting;
+mod decrees;
 mod giving_up;
 mod network;
 mod paths;

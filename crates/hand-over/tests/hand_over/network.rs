@@ -11,11 +11,11 @@ use tidewater_hand_over::{Applied, Consent, Draft, Proposal, Refusal, Report, Se
 use tidewater_ledger::State;
 use tidewater_store::{Disk, Options, Retention, SimulatedDisk, StoreError, initialise};
 use tidewater_types::{
-    Batch, BatchTerms, Chain, Genesis, Height, HeightRecord, Nonce, Preview, Protocol, SecretKey,
-    Timestamp, Transaction, ValidatorEntry, ValidatorId, VenueId, Verified,
+    Batch, BatchTerms, Chain, Council, Genesis, Height, HeightRecord, Nonce, Preview, Protocol,
+    SecretKey, Timestamp, Transaction, ValidatorEntry, ValidatorId, VenueId, Verified, Wire,
 };
 use tidewater_validator::{
-    Config, Effect, Now, Output, Status, Store, Tuning, Validator, Witness, serve,
+    Config, Effect, Message, Now, Output, Status, Store, Tuning, Validator, Witness, serve,
 };
 
 const TICK_MS: u64 = 10;
@@ -44,11 +44,16 @@ const VENUE: u16 = 255;
 impl Network {
     /// All its validators are running.
     pub fn of(size: u16, preview: Preview, seed: u64) -> Self {
+        Self::with_council(None, size, preview, seed)
+    }
+
+    pub fn with_council(council: Option<Council>, size: u16, preview: Preview, seed: u64) -> Self {
         let entry =
             |id| ValidatorEntry { key: key(id).public(), address: "".into(), api: "".into() };
         let genesis = Genesis {
             name: "hand-overs".into(),
             test: true,
+            council,
             open_quota: 0,
             assets: vec!["USD".into()],
             venues: vec![key(VENUE).public()],
@@ -289,6 +294,9 @@ impl Network {
         let (validator, store) = self.running.get_mut(&id).unwrap();
         match effect {
             Effect::Send(to, message) => self.in_flight.push((id, to.0, message)),
+            // So no online hand-over is ever completed.
+            Effect::Broadcast(it, _)
+                if matches!(Message::decode(&it), Ok(Message::HandingOver(_))) => {}
             Effect::Broadcast(message, _) => {
                 self.in_flight
                     .extend((0..self.disks.len() as u16).map(|to| (id, to, message.clone())));

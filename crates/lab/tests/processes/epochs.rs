@@ -41,3 +41,17 @@ fn a_new_key_pays_an_id_that_a_thief_has_used() {
     assert_eq!(list(&report["epochs"]).len(), 2);
     assert!(count(&report["pests"]["thief"]["receipts"]) > 0, "{}", report["pests"]);
 }
+
+#[test]
+fn a_validator_that_keeps_the_old_program_stops_at_the_new_version() {
+    let scenario = r#"
+        validators = 4
+        preview = ["core"]
+        faults = [{ at_s = 0, action = "upgrade", validators = [0, 1, 2] }]
+        decrees = [{ at_s = 1, orders = [{ version = 11 }] }]
+    "#;
+    let bench = Bench::generated("standard", 4).with("scenario.toml", scenario);
+    let output = bench.command(&["--patience-s=10"]).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains("start a later program"), "{said}");
+}
