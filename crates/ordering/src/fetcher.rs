@@ -17,11 +17,10 @@ use tidewater_types::{ValidatorId, ValidatorSet};
 
 use crate::message::MAX_ASKED;
 use crate::pacemaker::Wait;
+use crate::tuning::URGENT_COPIES;
 use crate::{Config, Name, Params, Want};
 
 pub(crate) const MAX_WANTED: usize = 8 * MAX_ASKED;
-/// So many honest holders are asked for what is urgent, on average, if `f` of the claimants lie.
-const URGENT_COPIES: usize = 8;
 
 /// Something that is missing, and the anchor that needs it, if any.
 pub(crate) type Need = (Want, Option<Name>);

@@ -21,6 +21,8 @@ pub(crate) const MAX_BACKOFF: u8 = 6;
 /// Liars win this many lots in a row once in 6,561 tries. So after as many brief terms `T` doubles
 /// although no validator looks slow.
 pub(crate) const UNLIKELY_RUN: u32 = 8;
+/// So many honest holders are asked for what is urgent, on average, if `f` of the claimants lie.
+pub(crate) const URGENT_COPIES: usize = 8;
 /// The most bytes of a peer's unused anchors to keep, and of one answer to it.
 pub(crate) const PEER_BYTES: usize = 512 << 10;
 
