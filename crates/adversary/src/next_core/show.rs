@@ -121,13 +121,13 @@ pub(super) struct Ride {
 
 impl Ride {
     fn next(&mut self, round: Round, pen: &Pen, view: &View) -> Duration {
-        let timeout = pen.epoch.params.timeout;
+        let (timeout, depth) = (pen.epoch.params.timeout, pen.epoch.params.depth);
         self.delay = if std::mem::replace(&mut self.term, view.term) != view.term {
-            timeout / 4
-        } else if view.most_wishes_since(round - 2) > pen.epoch.committee().size() / 8 {
+            timeout / (3 + depth as u32)
+        } else if view.most_wishes_since(round - 2 * depth) > pen.epoch.committee().size() / 8 {
             self.delay.saturating_sub(timeout / 75)
         } else {
-            self.delay + timeout / 375
+            self.delay + timeout / 375 / depth as u32
         };
         self.delay
     }
