@@ -17,7 +17,6 @@ use super::plan::{Plan, Traitor};
 /// The targets on `internet`, in which the longest wait is about 19 or 28 times the longest delay.
 /// The second is for liars who split slots, sign twins or come mixed.
 const TARGETS: (Duration, Duration) = (Duration::from_millis(3000), Duration::from_millis(4500));
-const TARGET_UNDER_A_LYING_LEADER: Duration = Duration::from_millis(2600);
 /// The protocol's own timers do not shrink on a faster network.
 const LEAST_DELAY: Duration = Duration::from_millis(100);
 /// At 150 validators the target is 800 MB, of which the ledger and the process take some 440.
@@ -44,13 +43,6 @@ impl Bounds {
     /// What a wait may grow by for each lying leader that follows another during it. No lot can
     /// keep liars from winning several times in a row.
     pub const FOR_A_FURTHER_LYING_LEADER: Duration = Duration::from_secs(2);
-
-    /// The bound on a wait during which a liar leads. Its timeout is the same on any network, so
-    /// this gives back some of what a quick one took off the target, and never more.
-    pub(super) fn wait_under_a_liar(&self, is_replaced: bool) -> Duration {
-        let replacing = if is_replaced { Duration::from_secs(1) } else { Duration::ZERO };
-        (self.wait + replacing).clamp(TARGET_UNDER_A_LYING_LEADER, TARGETS.0).max(self.wait)
-    }
 
     /// What the project's targets come to on this plan's network, against its traitors.
     pub fn of(plan: &Plan) -> Self {

@@ -1,4 +1,4 @@
-//! The terms of lying leaders, which alone may make a wait exceed its bound.
+//! Runs of lying leaders, which alone may make a wait exceed its bound.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -8,30 +8,16 @@ use tidewater_validator::Status;
 
 use super::World;
 use crate::bounds::Bounds;
-use crate::plan::Traitor;
 
-/// A term that a traitor led, by one honest validator's clock.
-pub(super) struct LyingTerm {
-    /// It ends at `Duration::MAX` while its leader sits.
-    span: Range<Duration>,
-    follows_a_traitor: bool,
-    /// False if its leader could only crash.
-    could_lie: bool,
-}
-
-/// How long a wait may last, if it spans these times.
-pub(super) fn allowed(bounds: Bounds, wait: Range<Duration>, terms: &[LyingTerm]) -> Duration {
-    let (mut first, mut further) = (bounds.wait, Duration::ZERO);
-    for LyingTerm { span, follows_a_traitor, could_lie } in terms {
-        let took = span.end.min(wait.end).saturating_sub(span.start.max(wait.start));
-        if *could_lie && !took.is_zero() {
-            first = first.max(bounds.wait_under_a_liar(wait.contains(&span.end)));
-        }
-        if *follows_a_traitor {
-            further += took.min(Bounds::FOR_A_FURTHER_LYING_LEADER);
-        }
-    }
-    first + further
+/// How long a wait may last. Each of the terms excuses no more than the part of it that it took.
+pub(super) fn allowed(
+    bounds: Bounds,
+    wait: Range<Duration>,
+    terms: &[Range<Duration>],
+) -> Duration {
+    let took =
+        terms.iter().map(|term| term.end.min(wait.end).saturating_sub(term.start.max(wait.start)));
+    bounds.wait + took.map(|took| took.min(Bounds::FOR_A_FURTHER_LYING_LEADER)).sum::<Duration>()
 }
 
 /// A validator's last terms, each with its leader and how long ago it ended.
@@ -43,24 +29,23 @@ fn terms_of(status: &Status) -> Vec<(u64, Option<ValidatorId>, Option<Duration>)
 }
 
 impl World<'_> {
-    /// The witness's terms in which an honest validator followed a traitor. One counts only if no
-    /// honest validator won its lot, so that a term which liars have stolen or spoilt excuses nothing.
-    pub(super) fn lying_terms(&self, witness: ValidatorId) -> Vec<LyingTerm> {
+    /// When the witness was in each term whose leader, in some honest validator's eyes, was a
+    /// traitor after a traitor. One counts only if no honest validator won its lot, so that a term
+    /// which liars have stolen or spoilt excuses nothing.
+    pub(super) fn lying_terms(&self, witness: ValidatorId) -> Vec<Range<Duration>> {
         let Some(process) = &self.hosts[witness.index()].process else { return Vec::new() };
         let running = self.honest().filter_map(|host| host.process.as_ref());
         let accounts = Vec::from_iter(running.flat_map(|it| terms_of(&it.validator.status())));
+        let is_traitor = |id| self.plan.traitors.contains_key(&id);
         let (mut lying, mut began, mut follows_a_traitor) = (Vec::new(), Duration::ZERO, false);
         for (term, _, ago) in terms_of(&process.validator.status()) {
             let mut leaders = accounts.iter().filter(|it| it.0 == term).filter_map(|it| it.1);
-            let traitor = leaders.find_map(|leader| self.plan.traitors.get(&leader));
+            let is_lying = leaders.any(is_traitor);
             let ended = ago.map_or(Duration::MAX, |ago| self.agenda.now().saturating_sub(ago));
-            if let Some(kind) = traitor
-                && self.plan.traitors.contains_key(&self.plan.winner_of(term))
-            {
-                let could_lie = *kind != Traitor::Mortal;
-                lying.push(LyingTerm { span: began..ended, follows_a_traitor, could_lie });
+            if follows_a_traitor && is_lying && is_traitor(self.plan.winner_of(term)) {
+                lying.push(began..ended);
             }
-            (began, follows_a_traitor) = (ended, traitor.is_some());
+            (began, follows_a_traitor) = (ended, is_lying);
         }
         lying
     }
