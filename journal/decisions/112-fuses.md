@@ -47,6 +47,16 @@ scripts/rate_run.py target/release w 0
 The ordering threads take 17 of the 32 cores, and the cipher made no difference there that we could measure. Their profile at 64 validators is flat: the kernel 28%, signatures 16%, allocation 6%, the cipher 4%.
 Building curve25519-dalek for AVX-512 would save a real chain 0.01 of a core, by the study's figures, and these runs nothing. It needs a flag for the whole build, and was left out.
 
+[Three diagnoses](../designs/rate_trials_2.patch) followed, on seed 9101 for 27 s, one run each:
+
+| | Cycle p50 / p99, ms | Rounds a second |
+| --- | --- | ---: |
+| Only the log is synced. The machine waited 60 s for its host. | 782 / 1,025 | 7.9 |
+| The log is written every 15 ms, ahead of its sync | 789 / 1,025 | 7.8 |
+| The data is in memory | 832 / 990 | 7.0 |
+
+**So the disk no longer seems to be the limit,** and the one run of 851 had misled us. Rounds a second differ more between runs than between these ways. Where the lot places the leader is our guess, and was not tested.
+
 ## What the first design lacked
 [The study of the hardware's limits](../reviews/findings/roofline.md) called these files tokens.
 - **Empty files are all alike,** and those of one start share a time of birth, since that moves in steps of milliseconds. A restore that tracks renames would give a surviving one the name of a destroyed one.

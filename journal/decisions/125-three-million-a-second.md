@@ -1,4 +1,4 @@
-# Three million a second, on four validators of two cores
+# Towards three million a second, on four validators of two cores
 
 **State:** in force
 **Area:** ledger
@@ -55,3 +55,13 @@ The floor of 118 is for one of 150 validators. One of four also takes half of ev
 Offered 6 million for 9 s, that build committed 1.96, and the API's workers took 413 ns a transaction, where 10 is usual.
 The API kept 2 MiB of heights in memory, which at this rate is one. A request that missed a height decoded all of it from the disk, at its venue's cost, and so missed the next ones too.
 It now keeps the last 16, within 16 MiB for each Gbit/s of uplink.
+
+[A second build](../designs/rate_trials_2.patch) had everything as it now is. These took turns at 3 million, on seeds 9200 to 9202.
+
+| | Committed, millions a second | Cycle p99, s | The API's workers, ns |
+| --- | --- | --- | --- |
+| 2 MiB of heights | 2.61, 2.32, 2.80 | 9.6, 10.2, 5.7 | 78, 71, 33 |
+| **The last 16** | **2.67, 2.77, 2.71** | 6.6, 4.4, 8.5 | 8, 9, 3 or less |
+
+That saves the CPU, but its gain in rate and wait is within the noise. **So all three targets are missed.** Offered 6 million, it committed 2.04, with the workers at 130 ns.
+We had guessed that they were the whole of that fall. The rest has not been traced.

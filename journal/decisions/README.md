@@ -78,7 +78,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 116 | [Each venue gets a salted leaf at every height](116-privacy-between-venues.md) | A private height commits to one salted view for every venue, and blinds every venue's nonces afresh. A venue reads an account through a question that all validators answer. An open chain keeps every byte. | on test chains |
 | 117 | [Guessing that a credit covers it](117-guessing-that-a-credit-covers-it.md) | Speculation guesses that an account which its window credits is not short, and a window runs in order unless guessing has lately paid. | in force |
 | 123 | [A cycle's slices join in the ledger](123-slices-join-in-the-ledger.md) | No batch grows. The ledger nets as one all the chained nets that commit back to back, and coded parcels order such a cycle whole. | in force |
-| 125 | [Three million a second, on four validators of two cores](125-three-million-a-second.md) | A checkpoint keeps an undo log, packets are sealed with AES-GCM, the API keeps the last second's heights, and the limits that bound the rate follow from `uplink_mbit`. | in force |
+| 125 | [Towards three million a second, on four validators of two cores](125-three-million-a-second.md) | A checkpoint keeps an undo log, packets are sealed with AES-GCM, the API keeps the last second's heights, and the limits that bound the rate follow from `uplink_mbit`. | in force |
 
 ## Links
 

@@ -20,6 +20,9 @@ And each client made ten health checks a second, which by arithmetic is all the 
 With them, 2 requests found a validator unreachable, where 72,609 had. That run had a p99 of 79 s. In a repeat, the machine gave the API's thread a tenth of a core, so checks timed out, and it spent that on new handshakes.
 It also broke the lab's bound on memory, 206 MB for 187, which now counts the venues' connections.
 
+On a quiet machine, seven validators of two cores then ran **2,000 venues, 250 million accounts in ranges and 200,000 tx/s** for 55 s, on `internet` with `--preview core,parcels`, TLS and a real chain's signature checks.
+That one run passed, and committed 203,000 a second in 2.9 GB. Its cycles had a p50 of 736 ms and a **p99 of 1,570, where the target is 1,000.** Small venues' p99 was 803.
+
 The lab holds a socket for each venue and validator, and our limit was 20,000. So 2,000 venues with 150 validators were not run.
 
 ## 250 million distinct balances
