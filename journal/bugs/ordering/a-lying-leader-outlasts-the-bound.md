@@ -20,4 +20,4 @@ In that seed four brief terms had gone before, and rounds took two beats, so `T`
 A `T` that falls below its base while commits are quick would mend the cause. It was not tried.
 
 ## The test
-`one_lying_leader_keeps_a_payment_within_the_bound_soon_after_a_slow_spell`, in the ordering crate, is expected to fail.
+`one_lying_leader_keeps_a_stall_within_the_bound_soon_after_a_slow_spell`, in the ordering crate, is expected to fail.

@@ -363,17 +363,18 @@ fn pipelined_rounds_give_way_while_cpu_is_short() {
 /// The simulator allows 1.89 s on a network as quick as this one.
 #[test]
 #[should_panic(expected = "known issue a-lying-leader-outlasts-the-bound")]
-fn one_lying_leader_keeps_a_payment_within_the_bound_soon_after_a_slow_spell() {
+fn one_lying_leader_keeps_a_stall_within_the_bound_soon_after_a_slow_spell() {
     let (mut world, _) = warm(7, 1);
     (1..=2)
         .for_each(|at| world.nodes[at].liar = Some(Liar::new(Lie::Abstain, ValidatorSet::EMPTY)));
     world.nodes[6].distance = ms(2000);
     world.run(30_000);
     world.nodes[6].distance = ms(1);
-    (1..=2).for_each(|at| world.nodes[at].liar = None);
+    // Hiding from nobody is honest.
+    (1..=2).for_each(|at| world.nodes[at].liar = Some(Liar::new(Lie::Hide, ValidatorSet::EMPTY)));
     world.run(6000);
     let leader = world.status(1).leader.unwrap().index();
     world.nodes[leader].liar = Some(Liar::new(Lie::Twins, (1..5).map(id).collect()));
-    let took = time_payment(&mut world, 1);
-    assert!(took < 1890, "known issue a-lying-leader-outlasts-the-bound: {took} ms");
+    let (timeout, took) = (world.status(1).timeout, longest_stall(&mut world, 30_000));
+    assert!(took < 1890, "known issue a-lying-leader-outlasts-the-bound: {took} ms, {timeout:?}");
 }
