@@ -34,6 +34,8 @@ Only the last option of each row was built, unless a figure is given.
 
 After those, 300 seeds at 4 to 10 validators made 833 changes, and 100 seeds with coded parcels made 357, with no violation.
 The rehearsal in the manual found one more: `verify` checked an old receipt's batch against the venue's newest key.
+Timing a gateway found another. With coded parcels, its first cycle after a change that it had idled through took 12 s, since its pieces were
+signed for the old epoch. It now asks a carrier that refuses one for hand-overs, and takes 0.3 s.
 
 ## What a change costs
 One run of each, with 16 validators on the `world` network at 4,000 transactions a second for 60 s. The machine was overloaded, so the figures are rough. None was run at 150.

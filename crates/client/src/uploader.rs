@@ -7,17 +7,18 @@ use std::future::ready;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tidewater_parcels::{Sender, Shipment};
-use tidewater_types::api::Signer;
+use tidewater_types::api::{Code, Signer};
 use tidewater_types::{Batch, Chain, ValidatorId, VenueId};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout};
 
-use crate::Client;
 use crate::client::Shared;
 use crate::window::SPAN;
+use crate::{Client, Fault};
 
 /// This much may always be in flight. It is about the pieces of one stripe.
 const LEAST_FLIGHT_BYTES: usize = 512 << 10;
@@ -36,6 +37,20 @@ impl Client {
         let is_own = batches.iter().all(|batch| batch.signers().contains(venue));
         (self.chain().latest().protocol().preview.parcels && via.is_empty() && is_own)
             .then_some(venue)
+    }
+
+    /// A piece that was signed for an ended epoch is refused as false. Its carrier can then show the
+    /// new epoch, long before the parcel would time out.
+    async fn hand_piece(&self, carrier: ValidatorId, piece: Bytes) -> Result<(), Fault> {
+        let remote = self.validator(carrier);
+        let taken = remote.hand_piece(piece).await;
+        if matches!(&taken, Err(Fault::Refused(why)) if why.code == Code::BadRequest)
+            && remote.follow_epochs().await.is_ok()
+            && let Some(uploader) = self.0.uploader.get()
+        {
+            uploader.submit(Vec::new(), carrier, self);
+        }
+        taken
     }
 
     /// The uploader of the venue that [`Client::coder_of`] gave.
@@ -122,7 +137,7 @@ impl Flight {
         self.landings.push(landing);
         // A piece that fails is not sent again. The coding has some to spare, and a timeout.
         tokio::spawn(async move {
-            let post = async |(carrier, piece)| client.validator(carrier).hand_piece(piece).await;
+            let post = async |(carrier, piece)| client.hand_piece(carrier, piece).await;
             let mut posts = FuturesUnordered::from_iter(shipment.pieces.into_iter().map(post));
             // The rest may be dark, and must not hold up the next stripe.
             let enough = posts.len().div_ceil(3);
