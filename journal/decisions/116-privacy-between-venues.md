@@ -49,6 +49,8 @@ A question is answered by every validator's execution thread, and a page takes a
 
 The Go check's ledger makes the seed, the salts and every view again, on half of the differential's histories and under `-private`. It takes answers to questions from the log. It was written beside the Rust, so it finds slips and is no independent reading of the formats.
 
+An independent check, as a venue, got nothing from 37 routes. But with a mandate on one account it found the exact balance of that account's funder, from three batches of `settle`s that moved nothing. That is not mended: the holder could draw that money, and a failure must name each short account. The manual now lists it.
+
 Running the gateway's tests on a private chain found that a directory failed once its accounts lay in two pages.
 
 **A wrong guess.** We put a height's secrets at the head of its ordering state, and took that for opaque. The first run killed every validator at its first payment, since ordering reads its state back from certified heights.
