@@ -74,9 +74,12 @@ impl Member {
         chain.venue_key(venue).map(|_| Self { party, until: None })
     }
 
-    /// Whether its venue's key has changed since the epoch it was `known_in`.
+    /// Whether it is no longer an auditor, or its venue's key has changed since it was `known_in`.
     pub fn is_revoked(&self, known_in: Epoch, chain: &Chain) -> bool {
         let (then, now) = (chain.in_epoch(known_in).expect("it was known"), chain.latest());
+        if let Party::Auditor(key) = self.party {
+            return now.charter().auditors.iter().all(|auditor| auditor.key.to_bytes() != key);
+        }
         self.party.venue().is_some_and(|venue| then.venue_key(venue) != now.venue_key(venue))
     }
 }

@@ -228,7 +228,8 @@ async fn books_go_on_when_a_chain_becomes_private_and_a_revoked_auditor_reads_no
     begin_epoch(2, r#"{"auditors": 0}"#);
     let height = desk.json(&format!("account 0 {}", key(0)))["height"].as_u64();
     desk.until_everyone_has(height.unwrap()).await;
-    assert_eq!(status().await, 403);
+    // The connection itself is refused, so this holds of every route, and of an open chain too.
+    assert_eq!(status().await, 401);
     desk.write("orders.jsonl", r#"{"set": {"private": 0}}"#);
     assert!(!desk.run("council draft orders.jsonl --out reopen").0);
 }
