@@ -126,7 +126,7 @@ async fn serve(
     options: Options,
     format: Format,
 ) -> Result<Response, Refusal> {
-    let started = Instant::now();
+    let (started, epoch) = (Instant::now(), api.node.chain().latest().epoch());
     let deadline = started + millis("wait_ms", options.wait_ms, MAX_WAIT_MS)?;
     let (place, quota) = (api.quota.hold(Pool::LogStreams, 1)?, api.quota.clone());
     // A height can be larger than any request.
@@ -139,6 +139,10 @@ async fn serve(
         let _place = place;
         while started.elapsed() < STREAM_TIME {
             let first = cursor.next(deadline, Format::Binary).await?.ok()?;
+            // A new epoch may have revoked the caller's key, which only a new request checks.
+            if cursor.api.node.chain().latest().epoch() != epoch {
+                break;
+            }
             chunks.send_frame(first.and_the_rest(cursor.api.clone())).await?;
         }
         Some(())

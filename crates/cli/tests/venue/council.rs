@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tidewater_cli::testnet::{Founding, LocalNetwork};
-use tidewater_client::{Client, Cycle, Observation, Observer, Options, Sender};
+use tidewater_client::{Client, Cycle, LogStart, Observation, Observer, Options, Sender};
 use tidewater_node::NodeConfig;
 use tidewater_types::api::{CouncilRead, Progress, Reply, ReplyEncoder};
 use tidewater_types::{
@@ -283,4 +283,18 @@ async fn a_venue_that_codes_pieces_for_an_ended_epoch_does_not_wait_in_vain() {
     let sender = Sender::new(unaware, VenueId(1), testnet.venue_key(VenueId(1)), Nonce(0)).unwrap();
     sender.settle(Cycle::new(vec![Transaction::Noop {}])).unwrap().await.unwrap();
     assert_eq!(vain.0.load(Relaxed), 0);
+}
+
+#[tokio::test]
+async fn a_stream_of_the_log_ends_with_the_epoch_whose_keys_opened_it() {
+    let desk = Desk::with_council_previewing(Preview::CORE).await;
+    desk.approve("decree", r#"{"set": {"notice_s": 1}}"#);
+    let client = Client::unsurveyed(desk.network.testnet.chain().clone(), Options::default());
+    let (validator, start) =
+        (client.unwrap().validator(ValidatorId(0)), LogStart::Height(tidewater_types::Height(1)));
+    let mut log = validator.log(start, std::time::Duration::from_secs(30)).await.unwrap();
+    desk.hand_in("decree.0 decree.2", 1);
+    while let Some(record) = log.next().await.unwrap() {
+        assert_eq!(record.header().epoch().0, 0);
+    }
 }
