@@ -116,6 +116,7 @@ async def test_a_setback_before_a_cycles_cut_off_does_not_end_it(workspace: Work
         report = asyncio.create_task(asyncio.to_thread(net.json, line))
         await sent.wait()
         await asyncio.to_thread(start, net, 0, fast)
+        apis = net.genesis().apis  # A local network may come back on other ports.
         async with Client(net.genesis()) as client:
             while not (await client.latest()).setbacks:
                 pass
