@@ -58,9 +58,10 @@ impl Limits {
     /// The limits for so many validators and venues.
     pub fn new(validators: usize, venues: usize) -> Self {
         let reserve_bytes = (Self::RESERVES_BYTES / venues.max(1)).max(Self::LEAST_STRIPE_BYTES);
-        // A small committee has few and long pieces. A ring holds three of a venue's longest, or
-        // a relay's whole stripe.
-        let ring_bytes = ((75 << 20) / validators).clamp(MAX_BATCH_BYTES * 9 / 8, 4 << 20);
+        // Together the rings hold what an uplink brings while near pieces wait for far ones. Each
+        // holds three of a venue's longest pieces, or a relay's whole stripe.
+        let least_ring = ((75 << 20) / validators).clamp(MAX_BATCH_BYTES * 9 / 8, 512 << 10);
+        let ring_bytes = ((32 << 20) / validators).clamp(least_ring, 4 << 20);
         // Liars can take two thirds of that part of the pool.
         let relay_bytes = 2 * Self::RELAYED_BYTES / validators.max(4);
         Self {

@@ -296,3 +296,15 @@ fn spares_go_when_the_near_carriers_sit_on_their_pieces_or_feed_only_the_spares_
         assert!(world.settle(&batches[0]) <= if is_fed { 12 } else { 3 });
     }
 }
+
+#[test]
+fn a_venue_that_fills_every_ring_of_a_small_committee_takes_no_more_than_its_queue_may() {
+    let mut world = World::new(13, 0, 1);
+    let mut stripe = parcel(&cycle(&world.chain, 0, 0..1, 220_000)).remove(0);
+    for (salt, carrier) in (0..2000u64).zip(ids(1..13).into_iter().cycle()) {
+        stripe.label.head.salt = salt.to_le_bytes();
+        let mut pieces = Piece::deal(&stripe, &ids(0..13), &world.chain, &key(0));
+        world.tell(carrier, ValidatorId(0), &Message::Piece(pieces.remove(carrier.index()).into()));
+    }
+    assert!((1 << 20..=Limits::QUEUE_BYTES).contains(&world.planes[0].gauges().piece_bytes));
+}
