@@ -234,7 +234,8 @@ impl Client {
     {
         loop {
             let epoch = self.chain().latest().epoch();
-            let answers = self.ask_until_refused(enough, floor, &question).await;
+            let asking = self.ask_until_refused(enough, floor, &question);
+            let Some(answers) = asking.await.transpose() else { continue };
             if !matches!(answers, Err(Error::NotHeld)) {
                 return answers;
             }
@@ -246,23 +247,27 @@ impl Client {
         }
     }
 
+    /// Gives `None` if the committee has changed meanwhile, so that others must be asked.
     async fn ask_until_refused<T, F>(
         &self,
         enough: usize,
         floor: Height,
         question: &impl Fn(Remote) -> F,
-    ) -> Result<Vec<T>, Error>
+    ) -> Result<Option<Vec<T>>, Error>
     where
         F: Future<Output = Result<T, Fault>>,
     {
         let (verified, started) = (self.verified_height(), Instant::now());
-        let mut next_at = started;
+        let (mut next_at, seated) = (started, self.validators());
         let (mut deadline, mut is_pruned) = (started + self.options().read_timeout, false);
         let (order, mut pages) = (self.order().validators, self.anchors().pages());
         let (mut last, mut may_extend) = ((order[0], Fault::TimedOut), true);
         let (mut asked, mut denials) = (0, Denials::default());
         let (mut pending, mut answers) = (FuturesUnordered::new(), BTreeMap::new());
         while answers.len() < enough {
+            if self.validators() != seated {
+                return Ok(None);
+            }
             let is_done = |id| answers.contains_key(&id) || is_pruned && denials.lacks(id);
             if order.iter().copied().all(is_done) {
                 return Err(Error::NotHeld);
@@ -321,7 +326,7 @@ impl Client {
                 }
             }
         }
-        Ok(answers.into_values().collect())
+        Ok(Some(answers.into_values().collect()))
     }
 
     pub(crate) fn note_height(&self, header: &Header) {

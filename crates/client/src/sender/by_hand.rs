@@ -51,7 +51,7 @@ impl Client {
     /// to use that nonce and no longer can. That is [`Error::Stranded`].
     pub async fn submit(&self, batches: &[Batch]) -> Result<Vec<Settled>, Error> {
         // A validator's refusal proves nothing, so a bad batch would be sent for ever.
-        Batch::verify_all(batches, self.chain()).map_err(|(_, why)| why)?;
+        Batch::verify_all(batches, &self.chain().latest()).map_err(|(_, why)| why)?;
         self.deliver_unless_blocked(batches, &Course::default()).await
     }
 }

@@ -164,8 +164,10 @@ impl Metrics {
         let certified_s = status.certified_timestamp.0 as f64 / 1e3;
         let clock_error_s = status.clock_error_ms as f64 / 1e3;
         let bulk_s = self.bulk_microseconds.load(Relaxed) as f64 / 1e6;
-        let committee = Committee::of(status.peers.len());
-        let strikes = status.peers[status.validator.index()].strikes;
+        // A validator that has no seat has no peers.
+        let committee = Committee::of(status.peers.len().max(1));
+        let own = status.peers.iter().find(|peer| peer.validator == status.validator);
+        let strikes = own.map_or(0, |own| own.strikes);
         let (ours, incompatible) = (Versions::OURS, self.greeter.incompatible().len());
         vec![
             ("protocol_version", "Version of the protocol", f64::from(ours.protocol)),

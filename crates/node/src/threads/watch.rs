@@ -52,7 +52,9 @@ impl Watch {
 
     pub fn look(&mut self, status: &Status, now: Instant) {
         self.next_look = now + BETWEEN_LOOKS;
-        let is_linked = |at: &usize| status.peers[*at].connected || *at == status.validator.index();
+        let is_linked = |at: &usize| {
+            status.peers[*at].connected || status.peers[*at].validator == status.validator
+        };
         self.linked_at.resize(status.peers.len(), None);
         let linked: Vec<_> = (0..status.peers.len()).filter(is_linked).collect();
         linked.iter().for_each(|&at| self.linked_at[at] = Some(now));
