@@ -93,7 +93,8 @@ The same method, with all those changes. Rounds a second are in brackets, since 
 - **A payment waits 2.3 s beside a million,** where the aim is 1.5. The window allows 0.4 s of queue, and on one machine the rounds slow down too.
 - **A committee whose uplinks are the limit carries a fifth less.** With 10 Mbit/s among seven, the simulator's `overload` committed 27,600 a second against 34,000, since every spare then goes. Small venues had a p99 of 1.1 s against 3.3. Where execution is the limit, among 13, 91% of the capacity committed, and they had 1.2 s against 6.4.
 - **`pests` doubled the p99** among seven real validators on a very busy machine, to 1.7 s.
-- **No run has shown the sum of memory.** One had 13 validators with 20 million accounts under `prlimit --data` of 1 GiB, with four liars, every pest and `overload`. We stopped it after 150 s, while it was checking only 260 receipts. That limit probably ended the validators: it counts what the allocator has only reserved, which is 800 MB when 70 are resident. The run needs a cgroup. With 200,000 accounts and no overload, seven validators beside two liars and every pest had at most 162 MB resident.
+- **A hostile venue breaks the simulator's bound on memory.** `measure flood+clog+pests --validators 13 --seconds 12 --rate 10000 --seeds 1..3 --preview core,parcels` holds 91 and 92 MB, where about 86 are allowed. By arithmetic one venue may take 64 MiB of the queue, the pool and the served stripes.
+- **No run has had a limit of 1 GiB on resident memory.** With no limit, seven real validators with 20 million accounts peaked at 459 MB beside two liars, every pest and `overload --rate 20000`, and small venues had a p99 of 1.2 s. An earlier run had 13 validators with 20 million accounts under `prlimit --data` of 1 GiB, with four liars, every pest and `overload`. We stopped it after 150 s, while it was checking only 260 receipts. That limit probably ended the validators: it counts what the allocator has only reserved, which is 800 MB when 70 are resident. The run needs a cgroup.
 - **Under `hide`, a cycle took a timeout more** in three of six simulated runs at ten validators, with pipelined rounds. We suspect spares that liars have fed.
 - **About half of the validator's own tests fail on this plane.** Many are of the standbys' rules. We have not sorted the rest.
 
@@ -115,10 +116,11 @@ The first relay sent a chain's parcels together, and relied on the pool to keep 
 - **A netting is ordered whole.** The ledger joins nets that commit back to back, so no batch had to grow. The parcel's name says so, and its stripes then count as one in fair order.
 - **A start loaded every stripe of the last 72 rounds,** which is about 290 MB at a million a second. The log now has a tombstone for each stripe that a certified height orders. Dropping those whose batches had committed would have been wrong: a second parcel of the same batches can still be ordered.
 
-Rings in a small committee are now 32 MiB in all, and not 75. `measure flood+clog+pests --validators 13 --seconds 12 --rate 10000 --seeds 2` had filled them, and broke the simulator's bound of 86 MB.
+Rings in a small committee are now 32 MiB in all, and not 75. What that costs at high rates has not been measured.
 
 An acknowledgement now stays fresh for 64 rounds and not 24, since a review found that a lying leader may lag by 34 and keep its seat.
 
 ## Wrong guesses
+- We blamed that hostile venue's memory on the rings, and shrank them. It had been 82 and 88 MB before, on older code.
 - We blamed the slow rounds on pieces that share packets with vertices. They travel in another lane.
 - The simulator had the healthy p99 within 60 ms of the standbys'. It gives each validator a core of its own.
