@@ -23,6 +23,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A venue can put honest carriers in debt by handing the same batch to all of them](mempool/one-batch-indebts-every-carrier.md) | open | none yet |
 |  | [No batch is ordered if every parcel takes seconds longer than a vertex](mempool/slow-parcels-lapse.md) | open | none yet |
 |  | [On the next core, one lying leader can outlast the simulator's bound on a quick network](ordering/a-lying-leader-outlasts-the-bound.md) | open | none yet |
+|  | [On the next core, a rival's wait can keep an honest winner's ticket from the lot](ordering/a-rival-strands-the-tickets.md) | open | none yet |
 |  | [A stall of weeks in which rounds go on ended the chain](ordering/stall-uses-up-the-graph.md) | partly mended | memory: a stall of a year adds about 115 rounds to the graph, and none adds more than 352 |
 |  | [One vertex can cite more twins than an answer's sure part holds](ordering/twins-outgrow-the-sure-part.md) | partly mended | none was seen |
 |  | [Liars and one far validator keep every draft out](time/far-validator-keeps-drafts-out.md) | partly mended | that of a time that heals |
@@ -277,6 +278,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Liars had honest validators spread their twins, and so stopped the rounds for good](ordering/honest-validators-spread-liars-twins.md) | mended | none |
 |  | [Liars could grow their stocks of twins by having one honest peer charged](ordering/liars-grow-the-stocks.md) | mended | two more kinds of message. While a stock is full, up to 22 kB a second goes to each peer. Twins that outweigh the stocks come more slowly: in 20 scripts the longest wait was 34 s, where that script had taken 10 |
 |  | [An answer that was out of date got convicts cited, with only `f` faulty](ordering/old-answers-get-convicts-cited.md) | mended | none |
+|  | [On the next core, padded proofs stopped commits under honest leaders](ordering/padded-proofs-stop-commits.md) | mended | none |
 |  | [Twins that liars had made public could outweigh every stock, and stop the rounds for good](ordering/public-twins-outweigh-the-stocks.md) | mended | two more kinds of message, and time: what outweighs the stocks comes a stock at a time |
 |  | [After minutes of lockstep, the words that a round needed waited behind all the older ones](ordering/recent-words-wait-their-turn.md) | mended | in a stall the older words are repeated half as fast |
 |  | [The next core could log that it had rejoined, and not the lock that it rejoined on](ordering/rejoined-in-the-log-with-no-lock.md) | mended | none |

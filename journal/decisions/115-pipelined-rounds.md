@@ -39,3 +39,25 @@ Their receipts then needed `f + 1` signatures, where the real thing needs a quor
 ## Giving way
 Rounds that follow a beat do not slow down on a full machine, and [an earlier trial](107-a-round-waits-briefly-for-its-anchor.md) collapsed there. Stretching the beat would be worse than depth 1, by that page's figures.
 So a validator whose timers fire 4 ms late on average waits for the round before, as at depth 1. That needs no agreement, since it changes only when a vertex is signed.
+
+These are runs of `standard` for 20 s, with coded parcels, on 150 real processes that share 32 cores. The settings took turns, and every run passed the lab's checks. Cycle p50 / p99 in ms. Each † is an honest leader that fell, nearly always on `late_anchor`.
+
+| Seed | Depth 1 | Depth 2, never giving way | Giving way at 4 ms | At 1 ms |
+| --- | --- | --- | --- | --- |
+| 8201 | 1,406 / 2,100 | 1,376 / 3,438† | 852 / 1,222 | 840 / 1,064 |
+| 8202 | 740 / 950 | 2,486 / 4,852†† | 1,031 / 4,225† | 1,040 / 1,374 |
+| 8203 | 1,118 / 1,690 | 2,596 / 4,450†† | 1,141 / 1,772 | 1,077 / 1,527 |
+
+The machine was uneven, as depth 1 shows. Giving way is needed, and **the present 4 ms is too late.** 1 ms did better in all three, and has not been through the simulator's tests.
+So a machine that is overloaded does unseat honest leaders.
+
+## The preview on new seeds
+The same simulated command at `ebd2fb6d`, for seeds 21 to 23. Acknowledgements now count for 64 rounds.
+
+| Cycle p99, ms | `standard` | `crash` | `liars` | `hide` | `lead-censor` | `lead-starve` |
+| --- | --- | --- | --- | --- | --- | --- |
+| `core,parcels` | 714–787 | 1,041–1,131 | 1,028–1,098 | 2,156–2,448 | 2,121–2,189 | 2,047–2,086 |
+| With `pipeline` | 665–705 | 961–1,169 | 826–979 | 2,045–2,197 | 1,667–1,725 | 1,583–1,649 |
+
+**`hide` has become worse at both depths** since `2f2df3e4`, where other seeds gave 1,504 to 1,591 and 1,170 to 1,224. Its medians have not. The core did not change in between, and the choice of carriers did. We have not traced it.
+At `2f2df3e4`, `sim --preview core,parcels,pipeline --validators 4..=16` broke no promise in seeds 830000 to 830681.

@@ -99,7 +99,7 @@ impl Core {
         if !self.is_left_behind() {
             self.follow();
         }
-        if let Some(proof) = self.count_votes() {
+        if let Some(proof) = self.count_votes(self.certificates.proved().rank()) {
             self.take_proof(proof);
             self.voter.see_proof(self.certificates.proved());
         }
@@ -245,9 +245,9 @@ impl Core {
         heads
     }
 
-    /// Rule 11: a higher proof than the one that is held, if the graph has one.
-    fn count_votes(&self) -> Option<Proof> {
-        let (committee, proved) = (self.committee(), self.certificates.proved());
+    /// Rule 11: a proof of an anchor above `proved`, if the graph has one.
+    fn count_votes(&self, proved: Rank) -> Option<Proof> {
+        let committee = self.committee();
         let vote = self.voter.vote()?;
         let floor = if proved.term == vote.term { proved.round } else { Round(0) };
         let chain = self.heads_down_from(vote, floor);
@@ -284,6 +284,11 @@ impl Core {
         if rank <= self.progress().decided {
             return None;
         }
+        // Links are unsigned, so a peer may have padded its proof until no more fit.
+        let is_long = proof.links.len() > MAX_LINKS / 2;
+        let own = is_long.then(|| self.count_votes(self.progress().decided)).flatten();
+        let is_enough = |own: &&Proof| own.anchor.term == term && own.anchor.round >= round;
+        let proof = own.as_ref().filter(is_enough).unwrap_or(proof);
         // The locks may be below the proof, whose votes count for the ancestors too.
         let between = self.heads_down_from(proof.anchor, round);
         let anchor = between.first().map_or(Some(proof.anchor), |lowest| lowest.previous())?;

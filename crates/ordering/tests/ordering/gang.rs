@@ -1,6 +1,6 @@
 //! `f` liars that run no core and act as one. Each knows at once what has reached any of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::seq::SliceRandom;
 use tidewater_ordering::{
@@ -25,6 +25,8 @@ pub struct Gang {
     pub term: u64,
     /// The requests of the last tick: to which liar, from whom, and for what.
     pub requests: Vec<(usize, usize, Vec<Want>)>,
+    /// Who has asked which liar for certificates, and had no answer.
+    pub unanswered: BTreeSet<(usize, usize)>,
 }
 
 pub fn set(members: &[usize]) -> ValidatorSet {
@@ -52,8 +54,8 @@ impl Gang {
         }
         let mut honest = Vec::from_iter((0..size).filter(|at| !liars.contains(at)));
         honest.sort_by_key(|&at| world.delay(at, 0));
-        let (vertices, requests) = Default::default();
-        Self { world, liars, honest, vertices, frontier: Round(0), term: 1, requests }
+        let (vertices, requests, unanswered) = Default::default();
+        Self { world, liars, honest, vertices, frontier: Round(0), term: 1, requests, unanswered }
     }
 
     /// Stops the liars' cores.
@@ -81,6 +83,7 @@ impl Gang {
                         self.send(liar, &[from], &Message::Answer { challenge, round, yours });
                     }
                     Message::Fetch { wants, .. } => self.requests.push((liar, from, wants)),
+                    Message::AskAbove(_) => _ = self.unanswered.insert((from, liar)),
                     _ => {}
                 }
             }

@@ -6,9 +6,12 @@ mod judge;
 mod liars;
 mod model;
 mod pace;
+mod padding;
 mod plots;
 mod puppets;
 mod seeds;
+mod tickets;
+mod twins;
 mod validity;
 mod world;
 
