@@ -195,6 +195,7 @@ async fn orders_that_would_not_take_effect_are_refused_by_their_line() {
     let desk = Desk::with_council().await;
     for (order, why) in [
         (r#"{"seat": 4, "files": ["validator.toml"]}"#, "line 3 of orders.jsonl names"),
+        (r#"{"unseat": 3}"#, "line 3 of orders.jsonl needs a new epoch"),
         (r#"{"set": {}}"#, "line 3 of orders.jsonl needs a new epoch"),
         (r#"{"resume": 2}"#, "line 3 of orders.jsonl names venue 2"),
         (r#"{"resume": 0, "resume": 1}"#, "line 3 of orders.jsonl is no order"),
@@ -206,6 +207,11 @@ async fn orders_that_would_not_take_effect_are_refused_by_their_line() {
         assert!(error["message"].as_str().unwrap().contains(why), "{error}");
         assert!(!desk.path("decree").exists());
     }
+    desk.approve("decree", "");
+    let mut file: Value = fs::read_to_string(desk.path("decree")).unwrap().parse().unwrap();
+    file["decree"]["orders"] = json!([{"remove": 1}]);
+    let by_hand = desk.send(0, 1, json!({"decree": file["decree"]}));
+    assert_eq!(by_hand["error"]["code"], "bad_cycle");
 }
 
 /// Speaks just enough HTTP/2 to say of every request's first batch that its signer is suspended.
