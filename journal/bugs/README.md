@@ -19,6 +19,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A chain cannot go on if its base is lost](disks/a-lost-base-ends-the-chain.md) | open | none yet |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](disks/convicts-beside-a-lost-disk.md) | partly mended | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
 |  | [A liar that alone holds certified heights can stretch a start by 30 s for each](disks/dripped-heights.md) | open | none |
+|  | [With coded parcels, a small cycle can wait behind its venue's large ones](mempool/a-small-cycle-waits-for-the-window.md) | open | none yet |
 |  | [Liars that hold many of a venue's batches can use up its rate limit](mempool/liars-use-up-a-venues-limit.md) | partly mended | all carriers together may send one `venue_window_mb` of a venue's in 64 rounds although it is over its limit; for 1,024 rounds after a lapse a flood gets up to about 20% more in a model, and on a full chain it can have twice as much under way |
 |  | [A venue can put honest carriers in debt by handing the same batch to all of them](mempool/one-batch-indebts-every-carrier.md) | open | none yet |
 |  | [No batch is ordered if every parcel takes seconds longer than a vertex](mempool/slow-parcels-lapse.md) | open | none yet |

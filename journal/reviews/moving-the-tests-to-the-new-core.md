@@ -1,7 +1,7 @@
 # Moving the tests to the new ordering core
 
 Most tests of a validator's promises had run only on the first core. Each was run on the new one, and each that failed was sorted:
-it tests a mechanism that goes, it tests a promise and was ported, or it shows a fault. **Whoever ported them has not checked this page independently.**
+it tests a mechanism that goes, it tests a promise and was ported, or it shows a fault. Whoever ported them wrote this page, and [a review](checking-the-tests-of-epochs-and-fuses.md) has checked the tests that changed.
 
 ## How they were ported
 - **Liars** sign each round once an honest validator has, copy its votes, and add their own acknowledgements. So about 70 tests of parcels, debts, pruning and lost disks run as they were.
@@ -14,7 +14,7 @@ The fourth is now a stated limit, and the last is mended only with the first cor
 
 | Fault | Shown by |
 | --- | --- |
-| A wiped or copied folder that had been started once no longer said so to the store. It passed for drained in a hand-over, and needed no token. | Reading, and then `` |
+| A wiped or copied folder that had been started once no longer said so to the store. It passed for drained in a hand-over, and needed no token. | Reading, and then `a_wiped_validators_log_says_that_it_has_forgotten` |
 | `hear_all_within_ms` did not set the wait for peers at a start. | `backups` |
 | The status said `running` while a peer's heights held back the first vertex. | Three tests of `images` |
 | Liars that sign and vote, but answer no challenge, keep a wiped validator out. | `liars_that_sign_and_do_not_answer_cannot_keep_…` |

@@ -50,6 +50,17 @@ fn each_parcel_has_its_own_lot_and_only_so_many_are_open() {
 
 #[test]
 fn a_small_cycle_passes_large_ones_that_have_filled_the_window() {
+    assert!(two_batches_pass_large_cycles(110_000));
+}
+
+#[test]
+#[should_panic(expected = "known issue a-small-cycle-waits-for-the-window")]
+fn so_does_one_of_440_kb() {
+    let passes = two_batches_pass_large_cycles(220_000);
+    assert!(passes, "known issue a-small-cycle-waits-for-the-window");
+}
+
+fn two_batches_pass_large_cycles(bytes_each: usize) -> bool {
     let chain = chain(4, 1);
     let mut sender = Sender::new(chain.clone(), VenueId(0), key(0), [0; 32]);
     for first in [0, 1000] {
@@ -57,10 +68,10 @@ fn a_small_cycle_passes_large_ones_that_have_filled_the_window() {
     }
     drain(&mut sender, Duration::ZERO);
     assert!((1 << 20..=Limits::PARCEL_BYTES).contains(&sender.bytes_under_way()));
-    let small = cycle(&chain, 0, 2000..2002, 110_000);
+    let small = cycle(&chain, 0, 2000..2002, bytes_each);
     sender.submit(small.clone(), LISTENER);
     let sent = drain(&mut sender, Duration::ZERO).into_iter().flat_map(|it| it.batches);
-    assert!(sent.eq(small.iter().map(Batch::digest)));
+    sent.eq(small.iter().map(Batch::digest))
 }
 
 #[test]

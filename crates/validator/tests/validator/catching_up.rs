@@ -291,6 +291,7 @@ fn a_peers_copy_of_a_height_that_is_being_executed_here_waits_for_the_result() {
     network.reply(1, 0, &request, Some(bytes));
     network.run_ms(100);
     assert!(network.status(0).ordered_height.0 > 0 && network.height(0) == 0);
+    assert!(network.is_next() || network.status(0).ordered_height == Height(1));
     network.stuck.clear();
     network.run_ms(20);
     assert_eq!(network.height(0), 1);

@@ -264,9 +264,11 @@ fn a_step_checks_only_so_much_and_asks_for_another_at_once() {
     let mut network = alone(|network| network.tuning.step_weight = 400_000);
     (1..=5).for_each(|round| network.say(3, 0, Message::Parcel(wide_parcel(&network, round, 3))));
     let steps =
-        [(); 4].map(|()| (Effort::of(|| network.run_ms(10)).1.total(), network.sleep_ms(0) > 0));
+        [(); 4].map(|()| (Effort::of(|| network.run_ms(10)).1.total(), network.sleep_ms(0)));
     // A parcel has its carrier's signature, and its venue's.
-    assert_eq!(steps, [(4, false), (4, false), (2, true), (0, true)]);
+    let sleeps = steps.map(|(checks, sleep_ms)| (checks, sleep_ms > 0));
+    assert_eq!(sleeps, [(4, false), (4, false), (2, true), (0, true)]);
+    assert!(network.is_next() || steps[2..] == [(2, 100), (0, 100)], "{steps:?}");
 }
 
 #[test]
