@@ -50,7 +50,7 @@ Rows are of the default chain, unless they say `core`.
 
 ## The findings
 
-These are as they stood at `db22dd38` or before, worst first. Since then `2ca0eaad` was made to mend the first, and `93dcb700` added the fourth to the page's list.
+These are as they stood at `db22dd38` or before, worst first. **The first three are mended:** their reproductions were run again at `ccf9e8b1`, and passed. The fourth is now on the page's list.
 
 1. **A revoked auditor read on, over a connection that it had kept open.** On a chain that was closed to strangers but not private, it got the whole log, with trades that were made 30 s later. On a private chain it got headers, supplies and the council's state. A new connection was refused.
 2. **An id that was unfinished at a `rekey` never finished.** Suspend a venue, submit a cycle, re-key the venue and resume it. The same command, with the new key and the same journal, is then `unanswered` every time, even once another journal has paid that id. `withdraw` and a new journal work. Three runs under load met it.
@@ -58,6 +58,7 @@ These are as they stood at `db22dd38` or before, worst first. Since then `2ca0ea
 4. **A mandate shows the balance of the account's funder,** though a third venue keeps that. A `settle` with a second short account always fails, and lists the first only if its funder cannot cover it. Three batches gave the exact balance, and moved nothing. Also, a failing `room` tells which numbers are meters.
 5. **One wiped validator of six read its file of accounts,** while it was fetching a checkpoint. The file had been removed, so it stopped with `bad_accounts_file`. Its next start worked.
 6. **One stop of 272 on a failing disk ended by SIGABRT,** after it had printed `disk_failed`, and with no panic in its log. Nothing was lost. Six more runs, on other seeds and meant to get a core dump, did not show it, so the cause is not known.
+7. **On `core`, a dropped batch keeps a folder from being drained for longer than the ten seconds that the steps allow.** After one batch of a suspended venue, an idle chain was refused three times as `not_drained`, and migrated after about 50 s. The default chain migrated at once. This was found after the table was made.
 
 ## Every run
 
@@ -79,5 +80,10 @@ Names in code are those of [`all.sh`](../../check/all.sh), or parts of [`rest.py
 | The same, with `parcels` | 4 | 514003 | **Finding 3.** The record passed. |
 | Checkpoints and lost disks | 4 | 517001 | **Finding 5.** The script's last comparison, of headers, got no answer from one validator. |
 | Giving up after lost disks and after a fork, with and without an absent validator | 4 | 516001, 518002 | passed |
+| **After the table was made** | | | |
+| `drafts` | 7 | 519029 | passed |
+| `power` with `-next-core -council` | 4 | 520053 | No verdict. The check signed deadlines with too many setbacks, and waited for them to expire. It has been mended since. |
+| A day with wrong clocks, old copies, migrations, and batches that are sent 3 s after their deadlines | 4 | 521001, 521002, 521005 | The records passed, and none of 1,621 late batches committed. In the first two, `migrate` always said `not_drained`, probably for finding 7. In the third, a spare that was set up before the migration asked for `migrate apply`, which the script did not run. |
+| The same on the default chain | 4 | 521003 | A validator that had lost `epochs.json` too stopped with `epoch_ended`, as documented, and the script ended early. |
 
 In a *day*, four venues send random transactions of every kind but `open`, a council passes decrees, books follow in PostgreSQL, and validators are killed, paused and wiped. Those scripts are a review's, and are not in the repository.
