@@ -54,6 +54,7 @@ def test_receipts_books_exports_and_cursors_go_on(chain: Consortium) -> None:
     assert (epochs["epoch"], epochs["digest"], epochs["current"]) == (1, plan["digest"], True)
 
     last = chain.run(*INDEX, "--until", "now")["height"]
+    assert chain.run("books", "verify", 0, *READER)["differences"] == []
     chain.run(*EXPORT, "--until", f"height:{last}")
     audit = chain.run("audit", "--validator", ARCHIVE, *READER, "--to-height", last)
     assert (audit["from_height"], audit["transactions"], audit["epoch"]) == (1, 6, 1)

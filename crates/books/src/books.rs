@@ -7,8 +7,8 @@
 use serde::Serialize;
 use tidewater_client::{Cause, for_each_movement};
 use tidewater_types::{
-    AccountId, Asset, AssetId, AssetKind, Chain, Height, Nonce, Outcome, Position, Timestamp,
-    Transaction, VenueId, amount,
+    AccountId, Asset, AssetId, AssetKind, Chain, Epoch, Height, Nonce, Outcome, Position,
+    Timestamp, Transaction, VenueId, amount,
 };
 
 use crate::balances::Balances;
@@ -154,6 +154,15 @@ impl Books {
     /// Where the books end.
     pub fn end(&self) -> Moment {
         Moment::Height(self.summary.height)
+    }
+
+    /// The epoch of the last hand-over that they have crossed.
+    pub fn epoch(&mut self) -> Result<Epoch, Error> {
+        if !self.database.has_table("hand_overs")? {
+            return Ok(Epoch(0));
+        }
+        let row = self.database.one("SELECT COUNT(*) FROM hand_overs", &[])?;
+        Ok(Epoch(row.ok_or(Error::Missing)?[0].unsigned()))
     }
 
     /// Finds a moment in the log, unless the books have not passed it.

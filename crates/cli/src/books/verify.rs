@@ -9,9 +9,9 @@ use std::process::ExitCode;
 
 use serde::Serialize;
 use tidewater_books::Books;
-use tidewater_client::{Client, pages_of};
+use tidewater_client::{Client, Cursor, pages_of};
 use tidewater_types::state::PagesProof;
-use tidewater_types::{AccountId, Height, VenueId, amount};
+use tidewater_types::{AccountId, Epoch, Height, VenueId, amount};
 
 use super::Where;
 use crate::output::{Failure, Format};
@@ -62,21 +62,25 @@ fn verify(options: &Options) -> Result<Report, Failure> {
     let (chain, venue) = (options.genesis.load()?, VenueId(options.venue));
     let mut books = Books::open(&options.books.location)?;
     books.check_chain(&chain)?;
-    let end = books.cut(books.end())?;
+    let (end, epoch) = (books.cut(books.end())?, books.epoch()?);
     let balances = books.holdings(venue, end)?.into_iter();
     let balances = balances.map(|one| (one.account, one.balance.into())).collect();
     let identity = options.caller.identity(&chain)?;
-    with_client(chain, identity, async |client| compare(&client, venue, end.height, balances).await)
+    with_client(chain, identity, async |client| {
+        compare(&client, venue, (epoch, end.height), balances).await
+    })
 }
 
 async fn compare(
     client: &Client,
     venue: VenueId,
-    end: Height,
+    (epoch, end): (Epoch, Height),
     mut balances: BTreeMap<AccountId, i128>,
 ) -> Result<Report, Failure> {
     let mut report = Report { height: end, accounts: balances.len(), differences: Vec::new() };
-    let (mut statement, mut height) = (client.statement(venue, end + 1), end);
+    client.follow_epochs().await?;
+    let cursor = Cursor { epoch, next: end + 1 }.cross_hand_overs(client.chain())?;
+    let (mut statement, mut height) = (client.statement(venue, cursor), cursor.next - 1);
     for pages in pages_of(balances.keys()).chunks(client.pages_at_once()) {
         let mut proved = client.at_least(height).pages(pages).await?;
         while height < proved.height() {
