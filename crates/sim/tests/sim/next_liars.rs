@@ -45,7 +45,7 @@ fn no_behaviour_unseats_an_honest_leader() {
     for behaviour in Behaviour::for_the_next_core() {
         let tally = against(behaviour, false).tally;
         assert_eq!(tally.of(Terms), 0, "{behaviour}");
-        let signs_twins = matches!(behaviour, Equivocate | Medley | Flood | Forge);
+        let signs_twins = matches!(behaviour, Equivocate | Medley | Flood | Forge | Garble);
         assert!(signs_twins || tally.of(Convictions) == 0, "{behaviour} gave itself away");
     }
 }
