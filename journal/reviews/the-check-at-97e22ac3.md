@@ -58,7 +58,9 @@ These are as they stood at `db22dd38` or before, worst first. **The first three 
 4. **A mandate shows the balance of the account's funder,** though a third venue keeps that. A `settle` with a second short account always fails, and lists the first only if its funder cannot cover it. Three batches gave the exact balance, and moved nothing. Also, a failing `room` tells which numbers are meters.
 5. **One wiped validator of six read its file of accounts,** while it was fetching a checkpoint. The file had been removed, so it stopped with `bad_accounts_file`. Its next start worked.
 6. **One stop of 272 on a failing disk ended by SIGABRT,** after it had printed `disk_failed`, and with no panic in its log. Nothing was lost. Six more runs, on other seeds and meant to get a core dump, did not show it, so the cause is not known.
-7. **On `core`, a dropped batch keeps a folder from being drained for longer than the ten seconds that the steps allow.** After one batch of a suspended venue, an idle chain was refused three times as `not_drained`, and migrated after about 50 s. The default chain migrated at once. This was found after the table was made.
+7. **On `core`, a dropped batch keeps a folder from being drained for longer than the ten seconds that the steps allow.** After one batch of a suspended venue, an idle chain was refused three times as `not_drained`, and migrated after about 50 s. The default chain migrated at once. This and the next two were found after the table was made.
+8. **Just after a migration, `books verify` fails with `bad_cursor`,** on the default chain, although `index --until now` has just succeeded. It reads on from a bare height. It failed 78 heights above the base, while a venue paid, and passed 618 above it.
+9. **On `core`, a re-keyed venue gets misleading errors.** In an outage of 3 s its new key was called `unknown_venue` at once, while a venue with its first key waited and was paid. And a `submit` that ran across the `rekey` with the old key seems to wait out its timeout, and end as `unanswered`.
 
 ## Every run
 
@@ -85,5 +87,12 @@ Names in code are those of [`all.sh`](../../check/all.sh), or parts of [`rest.py
 | `power` with `-next-core -council` | 4 | 520053 | No verdict. The check signed deadlines with too many setbacks, and waited for them to expire. It has been mended since. |
 | A day with wrong clocks, old copies, migrations, and batches that are sent 3 s after their deadlines | 4 | 521001, 521002, 521005 | The records passed, and none of 1,621 late batches committed. In the first two, `migrate` always said `not_drained`, probably for finding 7. In the third, a spare that was set up before the migration asked for `migrate apply`, which the script did not run. |
 | The same on the default chain | 4 | 521003 | A validator that had lost `epochs.json` too stopped with `epoch_ended`, as documented, and the script ended early. |
+| `every-fault` with `-next-core -private -nets` | 4 | 520054 | No promise broke, but it **failed** for never meeting `quota_exceeded`. |
+| **At `ccf9e8b1`** | | | |
+| `power` with `-next-core -council`, and the mended check | 4 | 520053 | passed |
+| A day of 21 epochs, in which one validator went back to an image of an earlier epoch ten times | 4 | 522001 | passed, with no twins |
+| A day of epochs, and one with `parcels` and wrong clocks | 4, 7 | 514005, 522004 | The records passed. The script missed a decree's `wrong_epoch`, and then asked for bad orders. |
+| A day with four migrations, on the default chain | 4 | 521006 | **Finding 8.** The record passed. |
+| 600 SIGTERMs while clients connect, in search of finding 6 | 1 | | All ended with 0. |
 
 In a *day*, four venues send random transactions of every kind but `open`, a council passes decrees, books follow in PostgreSQL, and validators are killed, paused and wiped. Those scripts are a review's, and are not in the repository.
