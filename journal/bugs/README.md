@@ -24,7 +24,9 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A venue can put honest carriers in debt by handing the same batch to all of them](mempool/one-batch-indebts-every-carrier.md) | open | none yet |
 |  | [No batch is ordered if every parcel takes seconds longer than a vertex](mempool/slow-parcels-lapse.md) | open | none yet |
 |  | [On the next core, one lying leader can outlast the simulator's bound on a quick network](ordering/a-lying-leader-outlasts-the-bound.md) | open | none yet |
+|  | [On the next core, a resting leader is blamed for silence](ordering/a-resting-leader-is-blamed.md) | open | none yet |
 |  | [On the next core, a rival's wait can keep an honest winner's ticket from the lot](ordering/a-rival-strands-the-tickets.md) | open | none yet |
+|  | [On the next core, a secret decision stops the votes for an honest winner](ordering/a-secret-decision-stops-the-votes.md) | open | none yet |
 |  | [A stall of weeks in which rounds go on ended the chain](ordering/stall-uses-up-the-graph.md) | partly mended | memory: a stall of a year adds about 115 rounds to the graph, and none adds more than 352 |
 |  | [One vertex can cite more twins than an answer's sure part holds](ordering/twins-outgrow-the-sure-part.md) | partly mended | none was seen |
 |  | [Liars and one far validator keep every draft out](time/far-validator-keeps-drafts-out.md) | partly mended | that of a time that heals |

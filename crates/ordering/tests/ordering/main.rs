@@ -1,5 +1,6 @@
 //! The core by itself, through its public interface.
 
+mod decoys;
 mod fixture;
 mod gang;
 mod judge;
@@ -9,6 +10,7 @@ mod pace;
 mod padding;
 mod plots;
 mod puppets;
+mod rest;
 mod seeds;
 mod tickets;
 mod twins;

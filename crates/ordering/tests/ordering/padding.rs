@@ -3,10 +3,13 @@
 
 use std::time::Duration;
 
-use tidewater_ordering::{Body, Head, Link, Marks, Message, Name, Proof, Rank, SignedHead};
+use tidewater_ordering::{
+    Body, EDGES, Head, Link, Marks, Message, Name, Proof, Rank, Rounds, SignedHead,
+};
 use tidewater_types::{Digest, Round};
 
-use crate::gang::{Gang, head};
+use crate::gang::{Gang, head, set};
+use crate::plots::Drip;
 use crate::{key, ms};
 
 pub fn setting(name: &str, default: u64) -> u64 {
@@ -67,16 +70,36 @@ fn outrun(mut gang: Gang, links: usize) -> (u64, u64, Duration) {
     let (honest, claim) = (gang.honest.clone(), Marks { commit, ..Marks::default() });
     let (mut proved, first) = (Name::default(), gang.world.judge.certifiable());
     let (mut height, mut rose_at, mut longest) = (first, gang.world.now, Duration::ZERO);
+    let (lures, locks) = (setting("LURE", 0), setting("LOCKS", 0) == 1);
+    let (mut last, mut leader, mut drip) = (gang.world.status(0).round + 3, 0, Drip::default());
     for tick in 0..1000 * setting("SECONDS_RUN", 10) {
         if tick % 1000 == 0 {
             gang.all_show(Round(1 << 30), claim, &Body::default(), &honest);
         }
+        // As few get their vertices as keep them from being doubted, so the others' holds lag.
+        while lures > 0 && last <= gang.frontier {
+            last = last + 1;
+            let mut lured = honest.clone();
+            lured.sort_by_key(|&at| (at != leader, gang.world.delay(at, leader)));
+            lured.truncate(honest.len() - gang.world.nodes.len() / 2);
+            let edges = Rounds(vec![set(&gang.liars); EDGES as usize]);
+            let marks = Marks { term: gang.term, ..Marks::default() };
+            gang.all_show(last, marks, &Body { edges, ..Body::default() }, &lured);
+        }
         let known = gang.vertices.len();
         gang.tick();
+        if lures > 1 {
+            drip.answer(&mut gang);
+        }
         if gang.vertices.len() > known
             && let Some(mut proof) = prove(&gang, proved)
         {
-            proved = proof.anchor;
+            (proved, leader) = (proof.anchor, proof.anchor.author.index());
+            // With the liars' locks and without their votes, locks outrun the honest proofs.
+            if locks {
+                let marks = Marks { term: proved.term, lock: proved.rank(), ..claim };
+                gang.all_show(Round((1 << 30) + 1 + tick), marks, &Body::default(), &honest);
+            }
             pad(&mut proof, links);
             let answer = Message::Certificates { wishes: None, proof: Some(proof), decision: None };
             for &asker in &honest {

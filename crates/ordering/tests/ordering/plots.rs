@@ -8,12 +8,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tidewater_ordering::{
-    Body, EDGES, Marks, Message, Proof, Rank, Resume, Rounds, SignedHead, Want,
+    Body, Decision, EDGES, Marks, Message, Proof, Rank, Resume, Rounds, SignedHead, Want, Wishes,
 };
 use tidewater_types::{Round, Ticket, ValidatorSet};
 
 use crate::gang::{Gang, head, set};
 use crate::liars::{Liar, Lie};
+use crate::padding::setting;
 use crate::{key, ms};
 
 fn on_seeds<T: Debug>(seeds: Range<u64>, leader_lies: bool, plot: impl Fn(Gang) -> T) -> Vec<T> {
@@ -28,7 +29,7 @@ fn wish() -> Marks {
 }
 
 /// Marks that claim to have every anchor and pin.
-fn claim() -> Marks {
+pub fn claim() -> Marks {
     Marks { commit: Rank { term: 1, round: Round(1 << 29) }, ..wish() }
 }
 
@@ -110,13 +111,15 @@ struct Secrets {
     tip: Resume,
     unproved: VecDeque<SignedHead>,
     proofs: VecDeque<Proof>,
+    /// What they claim to have committed.
+    commit: Rank,
 }
 
 impl Secrets {
     fn new(mut gang: Gang, has_twins: bool) -> Self {
         gang.seize();
-        let (last, term, winner, tickets, tip, unproved, proofs) = Default::default();
-        Self { gang, has_twins, last, term, winner, tickets, tip, unproved, proofs }
+        let (last, term, winner, tickets, tip, unproved, proofs, commit) = Default::default();
+        Self { gang, has_twins, last, term, winner, tickets, tip, unproved, proofs, commit }
     }
 
     fn liar_leads(&self) -> bool {
@@ -146,10 +149,11 @@ impl Secrets {
     fn sign(&mut self) {
         let (term, lies) = (self.term, self.liar_leads());
         let ((voters, dupes), honest) = (self.gang.voters_and_dupes(), self.gang.honest.clone());
-        let blank = Marks { term, ..Marks::default() };
+        let blank = Marks { term, commit: self.commit, ..Marks::default() };
         // A false lock gets them asked for certificates, and makes them no honest winner's parents.
         let locked = Marks { lock: Rank { term, round: self.last }, wish: !lies, ..blank };
-        let marks = if lies && self.tip.rank().term < term { blank } else { locked };
+        let needs_no_lock = self.tip.rank().term < term || self.commit.term > 0;
+        let marks = if lies && needs_no_lock { blank } else { locked };
         self.last = self.last + 1;
         for (liar, &ticket) in self.gang.liars.clone().into_iter().zip(&self.tickets) {
             let head = head(liar, self.last, marks);
@@ -193,6 +197,102 @@ impl Secrets {
             self.gang.send(liar, to, &message);
         }
     }
+}
+
+/// Once the liars can prove an anchor that is over 32 rounds past the last commit, they have its
+/// voters lock it, and end the term. So they alone have its decision.
+fn decide_in_secret(plot: &mut Secrets) -> Option<Decision> {
+    let ((voters, dupes), size) = (plot.gang.voters_and_dupes(), plot.gang.world.nodes.len());
+    let find = |gang: &Gang, among: &[usize], round, test: &dyn Fn(Marks) -> bool| {
+        let heads = among.iter().filter_map(|&at| gang.vertices.get(&(round, at)));
+        Vec::from_iter(heads.map(|it| it.head.clone()).filter(|it| test(it.marks)))
+    };
+    let join = |gang: &Gang, mut heads: Vec<SignedHead>| {
+        let (round, marks) = (heads[0].round, heads[0].marks);
+        let sign =
+            |&at: &usize| SignedHead::sign(&gang.world.epoch, &key(at), head(at, round, marks));
+        heads.extend(gang.liars.iter().map(sign));
+        heads
+    };
+    let (proof, wishes) = loop {
+        plot.tick().then_some(())?;
+        let term = plot.term;
+        let wishes = find(&plot.gang, &dupes, plot.last - 3, &|it| it.wish && it.term == term);
+        let proof =
+            plot.proofs.back().filter(|it| it.anchor.term == term && it.anchor.round.0 > 32);
+        if let Some(proof) = proof.filter(|_| wishes.len() + plot.gang.liars.len() > size / 2) {
+            break (proof.clone(), Wishes { term: term + 1, heads: join(&plot.gang, wishes) });
+        }
+    };
+    plot.reveal(Some(proof.clone()), &voters);
+    let locks = loop {
+        plot.tick().then_some(())?;
+        let has_locked = |it: Marks| it.term == proof.anchor.term && it.lock == proof.anchor.rank();
+        let mut rows =
+            (0..4).map(|back| find(&plot.gang, &voters, plot.gang.frontier - back, &has_locked));
+        if let Some(locks) = rows.find(|it| it.len() == voters.len()) {
+            break join(&plot.gang, locks);
+        }
+    };
+    let message = Message::Certificates { wishes: Some(wishes), proof: None, decision: None };
+    for liar in plot.gang.liars.clone() {
+        plot.gang.send(liar, &plot.gang.honest.clone(), &message);
+    }
+    Some(Decision { proof, locks })
+}
+
+/// In an honest winner's term, one validator gets that decision. With the liars' commit marks, its
+/// own tells all the others that they are left behind. Gives how many honest winners lost their
+/// terms, and how long a later term took to commit.
+fn leave_behind(gang: Gang) -> Option<(usize, Duration)> {
+    let lot = |at, term| Ticket::draw(&key(at), gang.world.epoch.lot_of(term)).lot();
+    let winner = |term| (0..gang.world.nodes.len()).min_by_key(|&at| lot(at, term)).unwrap();
+    // Two of these lying leaders do not last for 32 rounds.
+    ([2, 3, 4].map(|term| gang.liars.contains(&winner(term))) == [true, true, false])
+        .then_some(())?;
+    let mut plot = Secrets::new(gang, false);
+    plot.commit = Rank { term: 1 << 20, round: Round(1 << 20) };
+    let decision = decide_in_secret(&mut plot)?;
+    let (began, mut honest_terms) = (plot.gang.world.now, BTreeSet::new());
+    let secret = decision.proof.anchor.term;
+    let told = plot.gang.voters_and_dupes().0.pop()?;
+    let answer = |decision| Message::Certificates { wishes: None, proof: None, decision };
+    for tick in 0.. {
+        plot.tick();
+        if !plot.liar_leads() {
+            honest_terms.insert(plot.term);
+        } else if plot.term > secret && honest_terms.is_empty() {
+            return None;
+        }
+        let gang = &mut plot.gang;
+        for (asker, liar) in Vec::from_iter(gang.unanswered.extract_if(.., |it| it.0 != told)) {
+            gang.send(liar, &[asker], &answer(None));
+        }
+        if tick == setting("TELL_AT", 100) {
+            for liar in gang.liars.clone() {
+                gang.send(liar, &[told], &answer(Some(decision.clone().into())));
+            }
+        }
+        let last = gang.world.judge.chain.last().map(|it| it.0.resume.rank().term);
+        if let Some(term) = last.filter(|&term| term > secret) {
+            return Some((honest_terms.range(..term).count(), gang.world.now - began));
+        }
+    }
+    None
+}
+
+#[test]
+#[should_panic(expected = "known issue a-secret-decision-stops-the-votes")]
+fn a_winner_leads_though_one_validator_alone_is_shown_a_distant_commit() {
+    let seeds = setting("FROM", 15)..setting("TO", 16);
+    let size = setting("VALIDATORS", 64) as usize;
+    let runs = Vec::from_iter(seeds.filter_map(|seed| leave_behind(Gang::new(size, seed, true))));
+    println!("{runs:?}");
+    assert!(!runs.is_empty(), "the liars never had a decision");
+    assert!(
+        runs.iter().all(|(lost, _)| *lost == 0),
+        "known issue a-secret-decision-stops-the-votes"
+    );
 }
 
 /// While a liar leads, those who lack the earlier terms' anchors get their proofs one by one. Gives
@@ -274,14 +374,14 @@ fn a_leader_stays_though_liars_claim_to_hold_what_they_show_to_it_alone() {
 /// Answers that come one vertex at a time, each a little later than the last, so that the liars
 /// stay nearer than another region.
 #[derive(Default)]
-struct Drip {
+pub struct Drip {
     costs: BTreeMap<(usize, usize), Duration>,
     answered: BTreeSet<(usize, Want)>,
     queue: Vec<(Duration, usize, usize, Message)>,
 }
 
 impl Drip {
-    fn answer(&mut self, gang: &mut Gang) {
+    pub fn answer(&mut self, gang: &mut Gang) {
         let now = gang.world.now;
         for (liar, peer, wants) in std::mem::take(&mut gang.requests) {
             let trip = 2 * gang.world.delay(liar, peer) + ms(3);

@@ -15,6 +15,7 @@ fn burst(mut gang: Gang) -> (u64, Duration, BTreeSet<String>) {
     let region = setting("REGION", 0) as usize;
     gang.world.regions.rotate_left(region);
     gang.world.regions.iter_mut().for_each(|row| row.rotate_left(region));
+    gang.world.loss = setting("LOSS_PER_MILLE", 0) as f64 / 1000.0;
     gang.seize();
     gang.wait(5000);
     let (honest, first) = (gang.honest.clone(), gang.frontier);
