@@ -269,7 +269,7 @@ def traffic():
 
 
 def credentials():
-    """P45: read keys that have expired. Each certificate is made here, from docs/formats.md."""
+    """P45: read keys that have expired. Each certificate is made here, from docs/reference/formats.md."""
     with Chain() as chain:
         venue, reader = signing_key("w0/venue.key"), SigningKey(rng.randbytes(32))
         expiry = int(time.time() * 1000) + 20_000

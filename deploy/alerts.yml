@@ -1,5 +1,5 @@
 # Prometheus alert rules, for validators whose /metrics are scraped under the job "tidewater".
-# Each runbook is a section of docs/operations.md.
+# Each runbook is a section of docs/operators/running.md.
 groups:
   - name: tidewater
     rules:

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Holds the journal's pages, its indexes, the README's known issues and the tests against each other.
+"""Holds the journal's pages, its indexes, the known issues and the tests against each other.
 
     scripts/check_journal.py [--write]
 
@@ -138,10 +138,10 @@ def problems(bugs: list[Bug], decisions: list[Decision], indexes: dict[Path, str
     search = ["git", "grep", "-ohE", EXPECTED_FAILURE, "--", "crates", "check", "sdk", ":!*.md"]
     marks = subprocess.run(search, cwd=ROOT, text=True, stdout=subprocess.PIPE).stdout.splitlines()
     tested = {re.split('[ "]', mark)[-1] for mark in marks}
-    known_issues = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+    known_issues = (ROOT / "docs/known-issues.md").read_text().split("\n## ")[0]
     for bug in bugs:
-        if bug.is_open != (f"(journal/bugs/{bug.page})" in known_issues):
-            yield f"{bug.page} says {bug.state!r}, and the README's known issues disagree"
+        if bug.is_open != (f"(../journal/bugs/{bug.page})" in known_issues):
+            yield f"{bug.page} says {bug.state!r}, and the known issues disagree"
         if bug.is_open and bug.name not in tested:
             yield f"{bug.page} says {bug.state!r}, and no test is expected to fail as 'known issue {bug.name}'"
     for name in tested - {bug.name for bug in bugs if bug.is_open}:

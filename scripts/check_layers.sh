@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Fails if an ordering core shows through its seam, or a lower crate depends on the validator.
-# "The seam" in docs/architecture.md says why.
+# "The seam" in docs/design/architecture.md says why.
 cd "$(dirname "$0")/.." || exit
 status=0
 # Takes what is wrong, and the search that finds it.

@@ -1,4 +1,4 @@
-"""As much of docs/formats.md as a liar needs to take answers apart, and to forge. It verifies nothing."""
+"""As much of the formats as a liar needs to take answers apart, and to forge. It verifies nothing."""
 
 import ssl
 import subprocess

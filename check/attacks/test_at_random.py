@@ -97,7 +97,7 @@ async def test_two_venues_together_cannot_pass_their_caps_and_the_books_follow_t
 
 
 def takers(accounts: Sequence[dict[str, Any]], target: int) -> Iterator[int]:
-    """By docs/ledger.md, the venues whose signature alone can lower an account's balance."""
+    """By docs/reference/ledger.md, the venues whose signature alone can lower an account's balance."""
     for number, one in enumerate(accounts):
         draws = one["funder"] == target and one["venue"] in accounts[target]["debtors"]
         if number == target or draws:

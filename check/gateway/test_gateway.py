@@ -1,4 +1,4 @@
-"""What docs/gateway.md promises, through real gateways and validators."""
+"""What docs/venues/gateway.md promises, through real gateways and validators."""
 
 import json
 import os

@@ -50,7 +50,7 @@ func (t *trial) longestWait(e record.Episode) (longest time.Duration) {
 	return longest
 }
 
-// memoryBound is that of docs/lab.md, in bytes.
+// memoryBound is that of docs/reference/lab.md, in bytes.
 func (t *trial) memoryBound() int {
 	bound := 160_000_000 + 1_333_333*len(t.Genesis.Validators) + 1000*max(0, t.Limits.Rate-40_000)
 	for _, r := range t.Genesis.Accounts {

@@ -1,5 +1,5 @@
-// Package ledger runs docs/ledger.md one transaction at a time, and hashes the state as
-// docs/state-tree.md says.
+// Package ledger runs docs/reference/ledger.md one transaction at a time, and hashes the state as
+// docs/reference/formats.md says.
 package ledger
 
 import (

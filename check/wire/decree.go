@@ -14,7 +14,7 @@ import (
 	"github.com/hdevalence/ed25519consensus"
 )
 
-// The limits of docs/ledger.md.
+// The limits of docs/reference/ledger.md.
 const (
 	MaxValidators, MaxCouncillors = 320, 32
 	MaxOrders, MaxParameters      = 512, 64

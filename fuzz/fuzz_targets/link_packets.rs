@@ -18,7 +18,7 @@ use tidewater_validator::{Lane, MAX_MESSAGE_BYTES};
 const PEERS_SECRET: [u8; 32] = [1; 32];
 const LANES: [Lane; 4] = [Lane::Round, Lane::Control, Lane::Parcel, Lane::History];
 
-/// Written from `docs/links.md`, and not with the session's code.
+/// Written from `docs/design/storage-and-links.md`, and not with the session's code.
 fn seal(number: u64, plain: &[u8]) -> Vec<u8> {
     let len = (12 + plain.len() + 16) as u16;
     let head = [&len.to_le_bytes()[..], &[1, 0], &number.to_le_bytes()].concat();

@@ -1,4 +1,4 @@
-//! The rules of a `net`, against the model that follows `docs/ledger.md` word by word.
+//! The rules of a `net`, against the model that follows `docs/reference/ledger.md` word by word.
 //!
 //! Two bytes choose a ledger with funders, meters and restrictions, and one the signers. Each three
 //! after that are a payment, which ends a trade or joins the next.

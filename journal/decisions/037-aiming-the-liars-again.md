@@ -12,7 +12,7 @@ that has gone flatters the one that has come: ported as it was, `split` had a p9
 aimed again 4,852. So someone who had no part in the new defences read their source, and aimed each
 liar at what it missed. The defences were then mended, and the liars aimed again, twice.
 
-[The lab's page](../../docs/lab.md#scenariotoml) says what each liar does now. This one says why, and what
+[The lab's page](../../docs/reference/lab.md) says what each liar does now. This one says why, and what
 came of it.
 
 ## What the attacks have in common

@@ -8,7 +8,7 @@
 Parcels took the batches out of the graph, so an ordered batch may now have a single honest holder.
 The rules that keep it safe are short, and fail only after several rare events in one order, which
 seeded runs seldom meet. Someone who had not written them read them as an enemy, and modelled them.
-[The model check](../../docs/model-check.md) says what is explored. All the figures here are our own,
+[The model check](../../docs/testing.md) says what is explored. All the figures here are our own,
 from a busy machine of 32 cores.
 
 ## Choices

@@ -15,7 +15,7 @@ vertices acknowledge them, and a height orders what has enough acknowledgements.
 1,076 ms with 49 down on a kind network, against 957 for the old design, and 1,317 with loss, against
 3,568. So we expected to pay a little on a good day.
 
-[The protocol](../../docs/protocol.md#parcels) has the rules. This page has the choices that were ours.
+[The protocol](../../docs/design/protocol.md) has the rules. This page has the choices that were ours.
 All figures below are our own.
 
 ## One parcel a round, and no tally

@@ -8,7 +8,7 @@
 ## The problem
 The [internal review](../README.md#reviews) of 4b490fc found that a trade between two venues needed an unlimited mandate, with which one could
 empty the other's account and its funder, and that a transaction had no name of its venue's own. The new rules were
-given to us, and are in [the ledger's document](../../docs/ledger.md). Two things were asked of their encoding and their
+given to us, and are in [the ledger's document](../../docs/reference/ledger.md). Two things were asked of their encoding and their
 execution: a batch that uses none of them keeps its bytes and digest, and `standard` costs no more.
 
 All figures here are our own, from one machine of 32 cores that others were using, at a load of 30 to 70. So where

@@ -47,7 +47,7 @@ receipt that it stored in the journal, and that the Python package could then ne
 
 Plain fuzzing finds little of it either, since nearly every edit breaks a hash or a signature, and all three readers refuse that. So our
 generator holds every key, and edits a value *before* it is hashed and signed. It compares what each reader says that the bytes mean,
-and not only whether it accepts them. [The fuzzing page](../../docs/fuzzing.md#rust-and-go-against-each-other) says how to run it.
+and not only whether it accepts them. [The fuzzing page](../../docs/testing.md) says how to run it.
 
 We had taken the spare bits for one slip. These are the cases of `vectors/hostile.json`, of 143, that the readers of 56ff682 got wrong
 when given the tests of bd8bf34. The tests call three helpers that those readers lack, for which we put in ones that check nothing,

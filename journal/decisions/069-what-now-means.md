@@ -43,7 +43,7 @@ honest validator that is behind, the chosen rule can miss a payment too, by no m
   that reads many accounts finds the present once, and then reads with `at_least`.
 - **A stalled chain has no present,** because a caller cannot tell a stall from being cut off with only liars to talk to. The commands
   on which a payment may be decided fail. `account` and `nonce` still answer, since they are most wanted in an outage, and say that they
-  are not current. [The promises](../../docs/promises.md#the-present) have the table.
+  are not current. [The promises](../../docs/promises.md) have the table.
 - A client that can reach only one honest validator can still prove a state and follow the log, but cannot read the present. An older
   test, with three of four validators dead or lying, did just that, and now reads with `at_least`. We could have fallen back on the
   timestamp alone. But whoever can cut a venue off could then choose the weaker rule for it.

@@ -7,7 +7,7 @@
 
 Two designs had been halted by a history that one honest validator alone held, and the first form of
 the third fell in three ways. The form that was built had met only its author. Someone who had not
-written it read it as an enemy, and modelled it. [The model check](../../docs/model-check.md#bounded-history)
+written it read it as an enemy, and modelled it. [The model check](../../docs/testing.md)
 says what is explored. **No counterexample was found.** All the figures here are our own, from a busy
 machine of 32 cores, with the model of 274ca06:
 

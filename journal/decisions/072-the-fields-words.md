@@ -20,7 +20,7 @@
 | Rename along with each change of design | Nobody could tell which behaviour had changed on purpose. |
 | **Move and rename first, in commits that change no behaviour** | Chosen. It can be checked by comparing output, and later work starts from the new names. |
 
-Only the last was done. Words for which the field has none, or several, were kept and put in [the glossary](../../docs/glossary.md): vertex, anchor, height, parcel, carrier, standby, twin, liar, common and scarce.
+Only the last was done. Words for which the field has none, or several, were kept and put in [the glossary](../../docs/design/glossary.md): vertex, anchor, height, parcel, carrier, standby, twin, liar, common and scarce.
 
 ## What moved
 | Commit | |

@@ -18,7 +18,7 @@ fields of `Tuning` that the config did not reach, or constants of the validator,
 | **Every `Duration` is a key, by its field's name** | A new field can be set at once | Renaming a field renames a setting |
 
 We took the last. [`timers.rs`](../../crates/settings/src/timers.rs) finds the fields through `serde`. A test compares them and
-their defaults with the table in [the operator's guide](../../docs/operations.md#timers), so a new or renamed timer fails until the guide has it.
+their defaults with the table in [the operator's guide](../../docs/operators/running.md), so a new or renamed timer fails until the guide has it.
 
 The seven timeouts of catching up became multiples of one, `history_within`. Only one relation between timers is refused at the start: a link's silence
 must cover three keep-alives. The guide gives the others as advice, since breaking them costs only speed.

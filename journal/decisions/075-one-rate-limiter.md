@@ -18,7 +18,7 @@ They all measured a venue against the clock, and none asked whether the chain wa
 
 ## The choice
 A congestion window: a limit on the weight that a venue has between being seen in a parcel and being certified.
-[The protocol](../../docs/protocol.md#the-rate-limiter) has the rule and its bound. It has no timer and no debt, so nothing can hold
+[The protocol](../../docs/design/protocol.md) has the rule and its bound. It has no timer and no debt, so nothing can hold
 a batch once there is room. Weight counts until it has been executed, so the same rule replaces `congested_bytes`, and stops
 the largest venues first.
 

@@ -16,7 +16,7 @@ waiting for a standby to find out that the carrier has done nothing.
 ## Two designs
 
 **Quick detection** (c0d24ff, chosen). A venue stays connected to every validator, checks each one that it sends to, and
-checks them all when any is two round trips late. [One rule](../../docs/venues.md#getting-past-dead-validators-and-liars)
+checks them all when any is two round trips late. [One rule](../../docs/venues/settling.md)
 gives every hold. It replaces three strategies, four separate holds, their stretching, the widening and its stagger.
 Validators can make a venue send at most 85 checks a second, beside one for each request.
 

@@ -16,7 +16,7 @@ silent. Everyone then needed that validator's vertex, and had to fetch the histo
 | `far-ahead`, one liar | 4 real processes | An honest validator's memory grew from 40 to 522 MB in 110 s |
 
 Both designs had a limit on what a vertex may bring in, and both waived it when a quorum was at stake. The review proposed a limit that is never waived, and a slow path
-by which any honest vertex becomes citable. [The protocol](../../docs/protocol.md#bounded-history) has what we built, in 5326105. This page is about how that differs from the proposal.
+by which any honest vertex becomes citable. [The protocol](../../docs/design/protocol.md) has what we built, in 5326105. This page is about how that differs from the proposal.
 
 ## Attacking the proposal first
 The proposal had met only its own author, so an independent check attacked it and its prototype before we built anything. These figures are that check's.

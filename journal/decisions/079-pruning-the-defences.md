@@ -16,7 +16,7 @@ reach 30 and 90, and to name for each mechanism something that fails without it.
 | Mechanisms | about 21 | 44 | 41 | **40** | 30 |
 
 The review listed neither what it counted nor which of the protocol's constants, so the script takes all that concern vertices, parcels and leaders, and gets three more. Its counts of mechanisms are
-its own. Ours has a row for each piece of code that can be switched off alone. [The table](../../docs/protocol.md#defences) had 29 rows before, but only because some joined two or three mechanisms and five had none.
+its own. Ours has a row for each piece of code that can be switched off alone. [The table](../../docs/design/protocol.md) had 29 rows before, but only because some joined two or three mechanisms and five had none.
 
 ## How we judged
 `scripts/switch_off_defences.py` adds a switch to each mechanism. Unless it says otherwise, a figure here is a cycle's p99 in ms, in the simulator, as the mean of its seeds:
@@ -76,7 +76,7 @@ One seed is weak evidence: any change reshuffles a run, and a seed that is near 
 
 ## Those that remain on little evidence
 Two mechanisms had no test that failed without them, and none of six liars that use twins showed a clear need for either: the end of the excuse for twins, and serving only vouched-for history.
-Both are steps in [the argument for the bound](../../docs/protocol.md), so each now has a direct test. No liar of ours presses them hard enough.
+Both are steps in [the argument for the bound](../../docs/design/protocol.md), so each now has a direct test. No liar of ours presses them hard enough.
 
 Three more have a direct test and no scenario:
 - **Reading a debtor's light parcels** and **dating parcels ahead** were each added for one seed of [a long sweep](053-meeting-the-bounds.md). Those seeds, 202578 at 16 validators and 20821 at 9, now pass without them, but the plans that seeds draw have changed since.

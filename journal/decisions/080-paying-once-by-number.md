@@ -11,7 +11,7 @@ and the ledger's new rules. This page is about the venue's side: what a program 
 
 ## The choice
 **The answer for an id is the batch that took its nonces, and never the fate of one signing.** Another machine may have made another, and a liar chooses which true
-receipt to show. [The rules](../../docs/journal-format.md#what-a-taker-means) hold whichever it chooses. The journal stores those same batches and receipts, and is read by the same rules,
+receipt to show. [The rules](../../docs/reference/formats.md) hold whichever it chooses. The journal stores those same batches and receipts, and is read by the same rules,
 so an old one can be incomplete but cannot be wrong.
 
 | Question | Choice | Why not the other |

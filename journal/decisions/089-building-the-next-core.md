@@ -7,7 +7,7 @@
 
 ## The problem
 The released core accepts a vertex only with its history, and counts a vote in one round only. Liars cost it 5 to 11 s after 47 defences. The design removes both causes, but its sketch had no bytes, restarts, lost disks or bounds on
-memory. This page has what changed when those were added. [The rules as built](../../docs/ordering.md) are in the documents. Three changes have pages of their own:
+memory. This page has what changed when those were added. [The rules as built](../../docs/previews/ordering.md) are in the documents. Three changes have pages of their own:
 [the timers](090-a-leader-is-timed-in-rounds-too.md), [rest](091-an-idle-chain-rests.md) and [doubts](092-doubts-that-grow.md). [Our attacks](../reviews/attacking-the-next-core.md) have another.
 
 ## Changes to the rules

@@ -15,7 +15,7 @@ Its types and most of its rules are used here, as [the design](../designs/epochs
 | A suspended key signs a batch | It commits, fails, and uses up its nonces. So a thief could spend the venue's future ids for the whole day of notice. | `a_suspended_key_uses_up_no_nonce` |
 | The council passes decrees that no validator can run | The 65th is refused, and so is every later one, even to remove a key. | `decrees_that_nobody_can_run_do_not_lock_the_council_out` |
 
-[The rules](../../docs/ledger.md#the-councils-state) and [the commands](../../docs/council.md) are in the manual. This page has the reasons.
+[The rules](../../docs/reference/ledger.md) and [the commands](../../docs/operators/council.md) are in the manual. This page has the reasons.
 
 ## Suspension
 

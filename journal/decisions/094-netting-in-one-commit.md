@@ -8,7 +8,7 @@
 ## The problem
 The product's main job is a netting cycle, and it did not net. [A review](../reviews/findings/user.md) tried one `settle` of net positions with 2% of members out of
 cash. Each failure named one account and no amount, so 5,000 trades took 14 to 20 commits. [Its design](../designs/settlement.md) had run only in Python, without
-funders, meters or cosigners. [The ledger's page](../../docs/ledger.md#added-in-protocol-10) has the rules as built, and [another page](095-what-a-net-costs.md) their cost.
+funders, meters or cosigners. [The ledger's page](../../docs/reference/ledger.md) has the rules as built, and [another page](095-what-a-net-costs.md) their cost.
 
 ## Where the design broke
 

@@ -19,7 +19,7 @@ were still open. A boot of two machines in four ended every open trade. The next
 | Name a height in the batch, in place of a count of setbacks | Name a future one, and an expired draft commits. |
 | Set back after several low medians in a row | Late anchors force a setback among right clocks. |
 | Ask timely acknowledgements of every parcel | Wrong clocks keep payments out. |
-| **[The rules as built](../../docs/time.md)** | Both cores share `clock.rs` and `time.rs`, about 210 lines. |
+| **[The rules as built](../../docs/design/time.md)** | Both cores share `clock.rs` and `time.rs`, about 210 lines. |
 
 ## Where we left the design's prototype
 - **A question carries the time at which it was asked,** and the answer repeats it. The prototype kept one open question for each peer, so after one lost message it never asked that peer again.

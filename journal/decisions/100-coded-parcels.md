@@ -8,7 +8,7 @@
 ## The problem
 Today a validator decides alone what to copy for a venue. A lying carrier costs a cycle a timeout, overload makes every venue wait, and the
 patches for both come to about 3,900 lines. [The design](../designs/flow.md) was only a model. We built it as
-[product code](../../docs/parcels.md), to run beside the released plane under the same judge.
+[product code](../../docs/previews/parcels.md), to run beside the released plane under the same judge.
 
 ## What building it changed
 The model had no disks, restarts or false bytes. These were found on paper or by the first tests, and each has a test.

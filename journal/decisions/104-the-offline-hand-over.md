@@ -7,7 +7,7 @@
 
 ## The problem
 Protocol 10 changes headers, batches and vertices, so a chain of `a7e4c72` needs a point at which the old graph ends. The obvious point, the highest stored height, [undid a receipt in six trials of six](../designs/epochs.md#3-the-offline-hand-over).
-And the override for lost disks let two histories of one chain both verify for ever. [The types](084-one-list-of-epochs.md) existed. This page is about the folders and the commands, whose use is in [the manual](../../docs/hand-overs.md).
+And the override for lost disks let two histories of one chain both verify for ever. [The types](084-one-list-of-epochs.md) existed. This page is about the folders and the commands, whose use is in [the manual](../../docs/operators/recovering.md).
 
 ## Converting a folder
 Only the last of these was built. The others were weighed on paper.

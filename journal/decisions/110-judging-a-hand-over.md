@@ -16,7 +16,7 @@ The judge demanded one header for each height, and every receipt in the log. A h
 
 Six doctored records show that these can fail. A header below the base is still held against the log, so a fork there is reported even if the hand-over gives up.
 
-The documents lacked two rules, which we had to take from the product: what a plan may change, and how the council's state enters an epoch. So in those the check is not independent. [The formats](../../docs/formats.md#epochs-and-hand-overs) now state both.
+The documents lacked two rules, which we had to take from the product: what a plan may change, and how the council's state enters an epoch. So in those the check is not independent. [The formats](../../docs/reference/formats.md) now state both.
 
 ## Runs
 `.ci/hand-overs` begins under `a7e4c72` with four validators at 500 transactions a second, migrates, and then kills all under load and gives up. It takes about a minute on a busy machine.

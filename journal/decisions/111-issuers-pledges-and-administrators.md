@@ -7,7 +7,7 @@
 
 ## The problem
 [A review](../reviews/findings/user.md) found that cash came in from a reserve made at genesis, so the supply read 1,001,280,636,989,110.31 USD. Nobody could reserve funds for a
-counterparty, and a failed venue's customers were stranded. [The design](../designs/settlement.md) answered each, and [the ledger's page](../../docs/ledger.md#added-in-protocol-10) has the rules.
+counterparty, and a failed venue's customers were stranded. [The design](../designs/settlement.md) answered each, and [the ledger's page](../../docs/reference/ledger.md) has the rules.
 
 ## One controller
 The design gave pledges and administrators three rules each. Before them, a `settle`, a `sweep` and a `net` each worked out rights, suspensions and restrictions for itself, and `redeem`

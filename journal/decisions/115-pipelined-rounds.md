@@ -34,7 +34,7 @@ Their receipts then needed `f + 1` signatures, where the real thing needs a quor
 - **A shorter `T`** gains 130 ms under a lying leader and nothing else. Attackers have unseated honest leaders with the present one, so it stays.
 - **Fewer acknowledgements** gain 100 to 190 ms among liars. An ordered stripe might then have two honest holders, where it has `f + 1`, and its repair needs `f` pieces. That is too dear.
 - **Receipts on locks** are the only option that helps with all well. They need execution that can be undone, a second kind of certificate in every verifier, and a check of their safety, which nothing has had.
-  [The format](../../docs/formats.md) reserves counts of descendants above 64 as the tags of such certificates. Every verifier refuses those already, so no byte changes.
+  [The format](../../docs/reference/formats.md) reserves counts of descendants above 64 as the tags of such certificates. Every verifier refuses those already, so no byte changes.
 
 ## Giving way
 Rounds that follow a beat do not slow down on a full machine, and [an earlier trial](107-a-round-waits-briefly-for-its-anchor.md) collapsed there. Stretching the beat would be worse than depth 1, by that page's figures.

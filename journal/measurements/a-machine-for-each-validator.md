@@ -2,7 +2,7 @@
 
 ## The problem
 At `68054f5` a region that went dark cost 2.6 s, and liars could halt the chain. We then changed [routing](../decisions/076-quiet-validators.md), [the leaders](../decisions/078-complaints.md), [the rate limiter](../decisions/075-one-rate-limiter.md) and
-[what a vertex may cite](../decisions/077-bounded-history.md), and judged each in the simulator. This page says what 158 real machines made of it. [Performance](../../docs/performance.md#a-machine-for-each-validator) has our 21 runs, with their commits and commands.
+[what a vertex may cite](../decisions/077-bounded-history.md), and judged each in the simulator. This page says what 158 real machines made of it. [Performance](../../docs/performance.md) has our 21 runs, with their commits and commands.
 
 | Cycle p99, ms | `68054f5`, by a review | Now, each seed | Target |
 | --- | ---: | --- | ---: |
@@ -40,7 +40,7 @@ it carries 1% to 5% of the load twice.
 | `39e42fe` | 871, 846, 862 | 3,563, 4,163, 6,801 |
 | With the limit | 902, 837, 787 | 6,156, 7,168, 6,897 |
 
-The command is that of [the comparison on one machine](../../docs/performance.md#all-150-on-one-machine-beside-the-last-design).
+The command is that of [the comparison on one machine](../../docs/performance.md).
 
 ## The review's runs of 68054f5
 These figures are not our own. The machines and the network were as ours, and each row is one run.
@@ -61,7 +61,7 @@ These figures are not our own. The machines and the network were as ours, and ea
 | `standard` | 400,000 tx/s, for 40 s | 796 | **1,485** | 1,000 | 1,560 | 1,485 |
 
 The longest cycle has a target of 2,500 when validators go quiet, and 5,000 under liars. The last 15 s have 1,300 under `dark-regions`, and 1,600 under
-liars. [The lab](../../docs/lab.md#the-report) prints every figure beside its target.
+liars. [The lab](../../docs/reference/lab.md) prints every figure beside its target.
 
 - No run broke a promise or left a cycle unanswered. But two of the 14 runs ended `could_not_check`, because a venue's machine had not read
   the log in time. One machine was lost for an unknown reason, so six more runs lack its record.

@@ -1,7 +1,7 @@
 # Ten thousand seeds, after the fixes
 
 ## The question
-Does [the simulator](../../docs/simulator.md) pass 10,000 fresh seeds at 4 to 31 validators, at every rigour? **Not quite.** No seed broke a promise of safety, and none halted.
+Does [the simulator](../../docs/testing.md) pass 10,000 fresh seeds at 4 to 31 validators, at every rigour? **Not quite.** No seed broke a promise of safety, and none halted.
 Four of 10,696 waited for longer than their bound, and those are [still open](../bugs/ordering/C5-waits-over-six-seconds.md). So did three of [the latest 12,107](#the-last-sweep).
 
 ## The sweeps

@@ -4,7 +4,7 @@
 Bounded history (5326105) replaced the rules that `smuggle` and `leapfrog` halted. Those liars offer more than the new limit
 allows, so they say little about it. The dangerous ones stay just inside the limit, or use the slow path to get round it.
 Several existed in a prototype with other messages, and an independent check of that prototype had two more ideas.
-Commit 64bad4a adds eleven, which [lab.md](../../docs/lab.md) describes.
+Commit 64bad4a adds eleven, which [lab.md](../../docs/reference/lab.md) describes.
 
 All figures here are our own, from the simulator, in ms unless they say otherwise.
 
@@ -132,7 +132,7 @@ The worst is `brim-twins`, which can strike once for each conviction. `trickle` 
 ### Babble's long round
 An independent check traced it at `dfe03fc`, with `--fault-at-s 3 --trace`. It comes once, when all 33 liars convict themselves together.
 One honest validator had the proofs before it signed, and so could not cite the honest vertices that had just cited liars. A quorum needed it. It echoed those vertices, the others joined in when they
-were 340 ms late, and then came the vouches and its own vertex: three trips across the world. That is [rule 3](../../docs/protocol.md) at work.
+were 340 ms late, and then came the vouches and its own vertex: three trips across the world. That is [rule 3](../../docs/design/protocol.md) at work.
 
 On seeds 0 to 3 the longest round took 565 to 971 ms, and the longest cycle 1.9 s. With the same validators only dark, the longest round took 278 to 456.
 

@@ -10,7 +10,7 @@ An independent check of the three fixes in 58d678c. It was short, and used no re
 By reading, liars alone cannot bring it about. Convicts and those who say that they have forgotten are counted as one set, only a proof convicts, and a peer speaks only for itself. A lost disk that is among the `f` is counted once too.
 The rule only chooses parents, so it cannot fork. What liars can do with it beyond `f` faults was not run.
 
-[The model check](../../docs/model-check.md) passes, without its deep run. It has rule 7 switched off, so that shows only that the other rules are as they were.
+[The model check](../../docs/testing.md) passes, without its deep run. It has rule 7 switched off, so that shows only that the other rules are as they were.
 
 ## The growth of waits
 [That fix](../bugs/ordering/slow-leaders-earn-a-liar-long-waits.md) held. In the simulator, 144 runs were each made with and without it, at four and seven validators, on two seeds. All were safe, and every batch was answered.

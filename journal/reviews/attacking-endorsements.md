@@ -1,6 +1,6 @@
 # Attacking endorsements
 
-Someone with no part in [the endorsing of twins](../bugs/ordering/liars-grow-the-stocks.md) read [rule 5](../../docs/protocol.md#bounded-history) against the code, and wrote liars for what looked weak. They were scripts beside real validators in memory.
+Someone with no part in [the endorsing of twins](../bugs/ordering/liars-grow-the-stocks.md) read [rule 5](../../docs/design/protocol.md) against the code, and wrote liars for what looked weak. They were scripts beside real validators in memory.
 **That halted the rounds once,** through the one exception that the argument had allowed. Nobody else has attacked its fix, and nothing was run on real processes.
 
 ## What broke

@@ -17,7 +17,7 @@ The programs were of `c91830f` in the dev profile, but for D8, where they were m
 The lab's `brim-twins`, `smuggle-twins` and `twin-parcels` also passed with seven archives. The first two log too little to fill a segment.
 
 ## With a limit on the process
-Each validator had `ulimit -v` of 4 GiB, which is half of [the advice](../../docs/operations.md#memory), and the allocator's settings of `crates/lab/tests/processes/memory.rs`. So had the honest ones in the rows for D5, decoding and D11.
+Each validator had `ulimit -v` of 4 GiB, which is half of [the advice](../../docs/operators/running.md), and the allocator's settings of `crates/lab/tests/processes/memory.rs`. So had the honest ones in the rows for D5, decoding and D11.
 The lab's `--node-program` named a script that set it. All three runs passed, with every line answered. They are far below full size, so they show only that these cases do not run away.
 
 | The lab's run | Most resident, MB | Most address space, MB |

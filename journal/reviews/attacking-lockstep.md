@@ -1,7 +1,7 @@
 # Attacking lockstep and catching up
 
 Someone with no part in [lockstep](../bugs/ordering/B4-halt-after-an-absence.md) or in [the new catching up](../bugs/catching-up/B8-catching-up.md) tried for 35 minutes to halt the heights with `f` liars. They read the code against
-[the argument](../../docs/protocol.md#why-it-is-live) first, and then wrote liars for what looked weak. **They succeeded,** and so did [the next](#a-second-attempt). [The fourth](#a-fourth-attempt) did not, but could keep batches from being ordered.
+[the argument](../../docs/design/protocol.md) first, and then wrote liars for what looked weak. **They succeeded,** and so did [the next](#a-second-attempt). [The fourth](#a-fourth-attempt) did not, but could keep batches from being ordered.
 
 ## What broke
 | Hole | Shown at | Caused by |

@@ -1,6 +1,6 @@
 # Attacking the waits that others can renew
 
-An independent check spent about an hour trying to halt the heights with `f` liars, the mending included. It read [the argument](../../docs/protocol.md#why-it-is-live) against the code, and looked above all for waits whose end a liar chooses.
+An independent check spent about an hour trying to halt the heights with `f` liars, the mending included. It read [the argument](../../docs/design/protocol.md) against the code, and looked above all for waits whose end a liar chooses.
 **It halted the heights,** in two ways with one cause. The liars were scripts beside real validators in memory. Nothing was run at 150 or on real processes, and [another check](attacking-the-fetching.md) has since gone over the fixes.
 
 ## What broke

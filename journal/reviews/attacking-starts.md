@@ -17,7 +17,7 @@ An independent check of [the wait for a peer's heights](../bugs/disks/images-con
 
 When all seven were killed beside two liars, six waited the whole 2 s, though every peer had answered. The same seed before these fixes also took 2.5 s to resume there.
 
-**The override's steps** in [the operators' guide](../../docs/operations.md#a-stalled-chain), on four processes. Its own script passed. Three wiped validators with `wait_for_height` signed nothing for the 15 s that the only disk was away, and logged why.
+**The override's steps** in [the operators' guide](../../docs/operators/running.md), on four processes. Its own script passed. Three wiped validators with `wait_for_height` signed nothing for the 15 s that the only disk was away, and logged why.
 They went on within about a second of its return, with the last payment kept, and each restarted without the override. With `wait_for_height = 0` they went on without that disk in 2 s.
 
 **The two new messages,** in memory. 9,000 certificates, most of them damaged, caused no panic, with the override or without. 100,000 requests for one in 10 s drew 604 answers, or 180 kB.

@@ -1,6 +1,6 @@
 # Attacking the fetching
 
-A second independent check spent under an hour trying to halt the heights with `f` liars, the mending included. It began with [the last one's fixes](attacking-renewable-waits.md), and then read [the argument](../../docs/protocol.md#why-it-is-live) against the code, step by step.
+A second independent check spent under an hour trying to halt the heights with `f` liars, the mending included. It began with [the last one's fixes](attacking-renewable-waits.md), and then read [the argument](../../docs/design/protocol.md) against the code, step by step.
 **It halted the heights in three ways.** In each the liars stop signing, so that the chain needs a validator that was away, and then keep that one from fetching what it lacks.
 
 The liars were scripts beside real validators in memory. Nothing was run on real processes, and [another check](attacking-the-sure-part.md) has since gone over the fixes.

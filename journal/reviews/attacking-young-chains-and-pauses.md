@@ -6,7 +6,7 @@ An independent check had under an hour for two fixes and one argument. It broke 
 - *No late draft* in 48 more runs in memory, in which none to all of the honest lose their notes, and all start a second time within 1.5 s.
 - *No good draft ended* in 18 runs beside a liar that always reports, with a late first start, and with every process starting again at once. Both are in `drafts/young.rs`.
 - *On real processes* a draft that was made as soon as `localnet` was up committed, on a new chain and after a stop and a start. With the notes removed the first draft ended and the second committed, which is [the known cost](../bugs/time/starts-end-good-drafts.md). No late draft was tried there.
-- *By reading,* `localnet`, the lab and `setup` all record that a validator has never signed, so a first start reports nothing. Nor does an image of a disk from before the first start, until a peer shows it a vertex of its own. Until then it [counts among the `f`](../../docs/promises.md#what-counts-among-the-f).
+- *By reading,* `localnet`, the lab and `setup` all record that a validator has never signed, so a first start reports nothing. Nor does an image of a disk from before the first start, until a peer shows it a vertex of its own. Until then it [counts among the `f`](../../docs/promises.md).
 
 ## [Twins in the sure part](../bugs/ordering/twins-outgrow-the-sure-part.md)
 By reading only. A twin that a root cites directly can be left out, if the walk first meets it beneath another parent. But that parent is then sent, and the next request is about it. That costs a round trip, and no halt was found.

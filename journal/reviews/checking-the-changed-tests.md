@@ -59,7 +59,7 @@ These tests pinned a rule that was replaced, and the system now promises less.
 One fault was found. A connection remembers its last credential, and `/v1/token` took that memory as proof. So one credential gave a fresh eight hours for as long
 as its connection lasted, and behind a proxy that shares connections, so did a copy from a log. A token is now given only to the request that spends a credential.
 
-Three limits are now in [the API's page](../../docs/api.md#who-is-calling). Behind such a proxy a copied credential still works on that one connection. A log stream that began in time
+Three limits are now in [the API's page](../../docs/reference/api.md). Behind such a proxy a copied credential still works on that one connection. A log stream that began in time
 runs for up to 30 s after its token has expired. And a lying validator's page can ask its visitor for a credential that names another validator.
 
 ## A second check, up to c4e8530

@@ -6,7 +6,7 @@ Someone who wrote none of Tidewater's code ran every validator as its own proces
 and held the record against [the 62 promises](../../check/FROZEN.md) that the project made at `34ef07c`. It is not a third party's audit.
 
 **47 promises were kept, 2 broken, and 13 not checked.** "Kept" means only that these runs did not break it. 13 of those that it did not break have an open bug all the same,
-which the project's own tests show. Those promises are not wholly kept: see [the known issues](../../README.md#known-issues).
+which the project's own tests show. Those promises are not wholly kept: see [the known issues](../../docs/known-issues.md).
 Each result names the last commit at which it was seen, up to `4fa6b62`. The fixes that followed were checked at `fcec25e`, and **one of them had a hole that could lose receipts:**
 see [After the last fix](#after-the-last-fix). It has been [mended since](../bugs/disks/unread-tail-is-cut-off.md). The table and these counts do not include that.
 
@@ -83,7 +83,7 @@ Flags are those of [the same schedule below](#every-other-run).
 **One attack lost data.** At `fcec25e` a start still cuts sound, synced blocks off the log if the disk refuses to read both the watermark and the end of the last segment, even for that one start.
 It should end with `disk_failed`. But `tail::recover` takes those blocks for a torn tail, and truncates the file before [the fix for unread heights](../bugs/catching-up/unread-heights-are-thrown-away.md) looks at it.
 With `pread` made to fail so, 31 to 44 blocks were cut. At one validator of four, its peers mended that. At all four, and on a chain of one, **ten payments that had receipts were undone,** and the chain went on.
-That breaks P9, and what [storage.md](../../docs/storage.md) says of refused blocks. With the watermark readable, the start ended with `disk_failed` and lost nothing.
+That breaks P9, and what [storage.md](../../docs/design/storage-and-links.md) says of refused blocks. With the watermark readable, the start ended with `disk_failed` and lost nothing.
 [Its fix](../bugs/disks/unread-tail-is-cut-off.md) came after these runs.
 
 | Run | Seed | Result |

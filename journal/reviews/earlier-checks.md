@@ -220,7 +220,7 @@ faults took 86 s to end after they were lifted. In seed 401 a wiped validator wa
 cause is a repeated accusation, which then lasted 40 s. That rule has since been removed, and the same episode took 14 s in seed 501.
 
 **What was added.** The schedule `halts` runs liars that attack the bound on history. Evidence is read after every episode, since a restart loses it.
-And no height may be shown before its own timestamp, on which [a read of the present](../../docs/promises.md#the-present) rests.
+And no height may be shown before its own timestamp, on which [a read of the present](../../docs/promises.md) rests.
 
 **What was promised and not judged then** included every bound
 in bytes or seconds, the replacement of leaders, the rate limiter, how soon a client gets past a quiet validator, and the recovery of a journal while validators fail.

@@ -1,7 +1,7 @@
 # Liars of the next core
 
 An independent check of `crates/ordering` and its host, by faulty validators in the product's own simulator and lab.
-[The lab's page](../../docs/lab.md#liars-of-the-next-core) says what each does. It took under an hour, most of it to write them, so it is not the hour's attack that the gate asks for.
+[The lab's page](../../docs/reference/lab.md) says what each does. It took under an hour, most of it to write them, so it is not the hour's attack that the gate asks for.
 
 **No liar halted the core, forked it, shut a venue out or unseated an honest leader.** Two cost more than the design allows for:
 [`clog`](../bugs/mempool/unorderable-parcels-delay-the-rest.md), whose figures here are from before its mend, and [`drain`](../bugs/ordering/requests-fill-the-uplink.md), which is open.

@@ -50,7 +50,7 @@ This has later fixes to catching up, credentials and archives. **All 18 runs pas
 | `mixed` at 7 with pruning, seed 31108; `flapping-and-lying` at 13 with `spoil`, 31109; `away-among-liars` at 10 for 40 s with pruning, 31116 | Passed. `spoil` told 4 lies. |
 | Four validators run out of file descriptors at random for 90 s, seed 31117 | Passed. All 49 stops named the cause, and all 86 receipts were kept. |
 | Rehearsals for 150: the lab's `liars` at 4, seed 31501, and `combined` at 7, 8208 | The first passed. The second failed because it never met `quota_exceeded`. A third was ended at its start, to try a watchdog. |
-| [Every fuzz target](../../docs/fuzzing.md), for 3 minutes | None failed. |
+| [Every fuzz target](../../docs/testing.md), for 3 minutes | None failed. |
 
 In all five stalls the liars flooded, and every liar and one more validator had forgotten what they signed. That is [B6](../bugs/disks/B6-lost-parcel-halts.md), and the judge found only progress broken.
 The runs that failed for want of a lie or a refusal broke no promise. `spoil` lies only when a mule takes its bait, and so **was hardly tried** here. The scripts for drafts and descriptors were not kept.

@@ -3,8 +3,8 @@
 Someone who wrote none of Tidewater's code ran 4 to 10 validators of protocol 10 as real processes, recorded what clients sent and got back while validators failed under load, and held the record against
 [the 62 promises](../../check/FROZEN.md) and those made since [the check at `1f2b2c7a`](the-check-at-1f2b2c7a.md). No run had a preview. It is not a third party's audit.
 
-**Of the 62, 49 were kept, 5 were broken and 8 were not tried.** P7, P9, P10 and P27 are still broken, each by [a stated limit](../../README.md#limits). P21 and P32 now hold. P52 was newly broken.
-"Kept" means only that these runs did not break it. [Known issues](../../README.md#known-issues) break some of those in other tests, among them P3, P6, P30 to P32, P34 and P43.
+**Of the 62, 49 were kept, 5 were broken and 8 were not tried.** P7, P9, P10 and P27 are still broken, each by [a stated limit](../../docs/known-issues.md). P21 and P32 now hold. P52 was newly broken.
+"Kept" means only that these runs did not break it. [Known issues](../../docs/known-issues.md) break some of those in other tests, among them P3, P6, P30 to P32, P34 and P43.
 
 **It found two bugs:** [a quick hand-over went unseen](../bugs/clients/a-quick-hand-over-went-unseen.md), and [`confirm` did not show the protocol](../bugs/operations/confirm-hides-the-protocol.md).
 
@@ -24,7 +24,7 @@ The programs were optimised, with assertions on, and shared 32 cores with compil
 | P21 | Timestamps are right | kept | Three clocks of four were an hour fast at a start, and all seven were while running. The time healed when they did. |
 | P23, P26, P54 | Caps hold, a trade is paid once, and the books lose and double no row | kept | `trade` |
 | P24, P25, P38 | A cycle is paid once, also with a lost or old journal | kept | `once` and `standbys`. In `recover`, 4,122 cycles through 3,566 kills and 561 lost or old journals. The rebuilding was not timed. |
-| P27 | No draft outlives its review | **broken** | When all 7 machines paused or rebooted, two trades were first seen 7.7 and 4.3 s after their deadlines. That is [the limit in a stall](../../docs/time.md#limits). No draft that was kept back for 2 s past its life committed. |
+| P27 | No draft outlives its review | **broken** | When all 7 machines paused or rebooted, two trades were first seen 7.7 and 4.3 s after their deadlines. That is [the limit in a stall](../../docs/design/time.md). No draft that was kept back for 2 s past its life committed. |
 | P28, P29 | The libraries' reads do not go back, and find the present | kept | 4,080 reads in Python, and `surface`. The part `reads` was not run. |
 | P30, P31, P33, P34 | The chain commits, resumes and answers, and validators catch up | kept | Not with `f + 1` faults: note 1. |
 | P32 | A batch that is taken is ordered | kept | A draft outlived restarts of 1, 2 and 4 of four. Beside two wrong clocks of seven, 43 of 43 prompt drafts committed. Not in note 1. |
@@ -38,18 +38,18 @@ The programs were optimised, with assertions on, and shared 32 cores with compil
 | P53, P61, P62 | The languages agree, the documents' commands work, and this check fits at full size | not tried | CI runs the first two. |
 | P55 to P58 | Statements, exports, audits, locks and logs | kept | `books`, `history` and `surface`. Not PostgreSQL, nor ISO's schema. |
 | P59, P60 | Leaders are replaced, and more than `f` lost disks wait | kept | `leaders` and `backups`. Timers were not varied. |
-| [Time](../../docs/time.md) | A majority of right clocks keeps the time right, with no setback | kept | Two of seven were an hour fast, and then three were 30 s slow. The time stayed within 0.9 s. |
+| [Time](../../docs/design/time.md) | A majority of right clocks keeps the time right, with no setback | kept | Two of seven were an hour fast, and then three were 30 s slow. The time stayed within 0.9 s. |
 | Time | No clock keeps out a batch with no deadline, and no expired batch commits | kept | Every cycle was paid, while all clocks stepped either way. |
-| [Hand-overs](../../docs/hand-overs.md) | A drained hand-over loses no receipt, and absent and wiped validators join | kept | Six, in which validators were killed under load. Seven tries were refused as `not_drained`. |
+| [Hand-overs](../../docs/operators/recovering.md) | A drained hand-over loses no receipt, and absent and wiped validators join | kept | Six, in which validators were killed under load. Seven tries were refused as `not_drained`. |
 | Hand-overs | A chain goes on after three lost disks of four, or a fork | kept | With `--give-up` |
 | Hand-overs | A chain of `a7e4c72` is migrated whole | kept | `hand-overs`, which began on that release |
-| [Following](../../docs/following.md) | Repeating a given-up id pays it once, and receipts, books and cursors say `given_up` | kept at `3f1f50e0` | **Broken at `cb689f8e`,** by [a hand-over of under 10 s](../bugs/clients/a-quick-hand-over-went-unseen.md). |
-| [Gateway](../../docs/gateway.md) | Repeats are safe, a withdrawal is final, and each event comes once | kept | 795 ids and 412,684 events, at two gateways that raced, were killed 231 times, and lost journals |
-| [`net`](../../docs/netting.md) | A net is paid once, and a short member's trade moves nothing | kept | Half of those ids, and the judged runs with `-nets` |
+| [Following](../../docs/venues/settling.md) | Repeating a given-up id pays it once, and receipts, books and cursors say `given_up` | kept at `3f1f50e0` | **Broken at `cb689f8e`,** by [a hand-over of under 10 s](../bugs/clients/a-quick-hand-over-went-unseen.md). |
+| [Gateway](../../docs/venues/gateway.md) | Repeats are safe, a withdrawal is final, and each event comes once | kept | 795 ids and 412,684 events, at two gateways that raced, were killed 231 times, and lost journals |
+| [`net`](../../docs/venues/netting.md) | A net is paid once, and a short member's trade moves nothing | kept | Half of those ids, and the judged runs with `-nets` |
 | Catching up | A validator returns past pruned heights, from an empty, old or damaged disk | kept | `wipes`, `storms-4` and the recorder |
 
 1. **`lost-disks-7` failed.** Its two liars and one more validator had forgotten what they signed, and the chain stalled. That is [`f + 1` faults](../bugs/disks/B6-lost-parcel-halts.md#what-is-left), as in the last check. No answer was wrong.
-2. **`images` failed** one demand: that the only true disk, beside two old images, answers `held` for the last receipt. It answered `awaited`, since it was killed before it logged that height, which [is allowed](../../docs/hand-overs.md#drained).
+2. **`images` failed** one demand: that the only true disk, beside two old images, answers `held` for the last receipt. It answered `awaited`, since it was killed before it logged that height, which [is allowed](../../docs/operators/recovering.md).
    The others halted, and nothing contradicted the receipt. The part races with that write. It was neither changed nor run again.
 
 ## Every run

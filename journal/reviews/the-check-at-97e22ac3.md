@@ -3,9 +3,9 @@
 Someone who wrote none of Tidewater's code ran real processes, mostly 4 or 7 validators, recorded what clients sent and got back while validators failed under load, and held the record against
 [the 62 promises](../../check/FROZEN.md) and those made since [the check at `3f1f50e0`](the-check-at-3f1f50e0.md). It is not a third party's audit.
 
-**Of the 62, 48 were kept, 5 were broken and 9 were not tried.** P7, P9 and P10 are still broken by [a stated limit](../../README.md#limits). P36 was newly broken, and so was P33, with the preview `core`.
+**Of the 62, 48 were kept, 5 were broken and 9 were not tried.** P7, P9 and P10 are still broken by [a stated limit](../../docs/known-issues.md). P36 was newly broken, and so was P33, with the preview `core`.
 Four newer promises broke too. [The findings](#the-findings) are below. With at most `f` faults, no run undid a receipt or paid twice.
-"Kept" means only that these runs did not break it. [Known issues](../../README.md#known-issues) break some of those in other tests.
+"Kept" means only that these runs did not break it. [Known issues](../../docs/known-issues.md) break some of those in other tests.
 
 It had about 25 minutes. Most runs were at `97e22ac3`, and some at `db22dd38`. No later change was in any run, and nothing ran at 150 validators. The Python package was from shortly before `97e22ac3`.
 The programs were optimised, with assertions on. The machine's 32 cores had a load of 85 to 210, so **no time here is a benchmark.**
@@ -21,7 +21,7 @@ Rows are of the default chain, unless they say `core`.
 | P7, P9, P10 | One log, final receipts, and each nonce at most once | **broken** | [Old images of two disks of four](../bugs/disks/A3-old-backup-forks.md#what-is-left) gave one id two receipts. Kept in every run with at most `f` such faults. |
 | P8, P11 to P22 | Serial results, no commit without a quorum, true reads that never go back, proofs, whole batches, final answers, supplies, right timestamps, and no honest twins | kept | Every judged run, `clocks` and the recorder |
 | P23 to P26, P38, P54 | Caps hold, a cycle or a trade is paid once, also with a lost or old journal, and the books lose and double no row | kept | `trade`, `standbys`, and two instances that raced for each id. Rebuilding was not timed. |
-| P27 | No draft outlives its review | kept | None of 16 that were kept back for over 2 s committed, through steps of clocks, pauses and reboots. [The limit in a stall](../../docs/time.md#limits), which broke it in the last check, still stands. |
+| P27 | No draft outlives its review | kept | None of 16 that were kept back for over 2 s committed, through steps of clocks, pauses and reboots. [The limit in a stall](../../docs/design/time.md), which broke it in the last check, still stands. |
 | P28, P29 | The libraries' reads do not go back, and find the present | kept | `surface` and the judged runs. The libraries' own reads were barely tried. |
 | P30 to P32, P34 | The chain commits and resumes, and validators catch up | kept | Not with `f + 1` faults: see `lost-disks-4` below. |
 | P33 | A venue that keeps trying gets a final answer | **broken** on `core` | Finding 2. Kept on the default chain. |
@@ -32,19 +32,19 @@ Rows are of the default chain, unless they say `core`.
 | P44 to P49 | Strangers, credentials, read keys, private traffic and `/health` | kept | `surface`, `credentials`, and `traffic` on the packets that AES-GCM now seals |
 | P50 to P52, P55 to P60 | `verify`, journals, the ceremony, statements, exports, audits, locks, leaders, and more than `f` lost disks | kept | The parts of `rest.py`. P52 holds again. Not ISO's schema. |
 | P53, P61, P62 | The languages agree, the documents' commands work, and this check fits at full size | not tried | CI runs the first two. |
-| [Fuses](../../docs/storage.md#starting) | A restored copy of a data folder is noticed | kept | All of 30 on each core, with the peers paused: ten ways to restore, of a paused, killed or stopped validator. No folder that was left alone was taken for one. |
+| [Fuses](../../docs/design/storage-and-links.md) | A restored copy of a data folder is noticed | kept | All of 30 on each core, with the peers paused: ten ways to restore, of a paused, killed or stopped validator. No folder that was left alone was taken for one. |
 | Fuses | Killing every validator, or cutting their power, loses no receipt | kept | `power`, `power-among-liars`, and over 20 kills of all under load |
 | Checkpoints | One that is written while its accounts change is true | kept | 1,000,000 accounts, a checkpoint every 32 heights, and 12 returns. An export from a checkpoint equalled a replay, and the client's own sums. |
 | A lost disk | It needs no file of opening accounts, if a peer has a checkpoint | **broken** | Finding 5 |
-| [Following](../../docs/following.md) | A receipt that no quorum has confirmed says so, cursors say `given_up`, and a given-up id is paid once | kept | In commands, the gateway and Python. An absent validator's given-up receipt had `anchored: false`, with an old journal and with none. |
-| [Hand-overs](../../docs/hand-overs.md) | Absent and forked folders join, and a chain of `a7e4c72` is migrated whole | kept | A forked folder was refused as `side_unknown` until its peers ran. |
-| [The ledger](../../docs/ledger.md#added-in-protocol-10) | Issue, redeem, pledges, administrators and joined nets do what the page says | kept | A model that was written from that page alone agreed on all of about 209,000 transactions, on both cores. It has no cosigners. With two rules altered it differed 722 times. |
-| [`--not-after`](../../docs/netting.md#a-cut-off) | Nothing commits later, and `paid` shows what did | kept | Over 500 cycles, of which about 200 were too late. None was paid in part. |
-| [Books](../../docs/books.md#postgresql) | PostgreSQL loses and doubles no row | kept | Over 500 kills of the indexer, and 90 crashes of the database. Its rows equalled a statement by cursor. No pooler. |
-| [Gateway](../../docs/gateway.md) | Repeats are safe, and each event comes once | kept | 366 ids and 194,761 events, through 110 kills |
-| [Epochs](../../docs/epochs.md), on `core` | Seating, unseating and re-keying lose no receipt, and the chain goes on | kept | 57 changes, each beside a kill, a pause or a lost disk, often of all. Six were with `parcels`. |
+| [Following](../../docs/venues/settling.md) | A receipt that no quorum has confirmed says so, cursors say `given_up`, and a given-up id is paid once | kept | In commands, the gateway and Python. An absent validator's given-up receipt had `anchored: false`, with an old journal and with none. |
+| [Hand-overs](../../docs/operators/recovering.md) | Absent and forked folders join, and a chain of `a7e4c72` is migrated whole | kept | A forked folder was refused as `side_unknown` until its peers ran. |
+| [The ledger](../../docs/reference/ledger.md) | Issue, redeem, pledges, administrators and joined nets do what the page says | kept | A model that was written from that page alone agreed on all of about 209,000 transactions, on both cores. It has no cosigners. With two rules altered it differed 722 times. |
+| [`--not-after`](../../docs/venues/netting.md) | Nothing commits later, and `paid` shows what did | kept | Over 500 cycles, of which about 200 were too late. None was paid in part. |
+| [Books](../../docs/venues/books.md) | PostgreSQL loses and doubles no row | kept | Over 500 kills of the indexer, and 90 crashes of the database. Its rows equalled a statement by cursor. No pooler. |
+| [Gateway](../../docs/venues/gateway.md) | Repeats are safe, and each event comes once | kept | 366 ids and 194,761 events, through 110 kills |
+| [Epochs](../../docs/previews/epochs.md), on `core` | Seating, unseating and re-keying lose no receipt, and the chain goes on | kept | 57 changes, each beside a kill, a pause or a lost disk, often of all. Six were with `parcels`. |
 | Epochs, on `core` | A client follows if it knows one validator that still runs | **broken** | Finding 3 |
-| [Privacy](../../docs/privacy.md), on `core` | A venue learns nothing beyond the page's list | **broken** | Finding 4. No answer to 37 requests held another's reference, amount or balance, for a venue, a read key, a suspended or replaced key, or a former administrator. |
+| [Privacy](../../docs/previews/privacy.md), on `core` | A venue learns nothing beyond the page's list | **broken** | Finding 4. No answer to 37 requests held another's reference, amount or balance, for a venue, a read key, a suspended or replaced key, or a former administrator. |
 | Auditors, on `core` | A revoked auditor reads nothing further | **broken** | Finding 1 |
 | | HSMs, proxies, over 256 validators or 1,024 venues, and the preview `pipeline` | not tried | |
 

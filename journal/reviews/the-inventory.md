@@ -57,14 +57,14 @@ A review of `34ef07c` listed every fault that the documents and this journal the
 
 | | What was admitted | How it ended |
 | --- | --- | --- |
-| S1 | No key can be replaced or revoked | No bug: a feature that is missing, and [among the limits](../../README.md#limits) |
+| S1 | No key can be replaced or revoked | No bug: a feature that is missing, and [among the limits](../../docs/known-issues.md) |
 | S2 | A validator's old signed addresses can be handed out again | [Mended](../bugs/api/S2-old-addresses.md) for `genesis update`. **Open** for a whole old genesis. |
 | S3 | The assembler can add members, unless people call the roll | No bug. No program can know who ought to be a member. |
 | S4 | A credential can be replayed in three narrow ways | [Mended](../bugs/api/S4-credential-from-the-future.md) for a restart. **Open** after a lost disk, through a proxy, and for whoever pastes another validator's credential into a liar's page. |
 | S5 | A flood keeps a venue's new connections out | [**Open**](../bugs/api/S5-floods-from-many-addresses.md), and partly mended |
 | S6 | A mandate with no meter has no cap | No bug: that is what it means, and a meter gives it one |
 | S7 | Unreviewed curve arithmetic is linked into the program | No bug. It is still linked, and only a test chain may use it. |
-| S8 | The newer decoders were never fuzzed, and the container never built | [Every decoder has been fuzzed](../../docs/fuzzing.md), and none failed. **The container has still not been built,** since we have had no engine for it. |
+| S8 | The newer decoders were never fuzzed, and the container never built | [Every decoder has been fuzzed](../../docs/testing.md), and none failed. **The container has still not been built,** since we have had no engine for it. |
 
 ## The fault tests that were weakened
 

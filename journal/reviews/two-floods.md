@@ -5,7 +5,7 @@ Neither halted the chain or broke a promise, and nothing was changed for them. E
 ## One validator is flooded while the liars abstain
 With `f` liars silent, every round waits for every honest validator. So the liars need only keep one busy.
 
-We ran 31 real processes on a busy machine, with the world's delays and 1,000 tx/s. Ten liars sent no vertex. Each offered one victim 12 MB a second of one kind of message, as [the links count it](../../docs/links.md#limits),
+We ran 31 real processes on a busy machine, with the world's delays and 1,000 tx/s. Ten liars sent no vertex. Each offered one victim 12 MB a second of one kind of message, as [the links count it](../../docs/design/storage-and-links.md),
 which is three quarters of what a link reads. What the links carried of that was not measured.
 
 | The message | The victim's ordering thread, cores | Cycle p50 / longest, ms |

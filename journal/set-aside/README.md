@@ -51,7 +51,7 @@ These are the bugs that its pages report, and that `34ef07c` might have had too.
 | R12 | After a restart, a validator carries batches that committed long ago | [Mended](../bugs/mempool/R12-old-batches-after-a-restart.md) |
 | R13 | A closed journal stays `journal_busy` while a child process starts | [Mended](../bugs/clients/closed-journal-stays-busy.md) |
 | R14 | The example seller denies a payment | [Mended](../bugs/clients/example-seller-denies-a-payment.md) |
-| R15 | A batch with a cycle's label and other transactions passes for that cycle's | Does not apply: labels are gone, and [a taker's instructions are compared](../../docs/journal-format.md#what-a-taker-means). |
+| R15 | A batch with a cycle's label and other transactions passes for that cycle's | Does not apply: labels are gone, and [a taker's instructions are compared](../../docs/reference/formats.md). |
 | R16 | A venue's 4,096 runs are filled so far apart that nobody can join them | [Mended](../bugs/clients/A1-paid-twice.md): a `spare` closes any gap, as `a_signer_with_no_room_can_always_close_a_gap` shows. |
 | R17 | Double payments by a slewed or fast clock, a frozen program, a return to the first machine, and two first journals | [Mended](../bugs/clients/A1-paid-twice.md): no clock and no journal decides a nonce. |
 | R18 | With `--tls`, the lab's strangers never shake hands | [Mended](../bugs/api/S5-floods-from-many-addresses.md) |

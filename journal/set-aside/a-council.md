@@ -46,7 +46,7 @@ Every pending decree is kept, and not only the newest, because a quorum may alre
 | Attack or slip | Now |
 | --- | --- |
 | **`rekey` and `resume` in one decree,** which is how anyone would write it. The design made `resume` act at the next height, and the key a day later. The thief would have had the venue back for that day. | That `resume` waits for the new key. `review` warns of a separate one while a new key is pending. |
-| **A thief's mandates outlive its key.** A suspended venue cannot revoke them, and once it is resumed the holder is as quick as it is. | No new rule. The holder is a member too, and [the runbook](../../docs/operations.md) suspends it for that moment. |
+| **A thief's mandates outlive its key.** A suspended venue cannot revoke them, and once it is resumed the holder is as quick as it is. | No new rule. The holder is a member too, and [the runbook](../../docs/operators/running.md) suspends it for that moment. |
 | A draw on a funder is a debit that no posting names. | It fails as `suspended` too. |
 | **Execution checks a decree's signatures on its one thread,** in about 50 µs each. At the weight of an ordinary batch, a venue could have put 20,000 false decrees in a height: a second. | It stops at the first false one, and a batch weighs 4,096 more for each. A full height of them is about 3,500 checks, or 0.2 s, which is what that weight is taken to cost anyway. |
 | A suspended venue could put its batches between everyone else's, and cut a block into stretches too short to run in parallel. | They and the decrees are set aside, and their results are put in place afterwards. |

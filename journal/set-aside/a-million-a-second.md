@@ -60,7 +60,7 @@ Nobody else pauses for that cycle any more. The small venues' p99 is 887.
 The largest venue's first cycle came 0.3 s after the bell, and weighed about twice the window of 8 MiB that a venue has on a quiet chain. The validators' logs show it leaving in three waves. Our model of the limiter says that it goes at once,
 because there all carriers get their parts at the same instant, and send before they see each other. Real distant carriers get theirs later, and by then see that the window is full.
 
-With a window of 24 MiB that cycle took 1,617, which is 1.16 times the longest of `standard`, where the default gives 2.2. **We left the default at 8,** since the window is also [what a hostile venue may put in front of everyone](../../docs/protocol.md#the-rate-limiter),
+With a window of 24 MiB that cycle took 1,617, which is 1.16 times the longest of `standard`, where the default gives 2.2. **We left the default at 8,** since the window is also [what a hostile venue may put in front of everyone](../../docs/design/protocol.md),
 and 8 is five times the largest cycle of the main job. A chain that expects 400,000 should raise it.
 
 ### At a million, copies feed themselves

@@ -2,7 +2,7 @@
 
 ## The problem
 The target is 800 MB at 150 validators, whatever 49 liars do. Every stock had a limit, and nobody had added them up. **The sum was about 3.2 GB. It is now about 1.4, so the target is missed.**
-[The table](../../docs/protocol.md) has today's rows. All of this is arithmetic from the limits, and no liar of ours comes near it, since they all use the real transport.
+[The table](../../docs/design/protocol.md) has today's rows. All of this is arithmetic from the limits, and no liar of ours comes near it, since they all use the real transport.
 The new limits on links are `c2d1349`. They have direct tests, and the simulator does not model them.
 
 | What changed | Before, MB | Now | How |

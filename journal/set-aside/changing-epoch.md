@@ -74,7 +74,7 @@ That counts the simulator's own work too, and checks each signature once for all
 - **A second sweep,** of 7,780 other seeds at 4 to 13 validators (`6fcb71f`), found a stall (4/15465). The checkpoint at `C` had been skipped, the heights were pruned, and a joiner that no longer trusted the old keys refused the checkpoint before.
   It now walks down to that one too. The mend was checked on that seed and the unit tests, and not swept. One more seed waited 4% too long under `false-ready` (12/17209), and **is not mended**.
 - **Our first sweep checked nothing new.** Its script named the old kind of seed, with no changes in it, and 2,000 of those had run before we noticed.
-- **[Two models](../../docs/model-check.md):** what a validator remembers of each graph, and the release. They found no fault in the rules, and find all seven planted ones.
+- **[Two models](../../docs/testing.md):** what a validator remembers of each graph, and the release. They found no fault in the rules, and find all seven planted ones.
 - **Fifteen planted faults** in `crates/lab/mutants`. The simulator's scripts missed three of them, since no script leaves a batch in a queue at the right moment, or has two outdated programs. Those now name a unit test or a test on real processes.
 - **Real processes:** `cargo test --workspace --test succession`.
 

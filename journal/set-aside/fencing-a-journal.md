@@ -5,7 +5,7 @@
 chain took a batch from any journal that had the key. So [a recovery](../decisions/065-recovering-a-journal.md) had to infer that older batches were dead, from a wait of 25 s and from
 clocks, and had to ask that every other program be stopped. Each mend was another guess about a clock, and nothing could stop a program that was only frozen.
 
-The usual answer to a writer that may come back is a fencing token. Ours is a venue's [generation](../../docs/ledger.md). A batch names one for each signer, the ledger takes it
+The usual answer to a writer that may come back is a fencing token. Ours is a venue's [generation](../../docs/reference/ledger.md). A batch names one for each signer, the ledger takes it
 only while they are current, and a recovery first commits a *fence*, which begins the next. In each table below only the chosen row was built. The others were reasoned.
 
 ## Where a signature names its generation

@@ -10,7 +10,7 @@ cycle waiting for 5.8 s. Every timer that we tried moved the cost from one liar 
 ## The idea
 If `f + 1` honest validators cite an anchor, then every quorum of that round includes one of them. So every valid vertex of the round after has the anchor in its history, **whoever signed it**. A liar can stay
 out of that round, but it cannot take part and leave the anchor out. Mahi-Mahi counts votes that late, at the price of a fourth round for every commit. We keep Mysticeti's three rounds, and add the
-fourth as a second way to commit. [The protocol](../../docs/protocol.md#the-commit-rule) has the rule and why the two ways agree.
+fourth as a second way to commit. [The protocol](../../docs/design/protocol.md) has the rule and why the two ways agree.
 
 It costs two things. A slot is now skipped two rounds on and not one, which delays nothing, since its backup is committed no sooner. And an undecided slot waits for an anchor four rounds on, and not three.
 
@@ -78,7 +78,7 @@ rounds 64, 128, 256 and so on would have been simpler, but each is a chance for 
 
 ## Afterwards
 The rule that leaves a hoard uncited for a round [let the next attacker stop the rounds for good](halting-it-a-second-time.md), together with an older rule about suspects. The commit rule itself held, and
-[an independent check](../../docs/model-check.md) found no fork in it.
+[an independent check](../../docs/testing.md) found no fork in it.
 
 A sweep of 3,000 seeds at 4 to 31 validators, on 7d3c3c3, had one failure: `sim --validators 30 --seeds 3001050 --rigour full` had a wait that passed its bound of 2.12 s. Its leader set has one member, who lies, and the rotation now begins
 up to three rounds later than it did. `sim --validators 10 --seeds 632` has passed the same bound, and is untraced. Neither is mended.

@@ -30,7 +30,7 @@ We looked for a default that would save a client that hears only `f` liars, `f` 
 | Ask for more than a quorum | Then `f` crashed validators would stop every client, which is what the chain is built to bear. |
 | Refuse unless the client has confirmed the epoch within the hour, or has a digest | It is sound only if the digest is recent, which the client cannot tell. Every new client would need one, and an old one in a script would pass. |
 
-So it stays an assumption, which [the promises](../../docs/promises.md#what-is-not-covered) state.
+So it stays an assumption, which [the promises](../../docs/promises.md) state.
 
 ## How we know
 The last five tests of `test_retired_keys.py` are new. They ran with five validators, in the dev profile.

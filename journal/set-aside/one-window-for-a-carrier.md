@@ -61,7 +61,7 @@ are 0.36 and 0.19, and that of the scaled run is 0.19. With no limit from the up
 until they had shrunk. Now it starts with the nonces of its state, and drops such batches itself.
 
 **Dating ahead is gone, and nothing replaces it.** It gave a parcel up to 8 more rounds, where the default gives it 32. It mattered only to a carrier whose messages take about as long as the whole collection depth,
-which [the argument for liveness](../../docs/protocol.md#why-it-is-live) already rules out. With a depth of 4 such a carrier now has nothing ordered, and its venues need their standbys. Its direct test fails without it, of course, and
+which [the argument for liveness](../../docs/design/protocol.md) already rules out. With a depth of 4 such a carrier now has nothing ordered, and its venues need their standbys. Its direct test fails without it, of course, and
 was replaced by one that asks for less: the same carrier is ordered at the default depth, and at a depth of 4 its standby is.
 
 | `tidewater-lab sim`, with the new window | Seeds | Failed |

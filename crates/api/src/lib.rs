@@ -1,4 +1,4 @@
-//! The HTTP API: how venues reach a validator. `docs/api.md` is the guide.
+//! The HTTP API: how venues reach a validator. `docs/reference/api.md` is the guide.
 //!
 //! It answers on two threads, which sleep unless someone has asked for something, and hands heavy
 //! jobs to workers. A request comes through the [`server`], which finds out whose it is. All that it

@@ -1,7 +1,7 @@
 //! The chain's time: the median of the stamps in each anchor's parents.
 //!
 //! The reading follows the median up at once. It follows it down only in a **setback**, which ends
-//! every earlier deadline. See `docs/time.md`.
+//! every earlier deadline. See `docs/design/time.md`.
 //!
 //! Invariants: the [`Time`] never falls. While honest stamps are right there is no setback, however
 //! late an anchor is: an author that has seen a height stamps later than that height's time.

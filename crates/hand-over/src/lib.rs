@@ -1,5 +1,5 @@
 //! The offline hand-over: stopped validators agree on one header, the **base**, from which a new
-//! epoch goes on with an empty graph. `docs/hand-overs.md` is the operator's guide.
+//! epoch goes on with an empty graph. `docs/operators/recovering.md` is the operator's guide.
 //!
 //! 1. Each validator makes a [`Report`] of its folder: [`Seat::report`].
 //! 2. Anyone makes a [`Proposal`] from a quorum of those: [`Draft`].

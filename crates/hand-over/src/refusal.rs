@@ -11,13 +11,13 @@ pub enum Refusal {
         "validator {validator}'s folder is not drained: {problem}. A venue may hold a receipt for \
          a height that no folder has. Keep the venues stopped, start the validators with the \
          program that they last ran, wait ten seconds once they commit, stop them, and begin again \
-         with `report`. If they cannot commit, see `--give-up` in docs/hand-overs.md"
+         with `report`. If they cannot commit, see `--give-up` in docs/operators/recovering.md"
     )]
     NotDrained { validator: ValidatorId, problem: String },
     #[error(
         "validator {validator} holds a certificate for height {height}, which this plan leaves \
          out. Draft again from new reports, with that validator's among them. To go on without \
-         that height, see `--give-up` in docs/hand-overs.md"
+         that height, see `--give-up` in docs/operators/recovering.md"
     )]
     WouldGiveUp { validator: ValidatorId, height: Height },
     #[error(

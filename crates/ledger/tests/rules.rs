@@ -1,4 +1,4 @@
-//! The corners of `docs/ledger.md`, one example each. `model.rs` covers the rest at random.
+//! The corners of `docs/reference/ledger.md`, one example each. `model.rs` covers the rest at random.
 
 mod common;
 

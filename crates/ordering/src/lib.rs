@@ -2,7 +2,7 @@
 //!
 //! Every validator signs a vertex in every round. A leader's vertices are *anchors*, which form a
 //! chain and pin the others' vertices. The votes ride on later vertices, and each committed anchor
-//! is a height. `docs/ordering.md` has the proofs, and the rules that comments cite by number.
+//! is a height. `docs/previews/ordering.md` has the proofs, and the rules that comments cite by number.
 //!
 //! [`Core`] touches no socket, file or clock, and is deterministic. It knows no batch, ledger or
 //! change of epoch: a payload is opaque bytes.

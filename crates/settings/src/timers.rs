@@ -2,7 +2,7 @@
 //!
 //! Its keys are listed nowhere in the code. Each `Duration` in [`Tuning`] or [`NodeTimers`], however
 //! deeply nested, is a key, under the field's name followed by `_ms`. So a new field can be set at
-//! once, and a test then asks for its row in `docs/operations.md`.
+//! once, and a test then asks for its row in `docs/operators/running.md`.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -198,15 +198,19 @@ mod tests {
 
     #[test]
     fn the_guide_has_a_row_for_every_timer_with_its_default() {
-        let guide = include_str!("../../../docs/operations.md");
+        let guide = include_str!("../../../docs/operators/running.md");
         let mut rows = BTreeMap::from_iter(guide.lines().filter_map(|line| {
             let (key, rest) = line.strip_prefix("| `")?.split_once("_ms` | ")?;
             Some((format!("{key}_ms"), rest.split_once(" |")?.0.replace(',', "")))
         }));
         for (key, time) in defaults() {
             let row = rows.remove(&key);
-            assert_eq!(row, Some(time.as_millis().to_string()), "`{key}` in docs/operations.md");
+            assert_eq!(
+                row,
+                Some(time.as_millis().to_string()),
+                "`{key}` in docs/operators/running.md"
+            );
         }
-        assert!(rows.is_empty(), "docs/operations.md has timers that are gone: {rows:?}");
+        assert!(rows.is_empty(), "docs/operators/running.md has timers that are gone: {rows:?}");
     }
 }

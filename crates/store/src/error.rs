@@ -28,7 +28,7 @@ pub enum StoreError {
     /// The first release wrote the folder. Nothing in it was touched.
     #[error(
         "the data folder has version 4 of its format; convert it with `tidewater migrate`, as \
-         docs/hand-overs.md says, and do not empty it"
+         docs/operators/recovering.md says, and do not empty it"
     )]
     NotMigrated,
     /// The validator has signed a hand-over, or has begun to apply one.

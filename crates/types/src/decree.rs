@@ -1,7 +1,7 @@
 //! A decree: a reconfiguration transaction, signed by a threshold of the council's keys.
 //!
 //! It names the chain, its serial and the latest hand-over, so it can pass in one place only, and
-//! once. Any venue may carry it, alone in a batch. `docs/ledger.md` gives the rules.
+//! once. Any venue may carry it, alone in a batch. `docs/reference/ledger.md` gives the rules.
 
 use serde::{Deserialize, Serialize};
 

@@ -1,6 +1,6 @@
 //! A `net`: trades that settle together on their net positions, and what became of each.
 //!
-//! Protocol 9 has none. `docs/ledger.md` has the rules, and
+//! Protocol 9 has none. `docs/reference/ledger.md` has the rules, and
 //! `journal/decisions/094-netting-in-one-commit.md` what they gain.
 
 use serde::{Deserialize, Serialize, Serializer};

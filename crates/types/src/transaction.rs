@@ -1,4 +1,4 @@
-//! Transactions, and what makes one malformed. `docs/ledger.md` says what they do.
+//! Transactions, and what makes one malformed. `docs/reference/ledger.md` says what they do.
 
 use std::fmt;
 use std::sync::Arc;

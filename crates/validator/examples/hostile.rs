@@ -1,6 +1,6 @@
 //! `hostile SEED COUNT` prints random hostile cases in the form of `vectors/hostile.json`.
 //!
-//! `.ci/differential` has Go read them. See `docs/fuzzing.md`.
+//! `.ci/differential` has Go read them. See `docs/testing.md`.
 
 #[path = "../tests/vectors/hostile/mod.rs"]
 mod hostile;

@@ -97,7 +97,7 @@ impl Status {
         (seconds > 1.0).then(|| {
             format!(
                 "this machine's clock is at least {seconds:.1} s {side} most validators' clocks; \
-                 see \"Clocks\" in docs/operations.md"
+                 see \"Clocks\" in docs/operators/running.md"
             )
         })
     }

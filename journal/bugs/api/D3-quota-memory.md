@@ -19,7 +19,7 @@ And no quota covers the accounts of the genesis: a funder of its own for each of
 - A snapshot is given up for a peer's checkpoint, and at most 16 pieces wait for the disk.
 
 The costliest ledger of 60 venues and 20 million accounts has a funder and mandates on every account, and 6 million meters. It now adds 2.0 GB, and 0.8 more during a checkpoint.
-[The guide](../../../docs/operations.md#memory) has both in its sum, and the runs under a limit.
+[The guide](../../../docs/operators/running.md) has both in its sum, and the runs under a limit.
 
 ## The test
 In `crates/executor/tests/memory.rs`, which counts at the allocator: `sixty_venues…`, `twenty_million_accounts…`, `no_amendment_outside_the_quota…` and `taking_in_a_checkpoint…`.

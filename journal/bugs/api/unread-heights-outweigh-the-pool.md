@@ -31,4 +31,4 @@ In JSON it went from 53 MB to 385, and binary afterwards added nothing to that. 
 and `a_large_height_comes_in_pieces_that_add_up_to_it` in `crates/node/tests/api/bounds.rs`.
 
 ## What is left
-A receipt is still written whole. One of 128,000 draws was 5 MB in JSON, and sixty venues took 224 MB with it. A batch's size bounds that, and [the guide](../../../docs/operations.md#memory) now counts it.
+A receipt is still written whole. One of 128,000 draws was 5 MB in JSON, and sixty venues took 224 MB with it. A batch's size bounds that, and [the guide](../../../docs/operators/running.md) now counts it.

@@ -26,4 +26,4 @@ A venue may always fill one connection, so the Rust library, which uses one, is 
 `refusals_that_nobody_reads_stop_at_their_callers_share_of_the_memory` and `a_venue_can_fill_one_connection_though_others_have_all_the_memory_for_streams`, in `crates/api/src/server/tests.rs`.
 
 ## What is left
-A connection that has had 256 streams still takes about 250 kB, probably in the HTTP library's tables. That is most of the last column, and [the guide](../../../docs/operations.md#memory) now counts it.
+A connection that has had 256 streams still takes about 250 kB, probably in the HTTP library's tables. That is most of the last column, and [the guide](../../../docs/operators/running.md) now counts it.

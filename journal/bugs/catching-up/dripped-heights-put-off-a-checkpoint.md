@@ -11,7 +11,7 @@ A liar that gives one height each time that the manifest is asked for makes it 3
 A checkpoint that is no quicker than replaying is taken only while the next height seems pruned, and each height that comes begins that question afresh.
 
 ## How far it went
-Every step costs the liar a true height, so this ends. It needs the honest to have pruned heights that are quicker to replay than a checkpoint is to restore, so keep `retention_mb` [large enough](../../../docs/storage.md#retention).
+Every step costs the liar a true height, so this ends. It needs the honest to have pruned heights that are quicker to replay than a checkpoint is to restore, so keep `retention_mb` [large enough](../../../docs/design/storage-and-links.md).
 With 20 million accounts that is up to 5,256 idle heights, and by arithmetic under two hours.
 
 ## The fix

@@ -24,7 +24,7 @@ A validator with heights that it had computed and not logged held back a checkpo
 It cannot tell a slow honest holder of a certificate from none, and where peers have pruned there is none. A whole fix would keep uncertified heights on disk, past a checkpoint, until a certificate turns up. That needs a new kind of record, and was not built.
 
 ## The fix for the halt, which was undone
-In `81707be` an archive took a checkpoint once `n − f` validators had been without its next height for 60 s, and left the gap to [mending](../../../docs/storage.md#mending). That ended the halt in the script.
+In `81707be` an archive took a checkpoint once `n − f` validators had been without its next height for 60 s, and left the gap to [mending](../../../docs/design/storage-and-links.md). That ended the halt in the script.
 An independent check showed that it lost heights which an honest validator held. Of seven, four had pruned an archive's first 200 heights, and the one honest holder was away for 80 s:
 
 | The holder prunes them | Heights that the archive got, with that fix | Without it |

@@ -25,7 +25,7 @@ forget, or made two programs count, gave an id new nonces. Each earlier fix made
 
 ## The fix
 
-**The id is a number, and its nonces follow from it.** [The ledger's rules](../../../docs/ledger.md#numbers) do the rest:
+**The id is a number, and its nonces follow from it.** [The ledger's rules](../../../docs/reference/ledger.md) do the rest:
 
 - A cycle's last batch uses up the rest of its number, so consecutive ids make one run.
 - A venue's leaf keeps the digest of each cycle that is partly paid, so two versions of a cycle never mix.

@@ -6,7 +6,7 @@
 ## How it showed
 
 The nearest of four real validators stalled every search of history. `tidewater withdraw` of a paid cycle of 300 batches, with no journal, ended in `unanswered` after its default of 120 s.
-A rerun begins at the first batch again. A longer `--timeout` helped, but [the documents](../../../docs/venues.md#getting-past-dead-validators-and-liars) say that nothing needs setting.
+A rerun begins at the first batch again. A longer `--timeout` helped, but [the documents](../../../docs/venues/settling.md) say that nothing needs setting.
 By arithmetic 49 near liars do the same to 40 batches, or to the repeat of a cycle that took 40 heights.
 
 ## The cause

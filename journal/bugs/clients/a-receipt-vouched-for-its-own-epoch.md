@@ -14,7 +14,7 @@ A header that was stamped just now confirms its epoch, so the client asks for no
 
 ## The fix
 
-A client that is in doubt asks before it verifies a journal's receipt. A liar can still show such a header to [a client with so slow a clock](../../../docs/following.md#what-liars-can-do).
+A client that is in doubt asks before it verifies a journal's receipt. A liar can still show such a header to [a client with so slow a clock](../../../docs/venues/settling.md).
 
 ## The test
 

@@ -5,7 +5,7 @@
 
 ## How it showed
 In memory, with seven validators. One lost its disk, one went back to an image, two had seen nothing, and two lied. The seventh reached only the one on the image, and showed it within 0.2 s that its disk was old.
-That one signed nothing, so [only the two liars counted against safety](../../../docs/promises.md#what-counts-among-the-f). The wiped validator signed from round 2, and nonce 0 got two receipts.
+That one signed nothing, so [only the two liars counted against safety](../../../docs/promises.md). The wiped validator signed from round 2, and nonce 0 got two receipts.
 
 ## The cause
 A validator answered challenges from its disk before its own had been answered. So its word was one of the [`2f + 1`](A2-lost-disk-forks.md), and nothing took it back.

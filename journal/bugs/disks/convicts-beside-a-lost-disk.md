@@ -8,7 +8,7 @@
 Two liars of seven had signed twins, and said nothing on the slow path. Validator 4 was rolled back, heard from everyone, and was cleared to sign from round 852.
 Both liars had signed in rounds 849 and 850. The four other validators stayed in 849. `lost-among-twins` did the same at four validators, with seed 15328 at `75a5e16`.
 
-It is `f + 1` faults, so [no progress is promised](../../../docs/promises.md#what-counts-among-the-f), and the same liars can stop the chain by falling silent, which is [B6](B6-lost-parcel-halts.md).
+It is `f + 1` faults, so [no progress is promised](../../../docs/promises.md), and the same liars can stop the chain by falling silent, which is [B6](B6-lost-parcel-halts.md).
 
 ## The cause
 A validator that has forgotten cannot sign in the round that the others are in, so they need a convict's vertex for their quorum. They could cite that only once it was public, which took an echo from every honest validator.
@@ -17,12 +17,12 @@ In a trace, the one that had forgotten never echoed. It lacked the convict's cha
 Fetching that chain would not be enough. Liars that show each half of the honest another chain split the echoes for good.
 
 ## The fix
-[Rule 7](../../../docs/protocol.md#bounded-history). A validator that has signed nothing for 10 s cites convicts, if they and those who have lost their disks are together more than `f`. A peer counts as lost while its answer
+[Rule 7](../../../docs/design/protocol.md). A validator that has signed nothing for 10 s cites convicts, if they and those who have lost their disks are together more than `f`. A peer counts as lost while its answer
 to a challenge says that it has forgotten, and lacks a vertex of its own that we hold from before its start. One that is merely starting does not count, [nor does an old answer](../ordering/old-answers-get-convicts-cited.md).
 
 - **No honest twins, and no fork.** It changes only which parents are chosen. The rounds in which anyone may sign, and the commit rule, are as before.
 - **Nothing changes within `f` faults.** A convict has failed, and so has a peer that says it has lost its disk, truly or not. So the count cannot pass `f`, however long the network is down.
-- **The stocks hold beyond them.** The convicts' part of our history that is not public stays within a third of a stock. That is the `f` shares for which [rule 5](../../../docs/protocol.md#bounded-history) already leaves room, or 350 kB if that is more. No stock grows.
+- **The stocks hold beyond them.** The convicts' part of our history that is not public stays within a third of a stock. That is the `f` shares for which [rule 5](../../../docs/design/protocol.md) already leaves room, or 350 kB if that is more. No stock grows.
   Liars can fill it with twins, which rule 6 then excuses at a share in 10 s. That is the cost above, and it was not run.
 
 In memory, beside two chains of twins, the chain went on after 12 to 53 s at 4 to 25 validators.
@@ -49,4 +49,4 @@ A convict that signs still counts as silent in three cases.
    They could fetch what that validator has echoed. That was not tried, since by reading liars could then fill its stock at the others, and the override alone would no longer end the stall.
    `it_goes_on_if_only_the_one_that_has_forgotten…` is expected to fail.
 
-[The override](../../../docs/operations.md#a-stalled-chain), on the one validator, ended the first in memory, and the second in 12 s. See `the_override_ends_a_stall_beside_convicts`. It was not tried on real processes.
+[The override](../../../docs/operators/running.md), on the one validator, ended the first in memory, and the second in 12 s. See `the_override_ends_a_stall_beside_convicts`. It was not tried on real processes.

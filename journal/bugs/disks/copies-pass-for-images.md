@@ -12,7 +12,7 @@
 | One from before the first start | Set-up noted no time of birth. Nor did the file with which `keygen` calls a key new, so set-up could be run again on a copy. | Both do. A test chain's set-up does not, since its folders are often copied to where they run. |
 | Any, on a file system with no times of birth | Nothing could tell. | The start ends with `data_folder_no_times_of_birth`, unless it is a test chain. |
 
-If more than `f` operators move their folders before the chain begins, it waits for [the override](../../../docs/operations.md#a-stalled-chain). That gives up nothing then, since nobody has signed.
+If more than `f` operators move their folders before the chain begins, it waits for [the override](../../../docs/operators/running.md). That gives up nothing then, since nobody has signed.
 
 **What would not do.** A file's time of change also moves with `chown`, so one command on every machine would stop the chain. Its inode number is often used again by the copy.
 

@@ -23,7 +23,7 @@ One part stays, since it only waits longer: the five minutes do not run while [a
 Operators need not wait. In memory, once they had blocked that peer and then restarted, the chain went on within 30 s. Blocking alone does not do it, since a claim outlives its link. See `operators_end_that_wait…`.
 
 However the wait ends, the remaining lost rounds are signed again, so the liar holds twins of every validator that did so. When it showed them, all three were convicted. The chain went on by the slow path, at 2.5 heights a second where it had made 10.
-So keep that peer blocked for [two periods of convictions](../../../docs/protocol.md#bounded-history), which is 2,048 rounds.
+So keep that peer blocked for [two periods of convictions](../../../docs/design/protocol.md), which is 2,048 rounds.
 
 ## Since then
 The override and those tests are gone. After [the offline hand-over](../../decisions/104-the-offline-hand-over.md) no round of the ended epoch means anything. In `a_receipt_that_only_an_absent_disk_holds…`, a liar claims a far round and drips its certificates, and heights resume within 10 s.

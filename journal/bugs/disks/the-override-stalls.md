@@ -31,4 +31,4 @@ so what is signed in older rounds can change only later heights. Steps 3 and 4 c
 On real processes, with those blocks unreadable or overwritten, the old program stalled in 11 of 38 runs. The new one resumed in all 36, and kept the highest height that any validator had.
 
 ## What is left
-A validator that links only after the others have gone on may hold other heights, or a parcel that they gave up. Those that then differ from a certified header stop with `diverged`. So [start every validator that has a disk first](../../../docs/operations.md#a-stalled-chain).
+A validator that links only after the others have gone on may hold other heights, or a parcel that they gave up. Those that then differ from a certified header stop with `diverged`. So [start every validator that has a disk first](../../../docs/operators/running.md).

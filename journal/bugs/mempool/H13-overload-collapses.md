@@ -14,7 +14,7 @@ takes a hundred times its usual price (`Plan::ordering_slowdown`). These are run
 | Small venues' median wait, s | 1.1 | 1.5 | 8.1 | 11.7 |
 | Committed if venues use no standbys | | | 46,862 | 28,793 |
 
-No wait is promised. But [the protocol](../../../docs/protocol.md#overload) said that standbys do not add to an overload, and that was false. No run broke safety.
+No wait is promised. But [the protocol](../../../docs/design/protocol.md) said that standbys do not add to an overload, and that was false. No run broke safety.
 When execution or the uplink was the limit, the rate did not fall.
 
 ## The cause

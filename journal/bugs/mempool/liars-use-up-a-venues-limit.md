@@ -8,7 +8,7 @@ In a script at 64 validators with default settings. Liars held 400 small batches
 That carrier then took one more batch of the venue's, and did not carry it in 200 rounds. By reading, they can do so at every honest validator at once, with different parcels for each.
 
 ## The cause
-[The rate limiter](../../../docs/protocol.md#the-rate-limiter) counts a batch from when it is first seen in a parcel, and a parcel as at least 32 KiB. A lapse makes it unseen again.
+[The rate limiter](../../../docs/design/protocol.md) counts a batch from when it is first seen in a parcel, and a parcel as at least 32 KiB. A lapse makes it unseen again.
 So liars that hold a limit's worth of live batches keep the venue at its limit without ever delivering one. On an idle chain that is 8 MiB, or 256 batches. A venue hands most batches to some liar, so a backlog gives them that.
 
 ## The fix

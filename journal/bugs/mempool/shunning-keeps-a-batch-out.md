@@ -8,7 +8,7 @@ In a script with 64 validators and default settings, of which 21 lied. An honest
 The liars signed no twin, and the network delayed nothing.
 
 1. A liar shows one large vertex to `f` honest victims alone, who cite it.
-2. In each later round it shows everyone another. The two are more than its [share](../../../docs/protocol.md#bounded-history), so the other honest validators cannot cite the victims. They have a quorum with the liars, so no slow path runs.
+2. In each later round it shows everyone another. The two are more than its [share](../../../docs/design/protocol.md), so the other honest validators cannot cite the victims. They have a quorum with the liars, so no slow path runs.
 3. The liars acknowledge nothing. A parcel then has `f + 1` acknowledgements in any anchor's history, and needs `f + 2`.
 4. The hidden vertex is collected after 32 rounds. To hide the next, the liars must let the victims be cited for a round or two. They do that just after the parcel has lapsed, and before its next copy is acknowledged.
 

@@ -12,7 +12,7 @@ In memory, with seven honest validators and rounds of 100 ms. Every parcel is de
 | 3 s | in 15 s |
 | 3.3 s to 8 s | **not in 120 s** |
 
-The heights go on, empty. That breaks [the promise](../../../docs/promises.md#progress) that a batch is ordered. Nothing is paid, and no answer is false.
+The heights go on, empty. That breaks [the promise](../../../docs/promises.md) that a batch is ordered. Nothing is paid, and no answer is false.
 It was not seen on a real network. By reading it takes one whose parcels are that much slower than its vertices, such as a full uplink.
 
 ## The cause

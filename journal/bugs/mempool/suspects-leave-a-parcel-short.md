@@ -13,7 +13,7 @@ tidewater-lab sim --validators 4 --seeds 310352 --rigour full
 ## The cause
 [The fix for B6](../disks/B6-lost-parcel-halts.md) made a parcel need `f + 2` acknowledgements. At `n = 3f + 1` a quorum may have only `f + 1` honest members. Validator 2 had been accused after a restart of the others,
 so it was a suspect and nobody cited it. Its own acknowledgement therefore never counted, and the traitor gave none. That lasts as long as the accusations do. Step 7 of
-[the argument for liveness](../../../docs/protocol.md#why-it-is-live) had overlooked it.
+[the argument for liveness](../../../docs/design/protocol.md) had overlooked it.
 
 ## The fix
 If for six rounds a parcel has lacked only `f` of those present, and still has too few acknowledgements, the others who acknowledge it are cited even if they are suspects. What is cited must still be light.

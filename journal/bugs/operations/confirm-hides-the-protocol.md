@@ -7,7 +7,7 @@
 An independent check changed each value of a genesis in turn, as a hostile assembler could, in the part `ceremony` of `check/rest.py`. Members were shown 104 of the 105 changes.
 With `protocol_version = 9` in place of 10, `confirm` differed only in the chain id, which tells a member nothing. It still said "Protocol: the default parameters". That breaks P52.
 
-`setup` accepts that genesis too. The validator then refuses to start, with `migration_needed`, and a chain with no height [cannot be migrated](../../../docs/hand-overs.md#limits).
+`setup` accepts that genesis too. The validator then refuses to start, with `migration_needed`, and a chain with no height [cannot be migrated](../../../docs/operators/recovering.md).
 So the members lose a ceremony, and no money.
 
 ## The cause

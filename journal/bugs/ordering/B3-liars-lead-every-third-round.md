@@ -13,7 +13,7 @@ uncertified one, and the graph took none past the 160th. Both numbers are below 
 so an attacker could choose whom to corrupt years ahead.
 
 ## The fix
-- **[Lockstep](../../../docs/protocol.md#advancing-rounds)** replaces the slowing of rounds. It keeps an even pace for a whole rotation, and the graph holds that many more rounds.
+- **[Lockstep](../../../docs/design/protocol.md)** replaces the slowing of rounds. It keeps an even pace for a whole rotation, and the graph holds that many more rounds.
 - **The rotation is one cycle,** and no longer a new shuffle every `n` rounds. A cycle of `n > 3f` always has three honest leaders in a row, so `n + 2` rounds are enough.
   With the shuffles no number was proved, and the longest stretch that was found was 198 rounds at 150.
 - **Its order is drawn** from the digest of the first anchor, and again every 1,024 rounds. Liars that are chosen before a draw lead `k` turns in a row at one place in `3ᵏ`.
@@ -40,7 +40,7 @@ These were prototypes, on one seed of the simulator with `--scaled` limits. Each
 † The attack broke off before every liar had had its turn. In the one run that we traced, the liars had become suspects. A more careful liar would get all `f` turns, so these are no gain.
 
 [Backups were kept](dark-leaders-cost-a-round-each.md). Three rounds in a row gain nothing, since a liar still costs three rounds. The short pause would save about a quarter of each turn. But step 3 of
-[the argument](../../../docs/protocol.md#why-it-is-live) needs every honest vertex to be public before the next round, so we left it.
+[the argument](../../../docs/design/protocol.md) needs every honest vertex to be public before the next round, so we left it.
 
 ## The test
 `the_pause_does_not_double_before_every_validator_has_had_its_turn_to_lead` and `the_rotation_is_drawn_from_the_first_anchor_and_again_every_1024_rounds` fail without their fixes.

@@ -14,8 +14,8 @@ learnt that it could not cite a vote when it had no time left to wait. The liars
 The argument for liveness had missed this, since it rested on waits that each validator ends on its own opinion.
 
 ## The fix
-[Lockstep](../../../docs/protocol.md#advancing-rounds), in `proposer/lockstep.rs`. Twelve rounds after the last certified anchor, a round lasts for a fixed pause after its quorum, and every vertex
-takes the slow path meanwhile, unless it is only execution that lags. [The argument](../../../docs/protocol.md#why-it-is-live) is new, and says which steps are not proved.
+[Lockstep](../../../docs/design/protocol.md), in `proposer/lockstep.rs`. Twelve rounds after the last certified anchor, a round lasts for a fixed pause after its quorum, and every vertex
+takes the slow path meanwhile, unless it is only execution that lags. [The argument](../../../docs/design/protocol.md) is new, and says which steps are not proved.
 
 A rule that the old argument needed is gone: the leader of the rotation is no longer waited for when it has failed or is a suspect. The wait that grows while a height is overdue stays, since [it saves time](C5-waits-over-six-seconds.md).
 

@@ -24,5 +24,5 @@ The same run at 64 real processes now has a longest cycle of 1.7 s. It is helped
 `every_leader_of_a_wholly_skipped_round_loses_its_place` show the first two by themselves.
 
 ## What is left
-A whole leader set of silent liars still costs one wait in each of eight rounds, which is 2.7 s. From the 13th round on, [lockstep](../../../docs/protocol.md#advancing-rounds) lengthens its pause whether slots are skipped or not,
+A whole leader set of silent liars still costs one wait in each of eight rounds, which is 2.7 s. From the 13th round on, [lockstep](../../../docs/design/protocol.md) lengthens its pause whether slots are skipped or not,
 since validators may differ on that. Silent leaders do not take a stall that far, since [the rotation has backups](dark-leaders-cost-a-round-each.md).

@@ -19,10 +19,10 @@ Every limit was for one peer, and none was for all together. A link held 2 MiB o
 `all_four_lanes_together_hold_one_large_message…` and `peers_that_read_nothing_have_only_a_total…`, in `tidewater-transport`.
 The same 49 liars, each with the one long message that it may now leave unfinished and with four answers unread, took the node from 180 MB to 276.
 The first attack, unchanged and on a busy machine, now left it at 180 MB, and its unread answers alone at 190.
-`memory::liars_on_every_link…`, in the lab's tests of processes, plays them against a real validator. Its twin at full size shows [a limit set on the process](../../../docs/operations.md#memory).
+`memory::liars_on_every_link…`, in the lab's tests of processes, plays them against a real validator. Its twin at full size shows [a limit set on the process](../../../docs/operators/running.md).
 
 ## What is left
-[The limits still add up](../../../docs/operations.md#memory) to about 1.5 GB, where the target is 800 MB. That is arithmetic: no liar of ours fills them all.
+[The limits still add up](../../../docs/operators/running.md) to about 1.5 GB, where the target is 800 MB. That is arithmetic: no liar of ours fills them all.
 `the_limits_on_what_49_liars_can_have_held_fit_the_target` is expected to fail.
 
 One pool for all peers does not close the gap. An honest peer must always have room for one longest message, and nobody can tell it from a liar, so a pool under 49 such messages lets the liars

@@ -8,7 +8,7 @@ While trying other schedules for [B3](B3-liars-lead-every-third-round.md). The l
 them off, and the order is public for two minutes. In the simulator a cycle waited 26 s at 64 validators. By arithmetic it is about 90 s at 150.
 
 ## The cause
-A round of the rotation had one slot, so each silent leader cost a round. From the 13th on those rounds go in [lockstep](../../../docs/protocol.md#advancing-rounds), and take up to 2.9 s.
+A round of the rotation had one slot, so each silent leader cost a round. From the 13th on those rounds go in [lockstep](../../../docs/design/protocol.md), and take up to 2.9 s.
 
 ## The fix
 The next `f` in the order are the round's backups, so one of its leaders is honest. The commit rule already ranks a round's slots, and is unchanged. The same case now takes 2.3 s, and 2.5 s at 100 validators.

@@ -8,7 +8,7 @@ In a script with 106 validators and default settings, of which 35 lied. One hone
 
 1. The liars show each honest validator 136 large twins of one of them.
 2. Two at a time, they ask it for its own latest vertex *and* for a vertex that rests on four of those twins. It sends the four to everyone.
-3. Every honest validator is now charged for 0.9 MB of twins at every other, of a [stock](../../../docs/protocol.md#bounded-history) of 1.05 MB. Nobody cites those twins, so only a new height would free that.
+3. Every honest validator is now charged for 0.9 MB of twins at every other, of a [stock](../../../docs/design/protocol.md) of 1.05 MB. Nobody cites those twins, so only a new height would free that.
 4. The other liars show each honest validator twins of its own, which it cites, and fall silent. Those no longer fit the stocks, so no honest validator can accept another's vertex.
 
 ## The cause

@@ -19,7 +19,7 @@ Amounts cannot tell `f + 1` honest holders of one history from one holder and `f
 
 ## The fix
 No stock grows. While one is full, everyone is asked about 256 of its twins twice a second, beginning with those that were asked about longest ago. A twin is refunded once `f + 1` peers **endorse** it, or the asker does.
-A validator endorses the history of its own vertices, of what is backed, and of what `f + 1` have vouched for. [Rule 5](../../../docs/protocol.md#bounded-history) argues that this frees every honest peer's stock, and that it gives liars no room.
+A validator endorses the history of its own vertices, of what is backed, and of what `f + 1` have vouched for. [Rule 5](../../../docs/design/protocol.md) argues that this frees every honest peer's stock, and that it gives liars no room.
 
 Vouches count before delivery, since the validator that asks may be too far behind to vouch, and the others cannot deliver without it. Echoes do not count, since liars can have each honest validator echo different chains.
 
@@ -41,6 +41,6 @@ Twenty variants were run once each at 16 validators, with a small stock and 256 
 The victim never accepted more than 600 of those twins, where it had accepted up to 3,200. The heights went on in all, 1.5 to 34 s after the return. Before the fix that was 1.8 to 32 s.
 
 ## What is left
-- **What is public must still be held,** once. A hidden chain of each of 49 liars is 14 MB for every 32 uncollected rounds, and [stuck](../../../docs/protocol.md#bounded-history) validators let more through as a stall goes on.
+- **What is public must still be held,** once. A hidden chain of each of 49 liars is 14 MB for every 32 uncollected rounds, and [stuck](../../../docs/design/protocol.md) validators let more through as a stall goes on.
 - **It comes at no more than 512 twins a second,** once the stocks are full. If a question goes unanswered while 49 liars keep their stocks full of small twins, it is two minutes until it is asked again. [One validator among 150](../../reviews/attacking-endorsements.md) waited 110 s.
 - **A new way to make honest validators pass on junk would be a halt again,** as [the last one](honest-validators-spread-liars-twins.md) was. Stocks that grew would have made it a waste of memory, if `f + 1` peers passed it on. [One more](a-delayed-proof-fills-an-honest-stock.md) has since been found.

@@ -6,10 +6,10 @@
 ## How it showed
 In a script with one real validator among seven, in a stall. Two liars had it accept 469 twins each, and then no more. After a restart it accepted 468 more of each.
 
-By arithmetic that was 90 MB for each restart at 150 validators, beyond [the limits on memory](../../../docs/operations.md#memory). It was freed when those rounds were collected. Liars cannot cause the restart.
+By arithmetic that was 90 MB for each restart at 150 validators, beyond [the limits on memory](../../../docs/operators/running.md). It was freed when those rounds were collected. Liars cannot cause the restart.
 
 ## The cause
-The log did not say who sent a twin. So those that it brought back were held, and counted against no [stock](../../../docs/protocol.md#bounded-history).
+The log did not say who sent a twin. So those that it brought back were held, and counted against no [stock](../../../docs/design/protocol.md).
 
 ## The fix
 The log records each charge, ahead of its twin, and each refund. A start repeats them. So the stocks are then as they were at some moment before it, and no rule is new that could fill an honest one.

@@ -14,7 +14,7 @@ The liar then hid its anchor in two of its turns, and the honest waited 10.9 s f
 
 ## The fix
 Failures alone make the waits at most four times as long. To double again, they must also have run out, since their last change, after the anchors of more than `f` distinct leaders.
-Waits that are really too short do run out. Liveness rests on [lockstep](../../../docs/protocol.md#advancing-rounds) in any case.
+Waits that are really too short do run out. Liveness rests on [lockstep](../../../docs/design/protocol.md) in any case.
 
 | The longest wait of a batch, on 24 seeds | Least | Most | Seeds over 6 s | Over 10 s |
 | --- | ---: | ---: | ---: | ---: |

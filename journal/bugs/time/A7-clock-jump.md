@@ -3,7 +3,7 @@
 **State:** mended
 **Cost:** that of [a time that heals](../../decisions/097-a-time-that-heals.md)
 
-The chain's time now falls again when the clocks do, and a start waits for no clock. What is left is [proved to be impossible](../../../docs/time.md#limits).
+The chain's time now falls again when the clocks do, and a start waits for no clock. What is left is [proved to be impossible](../../../docs/design/time.md).
 [The ported tests](../../reviews/tests-of-a-time-that-heals.md) show it. The rest of this page is of protocol 9.
 
 ## How it showed
@@ -55,7 +55,7 @@ Validators took, carried and acknowledged such a draft for as long as the time s
 | Have the ledger drop old drafts | Every checker would need the rule. |
 | **Both, with a date in the draft and the last standstill in the ordering state** | Taken, in `crates/validator/src/parcels/overdue.rs` and `crates/consensus/src/commit/standstill.rs`. |
 
-A trade takes its whole id, so it has no use for its part's digest of a cycle. [Its date goes there](../../../docs/formats.md#a-draft), and a batch's format is as it was. The drafter chooses the date, so
+A trade takes its whole id, so it has no use for its part's digest of a cycle. [Its date goes there](../../../docs/reference/formats.md), and a batch's format is as it was. The drafter chooses the date, so
 each cosigner checks that it is no later than the certified time in the draft. An earlier one only ends the draft sooner. A batch with no date counts as made a minute before it expires.
 
 - A validator acknowledges no parcel with a co-signed batch if the chain's time is over 2 s ahead of its clock, and has not moved for 40 rounds, or for a minute. Rounds are the same for one that has just caught up.

@@ -5,7 +5,7 @@
 
 ## How it showed
 In memory, with four validators. Two honest ones and a liar took the time 100 s ahead while the third was cut off, and the clocks were put right in a stall.
-One of the two then started from an earlier copy of its folder, on the same boot. The liar had a draft of 60 s commit after 120. Such a copy [does not count among the `f`](../../../docs/promises.md#what-counts-among-the-f) against safety.
+One of the two then started from an earlier copy of its folder, on the same boot. The liar had a draft of 60 s commit after 120. Such a copy [does not count among the `f`](../../../docs/promises.md) against safety.
 
 With no note the draft was refused, so this came with [the notes](starts-end-good-drafts.md). But it also committed if the validator had lost everything, and fetched the heights from the first.
 

@@ -29,7 +29,7 @@ For the third row: a validator reports as after a boot if its own stamp has leap
 A slow clock that is put right does not count, unless the validator had not yet seen the right time. A note that is written between the leap and the next vertex is not whole, or a start would hide the leap.
 So one clock that leaps does count if its process starts again just then. Smaller steps of a quorum's clocks add up, if no vertex is signed between them.
 
-**No rule can mend the second row and keep [progress](../../../docs/promises.md#progress).** Take a second run in which every clock is right, and the pause and the stall come before the draft's date, at the moment when the paused validator's clock leapt in the first.
+**No rule can mend the second row and keep [progress](../../../docs/promises.md).** Take a second run in which every clock is right, and the pause and the stall come before the draft's date, at the moment when the paused validator's clock leapt in the first.
 The other witness now lies about a loss, and the first run's liar is honest. The paused validator sees one leap of 100 s in both runs, and the third is cut off for the stall in both, so those two cannot tell them apart. In the second the draft is 20 s old, and must commit.
 If every validator is paused so, it takes no liar: nothing that any of them sees differs from a run with no pause.
 In the last row the paused validator sees no leap of its own, and can acknowledge the draft before any later stamp has reached it.

@@ -49,7 +49,7 @@ A witness whose machine starts again during the stall knows nothing. [One that s
 
 | What is true | So they must |
 | --- | --- |
-| All clocks are right. The chain stalled for 100 s, and made those heights a moment ago. 1 and 2 have since died, and nobody lies. | acknowledge a draft of that last height's date, or [progress](../../../docs/promises.md#progress) is broken. |
+| All clocks are right. The chain stalled for 100 s, and made those heights a moment ago. 1 and 2 have since died, and nobody lies. | acknowledge a draft of that last height's date, or [progress](../../../docs/promises.md) is broken. |
 | The clocks of 0, 1 and 2 were 100 s fast when those heights were made, and the stall came after them. 1 and 2 are cut off, and 5 and 6 lie. | not acknowledge it. |
 
 If 0, 1 and 2 were also booted just before those heights, none of them saw a leap, and every disk and clock is the same in both. We keep progress, since the first takes only a boot beside `f` dead.

@@ -17,7 +17,7 @@ In memory, with rounds of 100 ms. `f` liars sign in every round and acknowledge 
 | 1.5 s | 3.4 s at 4, after the plain batch, and otherwise 19 s | 0.4 s | 19 s |
 | 2.5 s or 5 s | **not in 60 s** | 0.4 s | **not in 60 s** |
 
-That breaks [the promise](../../../docs/promises.md#progress) that a batch is ordered. Nothing is paid, and no answer is false.
+That breaks [the promise](../../../docs/promises.md) that a batch is ordered. Nothing is paid, and no answer is false.
 The waiting drafts also fill their carrier's window. Behind hundreds of them a plain batch took up to 3.6 s, and once its venue's line was full it was refused.
 
 ## The cause

@@ -8,7 +8,7 @@ A start no longer ends any draft.
 
 ## How it showed
 Two fault tests failed with [the fix for a late draft](a-start-forgets-lost-time.md). Clocks are right, and more than `f` validators start within about 16 heights. A checkpoint counted as a start, and `f` liars can supply all but one.
-Every open draft then ends, even one that an honest validator takes afterwards. That breaks [the promise](../../../docs/promises.md#progress) that such a batch is ordered.
+Every open draft then ends, even one that an honest validator takes afterwards. That breaks [the promise](../../../docs/promises.md) that such a batch is ordered.
 On real processes, [the check's run `starts`](../../reviews/the-check-at-a7e4c72.md) saw it when two or four validators of four started again, and not when one did.
 Nothing is paid, and no answer is false. The signers withdraw and draft again, or get `expired` in due course.
 

@@ -16,7 +16,7 @@ Catching up meant a read above the last *receipt*. A validator that stands for e
 ## The fix
 - A validator has caught up when it serves the first height with a batch that was sent after the faults ended.
 - `-longest-wait` bounds the time from the sending of a batch to the first receipt for it or any later one, while at most `f` fail.
-  `-bound-memory` holds every honest process's peak, those that are killed included, to [the lab's bound](../../../docs/lab.md#the-bounds-on-memory-and-disk).
+  `-bound-memory` holds every honest process's peak, those that are killed included, to [the lab's bound](../../../docs/reference/lab.md).
   A machine that is short of CPU can break either by itself, so CI leaves them off. `-full` turns both on, and every run prints both figures.
 - A run with liars fails if they told no lie. Each liar has its accomplices' keys. The Python scripts give theirs `--tally`.
 - The schedule `lost-disks` wipes, damages and restores disks beside `f` liars, and `-liars-lead` makes the liars those who lead first.

@@ -23,7 +23,7 @@ The test's run, with every validator stopped by `SIGSTOP` for a part of the time
 | 150 ms in 200 | 4 to 5 | 135 | 83 |
 | 300 ms in 350 | 2 | | 110 |
 
-The last shows what no interval can do. The last 32 rounds are never pruned, and there they hold 15 s of the trace. [The lab's page](../../../docs/lab.md#the-disk) says that its forecast has this limit.
+The last shows what no interval can do. The last 32 rounds are never pruned, and there they hold 15 s of the trace. [The lab's page](../../../docs/reference/lab.md) says that its forecast has this limit.
 
 ## The test
 `a_run_that_was_fitted_still_fits_when_a_busy_machine_slows_its_rounds`, in `crates/lab/src/run/disk.rs`. The test that failed is unchanged.

@@ -157,7 +157,7 @@ async def test_an_old_read_does_not_hide_a_payment_that_the_journal_has_forgotte
 
 
 def renumbered(journal: bytes, number: int) -> bytes:
-    """Gives every entry another id of one byte, by docs/journal-format.md."""
+    """Gives every entry another id of one byte, by docs/reference/formats.md."""
     out, at = journal[:66], 66
     while at < len(journal):
         length, end = journal[at : at + 4], at + 8 + int.from_bytes(journal[at : at + 4], "little")

@@ -15,7 +15,7 @@ use super::{Api, checkpoints, log, operator, reads, submit, witness};
     info(
         title = "Tidewater",
         description = "One validator's API. Believe an answer only once you have verified it \
-                       against the genesis: docs/formats.md says how. Send \
+                       against the genesis: docs/reference/formats.md says how. Send \
                        `Accept: application/octet-stream` for the binary form of a response. \
                        A validator of a real chain serves no stranger unless its operator says so, \
                        and one of a test chain serves anyone.",

@@ -1,4 +1,4 @@
-//! `tidewater migrate`: the offline hand-over's steps as commands. `docs/hand-overs.md` is the guide,
+//! `tidewater migrate`: the offline hand-over's steps as commands. `docs/operators/recovering.md` is the guide,
 //! and `tidewater-hand-over` has the rules.
 
 mod all;

@@ -50,7 +50,7 @@ impl fmt::Display for Summary {
             Some(problem) => write!(
                 f,
                 "and is NOT drained: {problem}.\nLet the chain run for ten seconds with no venue, \
-                 stop it, and report again. If it cannot run, see `--give-up` in docs/hand-overs.md."
+                 stop it, and report again. If it cannot run, see `--give-up` in docs/operators/recovering.md."
             ),
         }
     }

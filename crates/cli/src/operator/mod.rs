@@ -1,4 +1,4 @@
-//! An operator's commands, in the order of `docs/operations.md`: `keygen`, `genesis`, `setup`, and
+//! An operator's commands, in the order of `docs/operators/running.md`: `keygen`, `genesis`, `setup`, and
 //! later `history` and `audit`.
 
 pub mod audit;

@@ -1,4 +1,4 @@
-//! The report of a run, made from its machines' records. `docs/lab.md` defines every key.
+//! The report of a run, made from its machines' records. `docs/reference/lab.md` defines every key.
 
 mod changes;
 mod conditions;

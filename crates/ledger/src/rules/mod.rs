@@ -1,4 +1,4 @@
-//! What each transaction does: `docs/ledger.md`, as code.
+//! What each transaction does: `docs/reference/ledger.md`, as code.
 //!
 //! There are two kinds. A **transfer** (`settle`, `sweep`, `room`) reads profiles and balances, and
 //! changes only balances. An **amendment** (`open`, `mandate`, `funder`, `cap`, `restrict`) reads

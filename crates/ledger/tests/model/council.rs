@@ -1,4 +1,4 @@
-//! Decrees, notes and epochs, written as `docs/ledger.md` reads. They use none of the product's rules.
+//! Decrees, notes and epochs, written as `docs/reference/ledger.md` reads. They use none of the product's rules.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

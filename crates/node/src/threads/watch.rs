@@ -80,7 +80,7 @@ impl Watch {
         {
             tracing::warn!(
                 setbacks = status.setbacks,
-                "the chain's time was set back, which ends every open draft; see \"Clocks\" in docs/operations.md"
+                "the chain's time was set back, which ends every open draft; see \"Clocks\" in docs/operators/running.md"
             );
         }
     }
@@ -123,7 +123,7 @@ impl Watch {
                 status;
             tracing::warn!(
                 seconds, %height, %ordered, %network, %round, ?phase, linked, quorum, witness,
-                "certifying nothing; see \"A stalled chain\" in docs/operations.md"
+                "certifying nothing; see \"A stalled chain\" in docs/operators/running.md"
             );
         }
     }

@@ -21,7 +21,7 @@ fn transactions() -> Vec<Instruction> {
     vec![batch; BATCHES].concat().into_iter().map(Into::into).collect()
 }
 
-/// The batches that the first release signs, by the rules of `docs/journal-format.md`.
+/// The batches that the first release signs, by the rules of `docs/reference/formats.md`.
 fn as_first_released(network: &Network, id: u64, ordered: bool) -> Vec<Batch> {
     let (all, mut bytes) = (transactions(), (ordered, BATCHES).encode().to_vec());
     all.chunks(1024).for_each(|cut| wire::put_list(cut, &mut bytes));

@@ -1,4 +1,4 @@
-//! The packet format and its authenticated encryption (*sealing*). `docs/links.md` has the table.
+//! The packet format and its authenticated encryption (*sealing*). `docs/design/storage-and-links.md` has the table.
 //!
 //! Nothing but a packet's [`Head`] is looked at before its seal has been checked.
 

@@ -2,7 +2,7 @@
 //!
 //! Every answer rests on a certified header, so it does not matter which validator gave it. Each
 //! has a `verify` that needs only the genesis, and a `verify_path` for one who has already verified
-//! the header. `docs/api.md` lists the requests.
+//! the header. `docs/reference/api.md` lists the requests.
 
 mod answer;
 mod awaited;

@@ -82,7 +82,7 @@ impl Restriction {
         if let Self::Pledged(pledge) = self { Some(pledge) } else { None }
     }
 
-    /// Its name in `docs/ledger.md`.
+    /// Its name in `docs/reference/ledger.md`.
     pub fn code(self) -> &'static str {
         match self {
             Self::None => "none",

@@ -1,7 +1,7 @@
 //! The ledger's state as a venue sees it: accounts, used nonces, the council's part, and proofs.
 //!
 //! The hashing [`layout`] lives here, so that a venue verifies a read without the ledger's crate.
-//! `docs/state-tree.md` gives the bytes.
+//! `docs/reference/formats.md` gives the bytes.
 
 mod account;
 mod council;

@@ -21,7 +21,7 @@ const DIGEST: Digest = Digest([0x5a; 32]);
 /// The order of the base point, little-endian.
 const ORDER: &str = "edd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010";
 
-/// The bytes under a header's signature, written out from `docs/formats.md`.
+/// The bytes under a header's signature, written out from `docs/reference/formats.md`.
 fn message(chain: &Chain) -> Vec<u8> {
     [&[16], &b"tidewater/header"[..], &chain.id().0, &[0; 8], &DIGEST.0].concat()
 }

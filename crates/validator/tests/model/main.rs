@@ -1,7 +1,7 @@
 //! Model checks of the rules for ordering parcels, keeping them, coming back, and bounded history.
 //!
 //! Each model is explored to its last state under the rules as they are built, and again with each
-//! of some planted errors, for which it must find a counterexample. `docs/model-check.md` says what
+//! of some planted errors, for which it must find a counterexample. `docs/testing.md` says what
 //! is abstracted. This prints the counts and the counterexamples:
 //!
 //! ```sh

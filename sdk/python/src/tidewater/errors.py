@@ -8,7 +8,7 @@ if TYPE_CHECKING:
 
 
 class TidewaterError(Exception):
-    """The base of this package's errors. `code` is what the commands call it: see docs/venues.md."""
+    """The base of this package's errors. `code` is what the commands call it: see docs/venues/settling.md."""
 
     def __init__(self, message: str = "", code: str = "") -> None:
         super().__init__(message)

@@ -1,4 +1,4 @@
-"""The transactions of docs/ledger.md. Amounts are integers, in an asset's smallest unit.
+"""The transactions of docs/reference/ledger.md. Amounts are integers, in an asset's smallest unit.
 
 Each reaches the library in the JSON form that a cycle's file has, and the library checks it.
 """
@@ -143,7 +143,7 @@ class Redeem(_Referenced):
 
 @dataclass(frozen=True, init=False)
 class Net(_Referenced):
-    """Settles trades by their net positions, as in docs/netting.md. `Venue.net` makes these of any number."""
+    """Settles trades by their net positions. `Venue.net` makes these of any number."""
 
     trades: tuple[Settle, ...]
 

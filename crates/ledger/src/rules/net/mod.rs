@@ -31,7 +31,7 @@ pub fn net(state: &mut State, signers: &Signers, net: &Net) -> Outcome {
     joined_nets(state, signers, &[net]).pop().expect("each net has an outcome")
 }
 
-/// Carries out the trades of `nets` as one list, in the five steps of `docs/ledger.md`.
+/// Carries out the trades of `nets` as one list, in the five steps of `docs/reference/ledger.md`.
 pub(crate) fn joined_nets(state: &mut State, signers: &Signers, nets: &[&Net]) -> Vec<Outcome> {
     let (mut cells, legs) = Cells::read(state, signers, nets);
     let mut rest = &legs[..];
