@@ -138,7 +138,7 @@ def problems(bugs: list[Bug], decisions: list[Decision], indexes: dict[Path, str
     search = ["git", "grep", "-ohE", EXPECTED_FAILURE, "--", "crates", "check", "sdk", ":!*.md"]
     marks = subprocess.run(search, cwd=ROOT, text=True, stdout=subprocess.PIPE).stdout.splitlines()
     tested = {re.split('[ "]', mark)[-1] for mark in marks}
-    known_issues = (ROOT / "docs/known-issues.md").read_text().split("\n## ")[0]
+    known_issues = (ROOT / "docs/known-issues.md").read_text().split("\n## Limits")[0]
     for bug in bugs:
         if bug.is_open != (f"(../journal/bugs/{bug.page})" in known_issues):
             yield f"{bug.page} says {bug.state!r}, and the known issues disagree"
