@@ -1,6 +1,10 @@
-# Designs from a review
+# Designs
 
-A review of `a7e4c72` proposed these designs, and tried them in models and sketches. **Every figure in this folder is that review's, and none is of product code.** The pages stay as they were written, losing trials included. Where the product differs, [a decision](../decisions/README.md) says why.
+Two pages describe the product as built, in more detail than the manual: [the default core](default-core.md), and [the store and the links](store-and-links.md).
+
+## Designs from a review
+
+A review of `a7e4c72` proposed these designs, and tried them in models and sketches. **Every figure in these pages is that review's, and none is of product code.** The pages stay as they were written, losing trials included. Where the product differs, [a decision](../decisions/README.md) says why.
 
 | Page | Proposes | Its figures come from |
 | --- | --- | --- |
