@@ -9,8 +9,8 @@ import (
 	"tidewater/check/wire"
 )
 
-// net follows the five steps of docs/reference/ledger.md. It looks at every account again after each trade
-// that it takes out, so it is quadratic.
+// net follows the five steps of docs/reference/ledger.md. It looks at every account again
+// after each trade that it takes out, so it is quadratic.
 func (s *State) net(signers []uint64, trades []wire.Tx) wire.Outcome {
 	netted := wire.Outcome{Tag: wire.Netted, Trades: make([]wire.Outcome, len(trades))}
 	n := netting{tentative{s, map[uint64]*big.Int{}}, signers, nil}

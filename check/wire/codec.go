@@ -1,4 +1,4 @@
-// Package wire holds the bytes of docs/reference/formats.md and docs/reference/formats.md, and how to verify them.
+// Package wire holds the bytes of docs/reference/formats.md, and how to verify them.
 package wire
 
 import (

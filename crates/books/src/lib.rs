@@ -2,7 +2,8 @@
 //!
 //! A [`Bookkeeper`] enters heights, and [`Books`] answers questions. Rows are only ever added, and
 //! the rows of a height arrive in the transaction that moves the books to that height. So a crash
-//! loses or doubles nothing, and a reader needs no lock. `docs/venues/books.md` explains the tables.
+//! loses or doubles nothing, and a reader needs no lock. `docs/venues/books.md` explains the
+//! tables.
 
 mod balances;
 mod booking;

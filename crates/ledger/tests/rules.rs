@@ -1,4 +1,5 @@
-//! The corners of `docs/reference/ledger.md`, one example each. `model.rs` covers the rest at random.
+//! The corners of `docs/reference/ledger.md`, one example each. The model's tests cover the rest
+//! at random.
 
 mod common;
 

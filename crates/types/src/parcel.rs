@@ -2,6 +2,19 @@
 //!
 //! A [`Parcel`] is only bytes. Nothing is spent on them until it is opened, so one from a carrier
 //! that is over its budget costs almost nothing.
+//!
+//! # Bytes
+//!
+//! In the notation of `docs/reference/formats.md`:
+//!
+//! ```text
+//! parcel = { round: u64, carrier: u16, signature, contents: bytes }
+//! ```
+//!
+//! `contents` is one or more batches, each as `bytes`, with no count. The carrier signs
+//! `H("tidewater/parcel", round ‖ carrier ‖ H("tidewater/parcel-contents", contents))`, where
+//! `contents` is without its length. A parcel weighs the sum of its batches, or 4,096 if that is
+//! more, and is invalid above 1,048,576.
 
 use bytes::Bytes;
 

@@ -1,4 +1,5 @@
-//! Decrees, notes and epochs, written as `docs/reference/ledger.md` reads. They use none of the product's rules.
+//! Decrees, notes and epochs, written as `docs/reference/ledger.md` and `docs/previews/formats.md`
+//! read. They use none of the product's rules.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

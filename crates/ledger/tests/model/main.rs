@@ -1,5 +1,6 @@
-//! The reference against a model that follows `docs/reference/ledger.md` word by word, with no thought of
-//! speed, and the incremental root against one built from nothing by `docs/reference/formats.md`.
+//! The reference against a model that follows `docs/reference/ledger.md` word by word, with no
+//! thought of speed, and the incremental root against one built from nothing by
+//! `docs/reference/formats.md`.
 
 #[path = "../common/mod.rs"]
 mod common;
