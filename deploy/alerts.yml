@@ -1,5 +1,5 @@
 # Prometheus alert rules, for validators whose /metrics are scraped under the job "tidewater".
-# Each runbook is a section of docs/operators/running.md.
+# Each runbook is a section of a page in docs/operators.
 groups:
   - name: tidewater
     rules:
@@ -7,12 +7,12 @@ groups:
         expr: up{job="tidewater"} == 0
         for: 1m
         labels: { severity: page }
-        annotations: { summary: It does not answer. Its last log line says why., runbook: Running }
+        annotations: { summary: It does not answer. Its last log line says why., runbook: running.md#the-process }
 
       - alert: ChainForked
         expr: tidewater_forked == 1
         labels: { severity: page }
-        annotations: { summary: It was shown a header that contradicts its own., runbook: A fork }
+        annotations: { summary: It was shown a header that contradicts its own., runbook: recovering.md#a-fork }
 
       - alert: ChainStalled
         expr: >
@@ -20,96 +20,96 @@ groups:
           and tidewater_network_height <= tidewater_certified_height
         for: 30s
         labels: { severity: page }
-        annotations: { summary: Nothing is certified here or at its peers., runbook: A stalled chain }
+        annotations: { summary: Nothing is certified here or at its peers., runbook: recovering.md#a-stalled-chain }
 
       # The wait starts again whenever a batch expires and its venue signs another, so take the mean.
       - alert: BatchesNotCommitted
         expr: avg_over_time(tidewater_queue_stalled_seconds[2m]) > 5
         labels: { severity: page }
-        annotations: { summary: It accepts batches and none is ordered., runbook: Batches that do not commit }
+        annotations: { summary: It accepts batches and none is ordered., runbook: recovering.md#batches-that-do-not-commit }
 
       - alert: ValidatorBehind
         expr: tidewater_network_height - tidewater_certified_height > 64
         for: 5m
         labels: { severity: page }
-        annotations: { summary: "It is {{ $value }} heights behind.", runbook: Running }
+        annotations: { summary: "It is {{ $value }} heights behind.", runbook: running.md#monitoring }
 
       - alert: ValidatorNotProposing
         expr: tidewater_running == 0
         for: 5m
         labels: { severity: page }
-        annotations: { summary: It signs nothing and counts among the f., runbook: A lost disk }
+        annotations: { summary: It signs nothing and counts among the f., runbook: recovering.md#a-lost-disk }
 
       - alert: DiskFilling
         expr: predict_linear(tidewater_disk_free_bytes[30m], 6 * 3600) < 0 or tidewater_disk_free_bytes < 2e9
         for: 10m
         labels: { severity: page }
-        annotations: { summary: The disk is nearly full or will be in six hours., runbook: A full disk }
+        annotations: { summary: The disk is nearly full or will be in six hours., runbook: recovering.md#a-full-disk }
 
       - alert: QuorumAtRisk
         expr: tidewater_peers_connected + 1 - tidewater_quorum < (tidewater_validators - tidewater_quorum) / 4
         for: 2m
         labels: { severity: warning }
-        annotations: { summary: "{{ $value }} more validators can be lost.", runbook: A stalled chain }
+        annotations: { summary: "{{ $value }} more validators can be lost.", runbook: recovering.md#a-stalled-chain }
 
       - alert: ClockWrong
         expr: abs(tidewater_clock_error_seconds) > 1
         for: 1m
         labels: { severity: warning }
-        annotations: { summary: "Its clock is {{ $value }} s from most others.", runbook: Clocks }
+        annotations: { summary: "Its clock is {{ $value }} s from most others.", runbook: running.md#clocks }
 
       - alert: TimeSetBack
         expr: tidewater_setbacks > min_over_time(tidewater_setbacks[1h])
         labels: { severity: warning }
-        annotations: { summary: Most clocks were or are wrong. Open drafts have expired., runbook: Clocks }
+        annotations: { summary: Most clocks were or are wrong. Open drafts have expired., runbook: running.md#clocks }
 
       - alert: PeerOfAnotherVersion
         expr: tidewater_peers_incompatible > 0
         labels: { severity: warning }
-        annotations: { summary: "{{ $value }} peers are refused. See /v1/status.", runbook: Versions }
+        annotations: { summary: "{{ $value }} peers are refused. See /v1/status.", runbook: running.md#versions }
 
       - alert: PeerConvicted
         expr: tidewater_peers_convicted > 0
         labels: { severity: warning }
-        annotations: { summary: A peer signed twins. See /v1/evidence., runbook: An old backup }
+        annotations: { summary: A peer signed twins. See /v1/evidence., runbook: recovering.md#an-old-backup }
 
       - alert: ReplacedAsLeader
         expr: delta(tidewater_strikes[1h]) > 0
         labels: { severity: warning }
-        annotations: { summary: It was replaced as a leader. Check its links and its CPU., runbook: Running }
+        annotations: { summary: It was replaced as a leader. Check its links and its CPU., runbook: running.md#peers }
 
       - alert: PeersSuspect
         expr: tidewater_peers_suspect > (tidewater_validators - tidewater_quorum) / 2
         for: 10m
         labels: { severity: warning }
-        annotations: { summary: "{{ $value }} peers are late, idle or lying.", runbook: Peers }
+        annotations: { summary: "{{ $value }} peers are late, idle or lying.", runbook: running.md#peers }
 
       - alert: ParcelsGoMissing
         expr: rate(tidewater_parcels_fetched_total[5m]) > rate(tidewater_proposals_total[5m])
         for: 15m
         labels: { severity: warning }
-        annotations: { summary: It fetches a parcel in every round. Check its links., runbook: Peers }
+        annotations: { summary: It fetches a parcel in every round. Check its links., runbook: running.md#peers }
 
       - alert: OrderedNotCertified
         expr: tidewater_ordered_height - tidewater_certified_height > 32
         for: 2m
         labels: { severity: warning }
-        annotations: { summary: Its heights wait for a parcel or for execution., runbook: A stalled chain }
+        annotations: { summary: Its heights wait for a parcel or for execution., runbook: recovering.md#a-stalled-chain }
 
       - alert: SlowToCertify
         expr: histogram_quantile(0.99, rate(tidewater_wait_seconds_bucket[5m])) > 2
         for: 10m
         labels: { severity: warning }
-        annotations: { summary: Heights take over 2 s or its clock is wrong., runbook: Running }
+        annotations: { summary: Heights take over 2 s or its clock is wrong., runbook: running.md#monitoring }
 
       - alert: SlowDisk
         expr: histogram_quantile(0.99, rate(tidewater_fsync_seconds_bucket[5m])) > 0.05
         for: 10m
         labels: { severity: warning }
-        annotations: { summary: Every proposal waits for a slow sync., runbook: Running }
+        annotations: { summary: Every proposal waits for a slow sync., runbook: starting.md#machines }
 
       - alert: VenuesTurnedAway
         expr: rate(tidewater_batches_refused_total[5m]) > 0
         for: 10m
         labels: { severity: warning }
-        annotations: { summary: Its queue is full and venues are told to retry., runbook: Running }
+        annotations: { summary: Its queue is full and venues are told to retry., runbook: running.md#the-process }

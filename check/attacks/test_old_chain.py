@@ -16,7 +16,7 @@ MOVE = "genesis move --key old/validator.key --address a:1 --out moved.toml"
 
 
 def start_chain(workspace: Workspace, name: str, accounts: str, kind: str = "") -> str:
-    """Starts one as docs/operators/running.md says, and returns the options with which North signs on it."""
+    """Starts one as docs/operators/starting.md says, and returns the options with which North signs on it."""
     run = workspace.run
     with socket.create_server(("127.0.0.1", 0)) as peer, socket.create_server(("127.0.0.1", 0)) as api:
         ports = [one.getsockname()[1] for one in (peer, api)]

@@ -10,7 +10,8 @@ import (
 	"tidewater/check/wire"
 )
 
-// drainFor is how long docs/operators/running.md has the operators wait after the venues have stopped.
+// drainFor is how long docs/operators/recovering.md has the operators wait after the venues have
+// stopped.
 const drainFor = 10 * time.Second
 
 // awaitVenues returns once the venues may sign and send.

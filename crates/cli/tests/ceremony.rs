@@ -1,4 +1,5 @@
-//! The ceremony and set-up refuse what would hurt later. `docs/operators/running.md` runs the whole way.
+//! The ceremony and set-up refuse what would hurt later. `docs/operators/starting.md` runs the
+//! whole way.
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;

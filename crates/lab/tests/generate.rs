@@ -1,4 +1,5 @@
-//! The named workloads are what `docs/reference/lab.md` says they are, as the serial reference sees them.
+//! The named workloads are what `docs/reference/lab.md` says they are, as the serial reference sees
+//! them.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;

@@ -1,5 +1,6 @@
 //! The next data plane: how a venue's batches reach every validator, and which of them a height
-//! holds. Only a test chain that previews `parcels` runs it. `docs/previews/parcels.md` has the rules.
+//! holds. Only a test chain that previews `parcels` runs it. `docs/previews/parcels.md` has the
+//! rules.
 //!
 //! 1. A venue's [`Sender`] cuts a cycle into **parcels**, and each parcel into [`Stripe`]s. It
 //!    erasure-codes a stripe into [`Piece`]s, one for each of some **carriers** drawn by lot.

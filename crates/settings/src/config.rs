@@ -74,7 +74,7 @@ pub struct NodeConfig {
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub fast_signatures: bool,
     /// The override for a stall that more than `f` faulty validators have left behind: cite and hold any
-    /// amount of history. Read `docs/operators/running.md` before setting it.
+    /// amount of history. Read `docs/operators/recovering.md` before setting it.
     pub lift_history_bound: bool,
     /// The timers that differ from their defaults.
     #[serde(skip_serializing_if = "Timers::is_empty")]

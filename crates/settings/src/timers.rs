@@ -2,7 +2,7 @@
 //!
 //! Its keys are listed nowhere in the code. Each `Duration` in [`Tuning`] or [`NodeTimers`], however
 //! deeply nested, is a key, under the field's name followed by `_ms`. So a new field can be set at
-//! once, and a test then asks for its row in `docs/operators/running.md`.
+//! once, and a test then asks for its entry in `deploy/config.toml`.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -197,20 +197,16 @@ mod tests {
     }
 
     #[test]
-    fn the_guide_has_a_row_for_every_timer_with_its_default() {
-        let guide = include_str!("../../../docs/operators/running.md");
-        let mut rows = BTreeMap::from_iter(guide.lines().filter_map(|line| {
-            let (key, rest) = line.strip_prefix("| `")?.split_once("_ms` | ")?;
-            Some((format!("{key}_ms"), rest.split_once(" |")?.0.replace(',', "")))
+    fn the_example_config_lists_every_timer_with_its_default() {
+        let example = include_str!("../../../deploy/config.toml");
+        let mut listed = BTreeMap::from_iter(example.lines().filter_map(|line| {
+            let (name, rest) = line.strip_prefix("#   ")?.split_once("_ms: ")?;
+            Some((format!("{name}_ms"), rest.trim_end_matches(" (RTT)").to_owned()))
         }));
         for (key, time) in defaults() {
-            let row = rows.remove(&key);
-            assert_eq!(
-                row,
-                Some(time.as_millis().to_string()),
-                "`{key}` in docs/operators/running.md"
-            );
+            let default = time.as_millis().to_string();
+            assert_eq!(listed.remove(&key), Some(default), "`{key}` in deploy/config.toml");
         }
-        assert!(rows.is_empty(), "docs/operators/running.md has timers that are gone: {rows:?}");
+        assert!(listed.is_empty(), "deploy/config.toml has timers that are gone: {listed:?}");
     }
 }

@@ -4,7 +4,7 @@
 //! simulator varies them. What validators must agree on is in the genesis.
 //!
 //! An operator sets any `Duration` here by its name, in the `[timers]` table of the config file. Each
-//! has a row in `docs/operators/running.md`.
+//! is listed in `deploy/config.toml`.
 
 use std::time::Duration;
 

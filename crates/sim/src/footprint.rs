@@ -100,7 +100,8 @@ mod tests {
         assert_eq!(resident_bound_bytes(4, 20_000, 1000) / MB, 165);
     }
 
-    /// The largest rows of the sum in `docs/operators/running.md`, from the limits themselves.
+    /// The largest rows of the sum in `journal/measurements/the-sum-of-the-limits-on-memory.md`,
+    /// from the limits themselves.
     #[test]
     #[should_panic(expected = "known issue D4")]
     fn the_limits_on_what_49_liars_can_have_held_fit_the_target() {

@@ -6,7 +6,7 @@ use crate::Height;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "this validator's {part} at height {height} differs from the certified header; keep its data \
-     folder for inspection and see \"A divergence\" in docs/operators/running.md"
+     folder for inspection and see \"A divergence\" in docs/operators/recovering.md"
 )]
 pub struct Halt {
     /// Where it diverged.

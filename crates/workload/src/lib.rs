@@ -1,4 +1,5 @@
-//! Workloads: a ledger, a trace of what venues send, and a scenario. `docs/reference/lab.md` gives the files.
+//! Workloads: a ledger, a trace of what venues send, and a scenario. `docs/reference/lab.md` gives
+//! the files.
 
 mod casting;
 mod decrees;

@@ -1,5 +1,5 @@
-//! An operator's commands, in the order of `docs/operators/running.md`: `keygen`, `genesis`, `setup`, and
-//! later `history` and `audit`.
+//! An operator's commands, in the order of `docs/operators/starting.md`: `keygen`, `genesis`,
+//! `setup`, and later `history` and `audit`.
 
 pub mod audit;
 pub mod contribution;

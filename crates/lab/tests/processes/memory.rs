@@ -28,7 +28,8 @@ use tidewater_validator::{
     Answer, History, Item, MAX_MESSAGE_BYTES, Message, RIPE_AFTER, Reply, Request, serve,
 };
 
-/// Half of what `docs/operators/running.md` says to allow. It limits the address space, which is more than is resident.
+/// Half of what `docs/operators/starting.md` says to allow. It limits the address space, which is
+/// more than is resident.
 const LIMIT_BYTES: u64 = 4 << 30;
 const SIZE: u16 = 150;
 const VENUES: u16 = 60;
@@ -42,7 +43,9 @@ const PATIENCE: Duration = Duration::from_secs(900);
 
 #[test]
 fn liars_on_every_link_keep_a_validator_within_the_rows_for_links() {
-    /// The program with its warm heap, the three rows of `docs/operators/running.md` that these liars can fill, and the ledgers.
+    /// The program with its warm heap, the three rows of
+    /// `journal/measurements/the-sum-of-the-limits-on-memory.md` that these liars can fill, and the
+    /// ledgers.
     const MOST_MB: u64 = 180 + 152 + 8 + 188 + 40;
     let peaks_mb = peaks_mb(4000, 1000);
     assert!(peaks_mb.iter().all(|&peak| peak <= MOST_MB), "{peaks_mb:?} MB");

@@ -123,7 +123,7 @@ impl Watch {
                 status;
             tracing::warn!(
                 seconds, %height, %ordered, %network, %round, ?phase, linked, quorum, witness,
-                "certifying nothing; see \"A stalled chain\" in docs/operators/running.md"
+                "certifying nothing; see \"A stalled chain\" in docs/operators/recovering.md"
             );
         }
     }

@@ -66,7 +66,7 @@ impl Witness {
 #[error(
     "this validator has halted, since the chain has forked: at height {height} it has the header \
      {ours}, and was shown a certificate for {shown}; keep its data folder, and see \"A fork\" in \
-     docs/operators/running.md"
+     docs/operators/recovering.md"
 )]
 pub struct Fork {
     /// The height. The histories may have parted earlier.

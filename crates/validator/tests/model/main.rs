@@ -1,8 +1,9 @@
 //! Model checks of the rules for ordering parcels, keeping them, coming back, and bounded history.
 //!
 //! Each model is explored to its last state under the rules as they are built, and again with each
-//! of some planted errors, for which it must find a counterexample. `docs/testing.md` says what
-//! is abstracted. This prints the counts and the counterexamples:
+//! of some planted errors, for which it must find a counterexample.
+//! `journal/reviews/the-model-checks.md` says what is abstracted. This prints the counts and the
+//! counterexamples:
 //!
 //! ```sh
 //! cargo test -p tidewater-validator --test model -- --nocapture
