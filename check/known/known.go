@@ -1,4 +1,4 @@
-// Package known marks a test as expected to fail, because of a bug in the README's known issues.
+// Package known marks a test as expected to fail, because of a bug in docs/known-issues.md.
 package known
 
 import "testing"
@@ -7,7 +7,7 @@ import "testing"
 func Issue(t testing.TB, name string, caused error) {
 	t.Helper()
 	if caused == nil {
-		t.Errorf("known issue %s no longer shows: make this an ordinary test, and take it out of the README", name)
+		t.Errorf("known issue %s no longer shows: make this an ordinary test, and take it out of the known issues", name)
 		return
 	}
 	t.Logf("known issue %s: %v", name, caused)

@@ -4,7 +4,7 @@
 //! **holders**. Those cannot cite them, but once one of them is held up it echoes whatever could be honest. The
 //! liars echo too, the other holders join in, the vertices are delivered, and the holders cite them. By then the liars are silent,
 //! so a quorum needs the honest validators who were shown nothing, and who must first fetch it all. This
-//! is the second row of the bound in `docs/design/protocol.md`.
+//! is the second row of the bound in `journal/designs/default-core.md`.
 //!
 //! Each [`Ruse`] is a variation. Most are kept because they halted an earlier form of the rules.
 

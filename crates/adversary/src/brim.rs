@@ -2,7 +2,8 @@
 //!
 //! An honest validator cites up to a share of each author that is not public. So a liar shows a mule a
 //! short chain that weighs exactly a share, shows it to nobody else, and falls silent. Everyone then has
-//! to fetch every such chain from its mule. This is the first row of the bound in `docs/design/protocol.md`.
+//! to fetch every such chain from its mule. This is the first row of the bound in
+//! `journal/designs/default-core.md`.
 
 use tidewater_types::{Round, ValidatorSet};
 

@@ -24,7 +24,7 @@ use super::vice::Vice;
 /// How many kinds of incident [`Plan::draw_incident`] knows.
 const KINDS: u32 = 16;
 const PRELUDE: Duration = Duration::from_secs(8);
-/// What the README allows liars that stop the heights. The pauses of lockstep do not shrink on a faster network.
+/// How long liars may stop the heights. The pauses of lockstep do not shrink on a faster network.
 const LONGEST_STALL: Duration = Duration::from_secs(6);
 
 /// How much a seed throws at the protocol, and asks of it.

@@ -10,7 +10,8 @@
 //! - [`slow_path`] keeps the limit from stopping the chain. When a round is held up, validators run
 //!   Bracha's reliable broadcast on the digests of light vertices, which makes them public.
 //!
-//! None of this changes what is valid or ordered. `docs/design/protocol.md` has the argument and the bound.
+//! None of this changes what is valid or ordered. `journal/designs/default-core.md` has the
+//! argument and the bound.
 
 mod light;
 mod region;
