@@ -54,3 +54,8 @@ An independent check, as a venue, got nothing from 37 routes. But with a mandate
 Running the gateway's tests on a private chain found that a directory failed once its accounts lay in two pages.
 
 **A wrong guess.** We put a height's secrets at the head of its ordering state, and took that for opaque. The first run killed every validator at its first payment, since ordering reads its state back from certified heights.
+
+## The cost as built
+
+Views take a validator 100 to 150 ns for each transaction, on the thread that executes, which is about as much as execution itself. That is `views_ns` of `tidewater-lab exec --threads 1` on `generate standard --private`, in heights of 124,000 and of 5,000 transactions. It is rough: the machine was busy, and assertions were on.
+A venue downloads its own batches, 21 bytes for each line, and a certified header and a path for each height.

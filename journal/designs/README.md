@@ -1,6 +1,6 @@
 # Designs
 
-Two pages describe the product as built, in more detail than the manual: [the default core](default-core.md), and [the store and the links](store-and-links.md).
+These pages describe the product as built, in more detail than the manual: [the default core](default-core.md), [the store and the links](store-and-links.md), [coded parcels](the-rules-of-coded-parcels.md), [the simulator](the-simulators-world.md), and [the liars](how-each-liar-works.md).
 
 ## Designs from a review
 
