@@ -194,8 +194,8 @@ def test_a_folder_below_a_given_up_base_is_converted_once_a_peer_shows_its_side(
     assert chain.pay(0, journal="empty-journal") == receipts
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue a-lost-base-ends-the-chain")
 def test_a_chain_goes_on_from_a_lower_disk_if_its_base_is_lost(chain: Consortium) -> None:
+    kept = chain.pay(0)
     chain.await_rounds(20)
     chain.kill([0])
     chain.await_rounds(100)
@@ -203,10 +203,14 @@ def test_a_chain_goes_on_from_a_lower_disk_if_its_base_is_lost(chain: Consortium
     chain.migrate("--give-up", validators=[1, 2, 3])
     chain.start([1, 2, 3])
     chain.run("migrate", "apply", "v1/epochs.json", "--config", CONFIGS[0], "--key", "w0/venue.key")
+    lost = chain.pay(1)
     chain.kill()
     for v in (1, 2, 3):
         shutil.rmtree(chain.home / f"v{v}/data")
-    assert "error" not in chain.attempt("migrate", "all", *CONFIGS, "--give-up")
+    assert chain.run("migrate", "all", *CONFIGS, "--give-up")["goes_back_to"] == 0
+    chain.start()
+    assert chain.pay(0, journal="empty-journal") == kept
+    assert chain.pay(1) != lost
 
 
 def test_localnet_migrates_its_old_folder_unasked(programs: Consortium) -> None:

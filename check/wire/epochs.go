@@ -170,7 +170,7 @@ func (v *Verifier) checkHandOver(h *HandOver) error {
 	foundsCouncil := len(old.Councillors) == 0 && size < 2*threshold && threshold <= size
 	message := Message("tidewater/hand-over", v.Chain, h.Digest())
 	switch {
-	case !ending.holds(h.Base) && (ending.base == nil || *ending.base != h.Base):
+	case !ending.holds(h.Base) && (ending.base == nil || *ending.base != h.Base) && !v.mayGoBack(h):
 		return errors.New("has a base outside the epoch that it ends")
 	case !areSigned(message, h.Validators, old.seats(), len(old.Validators)-old.MaxFaulty()):
 		return errors.New("is not signed by a quorum")
@@ -187,6 +187,18 @@ func (v *Verifier) checkHandOver(h *HandOver) error {
 		return errors.New("is not signed by enough councillors")
 	}
 	return nil
+}
+
+// mayGoBack says whether a hand-over gives heights up, and has a base in an earlier epoch that only
+// offline hand-overs have followed, none of which gave it up.
+func (v *Verifier) mayGoBack(h *HandOver) bool {
+	own, isKnown := v.epoch(h.Base.Epoch)
+	if !h.GivesUp || !isKnown || h.Base.Epoch >= h.Charter.Epoch-1 || !own.holds(h.Base) {
+		return false
+	}
+	return !slices.ContainsFunc(v.HandOvers()[h.Base.Epoch:h.Charter.Epoch-1], func(end *HandOver) bool {
+		return end.Online != nil || h.Base.Height >= end.Base.Height && h.Base != end.Base
+	})
 }
 
 func (v *Verifier) checkOnline(h *HandOver, ending epoch) error {
@@ -225,8 +237,10 @@ func (c *Charter) seats() map[uint64]Member {
 // base. The judge holds every header against that log, so it needs no other anchor.
 func (v *Verifier) GivenUpBy(h Header) *HandOver {
 	if all := v.HandOvers(); h.Epoch < uint64(len(all)) {
-		if end := all[h.Epoch]; h.Height >= end.Base.Height && h != end.Base {
-			return end
+		for _, end := range all[h.Epoch:] {
+			if h.Height >= end.Base.Height && h != end.Base {
+				return end
+			}
 		}
 	}
 	return nil

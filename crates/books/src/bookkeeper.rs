@@ -170,7 +170,7 @@ impl Bookkeeper {
             return Ok(());
         }
         // The books are on the side of a fork that a hand-over gave up, if this epoch has ended so.
-        match self.chain.hand_overs().get(header.epoch().0 as usize) {
+        match self.chain.ending_of(header.epoch()) {
             Some(end) if end.plan.gives_up => {
                 Err(hand_overs::close(&mut *self.database, &end.plan.base))
             }

@@ -159,6 +159,9 @@ impl fmt::Display for Report {
         for HandOver { plan, .. } in self.hand_overs.iter().map(Arc::as_ref) {
             let (ended, height, time) = (plan.epoch() - 1, plan.base.height, plan.base.timestamp);
             write!(f, "\nEpoch {ended} ended at height {height}, of {}.", Time(time))?;
+            if plan.base.epoch() < ended {
+                write!(f, " That height is of epoch {}.", plan.base.epoch())?;
+            }
             if plan.gives_up {
                 write!(f, " Any payments above that, or on a fork below it, were GIVEN UP.")?;
             }

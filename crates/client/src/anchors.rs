@@ -16,17 +16,24 @@ const THINNED_AFTER: usize = 1 << 16;
 /// This many headers below each base are kept whole, for saved receipts. They take 0.7 MB as JSON.
 const LONGEST_ANCHOR: u64 = 1024;
 
+/// Names the base that a header leads to. An epoch gets a lower one if a hand-over goes back into it.
+type Base = (Epoch, Height);
+
+fn name(base: &Header) -> Base {
+    (base.epoch(), base.height)
+}
+
 #[derive(Default)]
 pub(crate) struct Anchors(Mutex<Ancestors>);
 
 #[derive(Default)]
 struct Ancestors {
-    digests: BTreeMap<(Epoch, Height), Digest>,
+    digests: BTreeMap<(Base, Height), Digest>,
     added: usize,
     pages: u64,
-    headers: BTreeMap<(Epoch, Height), Header>,
+    headers: BTreeMap<(Base, Height), Header>,
     /// By their first heights.
-    history: BTreeMap<(Epoch, Height), HistoryPage>,
+    history: BTreeMap<(Base, Height), HistoryPage>,
 }
 
 impl Ancestors {
@@ -42,8 +49,7 @@ impl Ancestors {
 /// A header that is known to be a base, or an ancestor of one.
 #[derive(Clone, Copy)]
 pub(crate) struct Ancestor {
-    epoch: Epoch,
-    base: Height,
+    base: Base,
     pub height: Height,
     pub digest: Digest,
 }
@@ -51,12 +57,10 @@ pub(crate) struct Ancestor {
 impl Anchors {
     /// The lowest known ancestor of `base` that is at `height` or above.
     pub fn nearest(&self, base: &Header, height: Height) -> Ancestor {
-        let (epoch, ancestors) = (base.epoch(), self.lock());
-        match ancestors.digests.range((epoch, height)..(epoch + 1, Height(0))).next() {
-            Some((&(_, height), &digest)) => Ancestor { epoch, base: base.height, height, digest },
-            None => {
-                Ancestor { epoch, base: base.height, height: base.height, digest: base.digest() }
-            }
+        let (of, ancestors) = (name(base), self.lock());
+        match ancestors.digests.range((of, height)..=(of, Height(u64::MAX))).next() {
+            Some((&(base, height), &digest)) => Ancestor { base, height, digest },
+            None => Ancestor { base: of, height: base.height, digest: base.digest() },
         }
     }
 
@@ -69,24 +73,24 @@ impl Anchors {
                 return Err(ProofError::Mismatch("chain of headers"));
             }
             expected = header.previous;
-            ancestors.digests.insert((top.epoch, header.height - 1), expected);
+            ancestors.digests.insert((top.base, header.height - 1), expected);
             ancestors.added += 1;
-            if top.base.since(header.height) <= LONGEST_ANCHOR {
-                ancestors.headers.insert((top.epoch, header.height), *header);
+            if top.base.1.since(header.height) <= LONGEST_ANCHOR {
+                ancestors.headers.insert((top.base, header.height), *header);
             }
         }
         ancestors.pages += 1;
         Ok(())
     }
 
-    /// Takes a verified page of the `history` of the base of `epoch`, which begins at `first`.
-    pub fn add_page(&self, epoch: Epoch, first: Height, page: HistoryPage) {
+    /// Takes a verified page of the `history` of `base`, which begins at `first`.
+    pub fn add_page(&self, base: &Header, first: Height, page: HistoryPage) {
         let mut ancestors = self.lock();
         ancestors.thin();
-        let places = (0..).map(|index| (epoch, first + index));
+        let places = (0..).map(|index| (name(base), first + index));
         ancestors.digests.extend(places.zip(page.digests.iter().copied()));
         ancestors.added += page.digests.len();
-        ancestors.history.insert((epoch, first), page);
+        ancestors.history.insert((name(base), first), page);
     }
 
     /// How many true pages it has taken.
@@ -96,14 +100,14 @@ impl Anchors {
 
     /// What joins `header` to `base`: its path, or the headers between if they have been kept.
     pub fn anchor(&self, header: &Header, base: &Header) -> Option<Anchor> {
-        let (epoch, ancestors) = (base.epoch(), self.lock());
-        let mut below = ancestors.history.range((epoch, Height(0))..=(epoch, header.height));
+        let (of, ancestors) = (name(base), self.lock());
+        let mut below = ancestors.history.range((of, Height(0))..=(of, header.height));
         if let Some((&(_, first), page)) = below.next_back()
             && header.height.since(first) < page.digests.len() as u64
         {
             return Some(Anchor::Path(page.path_of(header.height.since(first) as usize)));
         }
-        let kept = |height| ancestors.headers.get(&(base.epoch(), Height(height))).copied();
+        let kept = |height| ancestors.headers.get(&(of, Height(height))).copied();
         (header.height.0 + 1..base.height.0).map(kept).collect::<Option<_>>().map(Anchor::Between)
     }
 

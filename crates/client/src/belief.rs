@@ -184,12 +184,13 @@ impl Remote {
     /// Fetches the digest at the height of `header`, with its path to the end of its epoch.
     async fn leap_to(&self, header: &Header) -> Option<()> {
         let (client, epoch, height) = (self.client(), header.epoch(), header.height);
-        let paging = Paging::of(client.chain(), &client.chain().end_of(epoch)?)?;
+        let base = client.chain().end_of(epoch)?;
+        let paging = Paging::of(client.chain(), &base)?;
         let number = paging.page_of(height)?;
         let answer = self.get(&format!("{EPOCHS}/{epoch}/history/{height}"), MAX_SHORT_BYTES).await;
         let page = HistoryPage::decode(&answer.ok()?).ok()?;
         paging.verify(number, &page).ok()?;
-        client.anchors().add_page(epoch, Height(paging.heights(number).start), page);
+        client.anchors().add_page(&base, Height(paging.heights(number).start), page);
         Some(())
     }
 

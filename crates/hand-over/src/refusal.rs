@@ -35,7 +35,8 @@ pub enum Refusal {
         "validator {validator}'s folder stops at height {height}, and nothing shows whether that \
          leads to the base or is of a fork. Run `apply` while a validator that holds the heights \
          between is running, with `--key` if strangers may not read it. If none holds them, move \
-         this folder aside, and go on with an empty one"
+         this folder aside, and go on with an empty one. But if no disk has the base any longer, \
+         keep it: give it another validator's epochs.json, and hand over again with `--give-up`"
     )]
     SideUnknown { validator: ValidatorId, height: Height },
     #[error(

@@ -51,11 +51,13 @@ pub struct Applied {
 impl Seat<'_> {
     /// Describes the folder, and gives it a new token from `random`.
     pub fn report(&self, random: [u8; 32]) -> Result<Report, Refusal> {
-        let folder = self.open_in_latest_epoch()?;
-        if let Some(plan) = folder.sealed_for() {
+        let folder = self.open_for_a_plan()?;
+        if let Some(plan) = folder.bound_to() {
             return Err(Refusal::Sealed(plan));
         }
-        let (last, _) = self.replay(&folder, Height(u64::MAX), &Heights::default())?;
+        let end = folder.epoch().and_then(|epoch| self.chain().end_of(epoch));
+        let end = end.map_or(Height(u64::MAX), |end| end.height);
+        let (last, _) = self.replay(&folder, end, &Heights::default())?;
         let problem = self.undrained(&folder, &last)?;
         Ok(Report {
             validator: self.options.validator,
@@ -114,6 +116,9 @@ impl Seat<'_> {
         folder: &Stopped,
         at: &Replayed<Execution>,
     ) -> Result<Option<String>, Refusal> {
+        if folder.epoch().is_some_and(|epoch| epoch < self.chain().epoch()) {
+            return Ok(Some("it never reached the base of the last hand-over".into()));
+        }
         let council = at.execution.council().filter(|it| it.hand_over == self.chain().epoch_id());
         if council.is_some_and(|council| council.closing_decree().is_some()) {
             return Ok(Some("a decree has ended the epoch, and the next may have begun".into()));
@@ -125,8 +130,8 @@ impl Seat<'_> {
         let (plan, validator) = (proposal.plan(), self.options.validator);
         let ending = proposal.check(&self.chain())?;
         plan.check(&self.chain())?;
-        let folder = self.open_in_latest_epoch()?;
-        if let Some(other) = folder.sealed_for().filter(|sealed| *sealed != plan.digest()) {
+        let folder = self.open_for_a_plan()?;
+        if let Some(other) = folder.bound_to().filter(|sealed| *sealed != plan.digest()) {
             return Err(Refusal::Sealed(other));
         }
         let keeps = last_in_common(&folder, &ending, &plan.base, &proposal.heights);
@@ -190,10 +195,10 @@ impl Seat<'_> {
     ) -> Result<(Conversion, Applied), Refusal> {
         let (chain, hand_overs) = (self.chain(), self.chain().hand_overs());
         let latest = &hand_overs.last().expect("the chain has followed a hand-over").plan;
-        // A validator may have slept through several. The first decides which of its heights stay.
+        // A validator may have slept through several. The lowest base decides which heights stay.
         let epoch = folder.epoch().unwrap_or(chain.epoch()).min(chain.epoch() - 1);
         let ending = chain.in_epoch(epoch).expect("every earlier epoch is known");
-        let first = &hand_overs[epoch.0 as usize].plan;
+        let first = &chain.ending_of(epoch).expect("it is not the latest").plan;
 
         let keeps = last_in_common(folder, &ending, &first.base, heights);
         let keeps = match (folder.was_keeping(), unplaced(folder, &ending, first, heights)) {
@@ -201,7 +206,7 @@ impl Seat<'_> {
             (None, None) => keeps,
             (None, Some(last)) => match leads_to_base(&last) {
                 Some(true) => keeps,
-                Some(false) => ending.base_height(),
+                Some(false) => before_any_fork(&ending, &first.base),
                 None => return Err(self.side_unknown(&last)),
             },
         };
@@ -222,13 +227,14 @@ impl Seat<'_> {
         let is_vouched = consent.never_ran || folder.sealed_for() == Some(latest.digest());
         let is_current = (is_vouched && !folder.has_forgotten())
             || token.is_some_and(|token| latest.tokens.contains(&token));
-        // An image of a whole disk looks intact. It is an old one if it lacks the seal of a plan that it signed.
-        let is_old_image = hand_overs[epoch.0 as usize..].iter().any(|it| {
+        let last_signed = hand_overs[epoch.0 as usize..].iter().rfind(|it| {
             let ended = self.options.chain.in_epoch(it.plan.epoch() - 1);
             let seat = ended.and_then(|ended| ended.seat_of(self.options.validator));
             it.validators.iter().any(|(signer, _)| Some(*signer) == seat)
-                && folder.sealed_for() != Some(it.plan.digest())
         });
+        // An image of a whole disk looks intact. It is an old one if it lacks that plan's seal.
+        let is_old_image =
+            last_signed.is_some_and(|it| folder.sealed_for() != Some(it.plan.digest()));
         let is_unsigned = is_current && !is_old_image;
         let applied = Applied { has_base: at_base.is_some(), has_forgotten: !is_unsigned, gave_up };
         Ok((Conversion { keeps, is_unsigned, random, at_base }, applied))
@@ -243,11 +249,17 @@ impl Seat<'_> {
         Ok(Stopped::open(self.disk.clone(), options)?)
     }
 
-    fn open_in_latest_epoch(&self) -> Result<Stopped, Refusal> {
+    /// A folder of an ended epoch must be converted first, unless only a holder of the base could
+    /// place it. Every holder may have been lost, and this folder be the best that is left.
+    fn open_for_a_plan(&self) -> Result<Stopped, Refusal> {
         let folder = self.open()?;
-        match folder.epoch().filter(|epoch| *epoch < self.chain().epoch()) {
-            Some(ended) => Err(StoreError::EpochEnded(ended).into()),
-            None => Ok(folder),
+        let Some(own) = folder.epoch().and_then(|epoch| self.chain().in_epoch(epoch)) else {
+            return Ok(folder);
+        };
+        let Some(ending) = own.ending_of(own.epoch()) else { return Ok(folder) };
+        match unplaced(&folder, &own, &ending.plan, &Heights::default()) {
+            Some(_) => Ok(folder),
+            None => Err(StoreError::EpochEnded(own.epoch()).into()),
         }
     }
 
@@ -287,7 +299,15 @@ fn last_in_common(folder: &Stopped, ending: &Chain, base: &Header, heights: &Hei
         return base.height;
     }
     let common = compared.into_iter().filter_map(|(height, agrees)| agrees.then_some(height));
-    common.max().unwrap_or(ending.base_height())
+    common.max().unwrap_or(before_any_fork(ending, base))
+}
+
+/// The height up to which every folder of the epoch of `ending` shares the history of `base`.
+fn before_any_fork(ending: &Chain, base: &Header) -> Height {
+    if base.height >= ending.base_height() {
+        return ending.base_height();
+    }
+    ending.in_epoch(base.epoch()).expect("a plan's base is of a known epoch").base_height()
 }
 
 /// The folder's last header below the base, if the epoch may have forked and `heights` do not reach
@@ -296,7 +316,7 @@ fn unplaced(folder: &Stopped, ending: &Chain, plan: &Plan, heights: &Heights) ->
     let last = *folder.highest_up_to(plan.base.height)?.header();
     let lowest = heights.all().first().map_or(plan.base.height, |record| record.height());
     let is_below = last.height + 1 < lowest.min(plan.base.height);
-    (plan.gives_up && is_below && last.height > ending.base_height()).then_some(last)
+    (plan.gives_up && is_below && last.height > before_any_fork(ending, &plan.base)).then_some(last)
 }
 
 /// The folder's highest certificate that is left out, unless all such heights paid nothing.

@@ -62,8 +62,8 @@ impl Import {
     /// An epoch that gave heights up may have certified two histories. Only the way to its base, or
     /// to a header that is held, shows which is the chain's.
     pub fn base_needed_after(&self, last: Height) -> Option<Height> {
-        let hand_overs = self.chain.hand_overs();
-        let plan = &hand_overs.iter().find(|it| it.plan.base.height >= last)?.plan;
+        let endings = self.chain.endings();
+        let plan = &endings.iter().find(|it| it.plan.base.height >= last)?.plan;
         let is_held = [last, last + 1].into_iter().any(|height| self.held(height).is_some());
         (plan.gives_up && last < plan.base.height && !is_held).then_some(plan.base.height)
     }

@@ -41,7 +41,7 @@ impl Unanchored {
 /// The parts of the `gaps` that are worth asking for now, in the same order.
 pub(crate) fn fillable(mut gaps: Vec<Run>, chain: &Chain) -> Vec<Run> {
     let mut first = 1;
-    for hand_over in chain.hand_overs() {
+    for hand_over in chain.endings() {
         let base = hand_over.plan.base.height.0;
         let around_the_epoch = |gap: Run| {
             let top = gap.last.min(base);

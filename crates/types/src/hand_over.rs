@@ -23,7 +23,8 @@ const PLAN: Domain = Domain::new("tidewater/hand-over");
 pub struct Plan {
     /// The digest of the hand-over that began the ending epoch, or the chain id in epoch 0.
     pub previous: Digest,
-    /// The header that the new epoch's first header follows.
+    /// The header that the new epoch's first header follows. Only a plan that gives heights up may
+    /// go back below the ending epoch's own base, for when no disk has that any longer.
     pub base: Header,
     /// The new epoch's number, version, parameters and council. Offline, its validators and
     /// venues are the ending epoch's.
@@ -118,7 +119,9 @@ impl Plan {
         require(follows, "does not follow the one before")?;
         // An epoch that made no height hands on the base that it was given.
         let is_inside = self.base.epoch() == ending.epoch() && ending.holds(&self.base);
-        require(is_inside || ending.base() == Some(&self.base), "has a base outside its epoch")?;
+        let is_handed_on = ending.base() == Some(&self.base);
+        let goes_back = self.gives_up && ending.may_go_back_to(&self.base);
+        require(is_inside || is_handed_on || goes_back, "has a base outside its epoch")?;
         if let Some(online) = &self.online {
             return self.check_online(online, ending);
         }

@@ -56,6 +56,9 @@ pub struct Review {
     /// How many may fail to sign before `apply` needs `--allow-absent`.
     safely_absent: usize,
     gives_up: bool,
+    /// The base's epoch, if the base is below that of the last hand-over.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    goes_back_to: Option<Epoch>,
     /// The parameters that change.
     parameters: BTreeMap<String, u64>,
     /// The council that it founds.
@@ -90,6 +93,7 @@ impl Review {
             absent: proposal.absent(&ending),
             safely_absent: Proposal::safely_absent(&ending),
             gives_up: plan.gives_up,
+            goes_back_to: (plan.base.height < ending.base_height()).then(|| plan.base.epoch()),
             parameters,
             council: (new.councillors != old.councillors).then_some(council),
             preview: plan.preview.names(),
@@ -118,6 +122,12 @@ impl fmt::Display for Review {
         if !self.absent.is_empty() {
             let absent = Vec::from_iter(self.absent.iter().map(ToString::to_string)).join(", ");
             writeln!(f, "These validators gave no report: {absent}.")?;
+        }
+        if let Some(epoch) = self.goes_back_to {
+            writeln!(
+                f,
+                "It GOES BACK into epoch {epoch}. Sign only if no disk has a later height."
+            )?;
         }
         if self.gives_up {
             writeln!(f, "It GIVES UP every receipt that does not lead to that header.")?;

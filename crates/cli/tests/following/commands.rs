@@ -29,7 +29,7 @@ async fn save_epochs(stage: &Stage, name: &str) -> Value {
     report
 }
 
-async fn until(condition: impl Fn() -> bool) {
+pub async fn until(condition: impl Fn() -> bool) {
     let wait = async {
         while !condition() {
             tokio::time::sleep(Duration::from_millis(50)).await;

@@ -3,6 +3,7 @@
 use tidewater_client::{Cursor, Error, LogStart, Page};
 use tidewater_types::{Epoch, Height, VenueId};
 
+use crate::commands::until;
 use crate::in_time;
 use crate::stage::Stage;
 
@@ -42,4 +43,32 @@ async fn only_a_cursor_from_after_heights_were_given_up_goes_on() {
 
     let again = page(&stage, Height(1)).await.unwrap().cursor();
     assert_eq!(page(&stage, again).await.unwrap().certified.header.height, Height(2));
+}
+
+#[tokio::test]
+async fn readers_learn_that_a_hand_over_has_gone_back_into_an_earlier_epoch() {
+    let (stage, first) = Stage::start().await;
+    let second = first.pay(1).idle(2).pay(2).hand_over_at(6, false);
+    let client = stage.client().await;
+    let mut log = client.log(Height(1).into());
+    for _ in 1..=6 {
+        in_time(log.next()).await.unwrap();
+    }
+    // The log crosses the first hand-over, and is given no height of its epoch.
+    stage.serve(&second);
+    client.ask_for_hand_overs().await.unwrap();
+    tokio::select! {
+        _ = log.next() => panic!("there is no height 7"),
+        () = until(|| second.is_awaited()) => {}
+    }
+    stage.succeeds("index --books kept.db --until 5").await;
+    stage.succeeds("index --books lost.db --until 6").await;
+    stage.succeeds("history export log --until 6").await;
+
+    stage.serve(&second.hand_over_at(4, true).pay(3).pay(4).idle(4));
+    assert_eq!(in_time(log.next()).await.unwrap_err().code(), "given_up");
+    stage.fails("index --books lost.db --until 10", "given_up").await;
+    stage.succeeds("index --books kept.db --until 10").await;
+    stage.succeeds("history export log --until 10").await;
+    assert_eq!(stage.succeeds("audit --history log").await["transactions"], 3);
 }

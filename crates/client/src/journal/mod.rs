@@ -131,7 +131,7 @@ impl Index {
             }
             Event::Forgotten => _ = self.ids.remove(&id),
             Event::HandedOver(hand_over) => {
-                let end = (hand_over.plan.epoch() - 1, hand_over.plan.base.height);
+                let end = (hand_over.plan.base.epoch(), hand_over.plan.base.height);
                 self.ids.retain(|_, places| {
                     places.answered.take_if(|_| places.latest > end);
                     places.signed.or(places.answered).is_some()

@@ -72,7 +72,7 @@ pub struct Log {
     /// Whose views it takes in place of private heights.
     venue: Option<VenueId>,
     next: LogStart,
-    /// The last header that was returned, until it has been held against the end of its epoch.
+    /// The last header that was returned, or the one that the log has gone back to.
     last: Option<Header>,
     /// The last that was returned with transactions.
     last_busy: Option<Header>,
@@ -241,9 +241,8 @@ impl Log {
                 (None, LogStart::Height(first)) => LogStart::Height(first.min(base.height + 1)),
                 (None, start) => start,
             };
-            (self.source, self.search) = (None, Search::default());
+            (self.last, self.source, self.search) = (kept, None, Search::default());
         }
-        self.last = None;
         Ok(())
     }
 

@@ -285,3 +285,48 @@ fn a_folder_below_the_plans_heights_keeps_its_own_only_if_they_lead_to_the_base(
         assert_eq!(applied.gave_up.is_none(), is_kept);
     }
 }
+
+/// Validator 0 stops far below the first base. It may sign that hand-over, and may be converted.
+#[test]
+fn a_chain_whose_base_is_lost_goes_on_from_the_best_disk_that_is_left() {
+    for (signers, is_converted) in [([1, 2, 3], true), ([1, 2, 3], false), ([0, 1, 2], false)] {
+        let mut network = Network::of(4, Preview::NONE, 0);
+        let kept = network.pay(0, 0);
+        network.run_ms(1000);
+        network.stop(0);
+        let below_the_base = network.pay(1, 1);
+        while network.status(1).certified_height.0 < 350 {
+            network.run_ms(1000);
+        }
+        network.stop_all();
+        let mut first = network.draft(&[0, 1, 2, 3], true).unwrap();
+        network.enact(&mut first, &signers);
+        (1..4).for_each(|id| network.join(id, &first));
+        let above_the_base = network.pay(1, 2);
+        network.run_ms(1000);
+        network.stop_all();
+        if is_converted {
+            network.apply(0, &first).unwrap();
+        }
+        let found_later = network.disk(3).clone();
+        (1..4).for_each(|id| network.wipe(id));
+
+        assert_ne!(code(network.draft(&[0, 1, 2], false)), "ok");
+        let second = network.hand_over(&[0, 1, 2], true);
+        assert!(network.goes_on(), "{signers:?}, {is_converted}");
+        assert_eq!(network.logged(0, kept.height()).unwrap().header(), kept.header());
+        assert_eq!(network.chain.anchor_needed(kept.header()), Some(second.plan().base));
+        for lost in [&below_the_base, &above_the_base] {
+            assert!(matches!(lost.verify(&network.chain), Err(ProofError::GivenUp { .. })));
+        }
+        network.submit(1, 0);
+        assert_eq!(network.pay(1, 1).header().next_position().0, 2);
+
+        network.disks[3] = found_later;
+        let applied = network.apply(3, &second).unwrap().unwrap();
+        assert!(applied.gave_up >= Some(above_the_base.height()));
+        assert_eq!(network.open(3).unwrap().reader.height(below_the_base.height()), None);
+        network.start(3);
+        assert!(network.goes_on());
+    }
+}

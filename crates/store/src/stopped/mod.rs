@@ -106,6 +106,13 @@ impl Stopped {
         self.seal.map(|seal| seal.plan)
     }
 
+    /// The same, unless the epoch of that plan has begun and this folder is still unconverted. Its
+    /// validator may then sign a plan for the next.
+    pub fn bound_to(&self) -> Option<Digest> {
+        let binds = |it: &Seal| it.epoch > self.options.chain.epoch() || it.converting.is_some();
+        self.seal.filter(binds).map(|seal| seal.plan)
+    }
+
     /// Whether it may have signed or acknowledged more than it holds.
     pub fn has_forgotten(&self) -> bool {
         self.tail.as_ref().is_none_or(|tail| matches!(tail.memory, Memory::Forgotten))
@@ -185,7 +192,8 @@ impl Stopped {
 
     /// Durably keeps every program, old or new, from running the latest epoch on this folder again.
     pub fn seal(&mut self, plan: Digest) -> Result<(), StoreError> {
-        assert!(self.sealed_for().is_none_or(|sealed| sealed == plan), "one plan only");
+        assert!(self.bound_to().is_none_or(|sealed| sealed == plan), "one plan only");
+        self.seal.take_if(|seal| seal.plan != plan);
         let seal = Seal { epoch: self.options.chain.epoch() + 1, plan, converting: None };
         Ok(self.seal.get_or_insert(seal).write(&*self.disk)?)
     }

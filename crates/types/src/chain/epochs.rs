@@ -136,7 +136,7 @@ impl Chain {
     pub fn epoch_at(&self, height: Height) -> Epoch {
         let is_below =
             |it: &Arc<Terms>| it.hand_over.as_ref().is_some_and(|it| it.plan.base.height < height);
-        Epoch(self.known()[1..].partition_point(is_below) as u64)
+        Epoch(self.known().iter().rposition(is_below).unwrap_or_default() as u64)
     }
 
     /// The chain as [`Chain::new`] gave it, which follows hand-overs apart from this one.
@@ -156,6 +156,35 @@ impl Chain {
         self.known().iter().filter_map(|terms| terms.hand_over.clone()).collect()
     }
 
+    /// The hand-over that says what is left of `epoch`, if that has ended. It is the one that ended
+    /// it, unless a later one has gone back to a lower base. That may be of an earlier epoch still.
+    pub fn ending_of(&self, epoch: Epoch) -> Option<Arc<HandOver>> {
+        let known = self.known();
+        let later = known.iter().skip(usize::try_from(epoch.0).ok()?).skip(1);
+        later.filter_map(|it| it.hand_over.as_ref()).min_by_key(|it| it.plan.base.height).cloned()
+    }
+
+    /// The [ending](Chain::ending_of) of each epoch that has heights left, in order.
+    pub fn endings(&self) -> Vec<Arc<HandOver>> {
+        let own = |epoch| self.ending_of(epoch).filter(|it| it.plan.base.epoch() == epoch);
+        (0..self.latest().epoch().0).map(Epoch).filter_map(own).collect()
+    }
+
+    /// Whether a hand-over that ends this epoch may go back to `base`, in an earlier one.
+    ///
+    /// No hand-over between may have given that height up. Nor may one have been online: its
+    /// decree, which made the members what they are, would no longer be in the ledger.
+    pub(crate) fn may_go_back_to(&self, base: &Header) -> bool {
+        let keeps = |chain: Self| {
+            chain.online().is_none()
+                && chain.base().is_some_and(|end| base.height < end.height || base == end)
+        };
+        base.epoch() < self.epoch()
+            && self.in_epoch(base.epoch()).is_some_and(|own| own.holds(base))
+            && (base.epoch().0..self.epoch().0)
+                .all(|ended| self.in_epoch(Epoch(ended + 1)).is_some_and(keeps))
+    }
+
     /// Verifies a hand-over and adds its epoch, and says whether that is new. A false one changes
     /// nothing. [`ProofError::RivalHandOver`] means that the chain has forked, and is final.
     pub fn follow(&self, hand_over: Arc<HandOver>) -> Result<bool, ProofError> {
@@ -169,7 +198,7 @@ impl Chain {
             true => epoch,
             false => ending.terms.last_retirement,
         };
-        let history_from = match ending.is_protocol_9() {
+        let history_from = match hand_over.plan.base.extension.is_none() {
             true => hand_over.plan.base.height + 1,
             false => ending.terms.history_from,
         };
@@ -212,10 +241,9 @@ impl Chain {
         if !chain.holds(header) {
             return Err(ProofError::OutsideEpoch(epoch));
         }
-        let next = self.in_epoch(epoch + 1);
-        match next.as_ref().and_then(Self::base) {
-            Some(base) if header.height >= base.height && header != base => {
-                Err(ProofError::GivenUp { height: header.height, by: epoch + 1 })
+        match self.ending_of(epoch).as_ref().map(|ending| &ending.plan) {
+            Some(plan) if header.height >= plan.base.height && *header != plan.base => {
+                Err(ProofError::GivenUp { height: header.height, by: plan.epoch() })
             }
             _ => Ok(chain),
         }
@@ -227,8 +255,7 @@ impl Chain {
     /// up, the epoch may have forked, and certified both sides. And once any validator has left
     /// since, its retired key and `f` liars could sign anything.
     pub fn anchor_needed(&self, header: &Header) -> Option<Header> {
-        let next = self.in_epoch(header.epoch() + 1)?;
-        let plan = &next.terms.hand_over.as_ref()?.plan;
+        let plan = &self.ending_of(header.epoch())?.plan;
         let has_retired_keys = header.epoch() < self.latest().terms.last_retirement;
         ((plan.gives_up || has_retired_keys) && *header != plan.base).then_some(plan.base)
     }

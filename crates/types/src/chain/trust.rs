@@ -65,8 +65,8 @@ impl Chain {
         holds.then_some(()).ok_or(ProofError::Irrelevant("is from before its id was freed"))
     }
 
-    /// The base of the known hand-over that ended `epoch`, if one has.
+    /// The last header that is left of `epoch` and those before it, if `epoch` has ended.
     pub fn end_of(&self, epoch: Epoch) -> Option<Header> {
-        self.in_epoch(epoch + 1)?.base().copied()
+        Some(self.ending_of(epoch)?.plan.base)
     }
 }

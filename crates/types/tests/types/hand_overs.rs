@@ -204,6 +204,25 @@ fn a_council_that_a_hand_over_founds_must_sign_the_next() {
 }
 
 #[test]
+fn a_hand_over_goes_back_only_by_giving_up_and_never_to_a_height_that_was_given_up() {
+    let chain = chain("back", 4);
+    let branch = Branch::default().grow(&chain, 6, 0);
+    let plan = |at, gives_up| Plan { gives_up, ..Plan::after(&chain, branch.at(at)) };
+    let is_refused = |plan| chain.follow(signed(&chain, plan, &QUORUM, &[])).is_err();
+    hand_over(&chain, plan(5, false));
+    assert!(is_refused(plan(2, false)) && is_refused(plan(6, true)));
+
+    hand_over(&chain, plan(2, true));
+    assert!(is_refused(plan(3, true)) && is_refused(plan(5, true)));
+    for height in 3..=6 {
+        let given_up = ProofError::GivenUp { height: branch.at(height).height, by: Epoch(2) };
+        assert_eq!(chain.place(&branch.at(height)).err(), Some(given_up));
+    }
+    assert_eq!(chain.anchor_needed(&branch.at(1)), Some(branch.at(2)));
+    assert_eq!([2, 3, 6].map(|at| chain.epoch_at(Height(at)).0), [0, 2, 2]);
+}
+
+#[test]
 fn two_hand_overs_from_one_epoch_are_a_fork() {
     let chain = chain("rivals", 4);
     let branch = Branch::default().grow(&chain, 2, 0);
