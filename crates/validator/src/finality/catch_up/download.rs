@@ -81,6 +81,27 @@ impl Download {
         matches!(&self.stage, Stage::Pieces { missing, .. } if missing.is_empty())
     }
 
+    fn do_all_lack(&self, peers: &Peers) -> bool {
+        let connected = peers.connected();
+        !connected.is_empty() && (connected - self.lacking).is_empty()
+    }
+
+    fn is_lacked(&self, peers: &Peers) -> bool {
+        self.do_all_lack(peers) || peers.has_one_honest(self.lacking)
+    }
+
+    /// Whether the newest checkpoint that is `named` may have no holder: an honest peer lacks it,
+    /// or nothing has come for all of `patience`.
+    pub(super) fn is_in_doubt(
+        &self,
+        named: Height,
+        patience: Duration,
+        peers: &Peers,
+        now: Duration,
+    ) -> bool {
+        self.is_lacked(peers) && named == self.search.named || now >= self.progress_at + patience
+    }
+
     /// The download that should replace this one, if any, for a validator that needs `next`.
     pub(super) fn successor(
         &mut self,
@@ -89,9 +110,7 @@ impl Download {
         peers: &Peers,
         now: Duration,
     ) -> Option<Self> {
-        let connected = peers.connected();
-        let do_all_lack = !connected.is_empty() && (connected - self.lacking).is_empty();
-        if self.is_complete() || !(do_all_lack || peers.has_one_honest(self.lacking)) {
+        if self.is_complete() || !self.is_lacked(peers) {
             return None;
         }
         if named > self.search.named {
@@ -99,7 +118,7 @@ impl Download {
         }
         if now >= self.progress_at + patience * self.search.lap {
             (self.search.waits, self.progress_at) = (self.search.waits + 1, now);
-        } else if !do_all_lack || matches!(self.stage, Stage::Pieces { .. }) {
+        } else if !self.do_all_lack(peers) || matches!(self.stage, Stage::Pieces { .. }) {
             return None;
         }
         let mut earlier = self.record().map(|record| record.header().previous_checkpoint());

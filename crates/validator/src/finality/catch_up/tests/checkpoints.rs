@@ -1,6 +1,6 @@
 //! Choosing a checkpoint, and fetching it. It has 200 MB, unless a test says otherwise.
 
-use tidewater_types::{Genesis, HandOver, Plan};
+use tidewater_types::{AccountsFile, Digest, Genesis, HandOver, Plan};
 
 use super::heights::mend_for_s;
 use super::*;
@@ -302,4 +302,22 @@ fn a_wiped_archive_starts_from_the_base_of_a_migration_and_mends_the_heights_bel
     scene.within_s(3, Scene::has_checkpoint, lying(1, &Act::Stall));
     mend_for_s(&mut scene, &[1..=2], 15, lying(1, &Act::Falsify(0)));
     assert_eq!((scene.checkpoint_taken, scene.mended), (Some(3), [1, 2].into()));
+}
+
+#[test]
+fn a_wiped_validator_needs_its_opening_accounts_only_if_no_checkpoint_comes() {
+    // Peer 1 lacks the checkpoint, and is the quickest to answer.
+    for (others, needs_file) in [(HONEST, false), (Act::Deny, true), (Act::Stall, true)] {
+        for salt in 0..8 {
+            let mut genesis = config(4).chain.genesis().clone();
+            genesis.accounts_file = Some(AccountsFile { count: 1, digest: Digest::default() });
+            let chain = Chain::new(genesis).unwrap().into();
+            let mut scene = Scene::with(Config { chain, salt: [salt; 8], ..config(4) }, 400);
+            (scene.past.every, scene.past.pieces) = (250, 20);
+            scene.holds = Box::new(|peer, item, _| peer != 1 || matches!(item, Item::Record(_)));
+            let act = |it: Asked| if it.peer == 1 { Act::Serve(0) } else { others.clone() };
+            scene.within_s(20, |scene| scene.reached() > 0, act);
+            assert_eq!(!scene.has_checkpoint(), needs_file, "{others:?}, salt {salt}");
+        }
+    }
 }
