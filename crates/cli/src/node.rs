@@ -51,7 +51,6 @@ pub fn run(options: &Options) -> ExitCode {
     let start = || Node::start(&NodeConfig::load(&options.config)?);
     match with_queued_log(|| Node::run_until_signalled(start)) {
         Ok(()) => ExitCode::SUCCESS,
-        Err(error) if error.code() == "diverged" => DIVERGED.into(),
-        Err(_) => ExitCode::FAILURE,
+        Err(error) => Node::exit(if error.code() == "diverged" { DIVERGED } else { 1 }),
     }
 }

@@ -221,6 +221,22 @@ fn a_disk_that_takes_no_more_stops_it_until_the_cause_is_gone() {
     eventually(|| metric(api, "serves_reads") == 1.0);
 }
 
+/// The library's destructor stands for AWS-LC's, after which a thread that still runs may abort.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_failure_ends_it_with_status_1_and_runs_no_destructor_under_its_threads() {
+    let site = Site::new();
+    let source = "void abort(void); __attribute__((destructor)) static void end(void) { abort(); }";
+    fs::write(site.path("end.c"), source).unwrap();
+    let words = ["-shared", "-fPIC", "-o", "end.so", "end.c"];
+    assert!(Command::new("cc").args(words).current_dir(&site.folder).status().unwrap().success());
+    let preload = format!("export LD_PRELOAD='{}';", site.path("end.so").display());
+    let mut process = site.spawn(&format!("trap '' XFSZ; ulimit -f 64; {preload}"));
+    eventually(|| process.0.try_wait().unwrap().is_some());
+    assert_eq!(process.0.wait().unwrap().code(), Some(1));
+    assert!(process.ending().1.contains("error[disk_"));
+}
+
 #[test]
 fn a_bad_config_is_refused_by_name() {
     let mut site = Site::new();

@@ -42,7 +42,13 @@ pub fn with_queued_log(run: impl FnOnce() -> Result<(), NodeError>) -> Result<()
     }
     log_to(|| &QUEUE).init();
     // The usual hook would wait for the reader, and so keep a broken validator from ending.
-    panic::set_hook(Box::new(|panic| QUEUE.push_and_drain(describe(panic).into())));
+    panic::set_hook(Box::new(|panic| {
+        QUEUE.push_and_drain(describe(panic).into());
+        // The ending has been told, and the process is about to exit. This must not abort it first.
+        while QUEUE.lock().is_closed {
+            thread::park();
+        }
+    }));
     let ending = run();
     QUEUE.close(ending.as_ref().err().map(last_line));
     QUEUE.drain();

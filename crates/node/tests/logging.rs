@@ -39,11 +39,17 @@ fn the_child() {
                 // As a release build does, this ends with nothing but the hook.
                 process::exit(ABORTED)
             }
-            "error" => Err(NodeError::ThreadDied("one")),
+            "error" | "error and a late panic" => Err(NodeError::ThreadDied("one")),
             _ => Ok(()),
         }
     });
     tracing::info!("too late");
+    if ending == "error and a late panic" {
+        thread::spawn(|| {
+            let _ = thread::spawn(|| panic!("why")).join();
+            process::exit(ABORTED)
+        });
+    }
     thread::sleep(Duration::from_millis(50));
     process::exit(FAILED)
 }
@@ -137,4 +143,9 @@ fn no_ending_waits_for_a_reader_that_is_stuck_or_gone() {
         (child(FLOOD, "error"), child(FLOOD, "panic"), child(FLOOD, "error"));
     gone.stderr = None;
     assert_eq!([stuck, panicked, gone].map(status_of), [FAILED, ABORTED, FAILED].map(Some));
+}
+
+#[test]
+fn a_panic_after_the_last_line_does_not_change_the_status() {
+    assert_eq!(status_of(child(0, "error and a late panic")), Some(FAILED));
 }
