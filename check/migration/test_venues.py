@@ -122,3 +122,27 @@ def test_a_gateway_that_starts_in_the_outage_learns_what_was_given_up(chain: Con
     chain.start()
     chain.await_rounds(100)  # It has dialled again by then.
     assert unfinished() == {"unfinished": ["0"]}
+
+
+def test_a_gateway_refuses_an_ambiguous_height_and_marks_reads_without_a_quorum(chain: Consortium) -> None:
+    chain.pay(0)
+    chain.kill()
+    chain.migrate("--give-up")
+    chain.start()
+    port = chain.first_port + 20
+    gateway = [chain.today, "gateway", *READER, "--journal", "journal", "--listen", f"127.0.0.1:{port}"]
+    chain.children.append(subprocess.Popen(gateway, cwd=chain.home))
+
+    def get(path: str) -> Any:
+        with suppress(OSError), closing(http.client.HTTPConnection("127.0.0.1", port)) as connection:
+            token = (chain.home / "journal.token").read_text().strip()
+            connection.request("GET", path, headers={"Authorization": f"Bearer {token}"})
+            return json.load(connection.getresponse())
+
+    assert until("it answers", lambda: get("/events?after=1"))["error"]["code"] == "bad_cursor"
+    assert get("/events?after=0-1")["error"]["code"] == "given_up"
+    reads = ["/events?after=0", "/events?after=1-1", "/accounts/1"]
+    assert not any({"error", "anchored"} & set(get(path)) for path in reads)
+    chain.kill([2, 3])
+    until("its lease ends", lambda: get(reads[0]).get("anchored") is False)
+    assert all(get(path)["anchored"] is False for path in reads)

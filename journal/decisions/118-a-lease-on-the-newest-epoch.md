@@ -50,7 +50,6 @@ The answer has the whole page, so a reader of the log asks once in 256 heights. 
 Beside a silent liar, an archive's receipt waited 5 s for a canvass, while its read gave the archive 5 s and then said `not_held`. An existing test found it. Such a read now outwaits the canvass.
 
 ## What is left
-- Reads and pages of the log carry no `anchored` mark.
 - A path hashes the whole file of roots, a million nodes for a year. A cached upper level would end that.
 - A receipt that was saved before a validator left verifies as not anchored, until it is saved again.
 

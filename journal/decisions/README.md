@@ -60,6 +60,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 067 | [Maintenance off the log's thread](067-maintenance-off-the-log.md) | Pruning and compaction run on a thread of their own. | in force |
 | 085 | [Witnesses, and checkpoints that must ripen](085-witnesses-and-ripe-checkpoints.md) | A validator signs no header below a certified one that it is shown, halts if that contradicts its own, and orders at most 64 heights past its synced log. A checkpoint is taken or pruned to only once a header 64 heights above it is certified. | in force |
 | 112 | [A sync blows a fuse](112-fuses.md) | Each sync of the log names an empty file that was made beforehand, and destroys the one before. A vertex waits for two syncs, where it waited for three and a new file. | in force |
+| 127 | [A hand-over may go back into an earlier epoch](127-a-hand-over-may-go-back.md) | A plan that gives heights up may have its base in an earlier epoch. An ended epoch is cut at the lowest base of any later hand-over. | in force |
 
 ## Ledger
 

@@ -15,6 +15,7 @@ use tidewater_types::{CertifiedHeader, Chain, Epoch, Height, Seen, Timestamp, Ve
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::Mutex;
 
+use crate::anchored::Anchored;
 use crate::booking::Booking;
 use crate::epochs;
 use crate::operator::history::Reader;
@@ -79,9 +80,11 @@ pub fn across_hand_overs<T>(
 
 impl Feed {
     /// Gives `sink` every height, and has it commit once it has held one for `patience`.
-    pub fn pour(mut self, sink: &mut impl Sink, patience: Duration) -> Result<(), Failure> {
+    ///
+    /// What comes from exported history alone counts as anchored here.
+    pub fn pour(mut self, sink: &mut impl Sink, patience: Duration) -> Result<Anchored, Failure> {
         if matches!(self.until, Some(When::At(Moment::Height(last))) if last < self.first) {
-            return Ok(());
+            return Ok(Anchored(true));
         }
         let (sender, heights) = mpsc::sync_channel(HEIGHTS_AHEAD);
         let witness = sink.witness();
@@ -96,22 +99,25 @@ impl Feed {
         &mut self,
         mut witness: Option<Arc<CertifiedHeader>>,
         out: &SyncSender<Booked>,
-    ) -> Result<(), Failure> {
+    ) -> Result<Anchored, Failure> {
         let epoch = self.chain.latest().epoch();
-        let Some(first) = self.read_history(epoch, &mut witness, out)? else { return Ok(()) };
+        let Some(first) = self.read_history(epoch, &mut witness, out)? else {
+            return Ok(Anchored(true));
+        };
         with_client(self.chain.clone(), self.identity.clone(), async |client| {
             if let Some(Err(why)) = witness.map(|last| client.keep_witness(&last)) {
                 tracing::warn!("the last stored header is shown to no validator, since {why}");
             }
+            let anchored = |()| Anchored(client.knows_newest_epoch());
             tokio::select! {
                 biased;
                 signalled = signalled() => signalled?,
                 failure = handed_over(client.chain(), epoch) => return Err(failure),
-                ending = self.follow(&client, epoch, first, out) => return ending,
+                ending = self.follow(&client, epoch, first, out) => return ending.map(anchored),
             }
             // A script that goes on to close its books must not take this for the end.
             let early = |until| Failure::new("interrupted", format!("stopped before {until}"));
-            self.until.map(early).map_or(Ok(()), Err)
+            self.until.map(early).map_or(Ok(()), Err).map(anchored)
         })
     }
 

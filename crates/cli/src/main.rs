@@ -1,5 +1,6 @@
 //! `tidewater`: what operators and venues run. It holds no code that lies.
 
+mod anchored;
 mod booking;
 mod books;
 mod council;

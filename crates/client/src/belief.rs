@@ -1,8 +1,8 @@
 //! The one gate through which a client believes a header, and fetching what that gate lacks.
 //!
-//! A header counts if its certificate is true in a known epoch, no hand-over has given it up, and
-//! either it is [anchored](crate::anchors), or the newest epoch is [confirmed](crate::epochs) and
-//! shows that it needs no anchor.
+//! A header counts if its certificate is true in a known epoch, the newest epoch is
+//! [confirmed](crate::epochs), no hand-over has given it up, and it has any
+//! [anchor](crate::anchors) that it needs.
 
 use std::sync::Arc;
 
@@ -35,7 +35,7 @@ impl Client {
             Err(why) => !may_lack_a_hand_over(why, &certified.header),
             Ok(()) => {
                 let header = &certified.header;
-                !self.needs_canvass(header) && !matches!(self.unwalked(header), Ok(Some(_)))
+                !self.following().is_in_doubt() && !matches!(self.unwalked(header), Ok(Some(_)))
             }
         }
     }
@@ -43,7 +43,7 @@ impl Client {
     /// Whether a header that was verified earlier, perhaps by another run, is still of the chain's
     /// history. It is [`Error::NotHeld`] if the headers that would tell have been pruned.
     pub async fn upholds(&self, header: &Header) -> Result<bool, Error> {
-        if self.needs_canvass(header) {
+        if self.following().is_in_doubt() {
             self.follow_epochs().await?;
         }
         if self.chain().place(header).is_err() {
@@ -65,10 +65,15 @@ impl Client {
     /// It is false if fewer than a quorum have confirmed its epoch, unless that is the one that the
     /// chain [trusts](Chain::trust). A hand-over may then be hidden from the client.
     pub fn is_anchored(&self, header: &Header) -> bool {
-        let is_current = self.following().is_confirmed() || self.chain().latest().is_trusted();
         let stands =
             self.chain().place(header).is_ok() && matches!(self.unwalked(header), Ok(None));
-        stands && (is_current || self.chain().anchor_needed(header).is_some())
+        stands && self.knows_newest_epoch()
+    }
+
+    /// Whether no hand-over can be hidden from this client now: a quorum has just confirmed its
+    /// newest epoch, or the chain [trusts](Chain::trust) that one.
+    pub fn knows_newest_epoch(&self) -> bool {
+        self.following().is_confirmed() || self.chain().latest().is_trusted()
     }
 
     /// A receipt that this client has verified, with all that anyone else needs but the genesis.
@@ -87,11 +92,6 @@ impl Client {
             return Err(ProofError::RivalHandOver(epoch));
         }
         self.certificates().verify(self.chain(), certified)
-    }
-
-    fn needs_canvass(&self, header: &Header) -> bool {
-        // A hand-over that is still unknown may have retired a key of an ended epoch too.
-        self.following().is_in_doubt() && self.chain().anchor_needed(header).is_none()
     }
 
     /// Where the walk down to `header` has got to, if it needs one that has not reached it.
@@ -170,7 +170,7 @@ impl Remote {
                 self.follow_epochs().await?;
                 client.verify_certificate(certified)?;
             }
-            if client.needs_canvass(&header) {
+            if client.following().is_in_doubt() {
                 client.confirm_epoch().await;
             }
             while let Ok(Some(_)) = client.unwalked(&header) {

@@ -15,7 +15,7 @@ use crate::calls::{Call, Scope, Unforked};
 use crate::errors::{Problem, invalid};
 use crate::files::{Genesis, Key};
 use crate::history::{History, Source};
-use crate::values::Verified;
+use crate::values::{Read, Verified};
 
 /// How often a call that may run out of patience looks for progress.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -114,7 +114,9 @@ impl Client {
     }
 
     fn latest(&self, py: Python<'_>) -> PyResult<Call> {
-        self.scope.call(py, |it| async move { Ok(it.ready().await.latest_header().await?) })
+        self.scope.call(py, |it| async move {
+            Ok(it.ready().await.latest_header().await?.marked_by(&it.client))
+        })
     }
 
     fn account(
@@ -124,8 +126,9 @@ impl Client {
         at_least: Option<Number<u64>>,
     ) -> PyResult<Call> {
         let account = AccountId(account.0);
-        self.scope
-            .call(py, |it| async move { Ok(it.reads(at_least).await?.account(account).await?) })
+        self.scope.call(py, |it| async move {
+            Ok(it.reads(at_least).await?.account(account).await?.marked_by(&it.client))
+        })
     }
 
     fn accounts(
@@ -135,7 +138,9 @@ impl Client {
         at_least: Option<Number<u64>>,
     ) -> PyResult<Call> {
         let ids = accounts.iter().map(|number| AccountId(number.0)).collect();
-        self.scope.call(py, |it| async move { Ok(it.reads(at_least).await?.accounts(&ids).await?) })
+        self.scope.call(py, |it| async move {
+            Ok(it.reads(at_least).await?.accounts(&ids).await?.marked_by(&it.client))
+        })
     }
 
     fn asset(
@@ -145,7 +150,9 @@ impl Client {
         at_least: Option<Number<u64>>,
     ) -> PyResult<Call> {
         let asset = AssetId(asset.0);
-        self.scope.call(py, |it| async move { Ok(it.reads(at_least).await?.asset(asset).await?) })
+        self.scope.call(py, |it| async move {
+            Ok(it.reads(at_least).await?.asset(asset).await?.marked_by(&it.client))
+        })
     }
 
     fn nonces(
@@ -155,14 +162,16 @@ impl Client {
         at_least: Option<Number<u64>>,
     ) -> PyResult<Call> {
         let venue = self.known(venue)?;
-        self.scope
-            .call(py, |it| async move { Ok(it.reads(at_least).await?.nonce_read(venue).await?) })
+        self.scope.call(py, |it| async move {
+            Ok(it.reads(at_least).await?.nonce_read(venue).await?.marked_by(&it.client))
+        })
     }
 
     fn latest_nonces(&self, py: Python<'_>, venue: Number<u16>) -> PyResult<Call> {
         let venue = self.known(venue)?;
-        self.scope
-            .call(py, |it| async move { Ok(it.ready().await.latest_nonce_read(venue).await?) })
+        self.scope.call(py, |it| async move {
+            Ok(it.ready().await.latest_nonce_read(venue).await?.marked_by(&it.client))
+        })
     }
 
     fn lookup(
@@ -202,7 +211,7 @@ impl Client {
 
     /// Fetches at least one more height into `history`.
     fn fetch(&self, py: Python<'_>, history: &History) -> PyResult<Call> {
-        let fetching = history.fetch()?;
+        let fetching = history.fetch(self.scope.get()?.client)?;
         self.scope.call(py, |it| async move {
             it.ready().await;
             let fetched = timeout(it.patience, fetching).await;

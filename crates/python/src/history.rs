@@ -8,11 +8,11 @@ use std::sync::{Arc, Mutex};
 use futures_util::FutureExt;
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
-use tidewater_client::{Cursor, Error, Log, Statement};
+use tidewater_client::{Client, Cursor, Error, Log, Statement};
 
 use crate::calls::{Unforked, lock};
 use crate::errors::Problem;
-use crate::values::{Object, ToPython};
+use crate::values::{Object, Read, ToPython};
 
 /// One call fetches no more heights once it has so many, counting each transaction as another.
 /// Waking the loop costs more than verifying an empty height.
@@ -28,16 +28,19 @@ pub enum Source {
 
 impl Source {
     /// The next height, and how many transactions it has.
-    async fn next(&mut self) -> Result<(u64, Item), Error> {
+    async fn next(&mut self, client: &Client) -> Result<(u64, Item), Error> {
         Ok(match self {
             Self::Log(log) => {
                 let record = log.next().await?;
                 let cursor = log.cursor().expect("it has returned a height");
-                (record.header().transactions, (cursor, Box::new(record)))
+                (record.header().transactions, (cursor, Box::new(record.marked_by(client))))
             }
             Self::Statement(statement) => {
                 let page = statement.next().await?;
-                (page.certified.header.transactions, (page.cursor(), Box::new(page)))
+                (
+                    page.certified.header.transactions,
+                    (page.cursor(), Box::new(page.marked_by(client))),
+                )
             }
         })
     }
@@ -57,16 +60,20 @@ impl History {
     }
 
     /// Waits for one height, and adds those that have arrived behind it.
-    pub fn fetch(&self) -> Result<impl Future<Output = Result<(), Error>> + use<>, Problem> {
+    pub fn fetch(
+        &self,
+        client: Client,
+    ) -> Result<impl Future<Output = Result<(), Error>> + use<>, Problem> {
         let shared = self.0.get()?.clone();
         Ok(async move {
             let mut source = shared.source.lock().await;
-            let (mut next, mut fetched) = (Some(source.next().await?), 0);
+            let (mut next, mut fetched) = (Some(source.next(&client).await?), 0);
             while let Some((transactions, item)) = next {
                 lock(&shared.queue).push_back(item);
                 fetched += 1 + transactions;
                 // An error comes again at the next call, if its height is wanted at all.
-                next = (fetched < ENOUGH).then(|| source.next().now_or_never()?.ok()).flatten();
+                next =
+                    (fetched < ENOUGH).then(|| source.next(&client).now_or_never()?.ok()).flatten();
             }
             Ok(())
         })

@@ -30,6 +30,80 @@ pub trait ToPython {
 /// Something with receipts in it, and the client whose hand-overs they are to carry.
 pub struct Verified<T>(pub T, pub Client);
 
+/// A read, and whether its header was [anchored](Client::is_anchored) when it came.
+pub struct Marked<T>(T, bool);
+
+/// A verified read, with the header that it is of.
+pub trait Read: ToPython + Sized {
+    fn certified(&self) -> &CertifiedHeader;
+
+    /// Finds the `Header` in the read's Python form.
+    fn header_in<'py>(read: &Bound<'py, PyAny>) -> Object<'py> {
+        read.getattr("header")
+    }
+
+    fn marked_by(self, client: &Client) -> Marked<Self> {
+        let is_anchored = client.is_anchored(&self.certified().header);
+        Marked(self, is_anchored)
+    }
+}
+
+impl Read for Arc<CertifiedHeader> {
+    fn certified(&self) -> &CertifiedHeader {
+        self
+    }
+
+    fn header_in<'py>(read: &Bound<'py, PyAny>) -> Object<'py> {
+        Ok(read.clone())
+    }
+}
+
+impl Read for Page {
+    fn certified(&self) -> &CertifiedHeader {
+        &self.certified
+    }
+
+    fn header_in<'py>(read: &Bound<'py, PyAny>) -> Object<'py> {
+        read.get_item(0)
+    }
+}
+
+impl<T> Read for Proved<T>
+where
+    Self: ToPython,
+{
+    fn certified(&self) -> &CertifiedHeader {
+        &self.certified
+    }
+}
+
+impl Read for NonceRead {
+    fn certified(&self) -> &CertifiedHeader {
+        &self.certified
+    }
+}
+
+impl Read for HeightRecord {
+    fn certified(&self) -> &CertifiedHeader {
+        &self.certified
+    }
+}
+
+impl<T: Read> ToPython for Marked<T> {
+    fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
+        let read = self.0.to_python(py)?;
+        if !self.1 {
+            mark_unanchored(&T::header_in(&read)?)?;
+        }
+        Ok(read)
+    }
+}
+
+/// A `Header` is frozen, so this is only for one that no caller has yet.
+fn mark_unanchored(header: &Bound<'_, PyAny>) -> PyResult<()> {
+    header.getattr("__dict__")?.set_item("anchored", false)
+}
+
 pub fn package(py: Python<'_>) -> PyResult<&Bound<'_, PyModule>> {
     static PACKAGE: PyOnceLock<Py<PyModule>> = PyOnceLock::new();
     Ok(PACKAGE.get_or_try_init(py, || py.import("tidewater").map(Bound::unbind))?.bind(py))
@@ -166,6 +240,9 @@ impl ToPython for BatchResult {
 pub fn make_receipt<'py>(py: Python<'py>, saved: &SavedReceipt, anchored: bool) -> Object<'py> {
     let Receipt { certified, result, .. } = &saved.receipt;
     let (header, result) = (certified.to_python(py)?, result.to_python(py)?);
+    if !anchored {
+        mark_unanchored(&header)?;
+    }
     make(py, "Receipt", (header, result, &saved.encode()[..], anchored))
 }
 
@@ -189,7 +266,9 @@ fn make_answer<'py>(py: Python<'py>, answer: &Answer, client: &Client) -> Object
     match answer {
         Answer::Committed(receipt) => verified(receipt),
         Answer::Superseded(receipt) => make(py, "Superseded", (verified(receipt)?,)),
-        Answer::Expired(read) => make(py, "Expired", (read.to_python(py)?,)),
+        Answer::Expired(read) => {
+            make(py, "Expired", (NonceRead::clone(read).marked_by(client).to_python(py)?,))
+        }
     }
 }
 
@@ -197,7 +276,7 @@ impl ToPython for Verified<Lookup> {
     fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
         match &self.0 {
             Lookup::Committed(receipt) => receipt_from(py, receipt, &self.1),
-            Lookup::Unused(read) => read.to_python(py),
+            Lookup::Unused(read) => NonceRead::clone(read).marked_by(&self.1).to_python(py),
         }
     }
 }

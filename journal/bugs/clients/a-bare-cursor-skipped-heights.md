@@ -22,6 +22,9 @@ Their rule is now the library's `Cursor`, which all four use. What remained was 
 | Is refused after any hand-over | Every such program stops for good, though few are in danger. |
 | **Is refused only where the two meanings differ by a transaction** | Chosen. It takes a drained hand-over to drop at most 256 heights, which holds unless `--allow-absent` let liars hide more. |
 
+That first mend left `statement --from`, the gateway's `after=HEIGHT` and a log's position meaning the newest epoch, as ways to start and not to resume. Scripts do resume by them, so they now follow the same rule, and `--epoch` says what is meant.
+A validator's own `/v1/log` cannot know what its caller has read. Such a caller checks `previous`.
+
 ## The tests
 
 `crates/cli/tests/following/cursors.rs`, and `test_records_and_cursors_of_a_lost_history_are_refused` in Python.

@@ -1,7 +1,7 @@
 # A chain cannot go on if its base is lost
 
-**State:** open
-**Cost:** none yet
+**State:** mended
+**Cost:** A quorum and the council can give up receipts of earlier epochs too.
 
 ## How it showed
 
@@ -12,13 +12,13 @@ By reading, a liar can do the same. It reports the highest height, over 256 abov
 
 ## The cause
 
-A plan's base must be in the ending epoch, or be that epoch's own base. With `--give-up`, a validator signs a base that it cannot reach.
+A plan's base had to be in the ending epoch, or be that epoch's own base. With `--give-up`, a validator signs a base that it cannot reach.
 
-## What would mend it
+## The fix
 
-Either a hand-over may go back into an earlier epoch, which every verifier would have to learn, or signers first get the base's state. Neither has been tried.
-Until then, copy the only folder that has the base before anyone signs.
+A hand-over that gives heights up [may go back into an earlier epoch](../../decisions/127-a-hand-over-may-go-back.md).
 
 ## The test
 
-`test_a_chain_goes_on_from_a_lower_disk_if_its_base_is_lost` in `check/migration/test_validators.py`, which is expected to fail.
+`test_a_chain_goes_on_from_a_lower_disk_if_its_base_is_lost` in `check/migration/test_validators.py`, which was an expected failure, and
+`a_chain_whose_base_is_lost_goes_on_from_the_best_disk_that_is_left` in `crates/hand-over`.

@@ -226,3 +226,21 @@ async def test_without_a_quorum_it_gives_up_and_signs_nothing_new(network: Netwo
     async with Client(network.genesis) as client:
         await Sender(client, network.keys[0]).settle(saved)
         assert await balance(client, 1) == OPENING_BALANCE + 1
+
+
+async def test_reads_say_that_they_are_not_anchored_without_a_quorum(network: Network) -> None:
+    for has_quorum in True, False:
+        if not has_quorum:
+            for validator in network.description["validators"][:2]:
+                os.kill(validator["pid"], signal.SIGKILL)
+        async with Client(network.genesis) as client:
+            headers = [
+                (await client.account(0, at_least=0)).header,
+                (await client.accounts([0], at_least=0)).header,
+                (await client.asset(0, at_least=0)).header,
+                (await client.latest_nonces(0)).header,
+                (await client.lookup(0, 0, at_least=0)).header,
+                (await anext(client.log())).header,
+                (await anext(client.statement(0)))[0],
+            ]
+        assert [header.anchored for header in headers] == [has_quorum] * len(headers)

@@ -59,6 +59,7 @@ pub struct Options {
 struct Ending {
     height: Height,
     /// False if they end in an epoch that may have forked, and no validator showed on which side.
+    /// Also false if too few validators answered to rule out a hand-over.
     anchored: bool,
 }
 
@@ -66,7 +67,11 @@ impl fmt::Display for Ending {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "The books are whole up to height {}.", self.height)?;
         if !self.anchored {
-            write!(f, " They are NOT ANCHORED: their epoch may have forked. Index up to its end.")?;
+            write!(
+                f,
+                " They are NOT ANCHORED: a hand-over may have given that height up. Index again with a \
+                 quorum of validators in reach, or up to the end of its epoch."
+            )?;
         }
         Ok(())
     }
@@ -120,11 +125,10 @@ fn index_known_epochs(
         history,
         booking,
     };
-    if !matches!(options.until, Some(When::At(until)) if keeper.has_passed(until)) {
-        feed.pour(&mut keeper, COMMIT_AFTER)?;
-    }
+    let has_passed = matches!(options.until, Some(When::At(until)) if keeper.has_passed(until));
+    let is_confirmed = has_passed || feed.pour(&mut keeper, COMMIT_AFTER)?.holds();
     let height = keeper.height();
-    Ok(Ending { height, anchored: check_anchor(keeper, &chain, identity)? })
+    Ok(Ending { height, anchored: check_anchor(keeper, &chain, identity)? && is_confirmed })
 }
 
 /// Books that stop short of a base have not met the height that would show them to be on the lost

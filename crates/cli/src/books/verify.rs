@@ -14,6 +14,7 @@ use tidewater_types::state::PagesProof;
 use tidewater_types::{AccountId, Epoch, Height, VenueId, amount};
 
 use super::Where;
+use crate::anchored::Anchored;
 use crate::output::{Failure, Format};
 use crate::venue::{Caller, Genesis, with_client};
 
@@ -37,6 +38,8 @@ struct Report {
     height: Height,
     accounts: usize,
     differences: Vec<Difference>,
+    #[serde(skip_serializing_if = "Anchored::holds")]
+    anchored: Anchored,
 }
 
 #[derive(Serialize)]
@@ -77,12 +80,14 @@ async fn compare(
     (epoch, end): (Epoch, Height),
     mut balances: BTreeMap<AccountId, i128>,
 ) -> Result<Report, Failure> {
-    let mut report = Report { height: end, accounts: balances.len(), differences: Vec::new() };
     client.follow_epochs().await?;
+    let (accounts, anchored) = (balances.len(), Anchored(client.knows_newest_epoch()));
+    let mut report = Report { height: end, accounts, differences: Vec::new(), anchored };
     let cursor = Cursor { epoch, next: end + 1 }.cross_hand_overs(client.chain())?;
     let (mut statement, mut height) = (client.statement(venue, cursor), cursor.next - 1);
     for pages in pages_of(balances.keys()).chunks(client.pages_at_once()) {
         let mut proved = client.at_least(height).pages(pages).await?;
+        report.anchored = Anchored(client.is_anchored(&proved.certified.header));
         while height < proved.height() {
             let page = statement.next().await?;
             height = page.certified.header.height;
@@ -107,7 +112,7 @@ async fn compare(
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { height, accounts, differences } = self;
+        let Self { height, accounts, differences, anchored } = self;
         for Difference { account, height, books, chain } in differences {
             writeln!(
                 f,
@@ -116,8 +121,8 @@ impl fmt::Display for Report {
         }
         write!(f, "The books end at height {height}, with {accounts} accounts. ")?;
         match differences.len() {
-            0 => write!(f, "Every balance agrees with the chain (verified)."),
-            count => write!(f, "{count} DIFFER from the chain. Index into new books."),
+            0 => write!(f, "Every balance agrees with the chain (verified).{anchored}"),
+            count => write!(f, "{count} DIFFER from the chain. Index into new books.{anchored}"),
         }
     }
 }

@@ -52,7 +52,7 @@ pub fn draft(options: &Options) -> Result<Review, Failure> {
         Ok(order)
     };
     let (lines, orders): (Vec<_>, _) = read_orders(&options.orders, read)?.into_iter().unzip();
-    let (chain, proof) = present(&options.genesis, &options.caller)?;
+    let (chain, proof, _) = present(&options.genesis, &options.caller)?;
     let (state, Time { setbacks, ms }) = (&proof.proof.state, proof.certified.header.time());
     let ms = ms.max(SystemTime::now().into()) + options.valid_for.saturating_mul(1000);
     let decree = Decree {

@@ -10,6 +10,7 @@ use tidewater_types::state::CouncilState;
 use tidewater_types::{Chain, Committee, Height};
 
 use super::words;
+use crate::anchored::Anchored;
 use crate::output::{Failure, Format};
 use crate::venue::{Caller, Genesis, with_client};
 
@@ -26,22 +27,30 @@ pub struct Options {
 #[derive(Serialize)]
 pub struct Shown {
     height: Height,
+    #[serde(skip_serializing_if = "Anchored::holds")]
+    anchored: Anchored,
     council: Arc<CouncilState>,
 }
 
 pub fn show(options: &Options) -> Result<Shown, Failure> {
-    let (_, CouncilRead { certified, proof }) = present(&options.genesis, &options.caller)?;
-    Ok(Shown { height: certified.header.height, council: proof.state })
+    let (_, CouncilRead { certified, proof }, anchored) =
+        present(&options.genesis, &options.caller)?;
+    Ok(Shown { height: certified.header.height, anchored, council: proof.state })
 }
 
 /// The chain, and a verified read of its council's state now.
-pub fn present(genesis: &Genesis, caller: &Caller) -> Result<(Arc<Chain>, CouncilRead), Failure> {
+pub fn present(
+    genesis: &Genesis,
+    caller: &Caller,
+) -> Result<(Arc<Chain>, CouncilRead, Anchored), Failure> {
     let chain = genesis.load()?;
     if !chain.has_council() {
         return Err(Error::NoCouncil.into());
     }
     with_client(chain.clone(), caller.identity(&chain)?, async |client| {
-        Ok((chain, client.now().await?.council_read().await?))
+        let read = client.now().await?.council_read().await?;
+        let anchored = Anchored(client.is_anchored(&read.certified.header));
+        Ok((chain, read, anchored))
     })
 }
 
@@ -73,8 +82,9 @@ impl fmt::Display for Shown {
         let venues = Vec::from_iter(suspended.iter().map(in_words));
         write!(
             f,
-            "Suspended  {}",
-            if venues.is_empty() { "nobody".into() } else { venues.join(", ") }
+            "Suspended  {}{}",
+            if venues.is_empty() { "nobody".into() } else { venues.join(", ") },
+            self.anchored
         )
     }
 }

@@ -14,6 +14,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Shared;
 use super::reply::Parameters;
+use crate::anchored::Anchored;
 use crate::output::Failure;
 
 /// A page ends with the height that brings it to this many events.
@@ -38,6 +39,8 @@ pub struct Events {
     cursor: String,
     /// Whether the chain is known to have heights beyond the cursor.
     more: bool,
+    #[serde(skip_serializing_if = "Anchored::holds")]
+    anchored: Anchored,
 }
 
 #[derive(Serialize)]
@@ -65,6 +68,7 @@ pub async fn page(
     let (client, venue) = (gateway.venue.client(), gateway.venue.id());
     let start = Start::parse(&wanted.after)?;
     let latest = client.latest_nonce_read(venue).await?.certified.header.height;
+    let mut anchored = Anchored(client.knows_newest_epoch());
     let start = start.resolve(client, latest).await?;
     let Cursor { epoch, mut next } = start;
     let idle = gateway.statement.lock().expect("no panic under the lock").take();
@@ -85,10 +89,12 @@ pub async fn page(
         }
         let page = page?;
         next = page.cursor().next;
+        anchored = Anchored(client.is_anchored(&page.certified.header));
         add(&mut events, page);
     }
     *gateway.statement.lock().expect("no panic under the lock") = Some(statement);
-    Ok(Json(Events { events, cursor: format!("{epoch}-{}", next - 1), more: next <= latest }))
+    let cursor = format!("{epoch}-{}", next - 1);
+    Ok(Json(Events { events, cursor, more: next <= latest, anchored }))
 }
 
 /// What `after` can name.
@@ -121,7 +127,7 @@ impl Start {
                 let present = client.latest_header().await?.header;
                 return Ok(Cursor { epoch: present.epoch(), next: present.height + 1 });
             }
-            Self::Height(after) => (newest(), after),
+            Self::Height(after) => (client.cursor_at(after + 1).await?.epoch, after),
             Self::Cursor(epoch, after) => (epoch, after),
         };
         let first = Cursor { epoch, next: after + 1 }.cross_hand_overs(client.chain())?;

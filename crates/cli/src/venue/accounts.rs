@@ -12,6 +12,7 @@ use tidewater_types::state::PagesProof;
 use tidewater_types::{Account, AccountId, Asset, Height};
 
 use super::{Caller, Genesis, with_client};
+use crate::anchored::Anchored;
 use crate::output::{Failure, Format};
 
 #[derive(clap::Args)]
@@ -53,6 +54,8 @@ impl FromStr for Numbers {
 #[derive(Serialize)]
 pub struct Report {
     height: Height,
+    #[serde(skip_serializing_if = "Anchored::holds")]
+    anchored: Anchored,
     /// Those that have been opened.
     accounts: BTreeMap<AccountId, Account>,
     #[serde(skip)]
@@ -68,7 +71,13 @@ pub fn run(options: &Options) -> ExitCode {
 
 pub async fn report(client: &Client, numbers: &Numbers) -> Result<Report, Failure> {
     let read = client.now().await?.accounts(&numbers.0).await?;
-    Ok(Report { height: read.height(), accounts: read.value, assets: client.assets().await? })
+    let anchored = Anchored(client.is_anchored(&read.certified.header));
+    Ok(Report {
+        height: read.height(),
+        anchored,
+        accounts: read.value,
+        assets: client.assets().await?,
+    })
 }
 
 impl fmt::Display for Report {
@@ -80,6 +89,7 @@ impl fmt::Display for Report {
                 Some(_) => writeln!(f, "meter {id}: {amount} of room")?,
             }
         }
-        write!(f, "{} accounts at height {} (verified)", self.accounts.len(), self.height)
+        write!(f, "{} accounts at height {} (verified)", self.accounts.len(), self.height)?;
+        write!(f, "{}", self.anchored)
     }
 }

@@ -11,6 +11,7 @@ use tidewater_types::{Outcome, Trade, Transaction, VenueId};
 use super::desk::{Desk, Open};
 use super::receipt::Placed;
 use super::submit::Fate;
+use crate::anchored::Anchored;
 use crate::output::{Failure, Format};
 
 #[derive(clap::Args)]
@@ -30,6 +31,8 @@ pub struct Standing {
     venue: VenueId,
     id: String,
     state: State,
+    #[serde(skip_serializing_if = "Anchored::holds")]
+    anchored: Anchored,
     batches: Vec<Fate>,
     failures: Vec<Placed>,
     /// The reference of each transaction or trade that has one, and that committed and succeeded.
@@ -74,6 +77,7 @@ impl Standing {
             venue: open.venue.id(),
             id: open.id.to_string(),
             state,
+            anchored: Anchored(open.venue.client().knows_newest_epoch()),
             batches,
             failures,
             settled,
@@ -102,6 +106,6 @@ impl fmt::Display for Standing {
             State::Committed => ", and is the whole cycle.",
             State::Withdrawn => ", which is withdrawn. Nothing more can.",
         };
-        write!(f, "{what} has committed under the id {}{rest}", self.id)
+        write!(f, "{what} has committed under the id {}{rest}{}", self.id, self.anchored)
     }
 }

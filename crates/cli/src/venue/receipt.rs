@@ -16,6 +16,7 @@ use tidewater_types::{
 
 use super::assets::Assets;
 use super::{replace_only, unwritable, words};
+use crate::anchored::Anchored;
 use crate::output::Failure;
 
 /// How many successes with something to say are spelled out for a person. Every failure is.
@@ -77,9 +78,9 @@ pub struct Summary {
     height: Height,
     pub timestamp: Timestamp,
     signatures: usize,
-    /// Present only if a client gave it, and [`Client::is_anchored`] is false.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    anchored: Option<bool>,
+    /// Only a client can find this false.
+    #[serde(skip_serializing_if = "Anchored::holds")]
+    anchored: Anchored,
     #[serde(flatten)]
     pub result: BatchResult,
     #[serde(skip)]
@@ -132,7 +133,7 @@ impl Summary {
             height: receipt.certified.header.height,
             timestamp: receipt.certified.header.timestamp,
             signatures: receipt.certified.certificate.signatures.len(),
-            anchored: None,
+            anchored: Anchored(true),
             result: receipt.result.clone(),
             assets: Assets::new(chain),
             batch: batch.cloned(),
@@ -142,7 +143,7 @@ impl Summary {
 
     /// That of a receipt which `client` has just given.
     pub fn given_by(client: &Client, receipt: &Receipt, batch: Option<&Batch>) -> Self {
-        let anchored = (!client.is_anchored(&receipt.certified.header)).then_some(false);
+        let anchored = Anchored(client.is_anchored(&receipt.certified.header));
         Self { anchored, ..Self::new(client.chain(), receipt, batch) }
     }
 
@@ -229,9 +230,7 @@ impl Summary {
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.heading(f)?;
-        if self.anchored == Some(false) {
-            write!(f, "\n  NOT ANCHORED: too few validators answered to rule out a hand-over")?;
-        }
+        write!(f, "{}", self.anchored)?;
         let mut successes: usize = 0;
         for (place, outcome, instruction) in self.notable() {
             let note = words::note(&self.assets, &outcome, instruction.as_ref());

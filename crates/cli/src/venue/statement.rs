@@ -16,6 +16,7 @@ use tidewater_settings::publish;
 use tidewater_types::{Asset, Epoch, Height, Timestamp, VenueId};
 
 use super::{Caller, Genesis, known_venue, present, unreadable, unwritable, with_client, words};
+use crate::anchored::Anchored;
 use crate::output::{Failure, Format};
 
 /// The cursor is saved after every height with a movement, and after this many without.
@@ -33,6 +34,10 @@ pub struct Options {
     /// The first height, unless the cursor file says otherwise.
     #[arg(long, value_name = "HEIGHT", default_value_t = 1, value_parser = height)]
     from: u64,
+    /// The epoch of --from, as the statement that you go on from gave it. It is needed once a
+    /// hand-over has given that height two meanings. To start afresh, give the newest.
+    #[arg(long, value_name = "EPOCH", requires = "from")]
+    epoch: Option<u64>,
     /// Starts where this file says, and keeps it up to date.
     #[arg(long, value_name = "FILE")]
     cursor: Option<PathBuf>,
@@ -54,6 +59,8 @@ fn height(text: &str) -> Result<u64, &'static str> {
 struct Line<'a> {
     height: Height,
     timestamp: Timestamp,
+    #[serde(skip_serializing_if = "Anchored::holds")]
+    anchored: Anchored,
     #[serde(flatten)]
     movement: &'a Movement,
     #[serde(skip)]
@@ -67,6 +74,15 @@ struct Ending {
     from: Height,
     /// The height to go on from.
     cursor: Height,
+    /// The `--epoch` that goes with it, once there has been a hand-over.
+    #[serde(skip_serializing_if = "is_first")]
+    epoch: Epoch,
+    #[serde(skip_serializing_if = "Anchored::holds")]
+    anchored: Anchored,
+}
+
+fn is_first(epoch: &Epoch) -> bool {
+    *epoch == Epoch(0)
 }
 
 pub fn run(options: &Options) -> ExitCode {
@@ -81,23 +97,29 @@ pub fn run(options: &Options) -> ExitCode {
 async fn print_all(options: &Options, client: Client, venue: VenueId) -> Result<Ending, Failure> {
     let saved = options.cursor.as_deref().map(load_cursor).transpose()?.flatten();
     client.follow_epochs().await?;
-    let start = saved.unwrap_or_else(|| Cursor::at(client.chain(), Height(options.from)));
+    let next = Height(options.from);
+    let start = match saved.or(options.epoch.map(|epoch| Cursor { epoch: Epoch(epoch), next })) {
+        Some(cursor) => cursor,
+        None => client.cursor_at(next).await?,
+    };
     let start = start.cross_hand_overs(client.chain())?;
     let from = start.next.max(Height(1));
-    let mut ending = Ending { movements: 0, from, cursor: from };
+    let anchored = Anchored(client.knows_newest_epoch());
+    let mut ending = Ending { movements: 0, from, cursor: from, epoch: start.epoch, anchored };
     let last = last_height(options, &client, from).await?;
     let mut statement = client.statement(venue, start);
     let mut assets = client.chain().genesis().assets.clone();
     while last.is_none_or(|last| ending.cursor <= last) {
         let page = statement.next().await?;
+        ending.anchored = Anchored(client.is_anchored(&page.certified.header));
         ending.from = ending.from.min(page.certified.header.height);
         if page.movements.iter().any(|moved| moved.asset.index() >= assets.len()) {
             assets = client.assets().await?;
         }
-        let printed = print(&page, &assets, options.format);
+        let printed = print(&page, ending.anchored, &assets, options.format);
         printed.map_err(|why| unwritable("standard output".as_ref(), why))?;
         ending.movements += page.movements.len();
-        ending.cursor = page.cursor().next;
+        Cursor { epoch: ending.epoch, next: ending.cursor } = page.cursor();
         let due = !page.movements.is_empty()
             || Some(ending.cursor - 1) == last
             || ending.cursor.0.is_multiple_of(SAVE_EVERY_HEIGHTS);
@@ -128,11 +150,12 @@ async fn last_height(
     Ok(Some(present))
 }
 
-fn print(page: &Page, assets: &[Asset], format: Format) -> io::Result<()> {
+fn print(page: &Page, anchored: Anchored, assets: &[Asset], format: Format) -> io::Result<()> {
     let (height, timestamp) = (page.certified.header.height, page.certified.header.timestamp);
     let mut out = io::BufWriter::new(io::stdout().lock());
     for movement in &page.movements {
-        let line = Line { height, timestamp, movement, asset: &assets[movement.asset.index()] };
+        let asset = &assets[movement.asset.index()];
+        let line = Line { height, timestamp, anchored, movement, asset };
         if format.json {
             serde_json::to_writer(&mut out, &line)?;
             writeln!(out)?;
@@ -180,16 +203,22 @@ impl fmt::Display for Line<'_> {
             self.height,
         )?;
         nonce.iter().try_for_each(|nonce| write!(f, " nonce {nonce}"))?;
-        reference.iter().try_for_each(|reference| write!(f, "  ref {:?}", reference.as_str()))
+        reference.iter().try_for_each(|reference| write!(f, "  ref {:?}", reference.as_str()))?;
+        write!(f, "{}", self.anchored)
     }
 }
 
 impl fmt::Display for Ending {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { movements, from, cursor } = *self;
+        let Self { movements, from, cursor, epoch, anchored } = *self;
         if cursor == from {
-            return write!(f, "no height was read: the next is {cursor}");
+            write!(f, "no height was read: the next is {cursor}")?;
+        } else {
+            write!(f, "{movements} movements, verified in heights {from} to {}", cursor - 1)?;
         }
-        write!(f, "{movements} movements, verified in heights {from} to {}", cursor - 1)
+        if !is_first(&epoch) {
+            write!(f, ", as of epoch {epoch}")?;
+        }
+        write!(f, "{anchored}")
     }
 }

@@ -20,6 +20,7 @@ use super::cycle_file::CycleFile;
 use super::desk::{Desk, Open};
 use super::receipt::{Placed, ReceiptFile, Summary};
 use super::{unwritable, write_whole};
+use crate::anchored::Anchored;
 use crate::output::{Failure, Format};
 
 #[derive(clap::Args)]
@@ -98,8 +99,18 @@ enum Run {
 #[allow(clippy::large_enum_variant, reason = "nearly every batch commits")]
 pub enum Fate {
     Committed(Summary),
-    Superseded { first_nonce: Nonce, last_nonce: Nonce },
-    Expired { first_nonce: Nonce, last_nonce: Nonce },
+    Superseded {
+        first_nonce: Nonce,
+        last_nonce: Nonce,
+        #[serde(skip_serializing_if = "Anchored::holds")]
+        anchored: Anchored,
+    },
+    Expired {
+        first_nonce: Nonce,
+        last_nonce: Nonce,
+        #[serde(skip_serializing_if = "Anchored::holds")]
+        anchored: Anchored,
+    },
 }
 
 /// Fails unless every batch committed. A committed transaction may still have a failed outcome.
@@ -235,8 +246,14 @@ impl Fate {
                 }
                 Self::Committed(Summary::given_by(client, receipt, Some(&settled.batch)))
             }
-            Answer::Superseded(_) => Self::Superseded { first_nonce, last_nonce },
-            Answer::Expired(_) => Self::Expired { first_nonce, last_nonce },
+            Answer::Superseded(proof) => {
+                let anchored = Anchored(client.is_anchored(&proof.certified.header));
+                Self::Superseded { first_nonce, last_nonce, anchored }
+            }
+            Answer::Expired(proof) => {
+                let anchored = Anchored(client.is_anchored(&proof.certified.header));
+                Self::Expired { first_nonce, last_nonce, anchored }
+            }
         })
     }
 }
@@ -293,15 +310,15 @@ impl fmt::Display for Fate {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Committed(summary) => write!(f, "{summary}"),
-            Self::Superseded { first_nonce, last_nonce } => write!(
+            Self::Superseded { first_nonce, last_nonce, anchored } => write!(
                 f,
                 "nonces {first_nonce} to {last_nonce}: NOT committed, since another batch took one \
-                 of them, as a withdrawal does. Look that up before paying again"
+                 of them, as a withdrawal does. Look that up before paying again{anchored}"
             ),
-            Self::Expired { first_nonce, last_nonce } => write!(
+            Self::Expired { first_nonce, last_nonce, anchored } => write!(
                 f,
                 "nonces {first_nonce} to {last_nonce}: NOT committed, since the deadline has passed. \
-                 Run the same command to try again, or withdraw the id to end it"
+                 Run the same command to try again, or withdraw the id to end it{anchored}"
             ),
         }
     }

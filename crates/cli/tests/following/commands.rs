@@ -133,7 +133,9 @@ async fn a_cursor_crosses_a_hand_over_that_comes_after_its_statement_has_started
             tokio::join!(in_time(stage.run("statement 0 --cursor cursor --until 30")), hand_over);
         match gives_up {
             true => assert_eq!(report["error"]["code"], "given_up", "{report}"),
-            false => assert_eq!(report, json!({"movements": 2, "from": 5, "cursor": 31})),
+            false => {
+                assert_eq!(report, json!({"movements": 2, "from": 5, "cursor": 31, "epoch": 1}))
+            }
         }
     }
 }

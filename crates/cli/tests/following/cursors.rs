@@ -1,7 +1,7 @@
 //! A reader that stops, and goes on after a hand-over, misses no transaction in silence.
 
 use tidewater_client::{Cursor, Error, LogStart, Page};
-use tidewater_types::{Epoch, Height, VenueId};
+use tidewater_types::{Epoch, Height, Position, VenueId};
 
 use crate::commands::until;
 use crate::in_time;
@@ -71,4 +71,29 @@ async fn readers_learn_that_a_hand_over_has_gone_back_into_an_earlier_epoch() {
     stage.succeeds("index --books kept.db --until 10").await;
     stage.succeeds("history export log --until 10").await;
     assert_eq!(stage.succeeds("audit --history log").await["transactions"], 3);
+}
+
+#[tokio::test]
+async fn a_command_that_resumes_by_a_bare_height_skips_no_payment() {
+    for gives_up in [false, true] {
+        let (stage, old) = Stage::start().await;
+        old.idle(20);
+        assert_eq!(stage.succeeds("statement 0 --until 20").await["cursor"], 21);
+        stage.serve(&old.hand_over_at(4, gives_up).pay(1).idle(30));
+
+        stage.fails("statement 0 --from 21 --until 30", "bad_cursor").await;
+        let resumed = stage.run("statement 0 --from 21 --epoch 0 --until 30").await;
+        match gives_up {
+            true => assert_eq!(resumed["error"]["code"], "given_up"),
+            false => assert_eq!(resumed["movements"], 2),
+        }
+        assert_eq!(
+            stage.succeeds("statement 0 --from 5 --epoch 1 --until 30").await["movements"],
+            2
+        );
+        if gives_up {
+            let by_position = page(&stage, LogStart::Position(Position(1))).await;
+            assert_eq!(by_position.unwrap_err().code(), "bad_cursor");
+        }
+    }
 }

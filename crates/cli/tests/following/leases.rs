@@ -48,3 +48,26 @@ async fn a_venue_that_is_cut_off_from_a_quorum_knows_that_its_receipt_is_not_anc
     venue.client().ask_for_hand_overs().await.unwrap();
     assert_eq!(settle(&venue, 1).await, (Epoch(1), true));
 }
+
+#[tokio::test]
+async fn reads_say_that_they_are_not_anchored_just_while_no_quorum_confirms_the_epoch() {
+    let (stage, branch) = Stage::start().await;
+    branch.run_ahead(600_000);
+    branch.pay(1);
+    for has_quorum in [false, true] {
+        stage.serve(&branch);
+        if !has_quorum {
+            (2..4).for_each(|id| stage.cast(id, Role::Replays(branch.clone())));
+        }
+        for line in [
+            "account 0",
+            "statement 0",
+            "audit --validator 0",
+            &format!("index --books {has_quorum}.db --until 2"),
+            &format!("history export {has_quorum} --until 3"),
+        ] {
+            let report = stage.succeeds(line).await;
+            assert_eq!(report["anchored"] != false, has_quorum, "{line}: {report}");
+        }
+    }
+}

@@ -5,7 +5,7 @@
 //!
 //! Invariant: a reader that goes on from a cursor misses no transaction, or gets an error.
 
-use tidewater_types::{Chain, Epoch, Height};
+use tidewater_types::{Chain, Epoch, Height, Position};
 
 use crate::{Client, Error};
 
@@ -45,6 +45,22 @@ impl Cursor {
 }
 
 impl Client {
+    /// The cursor for a reader that knows only its next height. It is [`Error::AmbiguousHeight`] if
+    /// that would miss transactions, had it been saved before a hand-over.
+    pub async fn cursor_at(&self, next: Height) -> Result<Cursor, Error> {
+        self.follow_epochs().await?;
+        let cursor = Cursor::at(self.chain(), next);
+        self.refuse_ambiguous(next).await.map(|()| cursor)
+    }
+
+    /// The same refusal for a position. Only a hand-over that gives heights up uses any again.
+    pub(super) fn refuse_ambiguous_position(&self, first: Position) -> Result<(), Error> {
+        match self.chain().hand_overs().iter().find(|it| it.plan.gives_up) {
+            Some(it) if first > Position(0) => Err(Error::AmbiguousHeight(it.plan.base.height)),
+            _ => Ok(()),
+        }
+    }
+
     /// Refuses to start from a bare height if that would miss transactions, had it been saved
     /// before a known hand-over.
     pub(super) async fn refuse_ambiguous(&self, first: Height) -> Result<(), Error> {

@@ -36,7 +36,8 @@ pub enum LogStart {
     /// At this height. The first is 1. A [`Log`] fails with [`Error::AmbiguousHeight`] if a
     /// hand-over has changed what lies below it.
     Height(Height),
-    /// At the height that holds this position now, which it gives whole.
+    /// At the height that holds this position, which it gives whole. It fails in the same way
+    /// once a hand-over has given heights up.
     Position(Position),
 }
 
@@ -208,6 +209,9 @@ impl Log {
             LogStart::Cursor(it) => self.start = it.cross_hand_overs(self.client.chain())?.into(),
             LogStart::Height(first) if self.returned.is_none() => {
                 self.client.refuse_ambiguous(first).await?;
+            }
+            LogStart::Position(first) if self.returned.is_none() => {
+                self.client.refuse_ambiguous_position(first)?;
             }
             _ => {}
         }

@@ -101,7 +101,8 @@ struct Passed {
     state_root: Digest,
     /// That of the last height.
     epoch: Epoch,
-    /// False if exported history ends before it shows which side of a possible fork it is on.
+    /// False if exported history ends before it shows which side of a possible fork it is on,
+    /// or if too few validators answered to rule out a hand-over.
     anchored: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     exported: Option<AccountsFile>,
@@ -121,7 +122,8 @@ impl fmt::Display for Passed {
         if !self.anchored {
             writeln!(
                 f,
-                "They are NOT ANCHORED: their epoch may have forked. Audit up to its end."
+                "They are NOT ANCHORED: a hand-over may have given them up. Audit again with a \
+                 quorum of validators in reach, or up to the end of their epoch."
             )?;
         }
         writeln!(f, "Up to         {}", Time(self.timestamp))?;
@@ -151,10 +153,10 @@ pub fn export(options: &Export) -> ExitCode {
 fn audit(options: &Options, export_to: Option<&Path>) -> Result<Passed, Failure> {
     export_to.map_or(Ok(()), refuse_to_replace)?;
     let (chain, last) = (load(options)?, options.to_height.map(Height));
-    let auditor = if let Some(folder) = &options.history {
+    let (auditor, is_confirmed) = if let Some(folder) = &options.history {
         let mut auditor = from_genesis(&chain, options)?;
         audit_files(&mut auditor, &chain, folder, last)?;
-        auditor
+        (auditor, true)
     } else {
         let usual = if export_to.is_some() { Start::Checkpoint } else { Start::Genesis };
         let id = ValidatorId(options.validator.expect("one of the two is required"));
@@ -182,7 +184,7 @@ fn audit(options: &Options, export_to: Option<&Path>) -> Result<Passed, Failure>
         header: header.digest(),
         state_root: header.state,
         epoch: header.epoch(),
-        anchored,
+        anchored: anchored && is_confirmed,
         council: Decided::of(&chain, auditor.state()),
         exported: export_to.map(export).transpose()?,
     })
@@ -211,12 +213,13 @@ fn audit_files(
     Ok(())
 }
 
+/// Also says whether a quorum has confirmed the newest epoch.
 async fn audit_validator<'a>(
     chain: &'a Arc<Chain>,
     id: ValidatorId,
     start: Start,
     options: &Options,
-) -> Result<Auditor<'a>, Failure> {
+) -> Result<(Auditor<'a>, bool), Failure> {
     if chain.last_entry(id).is_none() {
         let last = chain.committee().size() - 1;
         let message = format!(
@@ -230,6 +233,7 @@ async fn audit_validator<'a>(
     let remote = client.validator(id);
     check_chain(&remote, id, chain.id()).await?;
     client.follow_epochs().await?;
+    let is_confirmed = client.knows_newest_epoch();
     let to_height = options.to_height.map(Height);
     let mut auditor = match opening {
         Some(auditor) => auditor,
@@ -255,7 +259,7 @@ async fn audit_validator<'a>(
         }
         tokio::time::sleep(PAUSE).await;
     }
-    Ok(auditor)
+    Ok((auditor, is_confirmed))
 }
 
 /// The chain, with the audited validator at `--api` if that is given.

@@ -21,6 +21,7 @@ use tidewater_types::{Chain, Height};
 use self::files::Writer;
 pub use self::files::{Reader, follow_epochs};
 use super::setup::validator_of;
+use crate::anchored::Anchored;
 use crate::feed::{Feed, across_hand_overs};
 use crate::output::{Failure, Format};
 use crate::venue::{Caller, Genesis};
@@ -75,6 +76,8 @@ pub struct Restore {
 struct Exported {
     /// The last height in the folder, or 0 if there is none.
     height: Height,
+    #[serde(skip_serializing_if = "Anchored::holds")]
+    anchored: Anchored,
 }
 
 #[derive(Serialize)]
@@ -122,8 +125,9 @@ fn export_known_epochs(
         history: None,
         booking: None,
     };
-    feed.pour(&mut writer, Duration::from_secs(options.file_seconds))?;
-    Ok(Exported { height: if writer.is_empty() { Height(0) } else { writer.next() - 1 } })
+    let anchored = feed.pour(&mut writer, Duration::from_secs(options.file_seconds))?;
+    let height = if writer.is_empty() { Height(0) } else { writer.next() - 1 };
+    Ok(Exported { height, anchored: Anchored(anchored.holds() || writer.is_empty()) })
 }
 
 fn restore(options: &Restore) -> Result<Restored, Failure> {
@@ -198,7 +202,7 @@ impl fmt::Display for Exported {
         if self.height == Height(0) {
             return f.write_str("No history is exported yet.");
         }
-        write!(f, "History is exported up to height {}.", self.height)
+        write!(f, "History is exported up to height {}.{}", self.height, self.anchored)
     }
 }
 

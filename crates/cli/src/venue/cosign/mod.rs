@@ -21,6 +21,7 @@ use super::cycle_file::CycleFile;
 use super::desk::{Desk, Open, Signer};
 use super::submit::Fate;
 use super::{Genesis, known_venue, replace_only, unreadable, unwritable, with_client, write_whole};
+use crate::anchored::Anchored;
 use crate::output::{Failure, Format};
 
 /// How many accounts a review asks about at a time.
@@ -267,7 +268,10 @@ fn withdraw(options: &EndOptions) -> Result<Fate, Failure> {
     options.desk.load()?.online(async |open| {
         let (first_nonce, last_nonce) = Nonce::all_of(open.id).into_inner();
         match &open.in_time(open.venue.withdraw(open.id)).await?[..] {
-            [] => Ok(Fate::Superseded { first_nonce, last_nonce }),
+            [] => {
+                let anchored = Anchored(open.venue.client().knows_newest_epoch());
+                Ok(Fate::Superseded { first_nonce, last_nonce, anchored })
+            }
             // If the journal knows the trade, it must be that one.
             [paid] if paid.batch.signature_count() > 1 => {
                 match open.venue.conclude(open.id, &[]).await {
@@ -329,13 +333,16 @@ impl fmt::Display for Ending {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.0 {
             Fate::Committed(summary) => write!(f, "{summary}"),
-            Fate::Superseded { .. } => {
-                write!(f, "NOT committed, and it never will be: your id is withdrawn (verified)")
+            Fate::Superseded { anchored, .. } => {
+                write!(
+                    f,
+                    "NOT committed, and it never will be: your id is withdrawn (verified){anchored}"
+                )
             }
-            Fate::Expired { .. } => write!(
+            Fate::Expired { anchored, .. } => write!(
                 f,
                 "This draft has expired (verified), which does not end the trade. Have it drafted \
-                 again under the same ids, or withdraw it"
+                 again under the same ids, or withdraw it{anchored}"
             ),
         }
     }

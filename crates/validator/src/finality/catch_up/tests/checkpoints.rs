@@ -306,7 +306,7 @@ fn a_wiped_archive_starts_from_the_base_of_a_migration_and_mends_the_heights_bel
 
 #[test]
 fn a_wiped_validator_needs_its_opening_accounts_only_if_no_checkpoint_comes() {
-    // Peer 1 lacks the checkpoint, and is the quickest to answer.
+    // Peer 1 lacks the checkpoint, and is the quickest to answer. Peer 3 is down.
     for (others, needs_file) in [(HONEST, false), (Act::Deny, true), (Act::Stall, true)] {
         for salt in 0..8 {
             let mut genesis = config(4).chain.genesis().clone();
@@ -314,6 +314,7 @@ fn a_wiped_validator_needs_its_opening_accounts_only_if_no_checkpoint_comes() {
             let chain = Chain::new(genesis).unwrap().into();
             let mut scene = Scene::with(Config { chain, salt: [salt; 8], ..config(4) }, 400);
             (scene.past.every, scene.past.pieces) = (250, 20);
+            scene.unlinked.insert(ValidatorId(3));
             scene.holds = Box::new(|peer, item, _| peer != 1 || matches!(item, Item::Record(_)));
             let act = |it: Asked| if it.peer == 1 { Act::Serve(0) } else { others.clone() };
             scene.within_s(20, |scene| scene.reached() > 0, act);
