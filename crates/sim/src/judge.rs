@@ -39,6 +39,8 @@ pub enum Promise {
     MonotonicReads,
     /// An honest validator signs in rising rounds, and its disk knows what it has sent.
     NoTwins,
+    /// An honest validator convicts only a traitor, or one that an old disk led to sign twins.
+    RightConvictions,
     /// A parcel that an honest validator has acknowledged is on its disk until it lapses.
     KeptParcels,
     /// An honest validator that is current holds a quorum's vertices of the round before when it signs.
@@ -117,6 +119,8 @@ pub(super) struct Judge {
     pub rolled_back: ValidatorSet,
     /// Those of them that have.
     pub signed_twins: ValidatorSet,
+    /// Those that honest validators had convicted of signing twins when they crashed.
+    pub convicted_before_crashes: ValidatorSet,
 }
 
 /// `f`, computed apart from the code under test.
@@ -144,6 +148,7 @@ impl Judge {
             forgetful: ValidatorSet::default(),
             rolled_back: ValidatorSet::default(),
             signed_twins: ValidatorSet::default(),
+            convicted_before_crashes: ValidatorSet::default(),
         }
     }
 

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
+use tidewater_types::ValidatorSet;
 use tidewater_validator::Status;
 
 /// Something worth counting.
@@ -30,6 +31,8 @@ pub enum Count {
     SuspendedHeights,
     /// Epochs that began.
     EpochChanges,
+    /// Decrees that the council sent which need a new epoch.
+    ChangesAsked,
     /// Venues that got a new key.
     Rekeys,
     /// Validators that took a seat.
@@ -109,7 +112,11 @@ impl Tally {
         }
         self.add(Count::HeightsFetched, status.heights_fetched);
         self.add(Count::CheckpointsFetched, status.checkpoints_fetched);
-        let convicts = status.peers.iter().filter(|peer| peer.equivocated);
-        self.add(Count::Convictions, convicts.count() as u64);
+        self.add(Count::Convictions, convicts(status).len() as u64);
     }
+}
+
+/// Those that a validator holds to have signed twins.
+pub(super) fn convicts(status: &Status) -> ValidatorSet {
+    status.peers.iter().filter(|peer| peer.equivocated).map(|peer| peer.validator).collect()
 }

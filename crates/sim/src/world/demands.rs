@@ -5,13 +5,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_store::Retention;
-use tidewater_types::{Batch, Height, ValidatorId};
+use tidewater_types::{Batch, Height, ValidatorId, ValidatorSet};
 
 use super::World;
 use super::hosts::Host;
 use crate::bounds::{Bounds, Refusals};
 use crate::judge::{Promise, Verdict};
 use crate::process::Process;
+use crate::tally::convicts;
 use crate::waits::Wait;
 
 /// How long after the calm the chain may take to answer everything, with the traitors still at it.
@@ -50,6 +51,7 @@ impl World<'_> {
     pub(super) fn direct(&mut self) -> Verdict {
         let now = self.agenda.now();
         self.keep_bounds()?;
+        self.watch_convictions()?;
         match self.act {
             Act::Trouble if now > self.plan.calm => self.begin_recovery(),
             Act::Recovery(_)
@@ -150,6 +152,25 @@ impl World<'_> {
         Ok(())
     }
 
+    /// Judges the convictions once a second, since they lapse, and end with their epoch.
+    pub(crate) fn watch_convictions(&self) -> Verdict {
+        let is_due = self.agenda.now().subsec_nanos() < super::TICK.subsec_nanos();
+        if is_due { self.judge_convictions() } else { Ok(()) }
+    }
+
+    /// Demands that honest validators have convicted nobody but traitors and signers of twins.
+    pub(crate) fn judge_convictions(&self) -> Verdict {
+        let running = self.honest().filter_map(|host| host.process.as_ref());
+        let convicted = running.fold(self.judge.convicted_before_crashes, |all, process| {
+            all | convicts(&process.validator.status())
+        });
+        let traitors = ValidatorSet::from_iter(self.plan.traitors.keys().copied());
+        let wronged = convicted - traitors - self.judge.signed_twins;
+        Promise::RightConvictions.holds_if(wronged.is_empty(), || {
+            format!("honest validators {wronged:?} signed no twins, and were convicted of that")
+        })
+    }
+
     fn keep_bounds(&mut self) -> Verdict {
         let (Some(bounds), now) = (self.plan.bounds, self.agenda.now()) else { return Ok(()) };
         self.keep_footprints(bounds)?;
@@ -237,6 +258,7 @@ impl World<'_> {
 
     /// The last look at every honest validator.
     pub(super) fn audit(&mut self) -> Verdict {
+        self.judge_convictions()?;
         for host in self.honest_hosts().map(|host| &self.hosts[host]) {
             let process = host.process.as_ref().expect("it has served a read since the calm");
             self.tally.add_status(&process.validator.status());

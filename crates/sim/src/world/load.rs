@@ -36,15 +36,19 @@ impl World<'_> {
                     let batch = self.venues.contest(clock, now, &mut self.rng);
                     self.send_batch(&batch);
                 }
-                let plan = self.plan;
+                let (plan, mut is_change) = (self.plan, false);
                 self.decree(|state, rng| {
                     // Now and then one replaces another that is pending.
                     let odds = if state.pending.is_none() { 2 } else { 12 };
-                    Some(match plan.changes_epochs && rng.random_ratio(1, odds) {
+                    is_change = plan.changes_epochs && rng.random_ratio(1, odds);
+                    Some(match is_change {
                         true => changes::draw(state, plan, rng),
                         false => council::draw(state, clock, rng),
                     })
                 });
+                if is_change {
+                    self.tally.add(Count::ChangesAsked, 1);
+                }
             }
             Act::Watch(_) => self.probe(),
             Act::Recovery(_) => self.decree(|state, _| council::resume_all(state)),

@@ -9,7 +9,7 @@ use super::World;
 use super::epochs::round_in;
 use crate::judge::{Promise, Verdict};
 use crate::network::HostId;
-use crate::tally::Count;
+use crate::tally::{Count, convicts};
 
 impl World<'_> {
     /// Takes a message to one peer, or to all.
@@ -99,9 +99,7 @@ impl World<'_> {
         if self.judge.is_quorum(vertex.slot.round, vertex.parents) {
             return Ok(());
         }
-        let peers = self.process(host).validator.status().peers;
-        let convicts = peers.iter().filter(|peer| peer.equivocated).map(|peer| peer.validator);
-        let held = vertex.parents | convicts.collect();
+        let held = vertex.parents | convicts(&self.process(host).validator.status());
         self.tally
             .add(Count::ThinVertices, (!self.judge.is_quorum(vertex.slot.round, held)).into());
         self.judge.held(vertex.slot, held)
