@@ -59,7 +59,7 @@ These are as they stood at `db22dd38` or before, worst first. **The first three 
 4. **A mandate shows the balance of the account's funder,** though a third venue keeps that. A `settle` with a second short account always fails, and lists the first only if its funder cannot cover it. Three batches gave the exact balance, and moved nothing. Also, a failing `room` tells which numbers are meters.
 5. **One wiped validator of six read its file of accounts,** while it was fetching a checkpoint. The file had been removed, so it stopped with `bad_accounts_file`. Its next start worked.
 6. **One stop of 272 on a failing disk ended by SIGABRT,** after it had printed `disk_failed`, and with no panic in its log. Nothing was lost. Six more runs, on other seeds and meant to get a core dump, did not show it, so the cause is not known.
-7. **On `core`, a dropped batch keeps a folder from being drained for longer than the ten seconds that the steps allow.** After one batch of a suspended venue, an idle chain was refused three times as `not_drained`, and migrated after about 50 s. The default chain migrated at once. This and the next two were found after the table was made.
+7. **On `core`, a dropped batch keeps a folder from being drained for longer than the ten seconds that the steps allow.** After one batch of a suspended venue, an idle chain was refused three times as `not_drained`, and migrated after about 50 s. The default chain migrated at once. It is [mended](../bugs/ordering/a-resting-chain-drains-slowly.md). This and the next two were found after the table was made.
 8. **Just after a migration, `books verify` fails with `bad_cursor`,** on the default chain, although `index --until now` has just succeeded. It reads on from a bare height. It failed 78 heights above the base, while a venue paid, and passed 618 above it.
 9. **On `core`, a re-keyed venue gets misleading errors.** In an outage of 3 s its new key was called `unknown_venue` at once, while a venue with its first key waited and was paid. And a `submit` that ran across the `rekey` with the old key seems to wait out its timeout, and end as `unanswered`.
 

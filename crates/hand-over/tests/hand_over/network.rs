@@ -176,12 +176,16 @@ impl Network {
     }
 
     pub fn submit(&mut self, id: u16, nonce: u64) {
+        self.submit_after(None, id, nonce);
+    }
+
+    pub fn submit_after(&mut self, after: Option<Nonce>, id: u16, nonce: u64) {
         let terms = BatchTerms {
             chain: self.chain.id(),
             venue: VenueId(0),
             first_nonce: Nonce(nonce),
             deadline: None,
-            after: None,
+            after,
         };
         let batch = Batch::sign(&self.chain, &key(VENUE), terms, &[Transaction::Noop {}]).unwrap();
         let (chain, venue, carrier) = (self.chain.latest(), VenueId(0), ValidatorId(id));

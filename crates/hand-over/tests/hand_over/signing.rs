@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 use tidewater_store::Disk;
-use tidewater_types::{Member, Preview, ValidatorId};
+use tidewater_types::{Member, Nonce, Preview, ValidatorId};
 
 use crate::network::{BOTH_CORES, Network, code, key};
 
@@ -33,6 +33,27 @@ fn no_quorum_signs_away_a_receipt_after_a_power_cut_under_load() {
             signed += usize::from(signers == 4);
         }
         assert!(endangered > 0 && signed > 0, "{endangered} endangered, {signed} signed");
+    }
+}
+
+/// A batch that was dropped could commit another time, so it counts until its round is collected.
+#[test]
+fn ten_idle_seconds_drain_a_chain_that_has_dropped_a_batch() {
+    for core in BOTH_CORES.into_iter().chain([Preview::PARCELS]) {
+        for restarts in [false, true] {
+            let mut network = Network::of(4, core, 0);
+            network.pay(0, 0);
+            network.submit_after(Some(Nonce(1)), 0, 2);
+            network.run_ms(1000);
+            assert!(network.certified.iter().any(|it| it.results.len() < it.batches.len()));
+            if restarts {
+                network.stop_all();
+                ALL.iter().for_each(|id| network.start(*id));
+            }
+            network.run_ms(9000);
+            network.stop_all();
+            assert!(network.draft(&ALL, false).is_ok(), "{core:?}, restarted: {restarts}");
+        }
     }
 }
 

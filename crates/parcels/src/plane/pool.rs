@@ -25,9 +25,14 @@ const HELD_BACK_HEIGHTS: u32 = 6;
 /// The most acknowledgements of one venue in a vertex.
 const ACKS_OF_A_VENUE: usize = 8;
 
+impl Order {
+    /// For how many rounds a stripe stays in the log once it is acknowledged.
+    pub const LOGGED_ROUNDS: u64 = Self::HORIZON + SPARE_ROUNDS;
+}
+
 /// The round until which a stripe is logged, after the height that left `order`.
 pub(super) fn logged_until(order: &Order) -> Round {
-    order.round() + Order::HORIZON + SPARE_ROUNDS
+    order.round() + Order::LOGGED_ROUNDS
 }
 
 /// The part of the pool that pays for a stripe.

@@ -65,6 +65,9 @@ pub(crate) struct Host {
     acknowledged: BTreeMap<ParcelId, Round>,
     /// The round of our last vertex since this start, or 0.
     proposed: Round,
+    /// The chain does not rest until it commits this round. Until then a logged batch that did not
+    /// commit keeps the data folder from being drained, and at rest that would last for minutes.
+    drains_in: Round,
     /// Until when a peer's bare claim to be ahead holds back our first vertex.
     doubts_until: Duration,
     /// When a quorum last reached a new round, and when the next one is overdue.
@@ -118,6 +121,8 @@ impl Host {
             selector,
             acks: Acknowledgements::new(chain.committee()),
             acknowledged: BTreeMap::new(),
+            // The log may hold such a batch from before this start.
+            drains_in: last.map_or(Round(0), |_| resume.round + rounds_to_drain(config)),
             resume,
             proposed: Round(0),
             doubts_until: cx.now + config.tuning.hear_all_within,
@@ -154,7 +159,7 @@ impl Host {
 
     /// Steps the core, and fills each vertex that it signs.
     fn step_core(&mut self, stamp: Option<Timestamp>, parts: &mut Parts) -> Vec<Output> {
-        let is_awaited = parts.awaited > self.resume.height;
+        let is_awaited = parts.awaited > self.resume.height || self.resume.round < self.drains_in;
         let Parts { cx, parcels, coded, finality, notes, .. } = parts;
         let has_work =
             is_awaited || coded.as_ref().map_or_else(|| parcels.need_rounds(), Coded::needs_rounds);
@@ -342,6 +347,9 @@ impl Core for Host {
         self.core.certified(&state);
         self.anchored_by = state.anchor().author;
         self.acks.collect(after.collected);
+        if record.results.len() < record.batches.len() {
+            self.drains_in = after.round + rounds_to_drain(&self.config);
+        }
         // A validator that is short of CPU may take every height from peers, and order none.
         if self.core.is_current(&state) {
             parts.finality.open_reads_from(after.height);
@@ -432,6 +440,15 @@ impl Core for Host {
     fn bequest(&self) -> Bequest {
         let standing = self.core.status().standing;
         Bequest { standing, leader: self.anchored_by, shown: self.shown.counts() }
+    }
+}
+
+/// After how many rounds no height can order a parcel or stripe that is in the log now.
+fn rounds_to_drain(config: &Config) -> u64 {
+    if config.chain.protocol().preview.parcels {
+        tidewater_parcels::Order::LOGGED_ROUNDS + 1
+    } else {
+        life_rounds(config) + HORIZON_ROUNDS / 2
     }
 }
 
