@@ -3,7 +3,7 @@
 The third independent attack, with no part in writing the core. It ran on `cd0c988a`, which has the mends of [the second](plots-against-the-next-core.md).
 
 **The gate's demand is not met:** it found four things beyond [the design's](../designs/core.md) "Not met". Each ran on 43 real cores beside 21 liars, in simulated time, with the round trips of `world` and free bandwidth.
-The first is mended, and the others are open. Nothing forked, and no venue was shut out. None of these delays comes from parcels, which that network lacks.
+All four [have since been mended](../decisions/128-mending-the-third-attack.md). Nothing forked, and no venue was shut out. None of these delays comes from parcels, which that network lacks.
 
 | Finding | At 64 validators | The same liars, without the trick |
 | --- | --- | --- |

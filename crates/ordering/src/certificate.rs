@@ -5,7 +5,7 @@
 
 use tidewater_types::{Committee, MAX_VALIDATORS, Round, ValidatorSet, wire_struct};
 
-use crate::{Head, Marks, Name, Rank, SignedHead};
+use crate::{Marks, Name, Rank, SignedHead};
 
 /// Votes run at most `32d` anchors past a commit, and `d` is at most 4.
 pub(crate) const MAX_LINKS: usize = 256;
@@ -82,14 +82,20 @@ impl Wishes {
 pub struct Proof {
     /// The anchor that is proved.
     pub anchor: Name,
-    /// The heads of the anchors that follow it, in order, up to the highest vote.
-    pub links: Vec<Head>,
+    /// The heads of the anchors that follow it, in order, up to the highest vote. They are signed,
+    /// or anyone could add links until a [`Decision`] had no room for its own.
+    pub links: Vec<SignedHead>,
     /// The heads that vote.
     pub heads: Vec<SignedHead>,
 }
 wire_struct!(Proof { anchor, links[MAX_LINKS], heads[MAX_VALIDATORS] });
 
 impl Proof {
+    /// Every head whose signature must be checked.
+    pub fn signed(&self) -> impl Iterator<Item = &SignedHead> {
+        self.heads.iter().chain(&self.links)
+    }
+
     /// Whether it meets rule 11.
     pub fn is_sound(&self, committee: Committee) -> bool {
         let mut chain = vec![self.anchor];

@@ -188,7 +188,7 @@ impl Resume {
         };
         let is_proved = proof.anchor == self.anchor() && proof.is_sound(epoch.committee());
         Fault::unless(is_proved, "a first anchor with a false proof")?;
-        epoch.verify(&proof.heads)
+        epoch.verify(proof.signed())
     }
 
     /// Who is excused after the anchor of `round`.

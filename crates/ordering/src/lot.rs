@@ -4,7 +4,6 @@
 
 use tidewater_types::{Digest, Domain, Lot, Ticket, ValidatorId, ValidatorSet};
 
-use crate::graph::Graph;
 use crate::{Config, Epoch};
 
 impl Epoch {
@@ -28,12 +27,14 @@ impl Draw {
         Self { term, own, seen: ValidatorSet::from_iter([config.id]), lowest }
     }
 
-    /// Takes in the tickets of the authors' latest vertices.
-    pub(crate) fn gather(&mut self, config: &Config, graph: &Graph) {
-        for vertex in graph.latest().filter(|vertex| vertex.head.marks.term == self.term) {
-            let author = vertex.head.author;
-            if let Some(ticket) = &vertex.body.ticket
-                && self.seen.insert(author)
+    /// Takes in the tickets that validators have shown for this term.
+    pub(crate) fn gather(
+        &mut self,
+        config: &Config,
+        tickets: impl Iterator<Item = (ValidatorId, Ticket)>,
+    ) {
+        for (author, ticket) in tickets {
+            if self.seen.insert(author)
                 && let Some(lot) = ticket.lot()
                 && (lot, author) < self.lowest
                 && let Some(key) = config.epoch.chain.validator_key(author)

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_types::{Round, ValidatorId, wire_enum, wire_struct};
+use tidewater_types::{Round, Ticket, ValidatorId, wire_enum, wire_struct};
 
 use crate::{Decision, EDGES, Name, Pin, Proof, Rank, SignedHead, Twins, Vertex, Wishes};
 
@@ -73,6 +73,8 @@ pub enum Message {
         /// The challenger's highest head that the sender has.
         yours: Option<SignedHead>,
     },
+    /// The sender has entered this term, and this is its ticket for the lot.
+    Ticket(u64, Ticket),
 }
 wire_enum!(Message {
     0 => Vertex(vertex),
@@ -84,6 +86,7 @@ wire_enum!(Message {
     6 => Ping,
     7 => Challenge(challenge),
     8 => Answer { challenge, round, yours },
+    9 => Ticket(term, ticket),
 });
 
 impl Message {
@@ -93,9 +96,9 @@ impl Message {
             Self::Vertex(vertex) => vec![&vertex.head],
             Self::Fetched(vertices) => vertices.iter().map(|it| &it.head).collect(),
             Self::Certificates { wishes, proof, decision } => {
-                let decided = decision.iter().flat_map(|it| [&it.proof.heads, &it.locks]);
-                let proved = proof.iter().map(|it| &it.heads).chain(decided);
-                wishes.iter().map(|it| &it.heads).chain(proved).flatten().collect()
+                let decided = decision.iter().flat_map(|it| it.proof.signed().chain(&it.locks));
+                let proved = proof.iter().flat_map(Proof::signed).chain(decided);
+                wishes.iter().flat_map(|it| &it.heads).chain(proved).collect()
             }
             Self::Twins(twins) => vec![&twins.first, &twins.second],
             Self::Answer { yours, .. } => Vec::from_iter(yours),

@@ -143,13 +143,11 @@ impl Pacemaker {
             self.awake_since = None;
         } else if self.is_idle() {
             self.awake_since = Some(now);
-            // The leader may be the last to hear that the chain is awake.
-            self.leader_heard_at = now + self.wait(Wait::Silence);
         }
     }
 
     pub(crate) fn hear_leader(&mut self, now: Duration) {
-        self.leader_heard_at = self.leader_heard_at.max(now);
+        self.leader_heard_at = now;
         self.leader_heard_in = self.quorum_round();
     }
 

@@ -4,8 +4,8 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tidewater_consensus::Statement;
 use tidewater_ordering::{
-    Anchor, Body, EDGES, Head, Link, Marks, Message, Name, Pin, Progress, Proof, Rounds, Twins,
-    Want,
+    Anchor, Body, EDGES, Head, Link, Marks, Message, Name, Pin, Progress, Proof, Rounds,
+    SignedHead, Twins, Want,
 };
 use tidewater_types::{Digest, ParcelId, Round, Slot, Timestamp, ValidatorId};
 
@@ -73,22 +73,25 @@ pub(super) fn anchor(head: &Head, draft: &mut (Name, Anchor), pen: &mut Pen, vie
         3 => anchor.pins[at] = Pin { round: odd.round, author: odd.author, digest: odd.digest },
         4 => anchor.twins.push(twins(pen, view)),
         5 => anchor.proof = Some(Proof { anchor: odd, links: Vec::new(), heads: Vec::new() }),
-        _ => anchor.proof.iter_mut().for_each(pad),
+        _ => anchor.proof.iter_mut().for_each(|proof| pad(proof, pen)),
     }
 }
 
-/// Adds links that nobody voted for, and whose own votes name strangers.
-pub(super) fn pad(proof: &mut Proof) {
+/// Adds links that nobody voted for, whose signatures hold if the anchor is the liar's own. After an
+/// anchor of an odd round, their own votes name strangers.
+pub(super) fn pad(proof: &mut Proof, pen: &Pen) {
     while proof.links.len() < 256 {
-        let previous = proof.links.last().map_or(proof.anchor, Head::name);
+        let previous = proof.links.last().map_or(proof.anchor, SignedHead::name);
         let vote = Some(Name { author: ValidatorId(u16::MAX), ..previous });
-        proof.links.push(Head {
+        let vote = vote.filter(|_| proof.anchor.round.0 % 2 == 1);
+        let link = Head {
             author: previous.author,
             round: previous.round + 1,
             marks: Marks { term: previous.term, vote, ..Marks::default() },
             link: Some(Link { previous, digest: previous.digest }),
             body: previous.digest,
-        });
+        };
+        proof.links.push(SignedHead::sign(&pen.epoch, &pen.config.key, link));
     }
 }
 

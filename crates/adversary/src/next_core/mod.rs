@@ -170,11 +170,13 @@ impl NextLiar {
             Some(ordering::Message::Certificates { wishes, mut proof, decision })
                 if tactic.noise == Noise::Garble =>
             {
-                proof.iter_mut().for_each(garble::pad);
+                proof.iter_mut().for_each(|proof| garble::pad(proof, &self.pen));
                 let padded = ordering::Message::Certificates { wishes, proof, decision };
                 return self.pen.lie(to, &wrap(&padded));
             }
             Some(ordering::Message::Twins(_)) => return self.pen.count(to),
+            // A tactic decides who sees the liar's ticket, and when, by its vertices.
+            Some(ordering::Message::Ticket(..)) => return,
             _ => {}
         }
         let victims = to - self.pen.liars;

@@ -96,9 +96,7 @@ impl Core {
         self.voter.see_proof(self.certificates.proved());
         self.watch_term();
         self.leader = self.find_leader();
-        if !self.is_left_behind() {
-            self.follow();
-        }
+        self.follow();
         if let Some(proof) = self.count_votes(self.certificates.proved().rank()) {
             self.take_proof(proof);
             self.voter.see_proof(self.certificates.proved());
@@ -107,7 +105,7 @@ impl Core {
             self.take_decision(Arc::new(decision));
         }
         self.commit();
-        if !self.is_left_behind() && !self.is_full() {
+        if !self.is_full() {
             self.hold();
             self.certificates.lacks_history = self.inherit();
             self.pacemaker.awaits_history &= self.certificates.lacks_history;
@@ -176,14 +174,18 @@ impl Core {
         }
         self.draw.take_if(|draw| draw.term != term);
         let draw = self.draw.get_or_insert_with(|| Draw::new(&self.config, term));
-        draw.gather(&self.config, &self.graph);
+        let shown = |id: ValidatorId| {
+            let latest = self.graph.latest_of(id).filter(|it| it.head.marks.term == term);
+            let sent = self.peers[id.index()].ticket.filter(|(of, _)| *of == term);
+            Some((id, latest.and_then(|it| it.body.ticket).or(sent.map(|(_, ticket)| ticket))?))
+        };
+        draw.gather(&self.config, self.config.others().iter().filter_map(shown));
         Some(draw.lowest.1)
     }
 
     /// Rule 10: votes for the leader's anchors, one after another.
     fn follow(&mut self) {
         let (Some(leader), term) = (self.leader, self.voter.term()) else { return };
-        let reach = self.config.epoch.pin_rounds();
         loop {
             let may_follow = |head: &&SignedHead| {
                 head.previous().is_some_and(|it| self.voter.may_follow(head.name(), it))
@@ -209,13 +211,20 @@ impl Core {
             if first.term != term {
                 *first = name.rank();
             }
-            if name.round.since(self.committed.rank().max(*first).round) > reach {
+            if !self.is_in_reach(name) {
                 return;
             }
             self.voter.follow(name, previous);
             self.anchors.take_offer(&self.config.epoch, name);
             self.take_opening_proof(name);
         }
+    }
+
+    /// Whether an anchor is at most `32d` past the term's last commit, or past the first that this
+    /// validator followed.
+    fn is_in_reach(&self, anchor: Name) -> bool {
+        let from = self.committed.rank().max(self.certificates.first_followed);
+        anchor.round.since(from.round) <= self.config.epoch.pin_rounds()
     }
 
     /// A first anchor's proof may be new here, and it says who holds the history.
@@ -225,7 +234,7 @@ impl Core {
             self.pacemaker.await_history(self.now);
             if proof.anchor.rank() > self.certificates.proved().rank()
                 && proof.is_sound(self.committee())
-                && self.verify(proof.heads.iter()).is_ok()
+                && self.verify(proof.signed()).is_ok()
             {
                 self.take_proof(proof);
             }
@@ -267,7 +276,7 @@ impl Core {
         heads.sort_by_key(|head| head.marks.hold < round);
         heads.truncate(committee.quorum());
         let highest = heads.iter().filter_map(|head| head.marks.vote).max()?;
-        let links = chain[place(anchor) + 1..=place(highest)].iter().map(|it| (***it).clone());
+        let links = chain[place(anchor) + 1..=place(highest)].iter().copied().cloned();
         let proof =
             Proof { anchor, links: links.collect(), heads: heads.into_iter().cloned().collect() };
         debug_assert!(proof.is_sound(committee));
@@ -284,18 +293,13 @@ impl Core {
         if rank <= self.progress().decided {
             return None;
         }
-        // Links are unsigned, so a peer may have padded its proof until no more fit.
-        let is_long = proof.links.len() > MAX_LINKS / 2;
-        let own = is_long.then(|| self.count_votes(self.progress().decided)).flatten();
-        let is_enough = |own: &&Proof| own.anchor.term == term && own.anchor.round >= round;
-        let proof = own.as_ref().filter(is_enough).unwrap_or(proof);
         // The locks may be below the proof, whose votes count for the ancestors too.
         let between = self.heads_down_from(proof.anchor, round);
         let anchor = between.first().map_or(Some(proof.anchor), |lowest| lowest.previous())?;
         if anchor.rank() != rank || between.len() + proof.links.len() > MAX_LINKS {
             return None;
         }
-        let links = between.into_iter().map(|head| (**head).clone()).chain(proof.links.clone());
+        let links = between.into_iter().chain(&proof.links).cloned();
         let proof = Proof { anchor, links: links.collect(), heads: proof.heads.clone() };
         let heads = self.graph.latest().map(|vertex| &vertex.head);
         let locks = heads.filter(|it| it.marks.term == term && it.marks.lock >= anchor.rank());
@@ -346,6 +350,10 @@ impl Core {
         let Some(vote) = self.voter.vote() else { return };
         if vote == self.committed.anchor() {
             return self.voter.hold(vote);
+        }
+        // Proofs carry a laggard's vote along, and it would keep every anchor until it caught up.
+        if self.is_left_behind() && !self.is_in_reach(vote) {
+            return;
         }
         let valid = self.validate(vote).unwrap_or_default();
         let is_logged =

@@ -15,6 +15,7 @@ use tidewater_types::{Claim, ValidatorId, Wire};
 use super::Core;
 use crate::certificate::{kth_highest, majority};
 use crate::message::MAX_ASKED;
+use crate::tuning::SUSPICION_ROUNDS;
 use crate::{Decision, Fault, Message, Output, Proof, SignedHead, Twins, Vertex, Want, Wishes};
 
 #[derive(Default)]
@@ -66,6 +67,13 @@ impl Core {
                 }
             }
             Message::Twins(twins) => self.hear_twins(twins)?,
+            Message::Ticket(term, ticket) => {
+                let held = &mut self.peers[peer.index()].ticket;
+                if held.is_none_or(|(last, _)| last < term) {
+                    *held = Some((term, ticket));
+                    self.is_stale |= term == self.voter.term();
+                }
+            }
             Message::Ping => {}
             Message::Challenge(challenge) => {
                 self.peers[peer.index()].challenge = Some(challenge);
@@ -91,7 +99,7 @@ impl Core {
                 self.anchors.offer(&Vertex { head: held.head.clone(), ..vertex });
                 return Ok(());
             }
-            Some(_) => !self.equivocators().contains(peer),
+            Some(_) => self.is_new_conviction(&vertex.head),
             None => self.graph.covers(round) || round > self.graph.reached(peer),
         };
         if is_news && self.inbox.vertices.iter().all(|waiting| waiting.head != vertex.head) {
@@ -169,9 +177,8 @@ impl Core {
             self.graph.insert(vertex);
             match self.graph.row(head.round).get(head.author).map(|first| first.head.clone()) {
                 Some(first) if first.digest() != head.digest() => {
-                    let twins = Twins { first, second: head.clone() };
-                    if self.is_new_conviction(&twins) {
-                        self.twins.insert(head.author, twins);
+                    if self.is_new_conviction(head) {
+                        self.convict(Twins { first, second: head.clone() });
                     }
                 }
                 Some(_) if !vertex.body.payload.is_empty() => {
@@ -257,7 +264,7 @@ impl Core {
         let (committee, mine) = (self.committee(), self.progress());
         if let Some(decision) = decision.filter(|it| it.proof.anchor.rank() > mine.decided) {
             Fault::unless(decision.is_sound(committee), "a false commit")?;
-            self.verify(decision.proof.heads.iter().chain(&decision.locks))?;
+            self.verify(decision.proof.signed().chain(&decision.locks))?;
             self.take_decision(decision);
         }
         // Liars could feed a new leader secret proofs one by one, each with a history to fetch.
@@ -267,7 +274,7 @@ impl Core {
         };
         if let Some(proof) = proof.filter(is_of_use) {
             Fault::unless(proof.is_sound(committee), "a false proof")?;
-            self.verify(proof.heads.iter())?;
+            self.verify(proof.signed())?;
             self.take_proof(proof);
         }
         if let Some(wishes) = wishes.filter(|it| it.term > self.voter.term()) {
@@ -280,18 +287,29 @@ impl Core {
 
     fn hear_twins(&mut self, twins: Twins) -> Result<(), Fault> {
         Fault::unless(twins.is_sound(), "a false proof of twins")?;
-        if self.is_new_conviction(&twins) {
+        if self.is_new_conviction(&twins.first) {
             self.verify([&twins.first, &twins.second].into_iter())?;
-            self.twins.insert(twins.first.author, twins);
+            self.convict(twins);
         }
         Ok(())
     }
 
-    fn is_new_conviction(&self, twins: &Twins) -> bool {
-        let author = twins.first.author;
+    /// Rule 8: whether twins of this head's slot are worth recording. Much newer ones replace a
+    /// proof that the chain lacks, since that may have lapsed before it reached the leader.
+    fn is_new_conviction(&self, head: &SignedHead) -> bool {
+        let (author, frontier) = (head.author, self.graph.frontier);
+        let last = self.peers.get(author.index()).and_then(|peer| peer.equivocated_in);
         author != self.config.id
-            && twins.lapses() > self.graph.frontier
-            && !self.equivocators().contains(author)
+            && frontier.since(head.round) < SUSPICION_ROUNDS
+            && last.is_none_or(|last| head.round.min(frontier).since(last) > SUSPICION_ROUNDS / 2)
+            && !self.committed.excused(frontier).contains(author)
+    }
+
+    fn convict(&mut self, twins: Twins) {
+        let author = twins.first.author;
+        self.peers[author.index()].equivocated_in = Some(twins.first.round);
+        self.needs.shown.1.remove(author);
+        self.twins.insert(author, twins);
     }
 
     /// Checks those heads that the graph does not have already.

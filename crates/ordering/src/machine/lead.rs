@@ -75,7 +75,7 @@ impl Core {
         let is_ready = |later| self.fit(Round(later), previous).len() + 1 >= quorum;
         let is_short = previous.term < term && self.fit(base, previous).len() < quorum;
         let may_pass = is_short && (round.0..=self.graph.frontier.0).any(is_ready);
-        // The others would draw the lot without a ticket that waited here.
+        // Its first vertex in a term never waits, since the others need it to open the term.
         if self.now >= until || may_pass || self.owes_ticket(self.config.id) {
             return Poll::Ready(None);
         }

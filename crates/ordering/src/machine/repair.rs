@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use tidewater_types::{Round, ValidatorId, ValidatorSet, Wire};
+use tidewater_types::{Round, Ticket, ValidatorId, ValidatorSet, Wire};
 
 use super::Core;
 use crate::certificate::majority;
@@ -27,7 +27,7 @@ pub(super) struct Needs {
     /// Slots that many others cite.
     cited: Vec<Need>,
     /// The term, and the authors whose twins its leader has been shown.
-    shown: (u64, ValidatorSet),
+    pub(super) shown: (u64, ValidatorSet),
 }
 
 #[derive(Clone, Default)]
@@ -37,6 +37,8 @@ pub(super) struct Peer {
     pub(super) challenged_at: Option<Duration>,
     /// When its last message came.
     pub(super) heard_at: Duration,
+    /// The highest term for which it has sent a ticket outside a vertex, and that ticket.
+    pub(super) ticket: Option<(u64, Ticket)>,
     /// What its latest head claimed at the last look.
     claim: Progress,
     /// True if it has been asked for certificates, and has sent none since.
@@ -44,6 +46,8 @@ pub(super) struct Peer {
     /// Until when it is doubted, and for how many rounds it last was.
     pub(super) doubted_until: Round,
     pub(super) doubt_rounds: u64,
+    /// The round of its last twins that were recorded, even if their proof has lapsed.
+    pub(super) equivocated_in: Option<Round>,
 }
 
 impl Core {

@@ -33,6 +33,8 @@ pub(super) struct Signer {
     /// When a vertex was last sent to everyone, and when that or a ping was.
     pub(super) sent_at: Duration,
     spoke_at: Duration,
+    /// The last term for which it sent its ticket.
+    ticket_term: u64,
     /// Since when a leader could have signed, had its anchor been ready.
     pub(super) waiting_since: Option<Duration>,
     pub(super) wake_at: Option<Duration>,
@@ -119,7 +121,19 @@ impl Core {
             self.promise();
             self.advance();
         }
+        self.send_ticket();
         self.ping();
+    }
+
+    /// Rule 16. Its vertices repeat the ticket, but the next may be long in coming: a rival that
+    /// waits for its first parents holds up the rounds until it hears of a lower ticket.
+    fn send_ticket(&mut self) {
+        let (term, Some(draw)) = (self.voter.term(), &self.draw) else { return };
+        let may_lead = self.voter.silent_through().is_none() && self.voter.vote().is_none();
+        if may_lead && draw.term == term && self.signer.ticket_term < term {
+            self.signer.ticket_term = term;
+            self.send(self.config.others(), &Message::Ticket(term, draw.own));
+        }
     }
 
     /// Rule 3: whether it is time to sign the next round. If that only needs time, sets the timer.
@@ -211,10 +225,10 @@ impl Core {
     }
 
     /// A leader shows that it is there three times in each wait for it. That is the wait before any
-    /// backoff, since the others' may be lower than its own.
+    /// backoff, since the others' may be lower than its own. It does so even at rest, since
+    /// it cannot know who else is awake.
     fn ping(&mut self) {
-        let is_settled = self.committed.rank().term == self.voter.term();
-        if self.leader == Some(self.config.id) && is_settled && !self.pacemaker.is_idle() {
+        if self.voter.vote().is_some_and(|vote| vote.author == self.config.id) {
             let period = self.config.epoch.params.wait(Wait::Silence) / 3;
             if self.now >= self.signer.spoke_at + period {
                 self.send(self.config.others(), &Message::Ping);

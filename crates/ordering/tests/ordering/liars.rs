@@ -50,6 +50,7 @@ impl Liar {
             (Lie::Boast | Lie::Abstain, Message::Fetched(_) | Message::Certificates { .. }) => {
                 return Vec::new();
             }
+            (Lie::Abstain, Message::Ticket(..)) => return Vec::new(),
             _ => return vec![(to, bytes)],
         };
         let (mut head, mut body): (Head, Body) = ((*vertex.head).clone(), (*vertex.body).clone());

@@ -1,5 +1,5 @@
 //! Liars that never lead, and answer requests for certificates with true proofs that have needless
-//! links. A link is an unsigned head, so anyone can make more.
+//! links. They cannot sign those as the leader.
 
 use std::time::Duration;
 
@@ -9,6 +9,7 @@ use tidewater_ordering::{
 use tidewater_types::{Digest, Round};
 
 use crate::gang::{Gang, head, set};
+use crate::liars::{Liar, Lie};
 use crate::plots::Drip;
 use crate::{key, ms};
 
@@ -38,7 +39,7 @@ fn prove(gang: &Gang, proved: Name) -> Option<Proof> {
             return None;
         }
         let top = heads.iter().filter_map(|it| it.marks.vote).max()?.round;
-        let link = |round| Some((*gang.vertices.get(&(Round(round), leader))?.head).clone());
+        let link = |round| Some(gang.vertices.get(&(Round(round), leader))?.head.clone());
         let links = (anchor.round.0 + 1..=top.0).map(link).collect::<Option<_>>()?;
         let (term, hold) = (anchor.term, anchor.round);
         let marks = Marks { term, vote: Some(anchor), hold, ..Marks::default() };
@@ -50,12 +51,19 @@ fn prove(gang: &Gang, proved: Name) -> Option<Proof> {
     })
 }
 
-fn pad(proof: &mut Proof, links: usize) {
+fn pad(gang: &Gang, proof: &mut Proof, links: usize) {
     while proof.links.len() < links {
-        let previous = proof.links.last().map_or(proof.anchor, Head::name);
+        let previous = proof.links.last().map_or(proof.anchor, SignedHead::name);
         let marks = Marks { term: previous.term, ..Marks::default() };
         let link = Some(Link { previous, digest: Digest::default() });
-        proof.links.push(Head { link, ..head(previous.author.index(), previous.round + 1, marks) });
+        let link = Head { link, ..head(previous.author.index(), previous.round + 1, marks) };
+        proof.links.push(SignedHead::sign(&gang.world.epoch, &key(gang.liars[0]), link));
+    }
+    // One liar votes for the last link, so that every link seems to be needed.
+    if let Some(top) = proof.links.last().map(SignedHead::name) {
+        let last = proof.heads.last_mut().unwrap();
+        let (liar, marks) = (last.author.index(), Marks { vote: Some(top), ..last.marks });
+        *last = SignedHead::sign(&gang.world.epoch, &key(liar), head(liar, top.round + 1, marks));
     }
 }
 
@@ -66,6 +74,10 @@ fn outrun(mut gang: Gang, links: usize) -> (u64, u64, Duration) {
     gang.honest.extend(spared);
     gang.world.loss = setting("LOSS_PER_MILLE", 0) as f64 / 1000.0;
     gang.seize();
+    // The world lets only these be caught at a forgery.
+    for &liar in &gang.liars {
+        gang.world.nodes[liar].liar = Some(Liar::new(Lie::Hide, set(&[])));
+    }
     let commit = Rank { term: 1 << 20, round: Round(0) };
     let (honest, claim) = (gang.honest.clone(), Marks { commit, ..Marks::default() });
     let (mut proved, first) = (Name::default(), gang.world.judge.certifiable());
@@ -100,7 +112,7 @@ fn outrun(mut gang: Gang, links: usize) -> (u64, u64, Duration) {
                 let marks = Marks { term: proved.term, lock: proved.rank(), ..claim };
                 gang.all_show(Round((1 << 30) + 1 + tick), marks, &Body::default(), &honest);
             }
-            pad(&mut proof, links);
+            pad(&gang, &mut proof, links);
             let answer = Message::Certificates { wishes: None, proof: Some(proof), decision: None };
             for &asker in &honest {
                 let asked = gang.unanswered.range((asker, 0)..(asker + 1, 0)).map(|it| it.1);

@@ -1,6 +1,7 @@
 //! Liars that plan together against the timers and the fetcher.
 //!
-//! `VALIDATORS=64` runs them on a larger committee, and `--nocapture` shows each seed's result.
+//! `VALIDATORS=64` runs them on a larger committee, `FROM` and `TO` on other seeds, and
+//! `--nocapture` shows each seed's result.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt::Debug;
@@ -19,6 +20,7 @@ use crate::{key, ms};
 
 fn on_seeds<T: Debug>(seeds: Range<u64>, leader_lies: bool, plot: impl Fn(Gang) -> T) -> Vec<T> {
     let size = std::env::var("VALIDATORS").map_or(16, |it| it.parse().unwrap());
+    let seeds = setting("FROM", seeds.start)..setting("TO", seeds.end);
     let results = seeds.map(|seed| plot(Gang::new(size, seed, leader_lies))).collect();
     println!("{results:?}");
     results
@@ -59,21 +61,30 @@ fn a_leader_stays_though_it_owes_slots_that_were_hidden_from_it() {
 
 /// A leader of long standing falls silent towards a few. The liars show their wishes to the nearer
 /// half, and sign parents in the next term, but no ticket. Gives the next term that commits.
-fn hasten(mut gang: Gang) -> u64 {
+///
+/// With `skews`, they open that term for the nearer half alone, and sign wishes and no parents.
+fn hasten(mut gang: Gang, skews: bool) -> u64 {
     gang.world.run(9000);
     let (honest, size) = (gang.honest.clone(), gang.world.nodes.len());
     let leader = gang.liars.remove(0);
     let enough = size / 2 + 1 - gang.liars.len();
     gang.world.nodes[leader].liar = Some(Liar::new(Lie::Hide, set(&honest[..enough])));
     gang.seize();
-    gang.boast(Marks::default(), &honest);
+    let (near, far) = honest.split_at(size * 3 / 8 + 1);
+    if skews {
+        let entered = Marks { term: 2, ..Marks::default() };
+        gang.all_show(Round(1 << 31), entered, &Body::default(), near);
+        gang.boast(Marks { term: 1, ..entered }, far);
+    } else {
+        gang.boast(Marks::default(), &honest);
+    }
     let wished = (0..5000).find_map(|_| {
         gang.tick();
         let wishes = |round| gang.row(round).filter(|it| it.head.marks.wish).count();
         (0..4).map(|back| gang.frontier - back).find(|&round| wishes(round) >= enough)
     });
     let mut last = wished.unwrap_or(gang.frontier);
-    gang.all_show(last, wish(), &Body::default(), &honest[..=size * 3 / 8]);
+    gang.all_show(last, wish(), &Body::default(), near);
     for _ in 0..30_000 {
         gang.tick();
         if gang.term > 1 || wished.is_none() {
@@ -82,7 +93,8 @@ fn hasten(mut gang: Gang) -> u64 {
         if last <= gang.frontier + 3 {
             last = last + 1;
             let marks = Marks { term: gang.term.max(2), ..Marks::default() };
-            gang.all_show(last, marks, &Body::default(), &honest);
+            let unfit = Marks { lock: Rank { term: 2, round: Round(1) }, wish: true, ..marks };
+            gang.all_show(last, if skews { unfit } else { marks }, &Body::default(), &honest);
         }
         let term = gang.world.judge.chain.last().unwrap().0.resume.rank().term;
         if term > 1 {
@@ -94,7 +106,13 @@ fn hasten(mut gang: Gang) -> u64 {
 
 #[test]
 fn a_winner_leads_though_it_has_parents_before_its_term_opens() {
-    let terms = on_seeds(0..8, true, hasten);
+    let terms = on_seeds(0..8, true, |gang| hasten(gang, false));
+    assert!(terms.iter().all(|&term| term == 2));
+}
+
+#[test]
+fn a_winner_leads_though_its_term_opens_sooner_for_others() {
+    let terms = on_seeds(32..40, true, |gang| hasten(gang, true));
     assert!(terms.iter().all(|&term| term == 2));
 }
 
@@ -187,7 +205,7 @@ impl Secrets {
         let vote = |at| SignedHead::sign(&gang.world.epoch, &key(at), head(at, self.last, marks));
         heads.extend(gang.liars.iter().copied().map(vote));
         self.unproved.pop_front();
-        let links = self.unproved.iter().map(|it| (**it).clone()).collect();
+        let links = self.unproved.iter().cloned().collect();
         Some(Proof { anchor, links, heads })
     }
 
@@ -282,17 +300,13 @@ fn leave_behind(gang: Gang) -> Option<(usize, Duration)> {
 }
 
 #[test]
-#[should_panic(expected = "known issue a-secret-decision-stops-the-votes")]
 fn a_winner_leads_though_one_validator_alone_is_shown_a_distant_commit() {
     let seeds = setting("FROM", 15)..setting("TO", 16);
     let size = setting("VALIDATORS", 64) as usize;
     let runs = Vec::from_iter(seeds.filter_map(|seed| leave_behind(Gang::new(size, seed, true))));
     println!("{runs:?}");
     assert!(!runs.is_empty(), "the liars never had a decision");
-    assert!(
-        runs.iter().all(|(lost, _)| *lost == 0),
-        "known issue a-secret-decision-stops-the-votes"
-    );
+    assert!(runs.iter().all(|(lost, _)| *lost == 0), "an honest winner lost its term");
 }
 
 /// While a liar leads, those who lack the earlier terms' anchors get their proofs one by one. Gives

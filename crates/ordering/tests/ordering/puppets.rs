@@ -289,6 +289,46 @@ fn false_certificates_are_refused_and_a_true_one_that_contradicts_a_commit_halts
 }
 
 #[test]
+fn a_proof_is_refused_if_its_leader_did_not_sign_a_link() {
+    for (signer, faults) in [(0, vec![]), (1, vec![Fault::Forged])] {
+        let (mut subject, a) = voting();
+        let next = anchor(1, 3, a.head.name(), &[], Anchor::default());
+        let links = vec![SignedHead::sign(&EPOCH, &key(signer), (*next.head).clone())];
+        subject.certify(None, Some(Proof { links, ..proof_of(&a) }), None);
+        assert_eq!(subject.faults, faults);
+    }
+}
+
+#[test]
+fn the_leader_is_shown_new_twins_though_old_ones_came_first() {
+    // The old proof has lapsed by the second of these rounds.
+    for now in [19_990, 20_010] {
+        let (mut subject, _) = voting();
+        subject.show(&[carrying(2, 3, 1), carrying(2, 3, 2)]);
+        subject.wait(200);
+        subject.show(&[0, 1].map(|author| vertex(author, now, in_term(1))));
+        subject.wait(200);
+        subject.show(&[carrying(2, now, 1), carrying(2, now, 2)]);
+        subject.wait(200);
+        let shown = subject.sent.iter().filter_map(|sent| match sent {
+            (0, Message::Twins(twins)) => Some(twins.first.round.0),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(shown), [3, now]);
+    }
+}
+
+#[test]
+fn a_validator_that_is_told_it_is_left_behind_still_votes_and_holds() {
+    let (mut subject, (a, parents)) = (Subject::cleared(Vec::new()), first());
+    subject.show(&parents);
+    let ahead = Marks { commit: Rank { term: 1, round: Round(99) }, ..in_term(1) };
+    subject.show(&[a.clone(), vertex(1, 2, ahead), vertex(2, 2, ahead)]);
+    assert!(subject.core.is_left_behind());
+    assert_eq!(subject.marks(), holding(&a));
+}
+
+#[test]
 fn a_forged_vertex_counts_for_nothing_and_spoils_none_that_came_with_it() {
     let (mut subject, mut round) = (Subject::cleared(Vec::new()), quorum(1, in_term(1)));
     round[1].head = SignedHead::new((*round[1].head).clone(), Signature([3; 64]));

@@ -1,5 +1,5 @@
 //! Liars that never lead, on an idle chain. They keep a few validators awake with old payloads, so
-//! those time the leader's silence, while the leader rests and does not ping. Now and then they
+//! those time the leader's silence, while the leader rests. Now and then they
 //! wake the leader early, and then hurry those few.
 
 use std::time::Duration;
@@ -82,7 +82,6 @@ fn jolt(mut gang: Gang) -> (usize, Option<Complaint>, Option<Duration>) {
 }
 
 #[test]
-#[should_panic(expected = "known issue a-resting-leader-is-blamed")]
 fn a_resting_leader_stays_though_liars_keep_a_few_awake() {
     let run = |seed| {
         let result = jolt(Gang::new(setting("VALIDATORS", 64) as usize, seed, false));
@@ -90,5 +89,5 @@ fn a_resting_leader_stays_though_liars_keep_a_few_awake() {
         result.2
     };
     let falls = Vec::from_iter((setting("FROM", 0)..setting("TO", 1)).map(run));
-    assert!(falls.iter().all(Option::is_none), "known issue a-resting-leader-is-blamed");
+    assert!(falls.iter().all(Option::is_none), "the leader fell");
 }

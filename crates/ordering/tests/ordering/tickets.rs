@@ -95,7 +95,6 @@ fn strand(mut gang: Gang) -> (bool, u64, Duration) {
 }
 
 #[test]
-#[should_panic(expected = "known issue a-rival-strands-the-tickets")]
 fn an_honest_winner_leads_though_a_rival_waits_for_parents() {
     let run = |seed| {
         let result = strand(Gang::new(setting("VALIDATORS", 64) as usize, seed, true));
@@ -103,5 +102,5 @@ fn an_honest_winner_leads_though_a_rival_waits_for_parents() {
         result.1
     };
     let terms = Vec::from_iter((setting("FROM", 0)..setting("TO", 1)).map(run));
-    assert!(terms.iter().all(|&term| term == 2), "known issue a-rival-strands-the-tickets");
+    assert!(terms.iter().all(|&term| term == 2), "an honest winner lost its term");
 }

@@ -169,7 +169,7 @@ fn a_proof_needs_a_quorum_of_votes_on_one_chain_and_enough_holds() {
     let proves = |third: Vertex, links: &[&Vertex]| {
         let mut proof = proof_of(&a);
         proof.heads[2] = third.head;
-        proof.links = links.iter().map(|link| (*link.head).clone()).collect();
+        proof.links = links.iter().map(|link| link.head.clone()).collect();
         proof.is_sound(EPOCH.committee())
     };
     let b = child(&a, 1);
