@@ -18,14 +18,12 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Hostile venues make an honest venue's reads take many times as long](api/reads-wait-beside-hostile-venues.md) | partly mended | one more thread, which took 2 to 7 MB; the API can now take about 1.4 cores and not one, beside its workers; speed: forty venues that read as fast as they could got a third fewer answers on an overloaded machine |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](disks/convicts-beside-a-lost-disk.md) | partly mended | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
 |  | [A liar that alone holds certified heights can stretch a start by 30 s for each](disks/dripped-heights.md) | open | none |
+|  | [With coded parcels, liars and a hostile venue take a validator past its bound on memory](mempool/a-hostile-venue-fills-coded-memory.md) | open | none yet |
 |  | [With coded parcels, a small cycle can wait behind its venue's large ones](mempool/a-small-cycle-waits-for-the-window.md) | open | none yet |
 |  | [Liars that hold many of a venue's batches can use up its rate limit](mempool/liars-use-up-a-venues-limit.md) | partly mended | all carriers together may send one `venue_window_mb` of a venue's in 64 rounds although it is over its limit; for 1,024 rounds after a lapse a flood gets up to about 20% more in a model, and on a full chain it can have twice as much under way |
 |  | [A venue can put honest carriers in debt by handing the same batch to all of them](mempool/one-batch-indebts-every-carrier.md) | open | none yet |
 |  | [No batch is ordered if every parcel takes seconds longer than a vertex](mempool/slow-parcels-lapse.md) | open | none yet |
 |  | [On the next core, one lying leader can outlast the simulator's bound on a quick network](ordering/a-lying-leader-outlasts-the-bound.md) | open | none yet |
-|  | [On the next core, a resting leader is blamed for silence](ordering/a-resting-leader-is-blamed.md) | open | none yet |
-|  | [On the next core, a rival's wait can keep an honest winner's ticket from the lot](ordering/a-rival-strands-the-tickets.md) | open | none yet |
-|  | [On the next core, a secret decision stops the votes for an honest winner](ordering/a-secret-decision-stops-the-votes.md) | open | none yet |
 |  | [A stall of weeks in which rounds go on ended the chain](ordering/stall-uses-up-the-graph.md) | partly mended | memory: a stall of a year adds about 115 rounds to the graph, and none adds more than 352 |
 |  | [One vertex can cite more twins than an answer's sure part holds](ordering/twins-outgrow-the-sure-part.md) | partly mended | none was seen |
 |  | [Liars and one far validator keep every draft out](time/far-validator-keeps-drafts-out.md) | partly mended | that of a time that heals |
@@ -270,6 +268,10 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [The next core never told a laggard to take heights, if nobody could show it a commit](ordering/a-laggard-nobody-could-show-a-commit.md) | mended | none |
 |  | [On the next core, a late ticket ended a term that a quorum had voted in](ordering/a-late-ticket-ends-a-sound-term.md) | mended | none |
 |  | [On the next core, a restart forgets the timeout, and liars prolong a stall](ordering/a-restart-forgets-the-timeout.md) | mended | none |
+|  | [On the next core, a dropped batch kept an idle chain from draining](ordering/a-resting-chain-drains-slowly.md) | mended | after a start or a dropped batch, the chain stays awake for 40 rounds, or about three times as many with coded parcels |
+|  | [On the next core, a resting leader is blamed for silence](ordering/a-resting-leader-is-blamed.md) | mended | an idle leader sends each peer 12 pings a second |
+|  | [On the next core, a rival's wait can keep an honest winner's ticket from the lot](ordering/a-rival-strands-the-tickets.md) | mended | one small message between each pair of validators in each term |
+|  | [On the next core, a secret decision stops the votes for an honest winner](ordering/a-secret-decision-stops-the-votes.md) | mended | a validator that is far behind may keep `32d` more anchors in each term |
 |  | [On the next core, one secret proof spoils an honest winner's term](ordering/a-secret-proof-spoils-a-term.md) | mended | none was seen |
 |  | [On the next core, a run of lying leaders outlasts the simulator's bound](ordering/a-stall-outlasts-the-next-cores-bound.md) | mended | none |
 |  | [On the next core, an honest winner breaks its own chain](ordering/a-winner-breaks-its-own-chain.md) | mended | none was seen |
@@ -284,7 +286,8 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Liars had honest validators spread their twins, and so stopped the rounds for good](ordering/honest-validators-spread-liars-twins.md) | mended | none |
 |  | [Liars could grow their stocks of twins by having one honest peer charged](ordering/liars-grow-the-stocks.md) | mended | two more kinds of message. While a stock is full, up to 22 kB a second goes to each peer. Twins that outweigh the stocks come more slowly: in 20 scripts the longest wait was 34 s, where that script had taken 10 |
 |  | [An answer that was out of date got convicts cited, with only `f` faulty](ordering/old-answers-get-convicts-cited.md) | mended | none |
-|  | [On the next core, padded proofs stopped commits under honest leaders](ordering/padded-proofs-stop-commits.md) | mended | none |
+|  | [On the next core, a proof of old twins hid new ones from the leader](ordering/old-twins-hide-new-ones.md) | mended | none |
+|  | [On the next core, padded proofs stopped commits under honest leaders](ordering/padded-proofs-stop-commits.md) | mended | 64 bytes for each link of a proof |
 |  | [Twins that liars had made public could outweigh every stock, and stop the rounds for good](ordering/public-twins-outweigh-the-stocks.md) | mended | two more kinds of message, and time: what outweighs the stocks comes a stock at a time |
 |  | [After minutes of lockstep, the words that a round needed waited behind all the older ones](ordering/recent-words-wait-their-turn.md) | mended | in a stall the older words are repeated half as fast |
 |  | [The next core could log that it had rejoined, and not the lock that it rejoined on](ordering/rejoined-in-the-log-with-no-lock.md) | mended | none |

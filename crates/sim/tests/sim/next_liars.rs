@@ -146,3 +146,26 @@ fn pipelined_rounds_shorten_the_wait_among_liars() {
         assert!(pipelined + 100 < plain, "{behaviour}: {pipelined} ms against {plain}");
     }
 }
+
+/// Only some seeds pass the bound, and the first that does ends the test.
+#[test]
+#[should_panic(expected = "known issue a-hostile-venue-fills-coded-memory")]
+fn liars_and_a_hostile_venue_keep_coded_parcels_within_the_bound_on_memory() {
+    let onset = Duration::from_secs(2);
+    for seed in 0..6 {
+        let flood_from = Some(onset);
+        let plan = Plan { rate: 10_000, calm: 6 * onset, flood_from, ..Plan::internet(13, seed) };
+        let mut plan = plan.previewing(Preview::PARCELS);
+        let leader = plan.winner_of(1);
+        let others = Committee::of(13).members().filter(|id| *id != leader);
+        let liars = [Flood, Clog, Flood, Clog].map(|it| Traitor::Liar(it, onset));
+        plan.traitors.extend(others.zip(liars));
+        let (figures, bound_mb) =
+            (figures_of(&plan), (Bounds::of(&plan).memory_bytes >> 20) as f64);
+        assert!(figures.unanswered == 0 && figures.peak_mb <= 2.0 * bound_mb, "{figures}");
+        assert!(
+            figures.peak_mb <= bound_mb,
+            "known issue a-hostile-venue-fills-coded-memory: seed {seed}: {figures}"
+        );
+    }
+}
