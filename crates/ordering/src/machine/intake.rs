@@ -177,8 +177,9 @@ impl Core {
             self.graph.insert(vertex);
             match self.graph.row(head.round).get(head.author).map(|first| first.head.clone()) {
                 Some(first) if first.digest() != head.digest() => {
+                    let twins = Twins { first, second: head.clone() };
                     if self.is_new_conviction(head) {
-                        self.convict(Twins { first, second: head.clone() });
+                        self.convict(twins);
                     }
                 }
                 Some(_) if !vertex.body.payload.is_empty() => {
