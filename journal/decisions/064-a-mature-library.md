@@ -50,6 +50,18 @@ can never refuse a good one. That it confirms no false one is tested, and not pr
 ZIP-215's 196 cases, Wycheproof's, points of small and mixed order, and unreduced scalars through all three, alone and in company,
 and demands one verdict. No byte of any format changed, and the pinned vectors pass as they were.
 
+## Keeping both kinds of test code from a real chain
+The imitated network is the other code that only a test chain may run. The signatures were safe by construction: a `Chain`'s accelerator is a private
+field, and its one setter refuses a real genesis. The network was not. Only a line in the node's start refused `[emulation]`, so any other maker of a `Mesh` could imitate on a real chain.
+
+| Option | Why not, or why |
+| --- | --- |
+| A Cargo feature | `localnet --network` and the lab must work from one `cargo build --release`, so the feature would be on in the program that everyone has. |
+| Only the lab's program has both | `tidewater localnet` and `demo` would need a second program, which `cargo install` does not bring, and the lab would not measure what operators run. |
+| **The only user of each refuses a real genesis** | An `Emulator` has no public method but its constructor, so it acts only through a `Mesh`, and `Mesh::new` refuses any that imitates on a real chain. It costs one comparison at a start. |
+
+`test` is hashed into the chain's id, so editing it makes another chain. `a_real_chain_cannot_be_linked_through_any_imitation` tries each of the five settings.
+
 ## What is left
 - The unreviewed code is still linked into the `tidewater` program, though a real chain cannot reach it.
 - [The simulator](028-a-simulator-that-charges.md) still charges 24 µs for a signature alone and 10 among others, which are the quicker ways'

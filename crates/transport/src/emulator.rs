@@ -23,6 +23,8 @@ const LEAST_SLACK: Duration = Duration::from_micros(500);
 
 /// An imitation of the network, as one validator sees it.
 pub struct Emulator {
+    /// False if it leaves the network as it is.
+    pub(super) imitates: bool,
     profile: DelayProfile,
     max_packet_bytes: usize,
     is_in_the_way: bool,
@@ -53,6 +55,7 @@ impl Emulator {
     pub fn new(settings: &Emulation) -> Result<Self, FileError> {
         let (profile, now) = (settings.profile()?, Instant::now());
         Ok(Self {
+            imitates: !settings.is_off(),
             uplink: profile.uplink_mbit.map(|mbit| Pipe::new(mbit, now)),
             roads: (0..profile.regions()).map(|_| Road::default()).collect(),
             slack: (profile.jitter * 3 / 4)
