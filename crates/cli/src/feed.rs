@@ -8,6 +8,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use indicatif::ProgressBar;
 use tidewater_books::{Moment, Time};
 use tidewater_client::{Client, Cursor, Error, Views};
 use tidewater_types::api::Identity;
@@ -20,6 +21,7 @@ use crate::booking::Booking;
 use crate::epochs;
 use crate::operator::history::Reader;
 use crate::output::Failure;
+use crate::progress;
 use crate::venue::with_client;
 use crate::when::When;
 
@@ -88,10 +90,21 @@ impl Feed {
         }
         let (sender, heights) = mpsc::sync_channel(HEIGHTS_AHEAD);
         let witness = sink.witness();
-        let fetch = move || self.fetch(witness, &sender);
+        let progress = match self.until {
+            Some(When::At(Moment::Height(last))) => progress::heights(self.first, Some(last)),
+            _ => progress::heights(self.first, None),
+        };
+        // The thread may outlive a sink that fails, and must not keep the bar on the screen.
+        let (bar, first) = (progress.downgrade(), self.first);
+        let ends_at = move |last: Height| {
+            if let Some(bar) = bar.upgrade() {
+                progress::end_after(&bar, (last.0 + 1).saturating_sub(first.0));
+            }
+        };
+        let fetch = move || self.fetch(witness, &sender, ends_at);
         let fetcher = thread::Builder::new().name("feed".into()).spawn(fetch);
         let fetcher = fetcher.map_err(|error| Failure::new("system", error))?;
-        drain(&heights, sink, patience)?;
+        drain(&heights, sink, patience, &progress)?;
         fetcher.join().expect("it does not panic")
     }
 
@@ -99,6 +112,7 @@ impl Feed {
         &mut self,
         mut witness: Option<Arc<CertifiedHeader>>,
         out: &SyncSender<Booked>,
+        ends_at: impl FnOnce(Height),
     ) -> Result<Anchored, Failure> {
         let epoch = self.chain.latest().epoch();
         let Some(first) = self.read_history(epoch, &mut witness, out)? else {
@@ -113,7 +127,9 @@ impl Feed {
                 biased;
                 signalled = signalled() => signalled?,
                 failure = handed_over(client.chain(), epoch) => return Err(failure),
-                ending = self.follow(&client, epoch, first, out) => return ending.map(anchored),
+                ending = self.follow(&client, epoch, first, out, ends_at) => {
+                    return ending.map(anchored);
+                }
             }
             // A script that goes on to close its books must not take this for the end.
             let early = |until| Failure::new("interrupted", format!("stopped before {until}"));
@@ -151,9 +167,14 @@ impl Feed {
         epoch: Epoch,
         first: Height,
         out: &SyncSender<Booked>,
+        ends_at: impl FnOnce(Height),
     ) -> Result<(), Failure> {
         let until = match self.until {
-            Some(When::Now) => Some(When::At(Moment::Height(wait_for_present(client).await?))),
+            Some(When::Now) => {
+                let present = wait_for_present(client).await?;
+                ends_at(present);
+                Some(When::At(Moment::Height(present)))
+            }
             until => until,
         };
         let mut log = Views::new(client.clone(), self.venue, Cursor { epoch, next: first }.into());
@@ -227,6 +248,7 @@ fn drain(
     heights: &Receiver<Booked>,
     sink: &mut impl Sink,
     patience: Duration,
+    progress: &ProgressBar,
 ) -> Result<(), Failure> {
     let (mut due, mut report_at, mut last) = (None, Instant::now() + REPORT_EVERY, None);
     loop {
@@ -234,6 +256,7 @@ fn drain(
         match heights.recv_timeout(wake_at.saturating_duration_since(Instant::now())) {
             Ok((record, booked)) => {
                 sink.take(&record, booked)?;
+                progress.inc(1);
                 last = Some(*record.header());
                 due.get_or_insert(Instant::now() + patience);
             }

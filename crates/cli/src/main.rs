@@ -13,6 +13,7 @@ mod migrate;
 mod node;
 mod operator;
 mod output;
+mod progress;
 mod status;
 mod venue;
 mod when;

@@ -4,6 +4,8 @@
 mod council;
 #[path = "venue/privacy.rs"]
 mod privacy;
+#[path = "venue/progress.rs"]
+mod progress;
 #[path = "venue/read_back.rs"]
 mod read_back;
 #[path = "venue/status.rs"]

@@ -4,6 +4,7 @@
 //! The first good answer wins. If every validator that had the part is busy, the whole venue backs
 //! off, or overload would feed itself.
 
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -32,6 +33,8 @@ pub(crate) struct News {
     pub superseded: Notify,
     /// When a part last came back with a receipt.
     pub receipt_at: Arc<Mutex<Option<std::time::Instant>>>,
+    /// How many transactions have an answer, with each trade of a net as one.
+    pub answered: Arc<AtomicU64>,
 }
 
 impl News {

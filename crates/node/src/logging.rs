@@ -26,7 +26,12 @@ const LAST_BYTES: usize = 4 << 10;
 ///
 /// With `TIDEWATER_LOG_FORMAT=json`, each line is a JSON object.
 pub fn start_logging() {
-    log_to(stderr).init();
+    start_logging_to(stderr);
+}
+
+/// The same, through something that wraps standard error.
+pub fn start_logging_to<W: Write + 'static>(writer: fn() -> W) {
+    log_to(writer).init();
 }
 
 /// Runs a validator with such a log, but drops the oldest lines when the reader is far behind.

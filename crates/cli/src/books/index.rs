@@ -8,7 +8,7 @@ use std::{fmt, io};
 
 use serde::Serialize;
 use tidewater_books::{Bookkeeper, Settings, numbered};
-use tidewater_node::{Accounts, start_logging};
+use tidewater_node::Accounts;
 use tidewater_settings::Opening;
 use tidewater_types::api::Identity;
 use tidewater_types::{CertifiedHeader, Chain, HandOver, Height, Seen, Timestamp};
@@ -19,6 +19,7 @@ use crate::epochs::upholds;
 use crate::feed::{Feed, Sink, across_hand_overs};
 use crate::operator::history::follow_epochs;
 use crate::output::{Failure, Format};
+use crate::progress::{self, start_logging};
 use crate::venue::{Caller, Genesis, known_venue};
 use crate::when::When;
 
@@ -112,7 +113,9 @@ fn index_known_epochs(
         let listed = listed.map(|account| account.map_err(io::Error::other));
         Ok(Box::new(numbered(chain.genesis().ranged_accounts().map(Ok).chain(listed))))
     };
-    let mut keeper = Bookkeeper::open_numbered(&options.books.location, &chain, settings, opening)?;
+    let mut keeper = progress::during("Opening the books", || {
+        Bookkeeper::open_numbered(&options.books.location, &chain, settings, opening)
+    })?;
     tracing::info!(height = %keeper.height(), "opened the books");
     let (first, history) = (keeper.height() + 1, options.history.clone());
     let booking = Some(Booking::after(keeper.height(), keeper.booked()));

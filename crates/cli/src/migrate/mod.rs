@@ -16,6 +16,7 @@ use std::process::ExitCode;
 use tidewater_hand_over::Refusal;
 
 use crate::output::Failure;
+use crate::progress::during;
 
 #[derive(clap::Subcommand)]
 pub enum Step {
@@ -35,12 +36,20 @@ pub enum Step {
 
 pub fn run(step: &Step) -> ExitCode {
     match step {
-        Step::Report(options) => options.format.finish(report::run(options)),
+        Step::Report(options) => {
+            options.format.finish(during("Reading the data folder", || report::run(options)))
+        }
         Step::Draft(options) => options.format.finish(draft::run(options)),
         Step::Review(options) => options.format.finish(review::run(options)),
-        Step::Sign(options) => options.format.finish(sign::run(options)),
-        Step::Apply(options) => options.format.finish(apply::run(options)),
-        Step::All(options) => options.format.finish(all::run(options)),
+        Step::Sign(options) => {
+            options.format.finish(during("Signing the plan", || sign::run(options)))
+        }
+        Step::Apply(options) => {
+            options.format.finish(during("Converting the data folder", || apply::run(options)))
+        }
+        Step::All(options) => {
+            options.format.finish(during("Migrating the data folders", || all::run(options)))
+        }
     }
 }
 

@@ -4,6 +4,7 @@
 //! cycle is sent, running the same command again mends it.
 
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 use std::{fmt, fs};
@@ -15,6 +16,7 @@ use tidewater_client::{Client, Cycle, Settled, Stage};
 use tidewater_settings::{create_folder, publish};
 use tidewater_types::api::Answer;
 use tidewater_types::{Batch, Nonce, SavedReceipt, Timestamp, VenueId};
+use tokio::time::timeout;
 
 use super::cycle_file::CycleFile;
 use super::desk::{Desk, Open};
@@ -22,6 +24,7 @@ use super::receipt::{Placed, ReceiptFile, Summary};
 use super::{unwritable, write_whole};
 use crate::anchored::Anchored;
 use crate::output::{Failure, Format};
+use crate::progress;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -135,7 +138,16 @@ fn submit(options: &Options) -> Result<Report, Failure> {
         format: options.format,
         is_netted: options.net,
     };
-    signer.online(async |open| settle(&telling, &open, cycle, lines).await)
+    let bar = progress::counting(lines.len() as u64, "answered");
+    signer.online(async |open| {
+        let mut settling = pin!(settle(&telling, &open, cycle, lines));
+        loop {
+            match timeout(progress::TICK, &mut settling).await {
+                Ok(report) => return report,
+                Err(_) => bar.set_position(open.venue.answered_count()),
+            }
+        }
+    })
 }
 
 /// A bare date is refused. It would be that day's start, and so would end the id.

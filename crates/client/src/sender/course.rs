@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -108,6 +109,7 @@ fn take_in(answers: &mut [Option<Settled>], load: Load, settled: Vec<Settled>, n
         news.note_receipt();
     }
     for (place, one) in load.places.zip(settled) {
+        news.answered.fetch_add(one.batch.item_count() as u64, Relaxed);
         answers[place] = Some(one);
     }
 }

@@ -12,6 +12,8 @@ use tidewater_ledger::{Restore, RestoreError, State};
 use tidewater_types::api::Code;
 use tidewater_types::{Chain, Header, Height, ProofError};
 
+use crate::progress;
+
 /// Enough to hide most of the round trips to a distant validator.
 const PIECES_AT_ONCE: usize = 8;
 /// A piece that was refused for want of memory is asked for this often, with a pause between.
@@ -41,8 +43,10 @@ pub async fn fetch(
     let ask = async |index| (index, piece(remote, header.height, index, most).await);
     let mut pieces =
         stream::iter(0..restore.piece_count()).map(ask).buffer_unordered(PIECES_AT_ONCE);
+    let progress = progress::counting(restore.piece_count().into(), "pieces of the checkpoint");
     while let Some((index, piece)) = pieces.next().await {
         restore.add(index, &piece?).map_err(false_part)?;
+        progress.inc(1);
     }
     Ok(Some((header, restore.finish().expect("every piece was added"))))
 }

@@ -16,7 +16,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
-use indicatif::{ProgressBar, ProgressStyle};
+use indicatif::ProgressBar;
 use serde::Serialize;
 use tidewater_books::Time;
 use tidewater_client::{Client, Fault, LogStart, Remote};
@@ -31,6 +31,7 @@ use super::refuse_to_replace;
 use crate::council::Decided;
 use crate::epochs::Known;
 use crate::output::{Failure, Format};
+use crate::progress;
 use crate::venue::{Caller, present};
 
 /// How many requests in a row may bring no height before the audit gives up.
@@ -164,7 +165,11 @@ fn audit(options: &Options, export_to: Option<&Path>) -> Result<Passed, Failure>
         let runtime = runtime.map_err(|error| Failure::new("system", error))?;
         runtime.block_on(audit_validator(&chain, id, options.from.unwrap_or(usual), options))?
     };
-    let export = |path| save_accounts(path, auditor.state()).and_then(|()| survey_accounts(path));
+    let export = |path| {
+        progress::during("Writing the accounts", || {
+            save_accounts(path, auditor.state()).and_then(|()| survey_accounts(path))
+        })
+    };
     let header = auditor.last().expect("at least one height was asked for");
     let anchored = options.history.is_none() || chain.anchor_needed(header).is_none();
     // The file outlives this report, and could not say so itself.
@@ -191,7 +196,9 @@ fn audit(options: &Options, export_to: Option<&Path>) -> Result<Passed, Failure>
 }
 
 fn from_genesis<'a>(chain: &'a Chain, options: &Options) -> Result<Auditor<'a>, Failure> {
-    Ok(Auditor::new(chain, opening_state(chain, &options.accounts)?))
+    progress::during("Reading the opening accounts", || {
+        Ok(Auditor::new(chain, opening_state(chain, &options.accounts)?))
+    })
 }
 
 fn audit_files(
@@ -205,7 +212,7 @@ fn audit_files(
     if held < last {
         return Err(Failure::new("not_held", format!("the history ends at height {held}")));
     }
-    let progress = progress_bar(last);
+    let progress = progress::heights(auditor.next_height(), Some(last));
     while auditor.next_height() <= last {
         auditor.check(&reader.next()?.expect("it gives every height up to its last"))?;
         progress.inc(1);
@@ -248,7 +255,7 @@ async fn audit_validator<'a>(
         None => present(&client, "--to-height").await?,
     };
 
-    let progress = progress_bar(last).with_position(auditor.next_height().0 - 1);
+    let progress = progress::heights(auditor.next_height(), Some(last));
     let mut attempts = 0;
     while auditor.next_height() <= last {
         let from = auditor.next_height();
@@ -355,10 +362,4 @@ fn explain_checkpoint(fault: Fault, id: ValidatorId) -> Failure {
     };
     let problem = format!("validator {id} was asked for its checkpoint, and {fault}");
     Failure::new(code, format!("{problem}; try again, or try another"))
-}
-
-/// It draws on standard error, and only if that is a terminal.
-fn progress_bar(last: Height) -> ProgressBar {
-    let style = ProgressStyle::with_template("{wide_bar} height {pos} of {len}, {eta} left");
-    ProgressBar::new(last.0).with_style(style.expect("the template is valid"))
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use tidewater_books::Moment;
-use tidewater_node::{KeyFile, NodeConfig, start_logging};
+use tidewater_node::{KeyFile, NodeConfig};
 use tidewater_store::{Folder, Import};
 use tidewater_types::api::Identity;
 use tidewater_types::{Chain, Height};
@@ -24,6 +24,7 @@ use super::setup::validator_of;
 use crate::anchored::Anchored;
 use crate::feed::{Feed, across_hand_overs};
 use crate::output::{Failure, Format};
+use crate::progress::{self, start_logging};
 use crate::venue::{Caller, Genesis};
 use crate::when::When;
 
@@ -149,7 +150,8 @@ fn restore(options: &Restore) -> Result<Restored, Failure> {
     let ahead = Reader::open(&options.folder, chain.clone(), None)?;
     let mut import = Import::open(Arc::new(Folder::lock(&config.data_dir)?), chain, id)?;
     let first = reader.next_height();
-    let (last, damage) = refuse_another_history(ahead, &import)?;
+    let (last, damage) =
+        progress::during("Checking the history", || refuse_another_history(ahead, &import))?;
     if let Some(base) = import.base_needed_after(last) {
         let message = format!(
             "heights {first} to {last} may be of a history that a hand-over gave up, and nothing \
@@ -165,11 +167,12 @@ fn restore(options: &Restore) -> Result<Restored, Failure> {
         );
         return Err(damage.unwrap_or(Failure::new("history_gap", message)));
     }
-    let mut added = 0;
+    let (mut added, progress) = (0, progress::heights(first, Some(last)));
     while reader.next_height() <= last
         && let Some(record) = reader.next()?
     {
         added += u64::from(import.add(record)?);
+        progress.inc(1);
     }
     import.finish()?;
     damage.map_or(Ok(Restored { height: last, added }), Err)
