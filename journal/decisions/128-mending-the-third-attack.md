@@ -34,6 +34,22 @@ No winner lost in 24 runs at three timings, and the next commit took 0.58 to 0.8
 Our first idea was that a proof must end at its highest vote. That is no defence, since one liar in the proof can vote for the last false link, as the plot now does. Signed links leave only the leader able to pad, and it could stall its own term anyway.
 In six runs of 10 s no term ended. A lying leader's padded proof still goes into the next first anchor. We did not measure that on a narrow uplink.
 
+## Sweeps and pace
+No promise broke in any of these. The first two ran just before the last change to how long coded parcels keep a chain awake.
+
+| Run | Seeds |
+| --- | --- |
+| `sim --preview core --validators 4..=31` | 1,200 from 100000 |
+| The crate's `small_committees` | 1,500 from 1000 |
+| `sim --preview core --epochs` | 123 from 110000 |
+| `sim --preview core --rigour returns` | 158 from 111000 |
+| `sim --preview core,parcels,pipeline --rigour stalls` | 60 from 112000 |
+| `sim`, on the default core | 228 from 113000 |
+
+That is too few to meet [the open bug](../bugs/ordering/a-lying-leader-outlasts-the-bound.md) that shows in one seed of 2,500. The simulator's runs had the new promise `right_convictions`, which caught a planted false conviction at once.
+
+In `measure standard dark-leader away+drip --validators 16 --rate 1000 --seconds 20 --seeds 1..4 --preview core`, simulated cycle p99 was at worst 719, 1,321 and 728 ms, where it had been 716, 1,312 and 729. Memory was the same.
+
 ## Wrong guesses
 - The first version of `opens_sooner` found nothing in 60 seeds. Its liars showed the winner term 0, as one that rejoins does, so the winner waited for no ticket of theirs and drew the lot at once.
 - We took the life of a logged stripe for `Order::HORIZON`, and [the test of draining](../bugs/ordering/a-resting-chain-drains-slowly.md) failed until the spare rounds were counted.

@@ -17,7 +17,17 @@ In that seed four brief terms had gone before, and rounds took two beats, so `T`
 - A bound of 2.6 s while a liar leads, which is that case's target across the world. It was withdrawn, since it loosens a limit that the system had failed.
 - [A `T` of 1.2 s gains about 0.1 s, and pipelined rounds 0.5 s](../../decisions/115-pipelined-rounds.md), across the world. Neither has been attacked.
 
-A `T` that falls below its base while commits are quick would mend the cause. It was not tried.
+Three more trials are in [a patch](../../set-aside/raised-timeout-trials.patch) on `1189ee40`, chosen by the environment's `TRIAL`. At that commit the seed is drawn a little differently, and waits for 97% of its bound.
+Each trial takes it off the list of near misses, and each ends honest leaders' terms or stops a chain, so none was kept.
+
+| `TRIAL` | The change | Its cost |
+| --- | --- | --- |
+| `lateness` | Late anchors alone do not keep `T` from halving. | With 3 s of jitter and two abstainers among seven, 124 honest terms ended for 105, in eight runs of 600 s. With 1.5 s it was 130 for 129. By reading, liars can ride `late_commit` instead, so it defeats only the simulator's present liar. |
+| `beat` | The beat never backs off. | Three tests of `pace::` fail, among them that of one far validator beside liars who hurry. |
+| `short` | `T` is 1 s, and the beat shrinks with it. | Three tests of `pace::` fail. In one, a pause of everyone unseats an honest leader. |
+
+`lateness` is the cheapest, and has had no sweep or attack. No rule about a raised `T` can meet the bound against every liar: at the base `T`, holding commits back for 1.5 s and then being replaced already takes over 1.89 s.
+A `T` that falls below its base while commits are quick would mend that. It was not built, and `short` suggests what it would cost.
 
 ## The test
 `one_lying_leader_keeps_a_stall_within_the_bound_soon_after_a_slow_spell`, in the ordering crate, is expected to fail.
