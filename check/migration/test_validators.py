@@ -250,3 +250,35 @@ def test_one_that_missed_a_later_hand_over_learns_of_it_from_a_venue(chain: Cons
     assert (applied["epoch"], applied["forgotten"]) == (2, False)
     chain.start([1, 2, 3])
     assert venue.wait() == 0
+
+
+def test_old_copies_that_are_migrated_again_stop_at_a_receipt_of_the_first_migration(
+    chain: Consortium,
+) -> None:
+    chain.drain()
+    for v in EVERYONE:
+        shutil.copytree(chain.home / f"v{v}", chain.home / f"copy{v}")
+    chain.migrate()
+    chain.start()
+    chain.pay(0)
+    chain.kill()
+    for v in EVERYONE:
+        shutil.rmtree(chain.home / f"v{v}")
+        (chain.home / f"copy{v}").rename(chain.home / f"v{v}")
+    chain.migrate("--give-up")
+    chain.start()
+
+    def have_stopped() -> bool:
+        assert chain.refusal(*chain.submission(0, 1)) == "forked"
+        return any(node.poll() for node in chain.nodes.values())
+
+    until("a validator stops", have_stopped)
+    for v, node in chain.nodes.items():
+        node.kill()
+        if node.wait() == 1:
+            assert "error[forked]" in chain.refusal_to_start(chain.today, v)
+    chain.nodes.clear()
+    chain.migrate("--give-up")
+    chain.start()
+    assert chain.refusal(*chain.submission(0, 1)) == "forked"
+    chain.pay(1, journal="another-journal")

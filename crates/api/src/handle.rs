@@ -11,8 +11,8 @@ use tidewater_ledger::State;
 use tidewater_store::StoreReader;
 use tidewater_types::api::{Code, Confirmation};
 use tidewater_types::{
-    Batch, Chain, Digest, Height, IncompatiblePeer, Question, SecretKey, ValidatorId, VenueId,
-    Verified,
+    Batch, Chain, Digest, HandOver, Height, IncompatiblePeer, Question, SecretKey, ValidatorId,
+    VenueId, Verified,
 };
 use tidewater_validator::{Execution, QueueFull, Refusal, Status, Witness};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -63,6 +63,9 @@ pub trait Backend: Send + Sync {
 
     /// Shows the ordering thread a witness. It replies once the validator has acted on it.
     fn witness(&self, witness: Witness, reply: Reply<()>);
+
+    /// Stops the validator for good, since this hand-over [forks](Chain::is_forked_by) its chain.
+    fn stop_for_rival(&self, rival: Arc<HandOver>);
 
     /// Tells the ordering thread that a read waits for a height.
     fn hasten(&self, height: Height, reply: Reply<()>);
@@ -180,6 +183,10 @@ impl Handle {
     /// Shows the validator a witness, and returns once it has acted on it.
     pub async fn witness(&self, witness: Witness) -> Result<(), Stopped> {
         call(&self.0.ordering_calls, |reply| self.0.backend.witness(witness, reply)).await
+    }
+
+    pub(crate) fn stop_for_rival(&self, rival: Arc<HandOver>) {
+        self.0.backend.stop_for_rival(rival);
     }
 
     /// Wakes an idle chain until it has made `height`.

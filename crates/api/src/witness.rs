@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Json, Response};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use tidewater_types::api::{BINARY, Code, Epochs, Shown, Standing};
-use tidewater_types::{CertifiedHeader, Wire};
+use tidewater_types::{CertifiedHeader, ProofError, Wire};
 use tidewater_validator::Witness;
 
 use super::extract::JSON_EXPANSION;
@@ -59,6 +59,7 @@ pub(super) async fn show(api: Api, headers: HeaderMap, body: Body) -> Result<Res
 /// Show hand-overs
 ///
 /// Show them if a witness is refused. A validator whose epoch they end saves them, and stops.
+/// So does one whose epoch began with a rival of one of them.
 #[utoipa::path(
     post,
     path = "/v1/epochs",
@@ -82,9 +83,18 @@ pub(super) async fn show_hand_overs(
     let weight = body.len() * JSON_EXPANSION + CHECK_WEIGHT * chain.committee().size();
     let follow = move || {
         let shown: Epochs = parse(&headers, &body, "list of hand-overs")?;
-        chain.follow_all(&shown.hand_overs).map_err(|why| Refusal::new(Code::BadSignature, why))
+        let Err(why) = chain.follow_all(&shown.hand_overs) else { return Ok(None) };
+        let mut shown = shown.hand_overs.into_iter();
+        let rival = shown.find(|it| why == ProofError::RivalHandOver(it.plan.epoch()));
+        let rival = rival.filter(|it| chain.is_forked_by(it));
+        rival.map(Some).ok_or_else(|| Refusal::new(Code::BadSignature, why))
     };
-    api.quota.work(weight, move || (follow(), weight)).await.map(|()| StatusCode::NO_CONTENT)
+    let Some(rival) = api.quota.work(weight, move || (follow(), weight)).await? else {
+        return Ok(StatusCode::NO_CONTENT);
+    };
+    let refusal = Refusal::new(Code::Forked, ProofError::RivalHandOver(rival.plan.epoch()));
+    api.node.stop_for_rival(rival);
+    Err(refusal)
 }
 
 fn parse<T: Wire + DeserializeOwned>(

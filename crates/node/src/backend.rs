@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_api::{Backend, LedgerNews, Reply};
 use tidewater_store::StoreReader;
-use tidewater_types::{Batch, Height, IncompatiblePeer, Question, VenueId, Verified};
+use tidewater_types::{Batch, HandOver, Height, IncompatiblePeer, Question, VenueId, Verified};
 use tidewater_validator::{Execution, QueueFull, Refusal, Status, Witness};
 
 use crate::metrics::Metrics;
@@ -45,6 +45,10 @@ impl Backend for Threads {
 
     fn witness(&self, witness: Witness, reply: Reply<()>) {
         self.ordering.send(Input::Witness(witness, Some(reply)));
+    }
+
+    fn stop_for_rival(&self, rival: Arc<HandOver>) {
+        self.ordering.send(Input::Rival(rival));
     }
 
     fn hasten(&self, height: Height, reply: Reply<()>) {

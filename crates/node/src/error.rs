@@ -2,10 +2,11 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use tidewater_api::TlsError;
 use tidewater_store::StoreError;
-use tidewater_types::PublicKey;
+use tidewater_types::{HandOver, PublicKey};
 use tidewater_validator::Halt;
 
 use crate::FileError;
@@ -30,6 +31,14 @@ pub enum NodeError {
          an image, empty its data folder first"
     )]
     EpochEnded,
+    /// A client has shown a true rival of the hand-over that began the validator's epoch.
+    #[error(
+        "the chain has forked: a quorum also signed the hand-over {} to epoch {}, as happens if \
+         restored images are migrated again. Keep this data folder, and see \"A fork\" in \
+         docs/operators/recovering.md",
+        .0.plan.digest(), .0.plan.epoch()
+    )]
+    Rival(Arc<HandOver>),
     /// The council has raised the protocol to this version, which the program lacks.
     #[error("the chain now runs protocol {0}, which this program lacks; start a later program")]
     UpgradeNeeded(u32),
@@ -87,6 +96,7 @@ impl NodeError {
             Self::File(error) => error.code(),
             Self::MigrationNeeded => "migration_needed",
             Self::EpochEnded => "epoch_ended",
+            Self::Rival(_) => "forked",
             Self::UpgradeNeeded(_) => "upgrade_needed",
             Self::NotAValidator(_) => "bad_key",
             Self::TestChainsOnly(_) | Self::ReleasedCoreOnly(_) => "bad_config",

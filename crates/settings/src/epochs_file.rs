@@ -1,10 +1,11 @@
 //! The file of a chain's hand-overs, which holds the same JSON as `GET /v1/epochs` answers.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use tidewater_types::api::Epochs;
-use tidewater_types::{Chain, Epoch, MAX_VALIDATORS, ProofError, PublicKey, ValidatorId};
+use tidewater_types::{Chain, Epoch, HandOver, MAX_VALIDATORS, ProofError, PublicKey, ValidatorId};
 
 use crate::{FileError, FileKind, NodeConfig, load_chain, publish};
 
@@ -13,10 +14,7 @@ const RIVAL_EPOCHS: FileKind = FileKind::new("epochs file", "forked");
 
 /// Has `chain` verify and follow every hand-over in the file.
 pub fn load_epochs(path: &Path, chain: &Chain) -> Result<(), FileError> {
-    let text = EPOCHS.read(path)?;
-    let epochs: Epochs = serde_json::from_str(text.trim_start_matches('\u{feff}'))
-        .map_err(|why| EPOCHS.error(path, format!("it is not what /v1/epochs answers ({why})")))?;
-    chain.follow_all(&epochs.hand_overs).map_err(|why| match why {
+    chain.follow_all(&read(path)?.hand_overs).map_err(|why| match why {
         ProofError::RivalHandOver(_) => RIVAL_EPOCHS.error(path, why),
         _ => EPOCHS.error(path, why),
     })
@@ -24,8 +22,16 @@ pub fn load_epochs(path: &Path, chain: &Chain) -> Result<(), FileError> {
 
 /// Durably replaces the file with every hand-over that `chain` has followed.
 pub fn save_epochs(path: &Path, chain: &Chain) -> Result<(), FileError> {
-    let epochs = Epochs { hand_overs: chain.hand_overs() };
-    let json = serde_json::to_vec(&epochs).expect("it holds only text, numbers and lists");
+    write(path, &Epochs { hand_overs: chain.hand_overs() })
+}
+
+fn read(path: &Path) -> Result<Epochs, FileError> {
+    serde_json::from_str(EPOCHS.read(path)?.trim_start_matches('\u{feff}'))
+        .map_err(|why| EPOCHS.error(path, format!("it is not what /v1/epochs answers ({why})")))
+}
+
+fn write(path: &Path, epochs: &Epochs) -> Result<(), FileError> {
+    let json = serde_json::to_vec(epochs).expect("it holds only text, numbers and lists");
     let draft = path.with_added_extension("draft");
     let written = fs::write(&draft, json).and_then(|()| publish(&draft, path));
     written.map_err(|error| EPOCHS.error(path, error))
@@ -42,6 +48,24 @@ impl NodeConfig {
             load_epochs(path, &chain)?;
         }
         Ok(chain.latest())
+    }
+
+    /// Durably keeps a hand-over that [forks](Chain::is_forked_by) the chain, beside the epochs file.
+    pub fn save_rival(&self, rival: Arc<HandOver>) -> Result<(), FileError> {
+        write(&self.rival_file(), &Epochs { hand_overs: vec![rival] })
+    }
+
+    /// The rival that was kept, unless a later hand-over has ended the epoch that it forked.
+    pub fn load_rival(&self, chain: &Chain) -> Result<Option<Arc<HandOver>>, FileError> {
+        let path = self.rival_file();
+        if !path.try_exists().map_err(|error| EPOCHS.error(&path, error))? {
+            return Ok(None);
+        }
+        Ok(read(&path)?.hand_overs.into_iter().find(|it| chain.is_forked_by(it)))
+    }
+
+    fn rival_file(&self) -> PathBuf {
+        self.epochs_file.with_added_extension("rival")
     }
 
     /// The number of the validator with this key: the one that it sits under, or else the setting

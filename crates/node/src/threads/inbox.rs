@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use mio::Waker;
 use tidewater_api::Reply;
-use tidewater_types::{Batch, Chain, Height, Question, ValidatorId, VenueId, Verified};
+use tidewater_types::{Batch, Chain, HandOver, Height, Question, ValidatorId, VenueId, Verified};
 use tidewater_validator::{QueueFull, Refusal, Report, Status, Synced, Witness};
 
 pub(crate) enum Input {
@@ -40,6 +40,8 @@ pub(crate) enum Input {
     Status(Reply<Arc<Status>>),
     /// The same chain, with the addresses that its genesis file now has.
     Readdress(Box<Chain>),
+    /// A true rival of the hand-over that began this epoch.
+    Rival(Arc<HandOver>),
     Stop,
 }
 

@@ -154,8 +154,8 @@ impl<P: Participant> Driver<P> {
             }
         }
         while let Some(input) = input.take().or_else(|| self.inputs.next()) {
-            if self.take(input, now).is_break() {
-                return Ok(ControlFlow::Break(()));
+            if let ControlFlow::Break(ending) = self.take(input, now) {
+                return ending.map(ControlFlow::Break);
             }
         }
 
@@ -180,7 +180,7 @@ impl<P: Participant> Driver<P> {
         Ok(ControlFlow::Continue(()))
     }
 
-    fn take(&mut self, input: Input, now: Instant) -> ControlFlow<()> {
+    fn take(&mut self, input: Input, now: Instant) -> ControlFlow<Result<(), NodeError>> {
         if !matches!(input, Input::Served(..) | Input::Status(_)) {
             self.deadline = Some(now);
         }
@@ -214,7 +214,8 @@ impl<P: Participant> Driver<P> {
             Input::Lacking(heights) => self.validator.mend(heights),
             Input::Status(reply) => reply.send(self.status(now)),
             Input::Readdress(chain) => self.outlets.mesh.readdress(&chain, now),
-            Input::Stop => return ControlFlow::Break(()),
+            Input::Rival(rival) => return ControlFlow::Break(Err(NodeError::Rival(rival))),
+            Input::Stop => return ControlFlow::Break(Ok(())),
         }
         ControlFlow::Continue(())
     }

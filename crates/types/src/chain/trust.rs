@@ -46,6 +46,16 @@ impl Chain {
         })
     }
 
+    /// Whether this is a truly signed rival of the offline hand-over that began the latest epoch.
+    /// A quorum of the present validators has then signed both, so their chain has forked.
+    pub fn is_forked_by(&self, other: &HandOver) -> bool {
+        let latest = self.latest();
+        other.plan.epoch() == latest.epoch()
+            && other.plan.digest() != latest.epoch_id()
+            && latest.online().is_none()
+            && self.in_epoch(latest.epoch() - 1).is_some_and(|ended| other.verify(&ended).is_ok())
+    }
+
     /// The known hand-overs after the one with this digest. If no epoch has it, that is all of
     /// them, so that one who has followed a rival finds out.
     pub fn hand_overs_after(&self, digest: Digest) -> Vec<Arc<HandOver>> {
