@@ -14,6 +14,23 @@ use crate::output::Failure;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const LOOKS_FOR_EACH_WARNING: u64 = 10;
+/// Books whose time is further ahead than this would date new payments on a wrong day.
+const MOST_AHEAD_MS: u64 = 24 * 3_600_000;
+
+/// Refuses books whose booking time is far beyond `present`. That time never falls, so they would
+/// leave every new payment out of its day's statement.
+pub fn refuse_if_ahead(booked: Timestamp, present: Timestamp) -> Result<(), Failure> {
+    if booked.since(present) <= MOST_AHEAD_MS {
+        return Ok(());
+    }
+    let message = format!(
+        "the books have reached {}, and it is only {}. Unless this machine's clock is slow, they \
+         followed a wrong time of the chain's: index into a new database",
+        Time(booked),
+        Time(present),
+    );
+    Err(Failure::new("books_ahead", message))
+}
 
 /// Gives booking times to consecutive heights.
 pub struct Booking {
@@ -42,7 +59,7 @@ impl Booking {
         folder: &Path,
         chain: &Arc<Chain>,
     ) -> Result<Option<Timestamp>, Failure> {
-        let Some(leap) = self.leap(header) else { return Ok(Some(self.decided.time)) };
+        let Some(leap) = self.leap(header)? else { return Ok(Some(self.decided.time)) };
         let open = |first| Reader::open(folder, chain.clone(), first);
         let read = |height| -> Result<Header, Failure> {
             Ok(*open(Some(height))?.next_seen()?.expect("it is not past the last").header())
@@ -58,8 +75,8 @@ impl Booking {
         &mut self,
         header: &Header,
         client: &Client,
-    ) -> Result<Timestamp, Error> {
-        let Some(leap) = self.leap(header) else { return Ok(self.decided.time) };
+    ) -> Result<Timestamp, Failure> {
+        let Some(leap) = self.leap(header)? else { return Ok(self.decided.time) };
         let mut looks = 0;
         loop {
             let clock = Time::now().0;
@@ -78,7 +95,7 @@ impl Booking {
                 ),
                 Ok(None) => {}
                 Err(error @ Error::Unanswered { .. }) => tracing::warn!("{error}"),
-                Err(error) => return Err(error),
+                Err(error) => return Err(error.into()),
             }
             looks += 1;
             tokio::time::sleep(LOOK_EVERY).await;
@@ -86,17 +103,18 @@ impl Booking {
     }
 
     /// Decides the height's time, unless that needs a look ahead.
-    fn leap(&mut self, header: &Header) -> Option<Leap> {
+    fn leap(&mut self, header: &Header) -> Result<Option<Leap>, Failure> {
         if header.height <= self.decided.height {
-            return None;
+            return Ok(None);
         }
+        refuse_if_ahead(self.decided.time, header.timestamp.max(Time::now().0))?;
         let leap = Leap::of(self.decided.time, header);
         let leap = leap.filter(|leap| !leap.is_plain_start(Time::now().0));
         if leap.is_none() {
             let time = self.decided.time.max(header.timestamp);
             self.decided = Landing { height: header.height, time };
         }
-        leap
+        Ok(leap)
     }
 
     fn land(&mut self, leap: Leap, clock: Timestamp) -> Option<Timestamp> {

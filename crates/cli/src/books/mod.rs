@@ -18,6 +18,7 @@ use std::time::{Duration, Instant};
 use serde::Serialize;
 use tidewater_books::{Books, Cut, Error, Location, Moment, Time};
 
+use crate::booking::refuse_if_ahead;
 use crate::output::{Failure, Format};
 use crate::when::When;
 
@@ -90,21 +91,29 @@ impl Asking {
     /// The books are current if they have a height that is stamped after the call, which no liar can
     /// fake. Only an indexer can bring them there, so one that is running is waited for. Books that
     /// end a little earlier still answer, and the answer says that it is not current.
-    fn moment(&self, books: &mut Books, when: Option<When>) -> Result<(Moment, Freshness), Error> {
+    fn moment(
+        &self,
+        books: &mut Books,
+        when: Option<When>,
+    ) -> Result<(Moment, Freshness), Failure> {
         match when {
             None => return Ok((books.end(), Freshness { current: None })),
             Some(When::At(moment)) => return Ok((moment, Freshness { current: None })),
             Some(When::Now) => {}
         }
         let (now, deadline) = (Time::now(), Instant::now() + WAIT_FOR_INDEXER);
-        while books.cut(books.end())?.time <= now && Instant::now() < deadline {
+        let first = books.cut(books.end())?.time;
+        refuse_if_ahead(first.0, now.0)?;
+        // After a spell of fast clocks the booking time stays ahead, and must be seen to rise.
+        let stale = now.max(first);
+        while books.cut(books.end())?.time <= stale && Instant::now() < deadline {
             thread::sleep(LOOK_AGAIN_AFTER);
             *books = Books::open(&self.books.location)?;
         }
         let Cut { height, time, .. } = books.cut(books.end())?;
         let age = Duration::from_millis(now.0.since(time.0));
         if age > OLDEST_FOR_NOW {
-            return Err(Error::Behind { height, time, asked: Moment::Time(now) });
+            return Err(Error::Behind { height, time, asked: Moment::Time(now) }.into());
         }
         if time <= now {
             let age = age.as_secs_f64();
@@ -113,8 +122,14 @@ impl Asking {
                 "warning: this is NOT current. The books end at {time}, {age:.1} s before it was \
                  asked. Either no `tidewater index` is running, or it is not getting new heights"
             );
+        } else if time <= stale {
+            _ = writeln!(
+                io::stderr(),
+                "warning: this is NOT current. The books' time stands still at {time}, which is \
+                 ahead of this machine's clock"
+            );
         }
-        Ok((books.end(), Freshness { current: Some(time > now) }))
+        Ok((books.end(), Freshness { current: Some(time > stale) }))
     }
 
     fn answer(
