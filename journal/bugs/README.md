@@ -105,11 +105,13 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A cycle of several batches did not run in its order](clients/a-cycle-ran-out-of-order.md) | mended | a very large cycle is slower, unless it is `--unordered` |
 |  | [`--at 20270108` was taken for a height](clients/a-date-was-taken-for-a-height.md) | mended | about 365 heights for each year since 2020 must be written as `height:N` |
 |  | [A good draft that was given again was refused as postdated](clients/a-draft-given-again-is-postdated.md) | mended | none |
+|  | [A withdrawal that was given up was forgotten](clients/a-given-up-withdrawal-was-forgotten.md) | mended | none |
 |  | [One near liar had the command's withdrawal of a large cycle time out at every try](clients/a-large-id-meets-the-timeout.md) | mended | `--timeout` no longer bounds a whole run, but the wait for each receipt, height or account that it fetches. The liar can still make the run slow |
 |  | [One near liar had every draft of a net expire before it was handed over](clients/a-net-expires-as-it-is-drafted.md) | mended | `draft` takes one more round trip to `f + 1` validators, and says that an id is in use only after it has read the accounts |
 |  | [A payee could not prove a payment](clients/a-payee-could-not-prove-a-payment.md) | mended | `nonce --save` downloads one height, and its file shows the batch's other transactions |
 |  | [A quick hand-over went unseen for ten seconds](clients/a-quick-hand-over-went-unseen.md) | mended | one more canvass after the connections of `f + 1` validators have ended or been made again |
 |  | [By a slow clock, a given-up receipt vouched for its own epoch](clients/a-receipt-vouched-for-its-own-epoch.md) | mended | none |
+|  | [A cycle was paid after its cut-off](clients/a-repeat-lost-the-cut-off.md) | mended | One more sync for a cycle with a cut-off. |
 |  | [A large ordered cycle took minutes to repeat without its journal](clients/a-repeated-cycle-was-sent-over-and-over.md) | mended | one read of the venue's leaf, and a lookup for each batch that is paid |
 |  | [A client that started in an outage missed the validators' restart](clients/a-start-in-the-outage-missed-the-restart.md) | mended | none |
 |  | [A large cycle on a thin uplink was part paid, and then stopped](clients/a-thin-uplink-stopped-a-cycle.md) | mended | on a thin uplink a large cycle has no standbys, so a carrier that sits on it costs 2 s for each part |
@@ -179,6 +181,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A chain cannot go on if its base is lost](disks/a-lost-base-ends-the-chain.md) | mended | A quorum and the council can give up receipts of earlier epochs too. |
 |  | [A start that was refused for want of times of birth made the validator forget](disks/a-refused-start-forgets.md) | mended | none |
 |  | [A restart ended the override's wait for a certified height](disks/a-restart-ends-the-wait-for-the-only-disk.md) | mended | format: one more small file in the data folder, written only under the override |
+|  | [A rival hand-over halted no validator](disks/a-rival-hand-over-halted-nobody.md) | mended | none |
 |  | [The override gave up an honest holder whose rounds were still coming, and contradicted receipts](disks/a-slow-holder-is-contradicted.md) | mended | a liar can again delay the override by five minutes for each lost round that it holds |
 |  | [A start on a full disk could cut off the last vertex that it had signed](disks/a-start-cuts-a-large-last-vertex.md) | mended | none |
 |  | [A peer that was about to learn that its image was old led a wiped validator into a fork](disks/a-starting-peer-vouches-for-its-image.md) | mended | availability: a wiped validator waits until the peers that it needs are cleared to sign; each start answers every peer twice |
@@ -316,6 +319,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A start at a chain's first heights was not reported, and an old draft settled](time/a-young-chain-reports-no-start.md) | mended | what a start costs it now costs at heights 0 and 1 too, for a validator that has signed before or may have |
 |  | [Once a quorum's clocks had been fast, one clock could always take the time there again](time/agreed-time-stays-ahead.md) | mended | availability: if most clocks are slow for so long that the chain's time moves with them, then putting them right is a leap, and the chain waits up to 30 s |
 |  | [A machine whose uptime stood still hides lost time, and an old draft settles](time/an-image-hides-lost-time.md) | mended | that of a time that heals |
+|  | [Books whose time was ahead omitted payments in silence](time/books-stayed-ahead.md) | mended | Books stop while the chain's time and their own clock are both over a day slow. |
 |  | [A clock that was put right kept its validator silent for 30 s](time/clock-put-right.md) | mended | none |
 |  | [Validators that had been cut off helped liars to settle an old draft](time/cut-off-validators-take-an-old-draft.md) | mended | protocol and format change: up to three more bytes in the acknowledgement of a draft; availability: a draft needs `n − f` validators that acknowledge it, where `f + 2` could be enough, so liars and one far validator keep it out; speed: a draft waits for those, drafts and plain batches take turns at a carrier, and liars that carry a draft can have suspects cited and echoed at any size of committee (up to 52 ms more at the median, at 7 and 13 validators; larger ones were not measured) |
 |  | [A short leap of the clocks could escape its trial](time/leap-without-trial.md) | mended | availability: after a quorum's clocks leap by less than 34 s, the chain waits up to 4 s longer |

@@ -30,16 +30,17 @@ pub(crate) fn cross_all(database: &mut dyn Database, chain: &Chain) -> Result<Ch
 
     let known = chain.hand_overs();
     for hand_over in known.iter().skip(recorded.len()) {
-        cross(database, hand_over)?;
+        cross(database, hand_over, chain)?;
     }
     let crossed = known.last().map(|newest| newest.plan.epoch()).unwrap_or_default();
     Ok(chain.in_epoch(crossed).expect("its hand-over has been followed"))
 }
 
-fn cross(database: &mut dyn Database, hand_over: &HandOver) -> Result<(), Error> {
+fn cross(database: &mut dyn Database, hand_over: &HandOver, chain: &Chain) -> Result<(), Error> {
     let (summary, plan) = (Summary::read(database)?, &hand_over.plan);
     if !can_go_on(database, &summary, hand_over)? {
-        return Err(close(database, &plan.base));
+        // A later hand-over may have gone back further.
+        return Err(close(database, &chain.end_of(plan.epoch() - 1).unwrap_or(plan.base)));
     }
     database.run("BEGIN")?;
     if summary.height > plan.base.height {

@@ -149,9 +149,13 @@ impl Sender {
         BatchTerms { chain, venue, first_nonce, deadline, after: None }
     }
 
+    pub(crate) fn wants_deadline(&self, not_after: Option<Timestamp>) -> bool {
+        not_after.is_some() || self.valid_for.is_some()
+    }
+
     /// The deadline of a batch that is signed now, if the venue has asked for one.
     async fn deadline(&self, not_after: Option<Timestamp>) -> Result<Option<Time>, Error> {
-        if not_after.is_none() && self.valid_for.is_none() {
+        if !self.wants_deadline(not_after) {
             return Ok(None);
         }
         let latest = self.client().header_of_an_honest_validator().await?;

@@ -42,9 +42,14 @@ impl SavedReceipt {
         self.receipt.check_formats(chain)?;
         self.receipt.verify_path()?;
         let header = &self.receipt.certified.header;
+        let bases = || self.hand_overs.iter().map(|it| it.plan.base);
         let anchored = match (chain.anchor_needed(header), &self.anchor) {
             (needed, None) => needed.is_none(),
             (Some(base), Some(anchor)) if anchor.joins(header, &base) => true,
+            // It was saved before a hand-over went back below the base that it leads to.
+            (needed, Some(anchor)) if bases().any(|base| anchor.joins(header, &base)) => {
+                needed.is_none()
+            }
             _ => return Err(ProofError::Mismatch("anchor")),
         };
         let epoch = header.epoch();

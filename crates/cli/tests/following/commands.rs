@@ -218,3 +218,36 @@ async fn a_path_anchors_a_saved_receipt_however_far_below_the_base_it_is() {
     assert_eq!(found["receipt"]["height"], 303);
     assert_eq!(placement(&stage.succeeds("verify old.json").await), json!([0, true, true]));
 }
+
+/// Steps of under a minute are no leap, so the books follow them as the first release's did.
+#[tokio::test]
+async fn books_that_are_days_ahead_of_every_clock_take_no_more_payments() {
+    let (stage, old) = Stage::start().await;
+    (1..2000).for_each(|step| old.idle_from((wall_clock() + step * 50_000).into(), 1));
+    stage.succeeds("index --until 2001").await;
+    stage.serve(&old.hand_over_at(2001, false).pay(1));
+    stage.fails("index --until 2002", "books_ahead").await;
+    stage.fails("books statement 0 --to now", "books_ahead").await;
+}
+
+#[tokio::test]
+async fn books_that_stopped_in_a_spell_of_fast_clocks_do_not_pass_for_current() {
+    let (stage, chain) = Stage::start().await;
+    (1..10).for_each(|step| chain.idle_from((wall_clock() + step * 50_000).into(), 1));
+    stage.succeeds("index --until 11").await;
+    assert_eq!(stage.succeeds("books statement 0 --to now").await["current"], false);
+}
+
+#[tokio::test]
+async fn a_receipt_that_is_anchored_to_a_lost_base_is_true_and_no_longer_anchored() {
+    let (stage, first) = Stage::start().await;
+    let second = first.pay(1).idle(5).hand_over_at(8, true).idle(1);
+    stage.serve(&second);
+    stage.succeeds(&format!("nonce 0 {} --save old.json", NONCES[0])).await;
+    stage.serve(&second.hand_over_at(5, true).idle(1));
+    save_epochs(&stage, "epochs.json").await;
+    let verified = stage.succeeds("verify old.json --epochs epochs.json").await;
+    assert_eq!(placement(&verified), json!([0, true, false]));
+    let resumed = stage.run("statement 0 --from 7 --epoch 0").await;
+    assert!(resumed["error"]["message"].as_str().unwrap().contains("from height 5."), "{resumed}");
+}

@@ -4,6 +4,7 @@ mod client;
 mod commands;
 mod cursors;
 mod idling;
+mod journals;
 mod leases;
 mod near_liars;
 mod stage;

@@ -105,12 +105,14 @@ struct Places {
     answered: Option<u64>,
     /// Where the latest receipt of `answered` is.
     latest: (Epoch, Height),
-    cut_off: Option<Timestamp>,
+    /// An earlier `answered`, which a hand-over has undone.
+    given_up: Option<u64>,
 }
 
 #[derive(Default)]
 struct Index {
     ids: BTreeMap<u64, Places>,
+    cut_offs: BTreeMap<u64, Timestamp>,
     hand_overs: Vec<Arc<HandOver>>,
 }
 
@@ -120,10 +122,7 @@ impl Index {
             Event::Signed(_) => {
                 self.ids.insert(id, Places { signed: Some(offset), ..Places::default() });
             }
-            &Event::SignedWithCutOff(_, cut_off) => {
-                let (signed, cut_off) = (Some(offset), Some(cut_off));
-                self.ids.insert(id, Places { signed, cut_off, ..Places::default() });
-            }
+            &Event::CutOff(cut_off) => _ = self.cut_offs.insert(id, cut_off),
             Event::Answered(_) => {
                 let places = self.ids.entry(id).or_default();
                 places.answered = Some(offset);
@@ -132,10 +131,9 @@ impl Index {
             Event::Forgotten => _ = self.ids.remove(&id),
             Event::HandedOver(hand_over) => {
                 let end = (hand_over.plan.base.epoch(), hand_over.plan.base.height);
-                self.ids.retain(|_, places| {
-                    places.answered.take_if(|_| places.latest > end);
-                    places.signed.or(places.answered).is_some()
-                });
+                for places in self.ids.values_mut().filter(|places| places.latest > end) {
+                    places.given_up = places.answered.take().or(places.given_up);
+                }
                 self.hand_overs.push(hand_over.clone());
             }
         }
@@ -184,13 +182,34 @@ impl Journal {
     /// Oldest first.
     pub fn unfinished(&self) -> Vec<u64> {
         let unfinished = self.index.ids.iter().filter(|(_, places)| places.answered.is_none());
-        let by_age = BTreeMap::from_iter(unfinished.map(|(&id, places)| (places.signed, id)));
+        let by_age = BTreeMap::from_iter(
+            unfinished.map(|(&id, places)| (places.signed.or(places.given_up), id)),
+        );
         by_age.into_values().collect()
     }
 
     pub fn read(&mut self, id: u64) -> Result<Recorded, JournalError> {
         self.follow_path()?;
         let Places { signed, answered, .. } = self.index.ids.get(&id).copied().unwrap_or_default();
+        self.read_at(id, signed, answered)
+    }
+
+    /// The takers that `id` had before a hand-over gave them up, if it has no answer since.
+    pub fn given_up(&mut self, id: u64) -> Result<Vec<Taker>, JournalError> {
+        self.follow_path()?;
+        let places = self.index.ids.get(&id).filter(|places| places.answered.is_none());
+        let Some(&Places { signed, given_up: Some(offset), .. }) = places else {
+            return Ok(Vec::new());
+        };
+        Ok(self.read_at(id, signed, Some(offset))?.takers)
+    }
+
+    fn read_at(
+        &mut self,
+        id: u64,
+        signed: Option<u64>,
+        answered: Option<u64>,
+    ) -> Result<Recorded, JournalError> {
         let mut recorded = Recorded::default();
         for offset in signed.into_iter().chain(answered) {
             let entry = <(u64, Event)>::decode(&self.file.read(offset)?).ok();
@@ -205,21 +224,18 @@ impl Journal {
         self.append(id, Event::Signed(batches.iter().map(|it| it.bytes().clone()).collect()))
     }
 
-    pub fn sign_with_cut_off(
-        &mut self,
-        id: u64,
-        batches: &[Batch],
-        cut_off: Timestamp,
-    ) -> Result<(), JournalError> {
+    pub fn set_cut_off(&mut self, id: u64, cut_off: Timestamp) -> Result<(), JournalError> {
         self.follow_path()?;
+        if self.cut_off(id) == Some(cut_off) {
+            return Ok(());
+        }
         self.file.upgrade();
-        let batches = batches.iter().map(|it| it.bytes().clone()).collect();
-        self.append(id, Event::SignedWithCutOff(batches, cut_off))
+        self.append(id, Event::CutOff(cut_off))
     }
 
-    /// The cut-off with which `id` was last signed here.
+    /// The last cut-off that `id` was given here.
     pub fn cut_off(&self, id: u64) -> Option<Timestamp> {
-        self.index.ids.get(&id)?.cut_off
+        self.index.cut_offs.get(&id).copied()
     }
 
     pub fn answer(&mut self, id: u64, takers: &[Taker]) -> Result<(), JournalError> {

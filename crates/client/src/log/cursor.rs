@@ -5,7 +5,7 @@
 //!
 //! Invariant: a reader that goes on from a cursor misses no transaction, or gets an error.
 
-use tidewater_types::{Chain, Epoch, Height, Position};
+use tidewater_types::{Chain, Epoch, Height, Plan, Position};
 
 use crate::{Client, Error};
 
@@ -36,12 +36,17 @@ impl Cursor {
         for hand_over in chain.hand_overs().iter().skip(self.epoch.0 as usize) {
             let (plan, base) = (&hand_over.plan, hand_over.plan.base.height);
             if plan.gives_up && self.next > Height(1) {
-                return Err(Error::CursorGivenUp(base));
+                return Err(Error::CursorGivenUp(last_kept(chain, plan)));
             }
             self = Self { epoch: plan.epoch(), next: self.next.min(base + 1) };
         }
         Ok(self)
     }
+}
+
+/// The base of a known plan, or the lower one to which a later plan has gone back.
+fn last_kept(chain: &Chain, plan: &Plan) -> Height {
+    chain.end_of(plan.epoch() - 1).expect("the plan has ended it").height
 }
 
 impl Client {
@@ -56,7 +61,9 @@ impl Client {
     /// The same refusal for a position. Only a hand-over that gives heights up uses any again.
     pub(super) fn refuse_ambiguous_position(&self, first: Position) -> Result<(), Error> {
         match self.chain().hand_overs().iter().find(|it| it.plan.gives_up) {
-            Some(it) if first > Position(0) => Err(Error::AmbiguousHeight(it.plan.base.height)),
+            Some(it) if first > Position(0) => {
+                Err(Error::AmbiguousHeight(last_kept(self.chain(), &it.plan)))
+            }
             _ => Ok(()),
         }
     }
@@ -79,7 +86,7 @@ impl Client {
                 false
             };
             if is_ambiguous {
-                return Err(Error::AmbiguousHeight(base.height));
+                return Err(Error::AmbiguousHeight(last_kept(self.chain(), plan)));
             }
         }
         Ok(())
