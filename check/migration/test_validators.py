@@ -261,24 +261,19 @@ def test_old_copies_that_are_migrated_again_stop_at_a_receipt_of_the_first_migra
     chain.migrate()
     chain.start()
     chain.pay(0)
+    venue = ["--key", "w0/venue.key", "--journal", "journal"]
+    gateway = [chain.today, "gateway", *venue, "--listen", "127.0.0.1:0"]
+    chain.children.append(running := subprocess.Popen(gateway, cwd=chain.home))
+    until("it has opened the journal", (chain.home / "journal.token").exists)
     chain.kill()
     for v in EVERYONE:
         shutil.rmtree(chain.home / f"v{v}")
         (chain.home / f"copy{v}").rename(chain.home / f"v{v}")
     chain.migrate("--give-up")
-    chain.start()
+    assert "error[forked]" in chain.refusal_to_start(chain.today, 0)
+    running.kill()
+    assert "error[forked]" in chain.refusal_to_start(chain.today, 0)
 
-    def have_stopped() -> bool:
-        assert chain.refusal(*chain.submission(0, 1)) == "forked"
-        return any(node.poll() for node in chain.nodes.values())
-
-    until("a validator stops", have_stopped)
-    for v, node in chain.nodes.items():
-        node.kill()
-        if node.wait() == 1:
-            assert "error[forked]" in chain.refusal_to_start(chain.today, v)
-    chain.nodes.clear()
     chain.migrate("--give-up")
     chain.start()
-    assert chain.refusal(*chain.submission(0, 1)) == "forked"
     chain.pay(1, journal="another-journal")
