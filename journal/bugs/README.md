@@ -16,6 +16,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | H13 | [Beyond its capacity, a chain that is short of CPU commits less](mempool/H13-overload-collapses.md) | partly mended | while 4 MiB are under way, liars can add 16 rounds to the wait of a batch that they sit on, or 32 with a hostile venue; at 200,000 tx/s among 13, `smother` took p99 from 2.1 to 3.2 s, and at 40,000 nothing changed |
 | S5 | [A flood from many addresses can keep a venue's new connections out](api/S5-floods-from-many-addresses.md) | partly mended | while over 256 addresses hold strangers' connections, one from a new address waits in line, about 2 ms for each address ahead of it |
 |  | [Hostile venues make an honest venue's reads take many times as long](api/reads-wait-beside-hostile-venues.md) | partly mended | one more thread, which took 2 to 7 MB; the API can now take about 1.4 cores and not one, beside its workers; speed: forty venues that read as fast as they could got a third fewer answers on an overloaded machine |
+|  | [A submit with a replaced key waits out its timeout](clients/a-replaced-key-waits.md) | open | none yet |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](disks/convicts-beside-a-lost-disk.md) | partly mended | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
 |  | [A liar that alone holds certified heights can stretch a start by 30 s for each](disks/dripped-heights.md) | open | none |
 |  | [With coded parcels, liars and a hostile venue take a validator past its bound on memory](mempool/a-hostile-venue-fills-coded-memory.md) | open | none yet |

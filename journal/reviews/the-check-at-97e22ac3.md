@@ -52,6 +52,7 @@ Rows are of the default chain, unless they say `core`.
 
 These are as they stood at `db22dd38` or before, worst first. **The first three are mended:** their reproductions were run again at `ccf9e8b1`, and passed. The fourth is now on the page's list.
 [The fifth](../bugs/disks/height-1-overtook-a-checkpoint.md), [two possible causes of the sixth](../bugs/disks/abort-after-a-failed-disk.md) and the eighth have been mended since, which this check did not see: `books verify` now reads on from a cursor.
+The third now has a test. Of the ninth, a `submit` with a replaced key [still waits out its timeout](../bugs/clients/a-replaced-key-waits.md).
 
 1. **A revoked auditor read on, over a connection that it had kept open.** On a chain that was closed to strangers but not private, it got the whole log, with trades that were made 30 s later. On a private chain it got headers, supplies and the council's state. A new connection was refused.
 2. **An id that was unfinished at a `rekey` never finished.** Suspend a venue, submit a cycle, re-key the venue and resume it. The same command, with the new key and the same journal, is then `unanswered` every time, even once another journal has paid that id. `withdraw` and a new journal work. Three runs under load met it.

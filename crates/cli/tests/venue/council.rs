@@ -32,10 +32,14 @@ impl Desk {
     }
 
     async fn with_council_previewing(preview: Preview) -> Self {
+        Self::with_spares(preview, 0).await
+    }
+
+    async fn with_spares(preview: Preview, spares: usize) -> Self {
         let (folder, ledger) = (TempDir::new().unwrap(), toml::from_str(LEDGER).unwrap());
         // Checkpoints come often, so that restarts and exports go through the council's state.
         let protocol = Protocol { checkpoint_heights: 8, preview, ..Protocol::default() };
-        let founding = Founding { council: "2/3".parse().ok(), ..protocol.into() };
+        let founding = Founding { council: "2/3".parse().ok(), spares, ..protocol.into() };
         let (base, program) = (NodeConfig::default(), Path::new(PROGRAM));
         let network =
             LocalNetwork::start_from(base, founding, program, folder.path(), 4, &ledger, "none");
@@ -44,6 +48,14 @@ impl Desk {
         (0..2).for_each(|venue| drop(testnet.save_venue_key(VenueId(venue)).unwrap()));
         (0..3).for_each(|number| drop(testnet.save_councillor_key(number).unwrap()));
         desk
+    }
+
+    fn until_epoch(&self, epoch: u16) {
+        let has_begun = |_| {
+            std::thread::sleep(std::time::Duration::from_millis(100));
+            self.json("epochs")["epoch"] == epoch
+        };
+        assert!((0..1200).any(has_begun), "epoch {epoch} never began");
     }
 
     /// Drafts `name`, and has councillors 0 and 2 sign a copy each.
@@ -303,4 +315,36 @@ async fn a_stream_of_the_log_ends_with_the_epoch_whose_keys_opened_it() {
     while let Some(record) = log.next().await.unwrap() {
         assert_eq!(record.header().epoch().0, 0);
     }
+}
+
+/// A read of the present needs two validators, and the genesis names only one that is left.
+#[tokio::test]
+async fn a_client_with_only_the_genesis_reads_once_most_of_its_validators_have_been_replaced() {
+    let mut desk = Desk::with_spares(Preview::CORE, 3).await;
+    let testnet = desk.network.testnet.clone();
+    for (leaver, spare) in (1..).zip(testnet.spares()) {
+        let home = testnet.home(spare);
+        fs::write(home.join("epochs.json"), desk.json("epochs").to_string()).unwrap();
+        let command = testnet.node_command(Path::new(PROGRAM), spare);
+        desk.network.fleet.start(spare, &command, &home.join("log.txt")).unwrap();
+        desk.write("spare.toml", &toml::to_string(&testnet.contribution(spare)).unwrap());
+        let seat = json!({"seat": spare, "files": ["spare.toml"]});
+        desk.pass(&format!("{seat}\n{}", json!({"unseat": leaver})), leaver.into());
+        desk.until_epoch(leaver);
+        desk.network.fleet.kill(&[ValidatorId(leaver)]);
+    }
+    assert_eq!(desk.json("account 0")["current"], true);
+    desk.says("council show", "in epoch 3");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue a-replaced-key-waits")]
+async fn a_venue_whose_key_has_been_replaced_is_told_so() {
+    let desk = Desk::with_council_previewing(Preview::CORE).await;
+    desk.says("keygen venue new --test", "");
+    desk.pass(r#"{"rekey": 1, "files": ["new/venue.toml"]}"#, 1);
+    desk.until_epoch(1);
+    desk.write("one.jsonl", r#"{"noop": {}}"#);
+    let submit = format!("submit one.jsonl {} --timeout 1", signer(1, 1));
+    assert_ne!(desk.code(&submit), "unanswered", "known issue a-replaced-key-waits");
 }
