@@ -1,7 +1,9 @@
 package drive
 
 import (
+	"fmt"
 	"log"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -41,7 +43,32 @@ func (d *driver) handOver(kind record.HandOver) {
 	if kind == record.GivingUp {
 		words = append(words, "--give-up")
 	}
-	d.tidewater(words...)
+	d.tidewater(append(words, d.changeMembers()...)...)
+}
+
+// changeMembers gives the arguments with which the first hand-over founds a council, and each later
+// one admits a venue.
+func (d *driver) changeMembers() []string {
+	ended, arguments := len(d.verifier.HandOvers()), []string{"--orders", "orders.jsonl"}
+	order := `{"council": {"threshold": 1, "size": 1}, "files": ["chair/councillor.toml"]}`
+	if ended == 0 {
+		d.tidewater("keygen", "councillor", "chair")
+	} else {
+		number := len(d.verifier.HandOvers()[ended-1].Charter.Venues)
+		d.tidewater("keygen", "venue", fmt.Sprint("admitted-", number))
+		order = fmt.Sprintf(`{"admit": %d, "files": ["admitted-%[1]d/venue.toml"]}`, number)
+		arguments = append(arguments, "--key", "chair/councillor.key")
+	}
+	must(os.WriteFile(filepath.Join(d.Dir, "orders.jsonl"), []byte(order), 0o644))
+	return arguments
+}
+
+// unknownVenue is the lowest number that no venue has at any time in the run.
+func (d *driver) unknownVenue() uint64 {
+	if d.Schedule == "hand-overs" {
+		return uint64(len(d.keys)) + 1
+	}
+	return uint64(len(d.keys))
 }
 
 // followHandOver learns of the new epoch as a venue would, and lets the venues go on.

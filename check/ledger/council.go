@@ -38,7 +38,7 @@ func (s *State) foundCouncil() {
 
 // Enter takes the state at a hand-over's base into the new epoch, whose charter decides the rules.
 func (s *State) Enter(h *wire.HandOver) {
-	s.handOver, s.charter, s.pending, s.due, s.ready = h.Digest(), h.Charter, nil, 0, nil
+	s.begin(s.under(h.Charter), h.Digest())
 }
 
 // Outstanding is how much of each asset the genesis, the decrees and the issuers have made.
@@ -116,7 +116,10 @@ func (s *State) HasEnded() bool {
 
 // BeginEpoch goes on from an epoch that has ended.
 func (s *State) BeginEpoch(handOver wire.Digest) {
-	next := s.nextEpoch()
+	s.begin(s.nextEpoch(), handOver)
+}
+
+func (s *State) begin(next council, handOver wire.Digest) {
 	for _, series := range next.charter.Series[len(s.charter.Series):] {
 		venue := &s.Venues[series.Venue]
 		venue.Used = venue.Used.Below(series.From * wire.CycleNonces)
@@ -132,15 +135,19 @@ func (s *State) BeginEpoch(handOver wire.Digest) {
 }
 
 func (c *council) nextEpoch() council {
+	charter, _ := c.charter.After(c.pending)
+	return c.under(charter)
+}
+
+// under is the council's state as the epoch of a charter begins.
+func (c *council) under(charter *wire.Charter) council {
 	next := c.copy()
-	next.charter, _ = c.charter.After(c.pending)
-	next.pending = nil
-	for _, o := range c.pending.Orders {
-		switch o.Kind {
-		case wire.Admit:
+	next.charter, next.pending, next.due, next.ready = charter, nil, 0, nil
+	for number, venue := range charter.Venues {
+		if number >= len(c.charter.Venues) {
 			next.accountLimit += c.genesis.OpenQuota
-		case wire.Rekey:
-			delete(next.suspendedKeys, o.Number)
+		} else if venue.Key != c.charter.Venues[number].Key {
+			delete(next.suspendedKeys, uint64(number))
 		}
 	}
 	return next

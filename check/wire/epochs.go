@@ -167,7 +167,7 @@ func (v *Verifier) checkHandOver(h *HandOver) error {
 	old, next := ending.charter, h.Charter
 	size, threshold := len(next.Councillors), int(next.Threshold)
 	keepsCouncil := next.Threshold == old.Threshold && slices.Equal(next.Councillors, old.Councillors)
-	foundsCouncil := len(old.Councillors) == 0 && size < 2*threshold && threshold <= size
+	isMajority := size < 2*threshold && threshold <= size
 	message := Message("tidewater/hand-over", v.Chain, h.Digest())
 	switch {
 	case !ending.holds(h.Base) && (ending.base == nil || *ending.base != h.Base) && !v.mayGoBack(h):
@@ -176,11 +176,12 @@ func (v *Verifier) checkHandOver(h *HandOver) error {
 		return errors.New("is not signed by a quorum")
 	case h.Online != nil:
 		return v.checkOnline(h, ending)
-	case !maps.Equal(next.Validators, old.Validators) || !slices.Equal(next.Venues, old.Venues) ||
-		!maps.Equal(next.Removed, old.Removed) || !slices.Equal(next.Series, old.Series):
-		return errors.New("changes the validators or the venues")
-	case !keepsCouncil && !foundsCouncil:
-		return errors.New("changes the council")
+	case !maps.Equal(next.Validators, old.Validators):
+		return errors.New("changes the validators")
+	case !allowsVenues(old, next):
+		return errors.New("changes the venues in a way that it may not")
+	case !keepsCouncil && !isMajority:
+		return errors.New("has a threshold that is no majority")
 	case next.Version != 10 || len(h.Preview) > 0 && !v.Genesis.Test:
 		return errors.New("is for another version of the protocol")
 	case !areSigned(message, h.Councillors, old.councillors(), int(old.Threshold)):
@@ -198,6 +199,28 @@ func (v *Verifier) mayGoBack(h *HandOver) bool {
 	}
 	return !slices.ContainsFunc(v.HandOvers()[h.Base.Epoch:h.Charter.Epoch-1], func(end *HandOver) bool {
 		return end.Online != nil || h.Base.Height >= end.Base.Height && h.Base != end.Base
+	})
+}
+
+// allowsVenues says whether an offline hand-over may go from one charter's venues to the next's.
+func allowsVenues(old, next *Charter) bool {
+	if slices.Equal(next.Venues, old.Venues) && maps.Equal(next.Removed, old.Removed) && slices.Equal(next.Series, old.Series) {
+		return true
+	}
+	if len(old.Councillors) == 0 || len(next.Venues) < len(old.Venues) || len(next.Removed) >= len(next.Venues) ||
+		len(next.Series) < len(old.Series) || !slices.Equal(next.Series[:len(old.Series)], old.Series) {
+		return false
+	}
+	isRekeyed := func(venue uint64) bool {
+		return venue < uint64(len(old.Venues)) && old.Venues[venue].Key != next.Venues[venue].Key
+	}
+	for venue := range old.Removed {
+		if !next.Removed[venue] && !isRekeyed(venue) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(next.Series[len(old.Series):], func(s Series) bool {
+		return s.Epoch != next.Epoch || !isRekeyed(s.Venue)
 	})
 }
 

@@ -49,7 +49,7 @@ func TestAFalseHandOverIsNotFollowed(t *testing.T) {
 		"a skipped epoch":         func(h *HandOver) { h.Charter.Epoch++ },
 		"a base of the new epoch": func(h *HandOver) { h.Base.Epoch++ },
 		"fewer validators":        func(h *HandOver) { delete(h.Charter.Validators, 2) },
-		"a new venue":             func(h *HandOver) { h.Charter.Venues = []Member{{}} },
+		"ids freed for no key":    func(h *HandOver) { h.Charter.Venues, h.Charter.Series = []Member{{}}, []Series{{Epoch: 1}} },
 		"no more council":         func(h *HandOver) { h.Charter.Threshold, h.Charter.Councillors = 0, nil },
 		"protocol 9":              func(h *HandOver) { h.Charter.Version = 9 },
 	}
@@ -70,6 +70,25 @@ func TestAFalseHandOverIsNotFollowed(t *testing.T) {
 		v, h := ending()
 		if forge(signed(v, h)); v.Follow(h) == nil || len(v.HandOvers()) > 0 {
 			t.Errorf("followed %s", name)
+		}
+	}
+}
+
+func TestOnlyAChainWithACouncilAdmitsAVenue(t *testing.T) {
+	v, h := ending()
+	h.Charter.Venues = []Member{{}}
+	if err := v.Follow(signed(v, h)); err != nil {
+		t.Fatal(err)
+	}
+	genesis := *v.Genesis
+	genesis.Council = nil
+	for _, venues := range [][]Member{nil, {{}}} {
+		v := NewVerifier(&genesis)
+		h := &HandOver{Previous: v.Chain, Charter: genesis.FirstCharter(), Base: h.Base}
+		h.Charter.Epoch, h.Charter.Venues = 1, venues
+		signed(v, h).Councillors = nil
+		if err := v.Follow(h); (err == nil) != (venues == nil) {
+			t.Errorf("with no council and %d new venues: %v", len(venues), err)
 		}
 	}
 }

@@ -122,6 +122,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 081 | [New formats run on test chains until their migration exists](081-previews.md) | A test chain's genesis may turn on parts of the next protocol by name, and a real chain refuses them. | in force |
 | 083 | [Exports from a checkpoint, and archives by default](083-exports-from-a-checkpoint-and-archives-by-default.md) | An export starts from a validator's newest certified checkpoint, and the first `f + 1` validators of a real chain, at most three, are set up as archives. | in force |
 | 104 | [The offline hand-over renames a folder, and replaces the override](104-the-offline-hand-over.md) | Stopped validators seal their folders and sign one base. `apply` renames the files, rewrites only the end of the log, and leaves a checkpoint at the base. The override for lost disks is deleted. | in force |
+| 129 | [A real chain changes its venues in an offline hand-over](129-venues-change-in-a-hand-over.md) | An offline hand-over that the council signs may admit, re-key and remove venues, and replace the council. | in force |
 
 ## Ordering
 

@@ -1,9 +1,9 @@
 //! `tidewater epochs`, and what every command that verifies may be told of hand-overs.
 
-use std::fmt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::{fmt, thread};
 
 use serde::Serialize;
 use tidewater_books::Time;
@@ -55,11 +55,25 @@ pub fn load_identity(path: &Path, chain: &Chain) -> Result<Identity, Failure> {
 /// Asks for hand-overs, unless the key in this file is known already.
 pub fn follow_for_key(path: &Path, chain: &Chain) -> Result<(), Failure> {
     let file = KeyFile::load(path)?;
-    if file.suits(chain) && file.clone().identity(chain).is_none() {
-        // If nobody takes the key, the caller finds it unknown, and says so.
-        _ = follow(&chain.latest().into(), Some(Identity::unplaced(file.key, file.delegation)));
+    if !file.suits(chain) || file.clone().identity(chain).is_some() {
+        return Ok(());
     }
-    Ok(())
+    let (latest, identity) = (chain.latest().into(), Identity::unplaced(file.key, file.delegation));
+    let ask = async { Ok(client_of(&latest, Some(identity))?.ask_for_hand_overs().await) };
+    // Some commands read their key inside a runtime, and one thread cannot run two.
+    let asked = thread::scope(|scope| scope.spawn(|| block_on(ask)).join());
+    match asked.expect("asking does not panic")? {
+        Err(why @ Error::Unanswered { .. }) => {
+            let message = format!(
+                "{} is not the key of a venue that the genesis names, and no validator could say \
+                 whether a hand-over has brought it in ({why}). Try again, or pass --epochs",
+                path.display()
+            );
+            Err(Failure::new("unknown_venue", message))
+        }
+        // If nobody takes the key, the caller finds it unknown, and says so.
+        _ => Ok(()),
+    }
 }
 
 /// Asks the validators whether a verified header is of the chain's history.

@@ -58,13 +58,20 @@ impl State {
     pub fn begin_epoch(&mut self, hand_over: Digest) {
         let ended = self.council().zip(self.closing_decree());
         let (council, decree) = ended.expect("the epoch has ended");
-        let next = council.next_epoch(decree, hand_over).expect("it was tried when it passed");
-        for series in &next.charter.series[council.charter.series.len()..] {
+        self.take_charter(
+            council.next_epoch(decree, hand_over).expect("it was tried when it passed"),
+        );
+    }
+
+    /// Frees the ids and adds the venues that the next epoch's charter brings.
+    fn take_charter(&mut self, next: CouncilState) {
+        self.venues.grow_to(next.charter.venues.len());
+        let known = self.council().map_or(0, |council| council.charter.series.len());
+        for series in &next.charter.series[known..] {
             let venue =
                 self.venues.get_mut(series.venue).expect("only a present venue is re-keyed");
             venue.free_from(series.from);
         }
-        self.venues.grow_to(next.charter.venues.len());
         self.set_council(next);
     }
 
@@ -91,8 +98,8 @@ impl State {
             Some(council) => CouncilState::clone(council),
             None => CouncilState::first(chain.genesis(), &self.supplies()),
         };
-        let (hand_over, charter) = (chain.epoch_id(), Arc::new(chain.charter().clone()));
-        self.set_council(CouncilState { hand_over, charter, pending: None, ..ended });
+        let next = ended.under(chain.charter().clone(), chain.epoch_id());
+        self.take_charter(next.expect("a plan admits only venues whose accounts can be numbered"));
     }
 
     /// Passes `decree` at a height with the time `now`, or changes nothing and says why not.

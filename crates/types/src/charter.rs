@@ -207,6 +207,18 @@ impl Charter {
         numbers.find(|&id| self.venue_key(id) == Some(key))
     }
 
+    /// The venues of an `earlier` charter that have another key in this one.
+    pub fn rekeyed_since(&self, earlier: &Self) -> impl Iterator<Item = VenueId> {
+        let pairs = earlier.venues.iter().zip(&self.venues).enumerate();
+        pairs.filter(|(_, (old, new))| old.key != new.key).map(|(at, _)| VenueId(at as u16))
+    }
+
+    /// Every validator, venue, councillor and auditor.
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        let validators = self.validators.iter().map(|(_, member)| member);
+        validators.chain(&self.venues).chain(&self.councillors).chain(&self.auditors)
+    }
+
     /// The validator that signs with `key`.
     pub fn validator_of(&self, key: &PublicKey) -> Option<ValidatorId> {
         self.validators.iter().find(|(_, member)| member.key == *key).map(|&(id, _)| id)
@@ -246,7 +258,8 @@ impl Charter {
         Ok(next)
     }
 
-    fn apply(&mut self, order: &Order, joining: &[Contribution]) -> Result<(), String> {
+    /// Carries out one order. `joining` has as many contributions as [`Order::new_keys`] says.
+    pub fn apply(&mut self, order: &Order, joining: &[Contribution]) -> Result<(), String> {
         let venues = self.venues.len();
         match *order {
             Order::Seat(id) if id.index() >= MAX_VALIDATORS => {

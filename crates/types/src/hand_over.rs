@@ -1,18 +1,21 @@
 //! The offline hand-over: a quorum of validators, and the council if there is one, agree on one
 //! header from which a new epoch goes on with an empty graph.
 //!
-//! It migrates a chain from protocol 9, and restarts one after a fork or lost disks. Whatever
-//! the ended epoch certified above that header is given up, in the open: [`Chain::follow`] makes
-//! every later verification refuse it.
+//! It migrates a chain from protocol 9, changes its venues or its council, and restarts it after a
+//! fork or lost disks. Whatever the ended epoch certified above that header is given up, in the
+//! open: [`Chain::follow`] makes every later verification refuse it.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::VERSION;
-use crate::protocol::council::MAX_COUNCILLORS;
+use crate::protocol::council::{MAX_ASSETS, MAX_COUNCILLORS, MAX_SERIES};
+use crate::state::VenueSet;
 use crate::{
     Chain, Charter, Claim, DecodeError, Digest, Domain, Epoch, Header, Kind, MAX_VALIDATORS,
-    Online, Preview, ProofError, Protocol, PublicKey, Reader, SecretKey, Signature, ValidatorId,
-    Wire, wire_enum, wire_struct,
+    Online, Preview, ProofError, Protocol, PublicKey, Reader, SecretKey, Series, Signature,
+    ValidatorId, Wire, wire_enum, wire_struct,
 };
 
 const PLAN: Domain = Domain::new("tidewater/hand-over");
@@ -26,8 +29,8 @@ pub struct Plan {
     /// The header that the new epoch's first header follows. Only a plan that gives heights up may
     /// go back below the ending epoch's own base, for when no disk has that any longer.
     pub base: Header,
-    /// The new epoch's number, version, parameters and council. Offline, its validators and
-    /// venues are the ending epoch's.
+    /// The new epoch's number, version, parameters and members. Offline, its validators are the
+    /// ending epoch's, and so are its venues unless a council signs.
     pub charter: Charter,
     /// The unfinished parts that the new epoch runs. Only a test chain may have any.
     pub preview: Preview,
@@ -126,14 +129,13 @@ impl Plan {
             return self.check_online(online, ending);
         }
 
-        let Charter { validators, venues, removed, series, .. } = new;
-        let keeps_members = (validators, venues, removed, series)
-            == (&old.validators, &old.venues, &old.removed, &old.series);
-        require(keeps_members, "changes the validators or the venues")?;
+        require(new.validators == old.validators, "changes the validators")?;
+        if (&new.venues, &new.removed, &new.series) != (&old.venues, &old.removed, &old.series) {
+            check_venues(ending, new).map_err(ProofError::BadHandOver)?;
+        }
         let keeps_council = (new.threshold, &new.councillors) == (old.threshold, &old.councillors);
         let is_majority = crate::charter::check_threshold(new.threshold, new.councillors.len());
-        let founds_council = old.councillors.is_empty() && is_majority.is_ok();
-        require(keeps_council || founds_council, "changes the council")?;
+        require(keeps_council || is_majority.is_ok(), "has a threshold that is no majority")?;
         let has_order = self.tokens.is_sorted_by(|(lower, _), (higher, _)| lower < higher);
         require(has_order, "has its tokens out of order")?;
 
@@ -151,6 +153,44 @@ impl Plan {
         require(may_set, "sets `extra_acks_percent` to 0, which only a test chain may")?;
         Ok(Protocol { preview: self.preview, ..protocol })
     }
+}
+
+/// The rules for an offline hand-over that changes the venues. They ask for no state, so whatever
+/// passes them can be carried out on the state of any base.
+fn check_venues(ending: &Chain, new: &Charter) -> Result<(), &'static str> {
+    let require = |holds: bool, problem| holds.then_some(()).ok_or(problem);
+    let (genesis, old, count) = (ending.genesis(), ending.charter(), new.venues.len());
+    require(
+        !old.councillors.is_empty(),
+        "changes the venues, which needs a council: found one first",
+    )?;
+    require(
+        (old.venues.len()..=1 << u16::BITS).contains(&count),
+        "has too few or too many venues",
+    )?;
+    require(new.removed.iter().all(|venue| venue.index() < count), "removes an unknown venue")?;
+    require(new.removed.iter().count() < count, "removes every venue")?;
+
+    // Each listed asset has an account of its own, beside the venues' quotas.
+    let quotas = u128::from(genesis.open_quota) * count as u128;
+    let numbers = quotas + u128::from(genesis.account_count()) + MAX_ASSETS as u128;
+    let fits = count == old.venues.len() || numbers <= u32::MAX.into();
+    require(fits, "allows more accounts than 32 bits can number")?;
+
+    let rekeyed = VenueSet::from_iter(new.rekeyed_since(old));
+    let stays_removed = |venue| new.removed.contains(venue) || rekeyed.contains(venue);
+    require(old.removed.iter().all(stays_removed), "restores a key that was removed")?;
+
+    // A genesis may give two venues one key, so only the keys that come in must be unique.
+    let mut holders = BTreeMap::new();
+    new.members().for_each(|member| *holders.entry(&member.key).or_insert(0) += 1);
+    let mut joining = rekeyed.iter().map(|venue| venue.index()).chain(old.venues.len()..count);
+    require(joining.all(|at| holders[&new.venues[at].key] == 1), "gives two members the same key")?;
+
+    let freed = new.series.strip_prefix(&old.series[..]).ok_or("forgets ids that were freed")?;
+    let is_due = |series: &Series| series.epoch == new.epoch && rekeyed.contains(series.venue);
+    require(freed.iter().all(is_due), "frees the ids of a venue that keeps its key")?;
+    require(new.series.len() <= MAX_SERIES, "frees ids more often than a chain can")
 }
 
 /// A plan with its signatures. Anyone may relay it.

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use serde::Deserialize;
 use serde_json::{Map, Value};
-use tidewater_types::{Decree, Flaw, Order, Time};
+use tidewater_types::{Contribution, Decree, Flaw, Order, Time};
 
 use super::file::Proposal;
 use super::review::Review;
@@ -40,15 +40,8 @@ pub fn draft(options: &Options) -> Result<Review, Failure> {
     let (folder, mut contributions) =
         (options.orders.parent().unwrap_or(Path::new("")), Vec::new());
     let read = |line: &str| {
-        let (order, files) = parse(line)?;
-        let (role, count) = order.new_keys().unwrap_or(("member", 0));
-        if files.len() != count {
-            return Err(format!("needs the contribution of {count} {role}(s) in `files`"));
-        }
-        for file in files {
-            let loaded = contribution::load(&folder.join(file));
-            contributions.push(loaded.map_err(|why| format!("names {}", why.message))?);
-        }
+        let (order, joining) = load_order(line, folder)?;
+        contributions.extend(joining);
         Ok(order)
     };
     let (lines, orders): (Vec<_>, _) = read_orders(&options.orders, read)?.into_iter().unzip();
@@ -97,6 +90,18 @@ pub fn read_orders<T>(
     let lines = text.lines().flat_map(|line| line.split('\r'));
     let lines = lines.map(|line| line.trim_start_matches('\u{feff}').trim());
     (1..).zip(lines).filter(|(_, line)| !line.is_empty()).map(read).collect()
+}
+
+/// The order on a line, and the contributions that it names relative to `folder`.
+pub fn load_order(line: &str, folder: &Path) -> Result<(Order, Vec<Contribution>), String> {
+    let (order, files) = parse(line)?;
+    let (role, count) = order.new_keys().unwrap_or(("member", 0));
+    if files.len() != count {
+        return Err(format!("needs the contribution of {count} {role}(s) in `files`"));
+    }
+    let load = |file| contribution::load(&folder.join(file));
+    let joining = files.into_iter().map(load).collect::<Result<_, _>>();
+    Ok((order, joining.map_err(|why| format!("names {}", why.message))?))
 }
 
 /// An order that brings in keys, with the files of their contributions.

@@ -20,10 +20,10 @@ use tidewater_node::KeyFile;
 use tidewater_types::Digest;
 
 pub use self::decided::Decided;
-pub use self::draft::read_orders;
+pub use self::draft::{load_order, read_orders};
 use self::file::Proposal;
 use self::review::Review;
-pub use self::words::member;
+pub use self::words::{member, venue_changes};
 use crate::output::{Failure, Format};
 use crate::venue::Genesis;
 

@@ -5,9 +5,9 @@
 
 use std::fmt::Display;
 
-use tidewater_types::state::CouncilState;
+use tidewater_types::state::{CouncilState, VenueSet};
 use tidewater_types::{
-    Administration, AssetKind, Charter, Contribution, Decree, Order, Role, VenueId,
+    Administration, AssetKind, Charter, Contribution, Decree, Member, Order, Role, VenueId,
 };
 
 /// `venue 7 "Alder Bank"`, or without the name if it has none.
@@ -118,10 +118,30 @@ fn change(order: &Order, keys: &[Contribution], charter: &Charter) -> String {
             words += &format!(", at {address:?} and {api:?}");
         }
         if let Some(id) = free_from {
-            words += &format!(
-                "\nIt FREES the ids from {id} up. Any that the venue has paid could be paid again."
-            );
+            words += &frees(*id);
         }
     }
     words
+}
+
+fn frees(id: u64) -> String {
+    format!("\nIt FREES the ids from {id} up. Any that the venue has paid could be paid again.")
+}
+
+/// How the venues of the charter `new` differ from those of `old`, the one before.
+pub fn venue_changes(old: &Charter, new: &Charter) -> Vec<String> {
+    let with_key = |order, id: VenueId| {
+        let Member { key, name } = &new.venues[id.index()];
+        let freed = new.series[old.series.len()..].iter().filter(|series| series.venue == id);
+        let freed = freed.map(|series| series.from).min().map(frees).unwrap_or_default();
+        format!("{}\n{}{freed}", change(&order, &[], old), member("Key", key, name))
+    };
+    let admitted = (old.venues.len()..new.venues.len()).map(|at| VenueId(at as u16));
+    let rekeyed = VenueSet::from_iter(new.rekeyed_since(old));
+    let removed =
+        new.removed.iter().filter(|&id| !old.removed.contains(id) || rekeyed.contains(id));
+    (admitted.map(|id| with_key(Order::Admit(id), id)))
+        .chain(rekeyed.iter().map(|id| with_key(Order::Rekey(id), id)))
+        .chain(removed.map(|id| change(&Order::Remove(id), &[], new)))
+        .collect()
 }

@@ -29,7 +29,7 @@ pub struct Options {
 /// What the drafter chooses.
 #[derive(clap::Args)]
 pub struct Terms {
-    /// Orders, one a line, that found a council or set parameters.
+    /// Orders, one a line, that change the venues, the council, the auditors or parameters.
     #[arg(long, value_name = "FILE")]
     orders: Option<PathBuf>,
     /// The height to go on from [default: the highest reported].

@@ -10,6 +10,7 @@ use tidewater_settings::{load_chain, load_epochs};
 use tidewater_types::{Chain, Digest, Epoch, Height, Member, Position, ValidatorId};
 
 use super::files::PLAN;
+use crate::council::venue_changes;
 use crate::output::{Failure, Format};
 
 #[derive(clap::Args)]
@@ -61,8 +62,11 @@ pub struct Review {
     goes_back_to: Option<Epoch>,
     /// The parameters that change.
     parameters: BTreeMap<String, u64>,
-    /// The council that it founds.
+    /// What it does to the venues, in words.
+    venues: Vec<String>,
+    /// The new council and the new auditors, each if it changes.
     council: Option<Council>,
+    auditors: Option<Vec<Member>>,
     preview: Vec<String>,
 }
 
@@ -82,6 +86,7 @@ impl Review {
         let (old, new) = (ending.charter(), &plan.charter);
         let mut parameters = new.parameters.0.clone();
         parameters.retain(|name, value| old.parameters.0.get(name) != Some(value));
+        let keeps_council = (new.threshold, &new.councillors) == (old.threshold, &old.councillors);
         let council = Council { threshold: new.threshold, members: new.councillors.clone() };
         Ok(Self {
             digest: plan.digest(),
@@ -95,7 +100,9 @@ impl Review {
             gives_up: plan.gives_up,
             goes_back_to: (plan.base.height < ending.base_height()).then(|| plan.base.epoch()),
             parameters,
-            council: (new.councillors != old.councillors).then_some(council),
+            venues: venue_changes(old, new),
+            council: (!keeps_council).then_some(council),
+            auditors: (new.auditors != old.auditors).then(|| new.auditors.clone()),
             preview: plan.preview.names(),
         })
     }
@@ -113,9 +120,14 @@ impl fmt::Display for Review {
             writeln!(f, "It sets {name} to {value}.")?;
         }
         if let Some(Council { threshold, members }) = &self.council {
-            writeln!(f, "It founds a council in which {threshold} of these must sign:")?;
+            writeln!(f, "It names the whole council, in which {threshold} of these must sign:")?;
             members.iter().try_for_each(|one| writeln!(f, "  {} {:?}", one.key, one.name))?;
         }
+        if let Some(auditors) = &self.auditors {
+            writeln!(f, "It names all {} auditors, who can READ EVERY TRADE:", auditors.len())?;
+            auditors.iter().try_for_each(|one| writeln!(f, "  {} {:?}", one.key, one.name))?;
+        }
+        self.venues.iter().try_for_each(|words| writeln!(f, "{}", words.replace('\n', "\n  ")))?;
         if !self.preview.is_empty() {
             writeln!(f, "It previews: {}.", self.preview.join(", "))?;
         }

@@ -115,7 +115,7 @@ impl fmt::Display for Generated {
         writeln!(f, "Public key   {}", self.public_key)?;
         writeln!(
             f,
-            "Keep secret  {} (back it up: it cannot be replaced)",
+            "Keep secret  {} (back it up: it cannot be recovered)",
             self.key_file.display()
         )?;
         write!(f, "Hand over    {}", self.contribution.display())

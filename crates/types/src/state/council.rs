@@ -24,7 +24,7 @@ use crate::protocol::{MAX_BATCH_BYTES, MAX_VALIDATORS};
 use crate::state::{StateSummary, VenueSet};
 use crate::{
     Administration, Asset, AssetKind, Charter, Committee, Decree, Digest, Domain, Failure, Flaw,
-    Genesis, Note, Order, ProofError, Time, Timestamp, ValidatorId, ValidatorSet, VenueId, amount,
+    Genesis, Note, ProofError, Time, Timestamp, ValidatorId, ValidatorSet, VenueId, amount,
     wire_struct,
 };
 
@@ -212,15 +212,18 @@ impl CouncilState {
     /// The state with which the next epoch begins, if `decree` gives it its charter in the
     /// hand-over with this digest.
     pub fn next_epoch(&self, decree: &Decree, hand_over: Digest) -> Result<Self, Flaw> {
-        let charter = Arc::new(self.charter.after(decree)?);
+        self.under(self.charter.after(decree)?, hand_over)
+    }
+
+    /// The state with which the epoch of `charter` begins, after the hand-over with this digest.
+    pub fn under(&self, charter: Charter, hand_over: Digest) -> Result<Self, Flaw> {
         let admitted = (charter.venues.len() - self.charter.venues.len()) as u64;
-        let mut next = Self { hand_over, charter, pending: None, ..self.clone() };
+        let mut next =
+            Self { hand_over, charter: Arc::new(charter), pending: None, ..self.clone() };
         next.claim_numbers(admitted * self.open_quota)?;
-        for order in &decree.orders {
-            if let Order::Rekey(venue) = *order {
-                // The accounts stay suspended while the new key undoes what a thief has done.
-                next.suspended_keys = next.suspended_keys.with(venue, false);
-            }
+        for venue in next.charter.rekeyed_since(&self.charter) {
+            // The accounts stay suspended while the new key undoes what a thief has done.
+            next.suspended_keys = next.suspended_keys.with(venue, false);
         }
         Ok(next)
     }

@@ -197,7 +197,12 @@ fn a_council_that_a_hand_over_founds_must_sign_the_next() {
     let plan = Plan::after(&chain, branch.at(1));
     let mut usurping = plan.clone();
     usurping.charter.councillors[0] = councillor(200);
-    assert!(chain.follow(signed(&chain, usurping, &QUORUM, &[0, 1])).is_err());
+    usurping.charter.councillors[1] = councillor(201);
+    let mut by_usurpers = (*signed(&chain, usurping.clone(), &QUORUM, &[2])).clone();
+    assert!(chain.follow(by_usurpers.clone().into()).is_err());
+    by_usurpers.councillors =
+        [0, 1].map(|at| (at, usurping.sign(&chain, &key(200 + u16::from(at))))).into();
+    assert!(chain.follow(by_usurpers.into()).is_err());
     assert!(chain.follow(signed(&chain, plan.clone(), &[0, 1, 2, 3], &[2])).is_err());
     assert!(chain.follow(signed(&chain, plan.clone(), &[0, 1], &[0, 1, 2])).is_err());
     assert_eq!(chain.follow(signed(&chain, plan, &QUORUM, &[0, 2])), Ok(true));
@@ -220,6 +225,46 @@ fn a_hand_over_goes_back_only_by_giving_up_and_never_to_a_height_that_was_given_
     }
     assert_eq!(chain.anchor_needed(&branch.at(1)), Some(branch.at(2)));
     assert_eq!([2, 3, 6].map(|at| chain.epoch_at(Height(at)).0), [0, 2, 2]);
+}
+
+#[test]
+fn only_a_council_changes_the_venues_and_only_a_new_key_frees_ids() {
+    let chain = chain_of_version(9, "venues", 4);
+    let base = Branch::default().grow(&chain, 1, 0).at(1);
+    let member = |number| Member { key: key(number).public(), name: String::new() };
+    let follow = |councillors: &[u8], change: &dyn Fn(&mut Charter)| {
+        let mut plan = Plan::after(&chain, base);
+        change(&mut plan.charter);
+        let councillors =
+            councillors.iter().map(|&at| (at, plan.sign(&chain, &key(600)))).collect();
+        let by_validators = Arc::unwrap_or_clone(signed(&chain, plan, &QUORUM, &[]));
+        chain.follow(HandOver { councillors, ..by_validators }.into())
+    };
+    let refuses = |councillors: &[u8], change: &dyn Fn(&mut Charter), words: &str| {
+        let refusal = follow(councillors, change).unwrap_err().to_string();
+        assert!(refusal.contains(words), "{refusal}");
+    };
+    let found = |it: &mut Charter| (it.threshold, it.councillors) = (1, vec![member(600)]);
+    let admit = |it: &mut Charter| it.venues.push(member(700));
+    let rekey = |it: &mut Charter| it.venues[0] = member(701);
+    let venue = VenueId(0);
+    let free = |it: &mut Charter| it.series.push(Series { venue, epoch: it.epoch, from: 2 });
+
+    refuses(&[], &|it| _ = (found(it), admit(it)), "needs a council");
+    follow(&[], &found).unwrap();
+    refuses(&[], &rekey, "enough of the council");
+    refuses(&[0], &free, "keeps its key");
+    refuses(&[0], &|it| it.venues[0] = member(600), "the same key");
+    refuses(&[0], &|it| _ = it.venues.pop(), "too few");
+    refuses(&[0], &|it| it.removed = it.removed.with(VenueId(900), true), "unknown venue");
+    refuses(&[0], &|it| it.removed = (0..it.venues.len() as u16).map(VenueId).collect(), "every");
+
+    follow(&[0], &|it| _ = (admit(it), it.removed = it.removed.with(venue, true))).unwrap();
+    let restore = |it: &mut Charter| it.removed = Default::default();
+    refuses(&[0], &restore, "restores a key");
+    follow(&[0], &|it| _ = (restore(it), rekey(it), free(it))).unwrap();
+    assert_eq!(chain.latest().charter().venue_of(&key(701).public()), Some(venue));
+    refuses(&[0], &|it| it.series.clear(), "forgets ids");
 }
 
 #[test]

@@ -192,8 +192,9 @@ impl Summary {
         }
         writeln!(
             f,
-            "Any {threshold} of the councillors can list assets and suspend venues at once. The rules \
-             also let them\nREPLACE ANY KEY after {notice_s} s of notice."
+            "Any {threshold} of the councillors can list assets and suspend venues at once.\n\
+             With a quorum of the validators, they can REPLACE ANY VENUE'S KEY in a hand-over.\n\
+             Under the preview `core`, they can replace any key after {notice_s} s of notice."
         )
     }
 }
