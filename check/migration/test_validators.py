@@ -55,6 +55,8 @@ def test_balances_ids_heights_and_positions_go_on(chain: Consortium, flags: list
     chain.start()
 
     [(height, position)] = chain.pay(1)
+    if flags:
+        assert chain.run("council", "show", "--key", "w0/venue.key")["height"] >= plan["height"]
     assert (height > plan["height"], position) == (True, 1500)
     first = chain.get(ARCHIVE, f"/v1/headers/{plan['height'] + 1}")["header"]
     assert (first["previous"], first["extension"]["epoch"]) == (plan["header"], 1)

@@ -26,6 +26,8 @@ Validators stay fixed because a newcomer would need a folder at the base, and th
 ## What it found
 - `migrate review` did not show new auditors, so a drafter could have slipped in a key that reads everything. It does now.
 - `audit` and `epochs` panicked on any key that the genesis lacks, since they started one runtime inside another. The preview's rehearsal had passed no key to them.
+- An independent check edited plans by hand. A name of 12 MB, which no review showed, and 300 auditors, which no client could decode, each ended the chain. We had put those bounds in the drafter's command, and a drafter is not trusted. `Plan::check` has them now.
+- On a migrated chain, `council draft` did not ask whether a hand-over had founded a council.
 
 ## Tests
 CI runs [the rehearsal](../../docs/operators/members.md) on a real chain. The Go check's own ledger follows a hand-over that admits a venue, under load and faults. It does not re-key one.

@@ -9,13 +9,14 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::contribution::check_name;
 use crate::protocol::VERSION;
-use crate::protocol::council::{MAX_ASSETS, MAX_COUNCILLORS, MAX_SERIES};
+use crate::protocol::council::{MAX_ASSETS, MAX_COUNCILLORS, MAX_NOTICE_S};
 use crate::state::VenueSet;
 use crate::{
     Chain, Charter, Claim, DecodeError, Digest, Domain, Epoch, Header, Kind, MAX_VALIDATORS,
-    Online, Preview, ProofError, Protocol, PublicKey, Reader, SecretKey, Series, Signature,
-    ValidatorId, Wire, wire_enum, wire_struct,
+    Member, Nonce, Online, Preview, ProofError, Protocol, PublicKey, Reader, SecretKey, Series,
+    Signature, ValidatorId, Wire, wire_enum, wire_struct,
 };
 
 const PLAN: Domain = Domain::new("tidewater/hand-over");
@@ -133,6 +134,7 @@ impl Plan {
         if (&new.venues, &new.removed, &new.series) != (&old.venues, &old.removed, &old.series) {
             check_venues(ending, new).map_err(ProofError::BadHandOver)?;
         }
+        check_members(old, new).map_err(ProofError::BadHandOver)?;
         let keeps_council = (new.threshold, &new.councillors) == (old.threshold, &old.councillors);
         let is_majority = crate::charter::check_threshold(new.threshold, new.councillors.len());
         require(keeps_council || is_majority.is_ok(), "has a threshold that is no majority")?;
@@ -153,6 +155,31 @@ impl Plan {
         require(may_set, "sets `extra_acks_percent` to 0, which only a test chain may")?;
         Ok(Protocol { preview: self.preview, ..protocol })
     }
+}
+
+/// The rules for any offline hand-over's charter. Its drafter is not trusted, so it may differ from
+/// the last only in ways that a review shows, and that every program can read.
+fn check_members(old: &Charter, new: &Charter) -> Result<(), &'static str> {
+    let require = |holds: bool, problem| holds.then_some(()).ok_or(problem);
+    require(Charter::decode(&new.encode()).is_ok(), "has too many auditors, series or parameters")?;
+    let is_kept = |name| new.parameters.0.contains_key(name);
+    require(old.parameters.0.keys().all(is_kept), "drops a parameter")?;
+    require(new.notice_s() <= MAX_NOTICE_S, "sets too long a notice")?;
+    let is_renamed = |(was, is): (&Member, &Member)| was.key == is.key && was.name != is.name;
+    require(!old.venues.iter().zip(&new.venues).any(is_renamed), "renames a venue")?;
+
+    // A genesis may give two venues one key, so only the keys that come in must be unique.
+    let mut holders = BTreeMap::new();
+    new.members().for_each(|member| *holders.entry(&member.key).or_insert(0) += 1);
+    let venues = new.venues.iter().enumerate().filter(|&(at, it)| old.venues.get(at) != Some(it));
+    let councillors = (new.councillors != old.councillors).then_some(&new.councillors);
+    let auditors = (new.auditors != old.auditors).then_some(&new.auditors);
+    let groups = councillors.into_iter().chain(auditors).flatten();
+    for member in venues.map(|(_, venue)| venue).chain(groups) {
+        require(holders[&member.key] == 1, "gives two members the same key")?;
+        require(check_name("name", &member.name).is_ok(), "has a name that is not allowed")?;
+    }
+    Ok(())
 }
 
 /// The rules for an offline hand-over that changes the venues. They ask for no state, so whatever
@@ -181,16 +208,10 @@ fn check_venues(ending: &Chain, new: &Charter) -> Result<(), &'static str> {
     let stays_removed = |venue| new.removed.contains(venue) || rekeyed.contains(venue);
     require(old.removed.iter().all(stays_removed), "restores a key that was removed")?;
 
-    // A genesis may give two venues one key, so only the keys that come in must be unique.
-    let mut holders = BTreeMap::new();
-    new.members().for_each(|member| *holders.entry(&member.key).or_insert(0) += 1);
-    let mut joining = rekeyed.iter().map(|venue| venue.index()).chain(old.venues.len()..count);
-    require(joining.all(|at| holders[&new.venues[at].key] == 1), "gives two members the same key")?;
-
     let freed = new.series.strip_prefix(&old.series[..]).ok_or("forgets ids that were freed")?;
     let is_due = |series: &Series| series.epoch == new.epoch && rekeyed.contains(series.venue);
     require(freed.iter().all(is_due), "frees the ids of a venue that keeps its key")?;
-    require(new.series.len() <= MAX_SERIES, "frees ids more often than a chain can")
+    require(freed.iter().all(|series| series.from <= Nonce(u64::MAX).cycle()), "frees no valid id")
 }
 
 /// A plan with its signatures. Anyone may relay it.

@@ -4,7 +4,6 @@ use std::fmt;
 use std::sync::Arc;
 
 use serde::Serialize;
-use tidewater_client::Error;
 use tidewater_types::api::CouncilRead;
 use tidewater_types::state::CouncilState;
 use tidewater_types::{Chain, Committee, Height};
@@ -44,9 +43,6 @@ pub fn present(
     caller: &Caller,
 ) -> Result<(Arc<Chain>, CouncilRead, Anchored), Failure> {
     let chain = genesis.load()?;
-    if !chain.has_council() {
-        return Err(Error::NoCouncil.into());
-    }
     with_client(chain.clone(), caller.identity(&chain)?, async |client| {
         let read = client.now().await?.council_read().await?;
         let anchored = Anchored(client.is_anchored(&read.certified.header));

@@ -255,6 +255,13 @@ fn only_a_council_changes_the_venues_and_only_a_new_key_frees_ids() {
     refuses(&[], &rekey, "enough of the council");
     refuses(&[0], &free, "keeps its key");
     refuses(&[0], &|it| it.venues[0] = member(600), "the same key");
+    refuses(&[0], &|it| it.venues[0].name = "Other".into(), "renames");
+    refuses(&[0], &|it| _ = (rekey(it), it.venues[0].name = "x".repeat(65)), "a name");
+    refuses(&[0], &|it| it.auditors = (1000..1300).map(member).collect(), "too many auditors");
+    refuses(&[0], &|it| (it.threshold, it.councillors) = (2, vec![member(600); 3]), "same key");
+    refuses(&[0], &|it| _ = it.parameters.0.pop_first(), "drops a parameter");
+    refuses(&[0], &|it| _ = it.parameters.0.insert(NOTICE_S.into(), u64::MAX), "notice");
+    refuses(&[0], &|it| _ = (rekey(it), free(it), it.series[0].from = 1 << 44), "no valid id");
     refuses(&[0], &|it| _ = it.venues.pop(), "too few");
     refuses(&[0], &|it| it.removed = it.removed.with(VenueId(900), true), "unknown venue");
     refuses(&[0], &|it| it.removed = (0..it.venues.len() as u16).map(VenueId).collect(), "every");
