@@ -4,5 +4,6 @@ mod liars;
 mod order;
 mod relays;
 mod sending;
+mod starving;
 mod validators;
 mod world;

@@ -1,4 +1,4 @@
-use tidewater_types::{BatchTerms, Height, Nonce, Time, Transaction, ValidatorId};
+use tidewater_types::{AccountId, BatchTerms, Height, Nonce, Time, Transaction, ValidatorId};
 
 use super::*;
 use crate::Parcel;
@@ -95,6 +95,22 @@ fn one_venue_cannot_crowd_out_another_and_is_charged_by_weight() {
     let mut takes = |venue, n: u64| submit(&mut queue, &sized(venue, (1 << 30) + n, 1024), 0);
     let mut fill = |venue| (0..).take_while(|&n| takes(venue, n)).count();
     assert_eq!([fill(0), fill(1), fill(2)], [20, 10, 8]);
+}
+
+#[test]
+#[should_panic(expected = "known issue six-venues-fill-the-queue")]
+fn a_payment_is_taken_though_six_other_venues_have_filled_the_queue() {
+    let (mut queue, chain) = (queue(), config(1).chain);
+    // Each turns to another page, so that 5 kB weigh as much as a batch can.
+    let amend = |at: u32| Transaction::Funder { account: AccountId(at % 2 * 1024), from: None };
+    let heavy = Vec::from_iter((0..1024).map(amend));
+    for venue in 1..=6 {
+        for nonce in 0..32 >> venue.min(5) {
+            let terms = *batch(venue, nonce).terms();
+            submit(&mut queue, &Batch::sign(&chain, &key(venue), terms, &heavy).unwrap(), 10_000);
+        }
+    }
+    assert!(submit(&mut queue, &batch(0, 0), 0), "known issue six-venues-fill-the-queue");
 }
 
 #[test]
