@@ -85,8 +85,8 @@ impl State {
             return Some(whole());
         }
         let is_own_room = profile.meter_of().is_some_and(|capped| capped.venue == venue);
-        let is_pledgee =
-            profile.restriction.pledge().is_some_and(|pledge| { pledge.venue } == venue);
+        let pledge = self.profiles.standing.restriction(profile).pledge();
+        let is_pledgee = pledge.is_some_and(|pledge| { pledge.venue } == venue);
         let mut account =
             (is_own_room || is_pledgee || profile.mandates.contains(venue)).then(whole)?;
         account.mandates.retain(|&holder| holder == venue);

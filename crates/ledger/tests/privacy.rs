@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use common::{World, batch, block, genesis, range, restored, terms};
-use tidewater_ledger::{State, reference};
+use tidewater_ledger::{Block, State, reference};
 use tidewater_types::state::layout;
 use tidewater_types::*;
 
@@ -211,6 +211,23 @@ fn a_venue_is_told_of_an_account_only_as_far_as_its_rights_go() {
     assert_eq!([0, 1].map(|venue| ask(venue, 0, Asked::Label).account()), [Some(label), None]);
     let own = [2, 3].map(|id| (AccountId(id), read(1, id).unwrap()));
     assert_eq!(ask(1, 0, Asked::Page).page(), own);
+}
+
+#[test]
+fn a_pledgee_is_told_the_balance_only_while_its_pledge_is_in_force() {
+    let (mut private, account, venue) = (three_venues(), AccountId(0), VenueId(1));
+    let to = Restriction::Pledged(Pledge { venue, until: block(&[]).time.ms });
+    private.execute(vec![batch(terms(0, 0), &[Transaction::Restrict { account, to }])]);
+    let question = Question { salt: Salt::default(), venue, account, kind: Asked::Account };
+    for mut state in [restored(private.chain.genesis(), &mut private.state), private.state] {
+        for (later_ms, is_told) in [(0, true), (1, false)] {
+            reference::execute(
+                &mut state,
+                Block { time: block(&[]).time + later_ms, ..block(&[]) },
+            );
+            assert_eq!(state.answer(&question).account().is_some(), is_told);
+        }
+    }
 }
 
 #[test]

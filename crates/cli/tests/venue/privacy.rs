@@ -1,13 +1,16 @@
 //! Every command on a private chain.
 
 use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tidewater_cli::testnet::{Founding, LocalNetwork};
 use tidewater_client::{Client, Options, Relay};
 use tidewater_node::{KeyFile, NodeConfig};
-use tidewater_types::{Preview, Protocol, ValidatorId, VenueId};
+use tidewater_types::api::Awaited;
+use tidewater_types::{Chain, Height, Preview, Protocol, ValidatorId, VenueId, Wire};
 
 use super::council::signer;
 use super::{Desk, PROGRAM};
@@ -28,10 +31,20 @@ fn key(venue: u16) -> String {
 }
 
 impl Desk {
+    /// A connection to validator 0, with this key.
+    fn relay_for(&self, key: &str) -> Relay {
+        let chain = self.network.testnet.chain();
+        let identity = KeyFile::load_identity(&self.path(key), chain).unwrap();
+        Relay::new(chain.clone(), ValidatorId(0), identity).unwrap()
+    }
+
     async fn of_three_venues(private: bool) -> Self {
+        Self::of_three_venues_under(Preview::CORE, private).await
+    }
+
+    async fn of_three_venues_under(preview: Preview, private: bool) -> Self {
         let (folder, ledger) = (TempDir::new().unwrap(), toml::from_str(LEDGER).unwrap());
-        let protocol =
-            Protocol { checkpoint_heights: 8, preview: Preview::CORE, ..Protocol::default() };
+        let protocol = Protocol { checkpoint_heights: 8, preview, ..Protocol::default() };
         let founding = Founding { council: "2/3".parse().ok(), private, ..protocol.into() };
         let (base, program) = (NodeConfig::default(), Path::new(PROGRAM));
         let network =
@@ -218,8 +231,7 @@ async fn books_go_on_when_a_chain_becomes_private_and_a_revoked_auditor_reads_no
         .follow_epochs()
         .await
         .unwrap();
-    let identity = KeyFile::load_identity(&desk.path("regulator/auditor.key"), chain).unwrap();
-    let relay = Relay::new(chain.clone(), ValidatorId(0), identity).unwrap();
+    let relay = desk.relay_for("regulator/auditor.key");
     let status = async || {
         let request = axum::http::Request::get("/v1/log?limit=1").body(Default::default());
         relay.send(request.unwrap()).await.unwrap().status()
@@ -232,6 +244,48 @@ async fn books_go_on_when_a_chain_becomes_private_and_a_revoked_auditor_reads_no
     assert_eq!(status().await, 401);
     desk.write("orders.jsonl", r#"{"set": {"private": 0}}"#);
     assert!(!desk.run("council draft orders.jsonl --out reopen").0);
+}
+
+/// A statement would ask who keeps that height's accounts, and miss those that are opened later.
+#[tokio::test]
+async fn a_whole_private_height_is_refused_in_place_of_a_view() {
+    let desk = Desk::of_three_venues(true).await;
+    desk.send(0, 1, json!({"settle": [[0, -1], [2, 1]]}));
+    let relay = Arc::new(desk.relay_for("auditor.key"));
+    let lie = move |request: axum::extract::Request| async move {
+        let mut request = request.map(|_| Default::default());
+        let path = request.uri().path_and_query().unwrap().as_str();
+        *request.uri_mut() = path.replace("venues/1/views", "log").parse().unwrap();
+        relay.send(request).await.unwrap().map(axum::body::Body::from_stream)
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut genesis = desk.network.testnet.chain().genesis().clone();
+    genesis.validators[0].api = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(lie)).into_future());
+
+    let chain = Arc::new(Chain::new(genesis).unwrap());
+    let liar = Client::unsurveyed(chain, Options::default()).unwrap().validator(ValidatorId(0));
+    let mut log = liar.span(Height(1), 1, Duration::from_secs(30)).await.unwrap();
+    assert!(log.next().await.unwrap().is_some());
+    let mut views = liar.views(VenueId(1), Height(1), 1, Duration::ZERO).await.unwrap();
+    let fault = views.next_seen().await.expect_err("it took the height");
+    assert!(fault.to_string().contains("not a venue's view"), "{fault}");
+}
+
+/// The search would take longer for a nonce that the other venue has used.
+#[tokio::test]
+#[should_panic(expected = "known issue answers-time-another-venues-ids")]
+async fn a_venue_may_not_await_another_venues_answers() {
+    let desk = Desk::of_three_venues_under(Preview::PARCELS, true).await;
+    let relay = desk.relay_for("venues/venue-1.key");
+    for (venue, status) in [(1, 200), (0, 403)] {
+        let (digest, first_nonce, more_nonces, deadline) = Default::default();
+        let awaited = Awaited { digest, venue: VenueId(venue), first_nonce, more_nonces, deadline };
+        let request = axum::http::Request::post("/v1/answers").body(vec![awaited].encode());
+        let answered = relay.send(request.unwrap()).await.unwrap().status();
+        assert!(venue == 0 || answered == status, "it may await its own");
+        assert_eq!(answered, status, "known issue answers-time-another-venues-ids");
+    }
 }
 
 #[tokio::test]

@@ -70,7 +70,7 @@ impl Standing {
 
     /// The account's restriction, where a pledge that is not in force counts as none.
     #[inline]
-    pub(super) fn restriction(&self, profile: &Profile) -> Restriction {
+    pub(crate) fn restriction(&self, profile: &Profile) -> Restriction {
         let Some(pledge) = profile.restriction.pledge() else { return profile.restriction };
         let is_void = self.administration(profile).is_some_and(|one| one.void_pledges);
         if is_void || self.now > { pledge.until } { Restriction::None } else { profile.restriction }
