@@ -59,6 +59,19 @@ and a hostile venue would send `settle`s, which cost it less. A weight that char
 An ordinary trade of `netting` took 215 ns to execute and 50 to hash, where a transaction of `standard` took 152 and 182 (`tidewater-lab exec`, serial, test profile, busy machine).
 At 40,000 a second that is 1% of a core, so I did not try to run nets side by side.
 
+### On an idle machine
+One run of `net_costs`, in the release profile on an idle 32-core virtual EPYC, in nanoseconds for each unit of 15. The code is no quicker: only the machine differs.
+
+| Members | `net` | As plain `settle`s |
+| --- | ---: | ---: |
+| Scattered over a million | 8.7 | 5.3 |
+| 16,384, own lines | 17 | 44 |
+| Scattered, own lines | 37 | 88 |
+| The same, in trades of 16,384 postings | **44** | **284** |
+| Scattered, one funder | 23 | 51 |
+
+**So the worst `net` costs three times its weight, and the worst `settle` 19 times.** That stays open. A weight three times as high would throttle every ordinary net, and a hostile venue would send `settle`s.
+
 ## What it costs a chain that does not net
 Timing could not show a few percent on this machine, so these are instructions for each transaction, by `callgrind`. They are of `batch_costs` in the release profile, cut down to a
 million accounts and 20 blocks. All but the first row include the council's check for suspensions.

@@ -17,6 +17,7 @@
 - **Later slices then overtake earlier ones,** through standbys, and are dropped and sent again. Between 2% and 25% of trades were dropped, against at most 2% for `standard`.
 
 Mending the second would leave the first, which is the uplink's limit. Only coding spreads one chain over many uplinks, so I left the carriers' queue alone.
+That was a wrong guess: [gathering](../set-aside/gathering.md) spreads one over carriers, and settles as much. It came too late for the release.
 
 ## The options
 | Option | Verdict |

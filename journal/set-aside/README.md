@@ -24,6 +24,8 @@ Its journal pages tell their story: `git show e34bab0:journal/README.md`. Those 
 - [The venue's share of a slow cycle](the-venues-share-of-a-slow-cycle.md)
 - [Which pest costs what](which-pest-costs-what.md)
 
+Two later trials are here too, each with its patch: [gathering a cycle's slices](gathering.md), and [screening in the executor](screening.md).
+
 ## What was taken from it
 Only what mends a bug of `34ef07c`, and each with a test here.
 
