@@ -50,7 +50,13 @@ pub async fn visit(outlook: Arc<Outlook>) -> Visits {
     let mut visits = JoinSet::new();
     for (number, at_ms) in (from_ms..outlook.run.script_end_ms()).step_by(EVERY_MS).enumerate() {
         outlook.clock.reach(at_ms).await;
-        let Some(&id) = outlook.best_sources().choose(&mut rand::rng()) else { continue };
+        // A validator that the scenario is just killing or restarting cannot be expected to listen.
+        let (patience_ms, mut sources) = (PATIENCE.as_millis() as u64, outlook.best_sources());
+        for near_ms in (at_ms.saturating_sub(patience_ms)..=at_ms + patience_ms).step_by(EVERY_MS) {
+            let standing = outlook.run.scenario.standing(near_ms);
+            sources.retain(|&id| standing.is_running(id));
+        }
+        let Some(&id) = sources.choose(&mut rand::rng()) else { continue };
         let (outlook, has_key) = (outlook.clone(), number % 2 == 0);
         visits.spawn(async move {
             let visit = timeout(PATIENCE, get_in(outlook, id, has_key)).await;
