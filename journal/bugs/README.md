@@ -25,7 +25,6 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [With coded parcels, one venue's false stripes take all of every ordering thread](mempool/false-stripes-cost-nothing.md) | open | none yet |
 |  | [Liars that hold many of a venue's batches can use up its rate limit](mempool/liars-use-up-a-venues-limit.md) | partly mended | all carriers together may send one `venue_window_mb` of a venue's in 64 rounds although it is over its limit; for 1,024 rounds after a lapse a flood gets up to about 20% more in a model, and on a full chain it can have twice as much under way |
 |  | [A venue can put honest carriers in debt by handing the same batch to all of them](mempool/one-batch-indebts-every-carrier.md) | open | none yet |
-|  | [Six hostile venues fill every queue, and shut out all the others](mempool/six-venues-fill-the-queue.md) | open | none yet |
 |  | [No batch is ordered if every parcel takes seconds longer than a vertex](mempool/slow-parcels-lapse.md) | open | none yet |
 |  | [With coded parcels, nine hostile venues fill a carrier's queue](mempool/stuck-pieces-fill-the-queue.md) | open | none yet |
 |  | [With coded parcels, one venue's unfinished stripes push out the others' pieces](mempool/unfinished-stripes-flush-the-rings.md) | open | none yet |
@@ -233,6 +232,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Liars and a hostile venue kept an honest carrier in debt, so that a batch there was never ordered](mempool/liars-indebt-a-carrier.md) | mended | speed: a liar in debt can have 64 KiB of waste read in a round, where its budget is 6 kB, if a batch in that parcel stays unordered for 12 rounds. A hostile venue could always give it more. |
 |  | [One venue could keep standbys from ever carrying another's batch](mempool/rests-keep-a-batch-out.md) | mended | on a crowded chain a standby may copy a batch that it has held for 32 rounds, even while it rests |
 |  | [Liars kept a batch from ever being ordered, by keeping f honest validators from being cited](mempool/shunning-keeps-a-batch-out.md) | mended | speed: at `n = 3f + 1` with `f` absent, echoes while a parcel has waited six rounds for one of them. Liars can bring that about. |
+|  | [Six hostile venues fill every queue, and shut out all the others](mempool/six-venues-fill-the-queue.md) | mended | memory: each venue can pass the queue's size by 256 KiB and one batch |
 |  | [An honest holder of parcels that had once been down was never asked again](mempool/slow-holders-in-one-order.md) | mended | none |
 |  | [While an honest validator was a suspect, a liar could keep parcels from being ordered](mempool/suspects-leave-a-parcel-short.md) | mended | speed: at `n = 3f + 1`, `f` liars that are suspects can have themselves cited, by showing a parcel to just `f + 1` honest validators. That was not measured. At 150 that takes a parcel with a draft. |
 |  | [On the next core, parcels that are never ordered delay the rest](mempool/unorderable-parcels-delay-the-rest.md) | mended | none |

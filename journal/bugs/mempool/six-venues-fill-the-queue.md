@@ -1,7 +1,7 @@
 # Six hostile venues fill every queue, and shut out all the others
 
-**State:** open
-**Cost:** none yet
+**State:** mended
+**Cost:** memory: each venue can pass the queue's size by 256 KiB and one batch
 
 ## How it showed
 An independent check ran four real validators of the default chain on `internet`, with mutual TLS and no liar.
@@ -14,7 +14,10 @@ A seventh venue then got `retry_later` for 1,111 of 1,153 submissions. Its `tide
 
 ## The cause
 `Queue::submit` refuses a venue whose line weighs as much as is still free. So each of the six takes half of what is left, and the last takes the rest. With nothing free, even an empty line is refused.
-The API's pools had [the same fault](D7-full-pool.md), and now assure each member a part. The queue does not.
+The API's pools had [the same fault](D7-full-pool.md), and now assure each member a part. The queue did not.
+
+## The fix
+Each venue is assured 1/128 of the queue, however full it is.
 
 ## The test
-`a_payment_is_taken_though_six_other_venues_have_filled_the_queue`, in `crates/validator/src/mempool/queue/tests.rs`, is expected to fail.
+`a_payment_is_taken_though_six_other_venues_have_filled_the_queue`, in `crates/validator/src/mempool/queue/tests.rs`, failed before it.

@@ -98,7 +98,6 @@ fn one_venue_cannot_crowd_out_another_and_is_charged_by_weight() {
 }
 
 #[test]
-#[should_panic(expected = "known issue six-venues-fill-the-queue")]
 fn a_payment_is_taken_though_six_other_venues_have_filled_the_queue() {
     let (mut queue, chain) = (queue(), config(1).chain);
     // Each turns to another page, so that 5 kB weigh as much as a batch can.
@@ -110,7 +109,7 @@ fn a_payment_is_taken_though_six_other_venues_have_filled_the_queue() {
             submit(&mut queue, &Batch::sign(&chain, &key(venue), terms, &heavy).unwrap(), 10_000);
         }
     }
-    assert!(submit(&mut queue, &batch(0, 0), 0), "known issue six-venues-fill-the-queue");
+    assert!(submit(&mut queue, &batch(0, 0), 0));
 }
 
 #[test]
