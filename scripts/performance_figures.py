@@ -11,7 +11,7 @@ import sys
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-RUNS = ROOT / "docs/figures/runs.jsonl"
+RUNS = ROOT / "journal/measurements/figures/runs.jsonl"
 FIGURES = ROOT / "journal/measurements/figures"
 KEPT = """passed validators timed_s offered_tps committed_tps cycle_ms worst_venue_p99_ms
 longest_stall_ms unanswered cpu_us_per_tx peak_rss_mb sent_kb_s vertex_overhead_bytes

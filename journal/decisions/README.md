@@ -156,6 +156,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 115 | [Pipelined rounds are a preview, and receipts on locks are only reserved](115-pipelined-rounds.md) | The preview `pipeline` keeps two rounds in flight, and one while CPU is short. A stripe still needs `2f + 1` acknowledgements. Receipts on locks have room in the format, and are not built. | on test chains |
 | 121 | [An epoch ends in the ledger, and only the core starts again](121-changing-the-epoch-while-the-chain-runs.md) | A quorum's `ready` notes end an epoch. Validators sign the hand-over, and start a new core in the same process, with the same links, log, time and queued batches. | in force |
 | 128 | [Tickets travel alone, leaders always ping, laggards vote, and links are signed](128-mending-the-third-attack.md) | The next core sends a ticket outside the rounds, and signs a proof's links. It loses its exceptions for a resting leader, a validator that is left behind, and a padded proof. | on test chains |
+| 130 | [The default core stays, and the next one is a preview](130-the-default-core-stays.md) | The next core did not pass its gate, so real chains keep the released core and its standbys. The next core, last mended at `1189ee40`, stays as a preview for test chains. | in force |
 | 021 | [How many anchors, and which](021-anchor-schedule.md) | Each round has four anchors, drawn from the best placed third of the validators. | superseded by [047](047-lineups.md) |
 | 023 | [The first second of a fault](023-the-first-second-of-a-fault.md) | Validators shun peers that make them fetch, to shorten the first second of a fault. | superseded by [038](038-doubts.md) |
 | 044 | [A bench of anchors, and one deadline](044-the-bench.md) | A small bench of anchors keeps its seats until they fail, and a round has one deadline. | superseded by [047](047-lineups.md) |

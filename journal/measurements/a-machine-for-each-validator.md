@@ -2,7 +2,7 @@
 
 ## The problem
 At `68054f5` a region that went dark cost 2.6 s, and liars could halt the chain. We then changed [routing](../decisions/076-quiet-validators.md), [the leaders](../decisions/078-complaints.md), [the rate limiter](../decisions/075-one-rate-limiter.md) and
-[what a vertex may cite](../decisions/077-bounded-history.md), and judged each in the simulator. This page says what 158 real machines made of it. [Performance](../../docs/performance.md) has our 21 runs, with their commits and commands.
+[what a vertex may cite](../decisions/077-bounded-history.md), and judged each in the simulator. This page says what 158 real machines made of it. [Performance](figures-before-protocol-10.md) has our 21 runs, with their commits and commands.
 
 | Cycle p99, ms | `68054f5`, by a review | Now, each seed | Target |
 | --- | ---: | --- | ---: |
@@ -40,7 +40,7 @@ it carries 1% to 5% of the load twice.
 | `39e42fe` | 871, 846, 862 | 3,563, 4,163, 6,801 |
 | With the limit | 902, 837, 787 | 6,156, 7,168, 6,897 |
 
-The command is that of [the comparison on one machine](../../docs/performance.md).
+The command is that of [the comparison on one machine](figures-before-protocol-10.md).
 
 ## The review's runs of 68054f5
 These figures are not our own. The machines and the network were as ours, and each row is one run.

@@ -1,7 +1,7 @@
 # Runs of the first design
 
 *These runs are of the first design, up to `4b490fc`, in which vertices carried the batches and links were TCP. Their network lost
-no packets, [which flattered it](../decisions/042-parcels.md). [Performance](../../docs/performance.md) has today's figures.*
+no packets, [which flattered it](../decisions/042-parcels.md). [Performance](figures-before-protocol-10.md) has today's figures.*
 
 The wait is a cycle's: from when it was due until its venue has verified its last receipt. Unless a
 table says otherwise there are 150 validators, 20,000,000 accounts, 40,000 tx/s and the `world`
@@ -16,7 +16,7 @@ target/release/tidewater-lab generate standard w --seed 41    # or crash, liars,
 target/release/tidewater-lab run w --out o
 ```
 
-The runs are kept in [`runs.jsonl`](../../docs/figures/runs.jsonl), from which `scripts/performance_figures.py` makes most of the
+The runs are kept in [`runs.jsonl`](figures/runs.jsonl), from which `scripts/performance_figures.py` makes most of the
 tables and all the plots. The committed rate differs from the offered one by the cycles that straddle
 the ends of the timed part: the largest venue's is 1.3% of a run. The figures are our own.
 

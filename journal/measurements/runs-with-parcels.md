@@ -1,7 +1,7 @@
 # Runs with parcels, before bounded history
 
 *These runs are of the second design, from `858d2e9` to `f155741`. Batches travelled in parcels and links were UDP, but liars could still
-halt the chain with a hidden history. [Performance](../../docs/performance.md) has today's figures.*
+halt the chain with a hidden history. [Performance](figures-before-protocol-10.md) has today's figures.*
 
 The wait is a cycle's: from when it was due until its venue has verified its last receipt. Unless a
 table says otherwise there are 150 validators, 20,000,000 accounts, 40,000 tx/s and the `world`
@@ -16,7 +16,7 @@ target/release/tidewater-lab generate standard w --seed 41    # or crash, liars,
 target/release/tidewater-lab run w --out o
 ```
 
-The runs are kept in [`runs.jsonl`](../../docs/figures/runs.jsonl), from which `scripts/performance_figures.py` makes most of the
+The runs are kept in [`runs.jsonl`](figures/runs.jsonl), from which `scripts/performance_figures.py` makes most of the
 tables. The committed rate differs from the offered one by the cycles that straddle
 the ends of the timed part: the largest venue's is 1.3% of a run. The earlier runs on real machines, and those of `858d2e9`, are not in that file.
 

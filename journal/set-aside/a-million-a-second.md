@@ -5,7 +5,7 @@ No run of 150 validators had used parallel execution, or more than 400,000 trans
 largest venue's burst. Its cycle is three seconds of a fifth of the load: 7 MB at 400,000, and 17 MB at a million. It is also one cycle in 70, so it alone sets the p99.
 
 **A million a second now holds for a minute, but only with four settings changed, and at a p99 of 1.9 s where the target is 1.5. With the defaults the chain fell into a slow state and stayed there.**
-[Performance](../../docs/performance.md) sets each target beside its figure.
+[Performance](../measurements/figures-before-protocol-10.md) sets each target beside its figure.
 
 All figures are our own, from one run each on rented virtual machines whose processors differ by up to a factor of two. Their packets were of 1,500 bytes, and went through
 tunnels that took up to two thirds of a core. *Across the world* means eight sites with the round trips of `world`, 4 ms of jitter and 0.1% loss. Times are in ms. Two builds were run, each just before a rebase:
