@@ -57,3 +57,27 @@ A cell is the serial reference's `execute_ns + root_ns` over the parallel execut
 
 **On `short-maker` the median gain has halved,** from 3.17 to 1.56, and the loss is in execution rather than in the root. On `standard` it fell from 3.32 to 2.81, which is below the release's range,
 and on `capped` from 3.03 to 2.98. Parallel execution alone is slower in all nine pairs. These runs do not show why.
+
+## Against the baseline
+
+A fresh machine of the same kind ran the baseline, `c597a70`, in turn with `b2e4a788`, which adds to `cc7b2064` only a mend for private chains. The baseline has no `internet`, so both ran on `world`, which loses no packets.
+
+```sh
+target/release/tidewater-lab generate standard w --network world --seconds 36 --seed S
+timeout 150 target/release/tidewater-lab run w --out o
+```
+
+Every run passed, with no violation and no unanswered line. In each, the cores waited for the host's for under half a second.
+
+| Seed | Commit | Cycle p50 | p99 | Longest | CPU, µs/tx | Peak MB |
+| --- | --- | ---: | ---: | ---: | ---: | ---: |
+| 9101 | `c597a70` | 814 | 1,040 | 1,112 | 4.443 | 429 |
+| 9101 | `b2e4a788` | 775 | 1,142 | 1,243 | 3.719 | 504 |
+| 9102 | `c597a70` | 799 | 1,046 | 1,267 | 4.401 | 430 |
+| 9102 | `b2e4a788` | 766 | 955 | 1,040 | 3.681 | 503 |
+| 9103 | `c597a70` | 771 | 989 | 1,055 | 4.488 | 429 |
+| 9103 | `b2e4a788` | 761 | 950 | 1,007 | 3.839 | 504 |
+
+The median p99 fell from 1,040 to 955, but **the worst p99 of the six is protocol 10's.** In the median, CPU for a transaction fell by 16%, and **peak memory rose by 17%.**
+
+Every run on this page is from before `781a5008`, which assures each venue a part of the queue.
