@@ -16,6 +16,14 @@ Later commits changed private chains, clients' messages and files, and a full qu
 | `crash` | 9201 | passed | 39,498 | 964 | 1,166 | 1,315 | 0 | 4.33 | 438 | 1,896 |
 | `spoil` | 9201 | passed | 37,959 | 2,178 | 3,833 | 4,317 | 0 | 5.91 | 444 | 5,295 |
 | `all-liars-p` | 9201 | passed | 39,482 | 1,005 | 2,161 | 2,481 | 0 | 8.797 | 470 | 7,071 |
+| `crash-p` | 9201 | passed | 39,616 | 999 | 2,200 | 2,339 | 0 | 6.158 | 468 | 3,531 |
+| `all-liars` | 9201 | passed | 39,424 | 1,027 | 1,784 | 2,090 | 0 | 7.216 | 455 | 6,206 |
+| `standard` | 9202 | passed | 39,587 | 669 | 772 | 792 | 0 | 5.109 | 437 | 1,677 |
+| `dark-regions` | 9201 | passed | 39,406 | 1,067 | 1,594 | 1,695 | 0 | 3.511 | 440 | 1,433 |
+| `dark-regions-p` | 9201 | passed | 39,357 | 1,194 | 2,529 | 2,786 | 0 | 4.915 | 466 | 2,886 |
+| `standard` | 9203 | passed | 40,390 | 676 | 771 | 784 | 0 | 4.963 | 436 | 1,670 |
+| `epochs` | 9201 | passed | 39,742 | 783 | 1,771 | 2,287 | 0 | 3.914 | 472 | 2,186 |
+| `national` | 9201 | passed | 202,508 | 739 | 1,033 | 1,310 | 0 | 1.908 | 2,954 | 6,285 |
 
 ## The answer
 For the default core, the difference is the machine's: with its own CPUs it takes 0.78 s, as [it did before the release's third sync](figures-before-protocol-10.md).
