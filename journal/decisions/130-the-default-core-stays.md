@@ -10,7 +10,7 @@ We would switch only if the next core was better overall, passed 10,000 fresh se
 
 | | Result |
 | --- | --- |
-| Better overall | [Quicker among liars, and slower with all well](../measurements/protocol-10-on-many-machines.md) |
+| Better overall | Not shown. It was quicker among liars on one machine. With a machine for each validator, and the other two previews, [it was slower in all four workloads](../measurements/protocol-10-on-many-machines.md). |
 | Seeds | Not passed. About one in 2,500 [waits beyond its bound](../bugs/ordering/a-lying-leader-outlasts-the-bound.md), and three tries at a mend each cost more elsewhere. The full sweep was never run. |
 | An attack | Not passed. Each of three found new faults, and some of those came from mends. [The last mends](128-mending-the-third-attack.md) have met no attacker. |
 

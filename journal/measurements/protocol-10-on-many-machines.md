@@ -7,7 +7,7 @@ The smallest cluster that answers this has 150 machines for validators, and one 
 
 ## The runs
 These are all the runs, of `00e8ccd7`, by [the manual's method](../../docs/performance.md). A name that ends in `-p` had the previews `core`, `parcels` and `pipeline`.
-Later commits changed private chains, clients' messages and files, and a full queue.
+Later commits changed private chains, clients and a full queue.
 
 | Workload | Seed | Result | Committed, tx/s | p50 | p99 | Longest | Unanswered | CPU, µs/tx | Peak MB | Sent, kB/s |
 | --- | --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
@@ -30,3 +30,7 @@ For the default core, the difference is the machine's: with its own CPUs it take
 
 **A wrong guess.** We expected the three previews to beat that, since a sketch had given 0.69 s. With all well they are slower, and send nearly three times as much.
 We made no profile there, and did not run `core` or `parcels` alone, so we do not know which part costs it. No run chose a lying leader, which the lab can do only on one machine.
+
+The previews were slower in every row with faults too. Under `crash` and `dark-regions` their leader changed once. The two `all-liars` are different sets of liars.
+`national` is `standard` with `--accounts 250000000 --venues 900 --rate 200000 --seconds 30`, since a limit of 20,000 descriptors ruled out 2,000 venues.
+`epochs` ran for 70 s with the preview `core`, and its 49 newcomers shared machines. The cuts of `dark-regions` were the lab's imitation.
