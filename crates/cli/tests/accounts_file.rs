@@ -283,7 +283,7 @@ fn a_mistake_in_the_file_is_named() {
         ("2,0,0,1000", "5,0,0,1000", "line 4"),
         ("1000", "10.00", "line 4: `balance`"),
         ("1000", "-1", "line 4: `balance`"),
-        ("1000,,", "1000", "line: 4"),
+        ("1000,,", "1000", "line 4: it has 4 cells"),
         ("15,2", "15,1", "account 0 has a funder"),
         ("3,0,1", "3,0,2", "account 3 names an unknown venue"),
     ];

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, BufWriter, Read, Write};
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
@@ -151,6 +151,8 @@ pub struct Accounts {
     reader: csv::Reader<Hashed>,
     /// Where each of [`COLUMNS`] is, if it is there.
     places: [Option<usize>; COLUMNS.len()],
+    /// How many cells each line has. Any after the named ones must be empty.
+    width: usize,
     line: StringRecord,
     /// One more than the number of the last account.
     count: u32,
@@ -160,7 +162,7 @@ pub struct Accounts {
     pub(crate) venues: BTreeMap<VenueId, VenueState>,
 }
 
-struct Hashed(File, blake3::Hasher);
+struct Hashed(BufReader<File>, blake3::Hasher);
 
 impl Read for Hashed {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
@@ -191,22 +193,39 @@ impl Accounts {
         has_gaps: bool,
     ) -> Result<Self, FileError> {
         let file = File::open(path).map_err(|error| ACCOUNTS.error(path, error))?;
+        let mut file = BufReader::new(file);
+        let start = file.fill_buf().map_err(|error| ACCOUNTS.error(path, error))?;
+        if start.contains(&0) {
+            return Err(ACCOUNTS.error(path, "it is not UTF-8 text; save it as CSV in UTF-8"));
+        }
+        // An opening is the program's own, and begins with a comment.
+        let delimiter = start.iter().find(|byte| !has_gaps && b",;\t".contains(byte));
         let mut reader = csv::ReaderBuilder::new()
             .buffer_capacity(1 << 20)
             .comment(has_gaps.then_some(b'#'))
+            .delimiter(delimiter.copied().unwrap_or(b','))
+            .flexible(true)
             .from_reader(Hashed(file, blake3::Hasher::new()));
         let heading = reader.headers().map_err(|error| ACCOUNTS.error(path, error))?;
-        let places = COLUMNS.map(|column| heading.iter().position(|name| name == column));
-        if places[..REQUIRED_COLUMNS].contains(&None)
-            || !places.into_iter().flatten().eq(0..heading.len())
-        {
+        let places = find_columns(heading).map_err(|why| {
             let (required, optional) = COLUMNS.split_at(REQUIRED_COLUMNS);
             let (required, optional) = (required.join(","), optional.join(","));
-            let problem = format!("the heading must be `{required}`, and then any of `{optional}`");
-            return Err(ACCOUNTS.error(path, problem).at_line(1));
-        }
+            let rule = format!("the heading must be `{required}`, and then any of `{optional}`");
+            ACCOUNTS.error(path, format!("{why}; {rule}")).at_line(1)
+        })?;
+        let width = heading.len();
         let (line, venues) = Default::default();
-        Ok(Self { path: path.into(), expected, reader, places, line, count: 0, has_gaps, venues })
+        Ok(Self {
+            path: path.into(),
+            expected,
+            reader,
+            places,
+            width,
+            line,
+            count: 0,
+            has_gaps,
+            venues,
+        })
     }
 
     fn found(&self) -> AccountsFile {
@@ -231,8 +250,15 @@ impl Accounts {
         }
     }
 
-    /// The account on this line, unless the line is about a venue.
+    /// The account on this line, unless the line is blank or about a venue.
     fn take_line(&mut self) -> Result<Option<(Profile, u64)>, String> {
+        let (found, named) = (self.line.len(), self.places.iter().flatten().count());
+        let is_blank_after = |count| self.line.iter().skip(count).all(|it| it.trim().is_empty());
+        if is_blank_after(0) {
+            return Ok(None);
+        } else if found != self.width || !is_blank_after(named) {
+            return Err(format!("it has {found} cells, and the heading names {named}"));
+        }
         let cells = self.cells();
         let [_, _, venue, .., used, open] = cells;
         if used.1.is_empty() && open.1.is_empty() {
@@ -259,7 +285,9 @@ impl Accounts {
     }
 
     fn cells(&self) -> [Cell<'_>; COLUMNS.len()] {
-        std::array::from_fn(|at| Cell(COLUMNS[at], self.places[at].map_or("", |at| &self.line[at])))
+        std::array::from_fn(|at| {
+            Cell(COLUMNS[at], self.places[at].map_or("", |at| self.line[at].trim_ascii()))
+        })
     }
 
     fn check_digest(&self) -> Result<(), FileError> {
@@ -294,6 +322,22 @@ impl Accounts {
             metering,
         };
         Ok((profile, balance.number()?))
+    }
+}
+
+/// Where each of [`COLUMNS`] is. An unknown one is refused: it may be a misspelt `restriction`.
+fn find_columns(heading: &StringRecord) -> Result<[Option<usize>; COLUMNS.len()], String> {
+    let mut names = Vec::from_iter(heading.iter().map(|name| name.trim().to_lowercase()));
+    while names.pop_if(|name| name.is_empty()).is_some() {}
+    let places = COLUMNS.map(|column| names.iter().position(|name| name == column));
+    if let Some(missing) = places[..REQUIRED_COLUMNS].iter().position(Option::is_none) {
+        Err(format!("there is no column `{}`", COLUMNS[missing]))
+    } else if let Some(unknown) = names.iter().find(|name| !COLUMNS.contains(&name.as_str())) {
+        Err(format!("the column {unknown:?} is unknown"))
+    } else if !places.into_iter().flatten().eq(0..names.len()) {
+        Err("a column is out of order, or comes twice".into())
+    } else {
+        Ok(places)
     }
 }
 
@@ -353,5 +397,50 @@ impl Cell<'_> {
     fn pledge(self) -> Option<Pledge> {
         let (venue, until) = self.1.strip_prefix("pledged ")?.split_once(' ')?;
         Some(Pledge { venue: VenueId(venue.parse().ok()?), until: Timestamp(until.parse().ok()?) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FILE: &str = "account,asset,venue,balance\n0,1,2,1500\n1,0,3,7\n";
+
+    fn read(bytes: impl AsRef<[u8]>) -> Result<Vec<(AssetId, VenueId, u64)>, String> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, bytes).unwrap();
+        let brief = |(profile, balance): (Profile, _)| (profile.asset, profile.venue, balance);
+        (Accounts::open(file.path(), None).and_then(|all| all.map(|one| one.map(brief)).collect()))
+            .map_err(|why| why.to_string())
+    }
+
+    #[test]
+    fn accounts_read_alike_however_a_spreadsheet_saved_them() {
+        for saved in [
+            format!("\u{feff}{FILE},,,\n").replace(',', ";").replace('\n', "\r\n"),
+            FILE.replace(',', "\t"),
+            FILE.to_uppercase().replace(',', ", "),
+            FILE.replace('\n', ",\n"),
+            FILE.replace('\n', "\n  \n"),
+        ] {
+            let accounts = vec![(AssetId(1), VenueId(2), 1500), (AssetId(0), VenueId(3), 7)];
+            assert_eq!(read(&saved), Ok(accounts), "{saved:?}");
+        }
+    }
+
+    #[test]
+    fn what_could_be_misread_is_refused_with_its_cause() {
+        for (wrong, cause) in [
+            (FILE.replace("1500", "1,500"), "line 2: it has 5 cells"),
+            (FILE.replace('\n', ",\n").replace("1500,", "1,500"), "line 2: it has 5 cells"),
+            (FILE.replace("balance", "balance,funder").replace("1500", "1,500,"), "has 6 cells"),
+            (FILE.replace("balance", "balance,restricton"), "\"restricton\" is unknown"),
+            (FILE.replace("balance", "amount"), "no column `balance`"),
+            (FILE.replace("asset,venue", "venue,asset"), "out of order"),
+        ] {
+            assert!(read(&wrong).unwrap_err().contains(cause), "{wrong:?}");
+        }
+        let wide = Vec::from_iter(FILE.encode_utf16().flat_map(u16::to_le_bytes));
+        assert!(read(wide).unwrap_err().contains("UTF-8"));
     }
 }

@@ -269,4 +269,12 @@ mod tests {
         let unset: NodeConfig = toml::from_str("").unwrap();
         assert_eq!(unset.execution_threads, threads_for(cores()));
     }
+
+    #[test]
+    fn an_empty_file_is_not_taken_for_a_validator_that_prunes() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        assert!(NodeConfig::load(file.path()).is_err_and(|why| why.to_string().contains("empty")));
+        std::fs::write(&file, "archive = false").unwrap();
+        assert!(NodeConfig::load(file.path()).is_ok());
+    }
 }

@@ -37,6 +37,11 @@ impl OldConfig {
 
     fn load_without(path: &Path, keys: &[&'static str]) -> Result<Self, FileError> {
         let (mut text, mut retired) = (CONFIG.read(path)?, Vec::new());
+        if text.trim_start_matches('\u{feff}').trim().is_empty() {
+            let problem = "it is empty, as when a template has failed, and the defaults would prune \
+                           an archive. If you do want them all, write `archive = false`";
+            return Err(CONFIG.error(path, problem));
+        }
         for &key in keys {
             let Some((rest, offset)) = without(&text, key).zip(locate(&text, key)) else {
                 continue;

@@ -11,12 +11,13 @@ draft lives for the library's default of 10 s, and each side withdraws once the 
 """
 
 import asyncio
-import csv
 import secrets
 import time
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+
+from sheet import read_rows
 
 from tidewater import (
     Draft,
@@ -50,18 +51,17 @@ class Deal:
 
 def read_deals(path: Path, days_first_id: int) -> list[Deal]:
     deals = []
-    with path.open(newline="") as file:
-        for row in csv.DictReader(file):
-            ref, deal = row.pop("ref"), {column: int(value) for column, value in row.items()}
-            bonds, cash = deal["quantity"], deal["quantity"] * deal["price"]
-            postings = [
-                (deal["buyer_cash"], -cash),
-                (deal["seller_cash"], cash),
-                (deal["seller_bonds"], -bonds),
-                (deal["buyer_bonds"], bonds),
-            ]
-            buyer_id, seller_id = days_first_id + deal["buyer_number"], days_first_id + deal["seller_number"]
-            deals.append(Deal(deal["buyer"], buyer_id, deal["seller"], seller_id, Settle(postings, ref=ref)))
+    for deal in read_rows(path):
+        ref = deal.text("ref")
+        bonds, cash = deal["quantity"], deal["quantity"] * deal["price"]
+        postings = [
+            (deal["buyer_cash"], -cash),
+            (deal["seller_cash"], cash),
+            (deal["seller_bonds"], -bonds),
+            (deal["buyer_bonds"], bonds),
+        ]
+        buyer_id, seller_id = days_first_id + deal["buyer_number"], days_first_id + deal["seller_number"]
+        deals.append(Deal(deal["buyer"], buyer_id, deal["seller"], seller_id, Settle(postings, ref=ref)))
     return deals
 
 

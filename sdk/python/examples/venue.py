@@ -12,7 +12,6 @@ With `--deals` it first settles its deals with other venues, which run this same
 
 import argparse
 import asyncio
-import csv
 import sys
 from collections import defaultdict
 from dataclasses import dataclass
@@ -20,6 +19,7 @@ from datetime import date
 from pathlib import Path
 
 from deals import Deal, read_deals, settle_deal
+from sheet import SheetError, read_rows
 
 from tidewater import AccountsRead, Client, Failed, Genesis, Key, Netting, Settle, TidewaterError, Venue
 
@@ -45,15 +45,13 @@ class Cycle:
 
 
 def read_trades(path: Path) -> dict[int, list[Settle]]:
-    """Each half hour's trades. A trade's reference is its line."""
+    """Each half hour's trades. A trade's reference is its line, not counting blank ones."""
     cycles = defaultdict(list)
-    with path.open(newline="", encoding="utf-8-sig") as file:
-        for line, row in enumerate(csv.DictReader(file), start=2):
-            trade = {column: int(value) for column, value in row.items()}
-            bonds, cash = trade["quantity"], trade["quantity"] * trade["price"]
-            legs = {"buyer_cash": -cash, "seller_cash": cash, "seller_bonds": -bonds, "buyer_bonds": bonds}
-            postings = [(trade[column], delta) for column, delta in legs.items()]
-            cycles[trade["second"] // CYCLE_S].append(Settle(postings, ref=f"T-{line}"))
+    for number, trade in enumerate(read_rows(path), start=2):
+        bonds, cash = trade["quantity"], trade["quantity"] * trade["price"]
+        legs = {"buyer_cash": -cash, "seller_cash": cash, "seller_bonds": -bonds, "buyer_bonds": bonds}
+        postings = [(trade[column], delta) for column, delta in legs.items()]
+        cycles[trade["second"] // CYCLE_S].append(Settle(postings, ref=f"T-{number}"))
     return dict(sorted(cycles.items()))
 
 
@@ -162,5 +160,5 @@ async def main() -> None:
 if __name__ == "__main__":
     try:
         asyncio.run(main())
-    except (BooksError, OSError, TidewaterError) as error:
+    except (BooksError, OSError, SheetError, TidewaterError) as error:
         sys.exit(f"error: {error}")

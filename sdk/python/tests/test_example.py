@@ -124,3 +124,20 @@ async def test_a_short_member_holds_up_only_its_own_trade_which_settles_once_it_
         due = {**gross_changes(), 50: -OPENING_BALANCE, 51: OPENING_BALANCE + 9}
         read = await client.accounts([*due, 10**9])
     assert {number: one.balance - OPENING_BALANCE for number, one in read.accounts.items()} == due
+
+
+def test_a_spreadsheets_trades_are_the_same_day_and_a_bad_cell_is_named(
+    network: Network, tmp_path: Path
+) -> None:
+    def run(text: str) -> subprocess.CompletedProcess[str]:
+        (tmp_path / "trades.csv").write_text(text)
+        words = command(network, network.genesis_file)
+        words[2] = tmp_path / "trades.csv"
+        return subprocess.run(words, capture_output=True, text=True)
+
+    lines = (EXAMPLES / "trades.csv").read_text().splitlines()[:3]
+    assert run("\n".join(lines)).returncode == 0
+    # Any other trades would be refused under the same ids.
+    saved = "".join(f"{line.upper().replace(',', '; ')};note\r\n" for line in lines)
+    assert "2 of 2 trades" in run(f"\ufeff{saved};;;;;;;\r\n").stdout
+    assert run("\n".join(lines) + ".5").stderr.startswith("error: line 3 of")

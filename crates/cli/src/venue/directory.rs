@@ -82,6 +82,7 @@ impl Directory {
         let mut reader = csv::ReaderBuilder::new()
             .delimiter(delimiter)
             .trim(csv::Trim::All)
+            .flexible(true)
             .from_reader(text.as_bytes());
         let heading = reader.headers().map_err(|why| why.to_string())?;
         let heading = csv::StringRecord::from_iter(heading.iter().map(str::to_lowercase));
@@ -92,6 +93,10 @@ impl Directory {
         for (number, record) in (2..).zip(reader.records()) {
             let record = record.map_err(|why| why.to_string())?;
             if !record.as_slice().is_empty() {
+                let (found, named) = (record.len(), heading.len());
+                if found != named {
+                    return Err(format!("row {number} has {found} cells, and the first {named}"));
+                }
                 let row = record.deserialize(Some(&heading)).map_err(|why| why.to_string())?;
                 directory.add(row).map_err(|why| format!("row {number}: {why}"))?;
             }
@@ -345,7 +350,7 @@ mod tests {
             marked.replace('\n', "\r\n").replace(',', ";").into(),
             marked.replace(',', "\t").encode_utf16().flat_map(u16::to_le_bytes).collect(),
             FILE.replace("account,id", "Account, ID ").into(),
-            format!("{FILE},,,\n\n").into(),
+            format!("{FILE},,,\n  \n\n").into(),
         ];
         for bytes in saved {
             assert_eq!(Directory::parse(&bytes).unwrap().names, clean.names);
