@@ -17,7 +17,15 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 use crate::Error;
 
 /// The settings that the library's parser does not know, or knows only some values of.
-const OURS: [&str; 5] = ["sslmode", "sslrootcert", "sslcert", "sslkey", "call_timeout"];
+const OURS: [&str; 7] = [
+    "gssencmode",
+    "client_encoding",
+    "sslmode",
+    "sslrootcert",
+    "sslcert",
+    "sslkey",
+    "call_timeout",
+];
 const DEFAULT_CALL_TIMEOUT_S: u64 = 60;
 
 pub(super) struct Target {
@@ -43,6 +51,10 @@ impl Target {
         let setting = |name: &str| {
             ours.get(name).cloned().or_else(|| variable(&format!("PG{}", name.to_uppercase())))
         };
+        // The library has no Kerberos. It always speaks UTF-8, so `client_encoding` is ignored.
+        if ours.get("gssencmode").is_some_and(|mode| mode != "disable" && mode != "prefer") {
+            return Err(invalid("gssencmode"));
+        }
         let wants_tls = match setting("sslmode").as_deref() {
             Some("disable") => false,
             // PostgreSQL's own default would let anyone on the path turn TLS off.
@@ -176,6 +188,8 @@ mod tests {
         assert!(!wants("postgresql://db.example/books?sslmode=disable"));
         assert!(wants("postgresql://localhost/books?hostaddr=192.0.2.1"));
         assert!(!wants("postgresql://localhost/books"));
+        assert!(wants("postgresql://db.example/books?gssencmode=disable&client_encoding=utf8"));
+        assert!(Target::parse("host=localhost gssencmode=require", |_| None).is_err());
         assert!(!wants("postgresql:///books?host=/run/postgresql"));
     }
 

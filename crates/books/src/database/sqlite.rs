@@ -5,6 +5,7 @@ use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE;
 use rusqlite::types::{Assign, ValueRef};
 use rusqlite::{Connection, OpenFlags, ToSql, params_from_iter};
 
@@ -24,7 +25,7 @@ const ROWS_AT_ONCE: usize = 64;
 
 pub(super) struct Sqlite {
     connection: Connection,
-    _lock: Option<File>,
+    writers_lock: Option<File>,
 }
 
 impl Sqlite {
@@ -32,7 +33,7 @@ impl Sqlite {
         if access == Access::Read && !path.exists() {
             return Err(Error::Missing);
         }
-        let _lock = (access == Access::Write).then(|| lock(path)).transpose()?;
+        let writers_lock = (access == Access::Write).then(|| lock(path)).transpose()?;
         let connection = match access {
             Access::Read => Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?,
             Access::Write => Connection::open(path)?,
@@ -40,8 +41,21 @@ impl Sqlite {
         connection.busy_timeout(LOCK_PATIENCE)?;
         if access == Access::Write {
             connection.execute_batch(WRITER_SETTINGS)?;
+            // This keeps the log's files, which a user who may only read needs and cannot make.
+            connection.set_db_config(SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
         }
-        Ok(Self { connection, _lock })
+        Ok(Self { connection, writers_lock })
+    }
+}
+
+impl Drop for Sqlite {
+    /// A writer empties the log into the main file, unless someone is reading.
+    fn drop(&mut self) {
+        if self.writers_lock.is_some() {
+            _ = self.connection.execute_batch("ROLLBACK");
+            _ = self.connection.busy_timeout(Duration::ZERO);
+            _ = self.connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)");
+        }
     }
 }
 
@@ -111,6 +125,27 @@ impl ToSql for Value {
             Self::Null => parameter.assign_null(),
             Self::Integer(number) => parameter.assign_int(*number),
             Self::Text(text) => parameter.assign_transient_text(text),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn closed_books_are_whole_in_one_file_and_can_be_read_without_making_another() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, copy) = (folder.path().join("books.db"), folder.path().join("copy.db"));
+        let writer = Sqlite::open(&path, Access::Write).unwrap();
+        let work = "CREATE TABLE t AS SELECT 7 AS n; BEGIN; INSERT INTO t VALUES (1)";
+        writer.connection.execute_batch(work).unwrap();
+        drop(writer);
+        std::fs::copy(&path, &copy).unwrap();
+        let unable_to_write = format!("file:{}?mode=ro&readonly_shm=1", path.display());
+        for place in [unable_to_write.into(), copy] {
+            let reader = Connection::open(place).unwrap();
+            assert_eq!(reader.query_one("SELECT sum(n) FROM t", [], |row| row.get(0)), Ok(7));
         }
     }
 }
