@@ -10,6 +10,7 @@ use std::sync::Arc;
 use rcgen::{
     Certificate, CertificateParams, DistinguishedName, DnType, KeyPair, PKCS_ED25519, SanType,
 };
+use rustls::AlertDescription::{NoApplicationProtocol, ProtocolVersion};
 use rustls::pki_types::TrustAnchor;
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, RootCertStore, SignatureScheme};
@@ -24,6 +25,8 @@ const KEY_PREFIX: &[u8] = b"\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const IMPOSTOR: &str = "its certificate is not by that validator's key in the genesis, so nothing \
                         was sent. A proxy must pass TCP through, and not end TLS. If the validator \
                         has moved, run `tidewater genesis update`";
+const NO_VALIDATOR: &str = "what answers there lacks TLS 1.3 or HTTP/2, so it is no validator. A \
+                            proxy must pass TCP through, and not end TLS";
 
 /// Shakes hands over `socket` with a validator of `chain`, as `identity` or as a stranger.
 pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(
@@ -37,6 +40,9 @@ pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(
     connector.connect(name, socket).await.map_err(|error| {
         match error.get_ref().and_then(|cause| cause.downcast_ref()) {
             Some(rustls::Error::InvalidCertificate(_)) => io::Error::other(IMPOSTOR),
+            Some(rustls::Error::AlertReceived(NoApplicationProtocol | ProtocolVersion)) => {
+                io::Error::other(format!("{NO_VALIDATOR} ({error})"))
+            }
             _ => error,
         }
     })
