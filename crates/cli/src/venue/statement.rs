@@ -87,8 +87,9 @@ fn is_first(epoch: &Epoch) -> bool {
 
 pub fn run(options: &Options) -> ExitCode {
     let ending = options.genesis.load().and_then(|chain| {
-        let venue = known_venue(&chain, options.venue)?;
+        // A later venue's key brings the hand-over that admitted it.
         let identity = options.caller.identity(&chain)?;
+        let venue = known_venue(&chain, options.venue)?;
         with_client(chain, identity, async |client| print_all(options, client, venue).await)
     });
     options.format.finish(ending)

@@ -194,7 +194,10 @@ impl Venue {
             let is_never = taker.is_withdrawal();
             return Ok(if is_never { taker.supersedes(&taker.batch) } else { taker.paid() });
         }
-        let mut batch = self.assemble(id, &recorded, drafts)?;
+        let mut batch = match self.assemble(id, &recorded, drafts) {
+            Ok(batch) => batch,
+            Err(error) => return self.paid_by_earlier_keys(id, drafts).await?.ok_or(error),
+        };
         let trade = Vec::from_iter(batch.instructions());
         // The wait may be long, so it is out of turn: another call may bring the signatures.
         while recorded.takers.is_empty() {
@@ -222,6 +225,26 @@ impl Venue {
         }
         let taker = self.end(id, &trade, &recorded).await?;
         Ok(if taker.is_withdrawal() { taker.supersedes(&batch) } else { taker.paid() })
+    }
+
+    /// A draft stops verifying when a signer's key is replaced, but its trade may have been paid.
+    async fn paid_by_earlier_keys(
+        &self,
+        id: u64,
+        drafts: &[Draft],
+    ) -> Result<Option<Settled>, Error> {
+        let chain = self.client().chain();
+        if chain.hand_overs().is_empty() || drafts.iter().all(|it| it.verify(chain).is_ok()) {
+            return Ok(None);
+        }
+        let is_theirs = |paid: &Settled| {
+            drafts.iter().map(Draft::batch).all(|given| {
+                given.terms().venue == paid.batch.terms().venue
+                    && given.numbers() == paid.batch.numbers()
+                    && given.instructions().eq(paid.batch.instructions())
+            })
+        };
+        Ok(self.paid(id).await?.batches.into_iter().find(is_theirs))
     }
 
     /// The draft to conclude, with every signature that is here.

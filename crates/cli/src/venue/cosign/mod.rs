@@ -206,9 +206,11 @@ pub fn parse_cosigner(text: &str) -> Result<(VenueId, u64), Failure> {
 
 fn review(options: &ReviewOptions) -> Result<Review, Failure> {
     let chain = options.genesis.load()?;
+    let draft = read(&options.draft)?;
+    // This follows its hand-overs, which may have admitted the reader. The review judges it.
+    _ = draft.verify(&chain);
     let reader = known_venue(&chain, options.venue)?;
-    let mut review =
-        Review::new(&read(&options.draft)?, chain.clone(), reader).map_err(Error::from)?;
+    let mut review = Review::new(&draft, chain.clone(), reader).map_err(Error::from)?;
     if let Some(path) = &options.accounts {
         let unnamed = || {
             Failure::new(
