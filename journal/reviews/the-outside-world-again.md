@@ -2,7 +2,7 @@
 
 The scripts of [two](findings/outside.md) [reviews](findings/user.md) of `a7e4c72` were run again, unchanged, once each, on loopback. So were that release's documents.
 
-**The late mends are not in the programs.** They missed the freeze, and are in [a patch](../set-aside/late-mends-to-the-clients.patch) against 480ba956.
+The table gives what was found. **Each late mend is now in the programs.** [Their patch](../set-aside/late-mends-to-the-clients.patch) also has a trial in the gateway, which is not.
 
 | Case | Result |
 | --- | --- |
