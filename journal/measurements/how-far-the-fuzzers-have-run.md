@@ -1,6 +1,7 @@
 # How far the fuzzers have run
 
-`fuzz/` has a target for every decoder of bytes from a peer, a venue or the disk. Each starts from
+`fuzz/` has targets for most decoders of bytes from a peer, a venue or the disk.
+[Several newer ones have none](../reviews/trying-to-starve-a-venue.md#fuzzing), and 17 targets have no recorded run on protocol 10. Each starts from
 valid inputs, and fails on a panic or an arithmetic overflow. Each decoder also fails if it takes
 more memory than four times its input and a fixed allowance, or 100 times for JSON and for a
 program's own files. `.ci/run` checks that they compile.

@@ -64,7 +64,7 @@ A review of `34ef07c` listed every fault that the documents and this journal the
 | S5 | A flood keeps a venue's new connections out | [**Open**](../bugs/api/S5-floods-from-many-addresses.md), and partly mended |
 | S6 | A mandate with no meter has no cap | No bug: that is what it means, and a meter gives it one |
 | S7 | Unreviewed curve arithmetic is linked into the program | No bug. It is still linked, and only a test chain may use it. |
-| S8 | The newer decoders were never fuzzed, and the container never built | [Every decoder has been fuzzed](../../docs/testing.md), and none failed. **The container has still not been built,** since we have had no engine for it. |
+| S8 | The newer decoders were never fuzzed, and the container never built | [The decoders of that time were fuzzed](../../docs/testing.md), and none failed. [Several later ones have no target](trying-to-starve-a-venue.md#fuzzing). **The container has still not been built,** since we have had no engine for it. |
 
 ## The fault tests that were weakened
 
