@@ -7,7 +7,7 @@ Someone who wrote none of Tidewater's code ran the default chain as real process
 One other run failed, also with more than `f` old images: [finding 1](#the-findings). With at most `f` faults, no run undid a receipt or paid twice.
 "Kept" means only that these runs did not break it. [Known issues](../../docs/known-issues.md) break some of those in other tests.
 
-**Most runs were at `00e8ccd7`, before the last three mends,** which concern the queue and private chains. Nine were at `72036560`, after them, and one of those had 150 validators. No later change was in any run.
+**Most runs were at `00e8ccd7`, before three mends,** which concern the queue and private chains. Nine were at `72036560`, after them, and one of those had 150 validators. **Four later changes to the clients, from `17bf4a25` to `cdff7c6e`, were in no run.**
 The programs were release builds, and the Python package was CI's build at `00e8ccd7`. The runs shared 32 cores, at loads of up to about 160, so **no time here is a benchmark.**
 
 ## The promises
