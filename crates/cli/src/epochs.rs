@@ -101,6 +101,7 @@ pub fn explain(file: impl fmt::Display, why: ProofError) -> Option<Failure> {
         ProofError::GivenUp { .. } => "Nothing that it shows is of the chain's history",
         ProofError::Unanchored(_) => "Make it again",
         ProofError::RivalHandOver(_) => "Ask its operators which to pass as --trust",
+        ProofError::Refutes(_) => "Keep it, and show it to the chain's operators",
         _ => "Pass --epochs, with what `tidewater epochs --json` prints",
     };
     Some(Failure::new(code, format!("{file} does not count, since {why}. {advice}")))

@@ -38,6 +38,7 @@ impl SavedReceipt {
     /// Has `chain` follow the hand-overs, and then checks the receipt.
     pub fn verify(&self, chain: &Chain) -> Result<Placement, ProofError> {
         chain.follow_all(&self.hand_overs)?;
+        self.receipt.certified.refuse_fork(chain)?;
         self.receipt.certified.verify_unanchored(chain)?;
         self.receipt.check_formats(chain)?;
         self.receipt.verify_path()?;

@@ -1,5 +1,7 @@
 //! A reader that stops, and goes on after a hand-over, misses no transaction in silence.
 
+use std::fs;
+
 use tidewater_client::{Cursor, Error, LogStart, Page};
 use tidewater_types::{Epoch, Height, Position, VenueId};
 
@@ -94,6 +96,22 @@ async fn a_command_that_resumes_by_a_bare_height_skips_no_payment() {
         if gives_up {
             let by_position = page(&stage, LogStart::Position(Position(1))).await;
             assert_eq!(by_position.unwrap_err().code(), "bad_cursor");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_receipt_that_refutes_a_plain_hand_over_shows_a_fork_until_heights_are_given_up() {
+    // The lost payment at height 3 is above the base, at it, just below it, or far below it.
+    for base in [2, 3, 4, 9] {
+        let (stage, lost) = Stage::start().await;
+        lost.pay(1);
+        stage.succeeds("nonce 0 1048576 --save lost.json").await;
+        let plain = lost.fork_at(2).idle(7).hand_over_at(base, false).idle(1);
+        for (branch, code) in [(plain.hand_over_at(2, true), "given_up"), (plain, "forked")] {
+            stage.serve(&branch);
+            fs::write(stage.path("epochs"), stage.succeeds("epochs").await.to_string()).unwrap();
+            stage.fails("verify lost.json --epochs epochs", code).await;
         }
     }
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::Chain;
 use crate::{
     Charter, Digest, Epoch, Extension, Frontier, Genesis, HandOver, Header, Height, MerklePath,
-    Online, ProofError, Protocol, Time, ValidatorEntry,
+    Online, Plan, ProofError, Protocol, Time, ValidatorEntry,
 };
 
 /// What is fixed for one epoch.
@@ -256,8 +256,17 @@ impl Chain {
     /// since, its retired key and `f` liars could sign anything.
     pub fn anchor_needed(&self, header: &Header) -> Option<Header> {
         let plan = &self.ending_of(header.epoch())?.plan;
-        let has_retired_keys = header.epoch() < self.latest().terms.last_retirement;
-        ((plan.gives_up || has_retired_keys) && *header != plan.base).then_some(plan.base)
+        (self.needs_anchors(header.epoch(), plan) && *header != plan.base).then_some(plan.base)
+    }
+
+    /// Whether signatures are no longer enough in `epoch`, which has this `ending`.
+    pub(super) fn needs_anchors(&self, epoch: Epoch, ending: &Plan) -> bool {
+        ending.gives_up || self.has_retired_keys(epoch)
+    }
+
+    /// Whether any validator has left since `epoch`.
+    pub(crate) fn has_retired_keys(&self, epoch: Epoch) -> bool {
+        epoch < self.latest().terms.last_retirement
     }
 
     /// The height whose header is the first leaf of this epoch's headers' `history`.

@@ -1,6 +1,7 @@
 //! A checked genesis, with the id and the thresholds that follow from it.
 
 mod epochs;
+mod fate;
 mod seats;
 mod trust;
 
@@ -8,6 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 pub use epochs::Anchor;
 use epochs::{Known, Terms};
+pub use fate::{Fate, Mark};
 pub use seats::Roster;
 
 use crate::{

@@ -75,7 +75,10 @@ fn a_migration_keeps_every_header_up_to_its_base_and_gives_up_the_rest() {
         assert_eq!(verify(&elsewhere, *header, 0), Ok(()));
         assert_eq!(elsewhere.anchor_needed(header), None);
     }
-    for header in [rival_base, old.at(6), old.at(7)] {
+    assert_eq!(verify(&elsewhere, rival_base, 0), Err(ProofError::Refutes(Epoch(1))));
+    let uncertified = certify(&chain, rival_base, &[1]).verify(&chain);
+    assert!(matches!(uncertified, Err(ProofError::GivenUp { .. })), "one liar has shown a fork");
+    for header in [old.at(6), old.at(7)] {
         let given_up = ProofError::GivenUp { height: header.height, by: Epoch(1) };
         assert_eq!(verify(&elsewhere, header, 0), Err(given_up));
     }

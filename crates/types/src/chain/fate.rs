@@ -1,0 +1,101 @@
+//! What has become of a header that a reader once verified.
+//!
+//! A hand-over drops the heights above its base, and the next epoch uses their numbers again. So a
+//! reader keeps a [`Mark`], and never a bare height, and asks [`Chain::fate`] before it goes on.
+//!
+//! Invariant: a hand-over's claim to give nothing up is checked against the mark, and not trusted.
+
+use super::Chain;
+use crate::{Digest, Epoch, Header, Height, Position, wire_struct};
+
+/// What a reader keeps of a header that it has verified.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Mark {
+    /// The epoch whose validators signed it.
+    pub epoch: Epoch,
+    /// Its height.
+    pub height: Height,
+    /// Its digest.
+    pub digest: Digest,
+    /// The position of its first transaction.
+    pub first_position: Position,
+    /// How many transactions it has.
+    pub transactions: u64,
+}
+wire_struct!(Mark { epoch, height, digest, first_position, transactions });
+
+impl From<&Header> for Mark {
+    fn from(header: &Header) -> Self {
+        let Header { height, first_position, transactions, .. } = *header;
+        Self {
+            epoch: header.epoch(),
+            height,
+            digest: header.digest(),
+            first_position,
+            transactions,
+        }
+    }
+}
+
+impl Mark {
+    /// The first position of the next height.
+    pub fn next_position(&self) -> Position {
+        Position(self.first_position.0.saturating_add(self.transactions))
+    }
+
+    /// Whether it may be `base` or an ancestor of it, by what `base` itself says.
+    fn may_lead_to(&self, base: &Header) -> bool {
+        match base.height.0.checked_sub(self.height.0) {
+            None => false,
+            Some(0) => self.digest == base.digest(),
+            Some(1) => self.digest == base.previous,
+            Some(_) => self.next_position() <= base.first_position,
+        }
+    }
+}
+
+/// What the known hand-overs have made of a [`Mark`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// It is of the chain's history, unless over `f` validators have certified a fork that no
+    /// hand-over shows.
+    Stands,
+    /// A hand-over that gave nothing up has dropped it, and nothing was paid from the base up to it.
+    DroppedEmpty,
+    /// A hand-over has gone on without it, and said that it gives heights up.
+    GivenUp,
+    /// It contradicts a hand-over that claimed to give nothing up, so the chain has two histories.
+    /// A later hand-over that gives heights up settles that, and the fate is then [`Fate::GivenUp`].
+    Forked,
+    /// Only an [anchor](crate::Anchor) can tell, or its epoch is not known yet.
+    Unknown,
+}
+
+impl Chain {
+    /// What has become of a header that was certified. It asks nobody, and checks no signature.
+    pub fn fate(&self, mark: Mark) -> Fate {
+        let Some(ending) = self.ending_of(mark.epoch) else {
+            return self.in_epoch(mark.epoch).map_or(Fate::Unknown, |_| Fate::Stands);
+        };
+        let base = &ending.plan.base;
+        if mark.may_lead_to(base) {
+            let is_named_by_base = base.height.since(mark.height) <= 1;
+            let is_sure = is_named_by_base || !self.needs_anchors(mark.epoch, &ending.plan);
+            return if is_sure { Fate::Stands } else { Fate::Unknown };
+        }
+        let adds_nothing = mark.height > base.height
+            && (mark.first_position, mark.transactions) == (base.next_position(), 0);
+        if adds_nothing && !ending.plan.gives_up {
+            Fate::DroppedEmpty
+        } else {
+            self.fate_of_lost(mark.epoch)
+        }
+    }
+
+    /// The fate of a header of `epoch` that has been shown not to be of the chain's history.
+    pub fn fate_of_lost(&self, epoch: Epoch) -> Fate {
+        let is_admitted =
+            self.hand_overs().iter().any(|later| later.plan.epoch() > epoch && later.plan.gives_up);
+        if is_admitted { Fate::GivenUp } else { Fate::Forked }
+    }
+}
