@@ -177,7 +177,7 @@ impl Feed {
             }
             until => until,
         };
-        let mut log = Views::new(client.clone(), self.venue, Cursor { epoch, next: first }.into());
+        let mut log = Views::new(client.clone(), self.venue, Cursor::bare(epoch, first).into());
         loop {
             let record = log.next().await;
             let record = check_epoch(&self.chain, epoch).and(record.map_err(Failure::from))?;

@@ -197,10 +197,14 @@ impl Client {
         venue: Option<Number<u16>>,
         after: Number<u64>,
         epoch: Option<Number<u64>>,
+        trail: &str,
     ) -> PyResult<History> {
         let (client, next) = (self.scope.get()?.client, Height(after.0) + 1);
         let start = match epoch {
-            Some(Number(epoch)) => LogStart::Cursor(Cursor { epoch: Epoch(epoch), next }),
+            Some(Number(epoch)) if trail.is_empty() => Cursor::bare(Epoch(epoch), next).into(),
+            Some(Number(epoch)) => LogStart::Cursor(
+                format!("{epoch}-{}-{trail}", after.0).parse().map_err(Problem::from)?,
+            ),
             None => LogStart::Height(next),
         };
         Ok(History::new(match venue {

@@ -82,10 +82,11 @@ impl History {
 
 #[pymethods]
 impl History {
-    /// The next height that has been fetched, after the two fields of its cursor, or `None`.
+    /// The next height that has been fetched, after the fields of its cursor, or `None`.
     fn pop<'py>(&self, py: Python<'py>) -> Object<'py> {
         let item = lock(&self.0.get()?.queue).pop_front();
-        let Some((Cursor { epoch, next }, height)) = item else { return ().to_python(py) };
-        (epoch.0, next.0 - 1, height.to_python(py)?).into_bound_py_any(py)
+        let Some((Cursor { epoch, next, trail }, height)) = item else { return ().to_python(py) };
+        let trail = trail.map(|trail| trail.to_string()).unwrap_or_default();
+        (epoch.0, next.0 - 1, trail, height.to_python(py)?).into_bound_py_any(py)
     }
 }

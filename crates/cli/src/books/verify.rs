@@ -83,7 +83,7 @@ async fn compare(
     client.follow_epochs().await?;
     let (accounts, anchored) = (balances.len(), Anchored(client.knows_newest_epoch()));
     let mut report = Report { height: end, accounts, differences: Vec::new(), anchored };
-    let cursor = Cursor { epoch, next: end + 1 }.cross_hand_overs(client.chain())?;
+    let cursor = client.carry_over(Cursor::bare(epoch, end + 1)).await?;
     let (mut statement, mut height) = (client.statement(venue, cursor), cursor.next - 1);
     for pages in pages_of(balances.keys()).chunks(client.pages_at_once()) {
         let mut proved = client.at_least(height).pages(pages).await?;

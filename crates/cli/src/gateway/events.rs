@@ -1,6 +1,6 @@
 //! `/events`: the venue's movements and failures from the verified log, by long polling.
 //!
-//! A page ends with a whole height, and its cursor names that height and the epoch. So the gateway
+//! A page ends with a whole height, and its cursor names that height and its history. So the gateway
 //! remembers no caller, and a cursor works at any gateway of the venue.
 
 use std::sync::Mutex;
@@ -9,7 +9,7 @@ use std::time::Duration;
 use axum::Json;
 use serde::{Deserialize, Serialize};
 use tidewater_client::{Client, Cursor, Failed, Movement, Page, Statement};
-use tidewater_types::{Epoch, Height, Position, Timestamp};
+use tidewater_types::{Height, Position, Timestamp};
 use tokio::time::{Instant, timeout_at};
 
 use super::Shared;
@@ -22,9 +22,49 @@ const FULL_PAGE: usize = 100_000;
 /// The longest that one request reads or waits, which is within common HTTP clients' time limits.
 const LONGEST: Duration = Duration::from_secs(20);
 
-/// The last request's statement. It knows who keeps which account, which takes a read for every
-/// 1,024 accounts to learn.
-pub type IdleStatement = Mutex<Option<Statement>>;
+/// How many callers at once can each be part of the way through a large height.
+const MOST_IDLE: usize = 4;
+
+/// Earlier requests' statements, the oldest first. Each knows who keeps which account, which takes
+/// a read for every 1,024 accounts to learn.
+pub type IdleStatement = Mutex<Vec<Reading>>;
+
+pub struct Reading {
+    statement: Statement,
+    /// Where it is, if its request ended while a height was on its way. That may take many requests.
+    interrupted_at: Option<Cursor>,
+}
+
+/// A request's reading, which is put back however the request ends.
+struct Borrowed<'a> {
+    idle: &'a IdleStatement,
+    reading: Option<Reading>,
+}
+
+impl<'a> Borrowed<'a> {
+    fn at(start: Cursor, idle: &'a IdleStatement, new: impl FnOnce() -> Statement) -> Self {
+        let mut all = idle.lock().expect("no panic under the lock");
+        let find = |place| all.iter().position(|reading| reading.interrupted_at == place);
+        let found = find(Some(start)).or_else(|| find(None)).map(|at| all.remove(at));
+        let mut reading =
+            found.unwrap_or_else(|| Reading { statement: new(), interrupted_at: None });
+        if reading.interrupted_at.is_none() {
+            reading.statement.seek(start);
+        }
+        Self { idle, reading: Some(reading) }
+    }
+}
+
+impl Drop for Borrowed<'_> {
+    fn drop(&mut self) {
+        let mut all = self.idle.lock().expect("no panic under the lock");
+        all.extend(self.reading.take());
+        if all.len() > MOST_IDLE {
+            let finished = all.iter().position(|reading| reading.interrupted_at.is_none());
+            all.remove(finished.unwrap_or(0));
+        }
+    }
+}
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -69,68 +109,66 @@ pub async fn page(
     let start = Start::parse(&wanted.after)?;
     let latest = client.latest_nonce_read(venue).await?.certified.header.height;
     let mut anchored = Anchored(client.knows_newest_epoch());
-    let start = start.resolve(client, latest).await?;
-    let Cursor { epoch, mut next } = start;
-    let idle = gateway.statement.lock().expect("no panic under the lock").take();
-    let mut statement = idle.unwrap_or_else(|| client.statement(venue, start));
-    statement.seek(start);
+    let mut cursor = start.resolve(client, latest).await?;
+    let mut borrowed = Borrowed::at(cursor, &gateway.statement, || client.statement(venue, cursor));
+    let reading = borrowed.reading.as_mut().expect("it is taken only when dropped");
 
     let (began, mut events) = (Instant::now(), Vec::new());
     let wait = Duration::from_millis(wanted.wait_ms.into()).min(LONGEST);
-    while events.len() < FULL_PAGE && (next <= latest || events.is_empty()) {
-        let deadline = began + if next <= latest { LONGEST } else { wait };
+    while events.len() < FULL_PAGE && (cursor.next <= latest || events.is_empty()) {
+        let is_behind = cursor.next <= latest;
+        let deadline = began + if is_behind { LONGEST } else { wait };
         if deadline <= Instant::now() {
             break;
         }
-        let Ok(page) = timeout_at(deadline, statement.next()).await else { break };
+        reading.interrupted_at = is_behind.then_some(cursor);
+        let Ok(page) = timeout_at(deadline, reading.statement.next()).await else { break };
+        reading.interrupted_at = None;
         // The next request crosses the hand-over, and learns whether it gave anything up.
-        if client.chain().latest().epoch() != epoch {
+        if client.chain().latest().epoch() != cursor.epoch {
             break;
         }
         let page = page?;
-        next = page.cursor().next;
+        cursor = page.cursor();
         anchored = Anchored(client.is_anchored(&page.certified.header));
         add(&mut events, page);
     }
-    *gateway.statement.lock().expect("no panic under the lock") = Some(statement);
-    let cursor = format!("{epoch}-{}", next - 1);
-    Ok(Json(Events { events, cursor, more: next <= latest, anchored }))
+    Ok(Json(Events { events, cursor: cursor.to_string(), more: cursor.next <= latest, anchored }))
 }
 
 /// What `after` can name.
 enum Start {
     Now,
     Height(Height),
-    Cursor(Epoch, Height),
+    Cursor(Box<Cursor>),
 }
 
 impl Start {
     fn parse(text: &str) -> Result<Self, Failure> {
-        let number = |digits: &str| {
-            let number = digits.parse().ok().filter(|&number| number < u64::MAX);
-            number
-                .ok_or(Failure::new("bad_cursor", "`after` is a page's cursor, a height or `now`"))
+        let start = match text {
+            "" => Some(Self::Height(Height(0))),
+            "now" => Some(Self::Now),
+            _ if text.contains('-') => text.parse().ok().map(Box::new).map(Self::Cursor),
+            _ => text.parse().ok().filter(|&last| last < u64::MAX).map(Height).map(Self::Height),
         };
-        Ok(match (text, text.split_once('-')) {
-            ("", _) => Self::Height(Height(0)),
-            ("now", _) => Self::Now,
-            (_, None) => Self::Height(Height(number(text)?)),
-            (_, Some((epoch, at))) => Self::Cursor(Epoch(number(epoch)?), Height(number(at)?)),
-        })
+        start.ok_or(Failure::new(
+            "bad_cursor",
+            "`after` is a page's whole cursor, a height or `now`",
+        ))
     }
 
     /// Where to read from. A start in the future would pass over events, and is refused.
     async fn resolve(self, client: &Client, latest: Height) -> Result<Cursor, Failure> {
         let newest = || client.chain().latest().epoch();
-        let (epoch, after) = match self {
+        let given = match self {
             Self::Now => {
                 let present = client.latest_header().await?.header;
-                return Ok(Cursor { epoch: present.epoch(), next: present.height + 1 });
+                return Ok(Cursor::after(present.epoch(), (&present).into()));
             }
-            Self::Height(after) => (client.cursor_at(after + 1).await?.epoch, after),
-            Self::Cursor(epoch, after) => (epoch, after),
+            Self::Height(after) => client.cursor_at(after + 1).await?,
+            Self::Cursor(cursor) => *cursor,
         };
-        let first = Cursor { epoch, next: after + 1 }.cross_hand_overs(client.chain())?;
+        let (epoch, first) = (given.epoch, client.carry_over(given).await?);
         // Another gateway may have seen a later height than those who answered this one.
         if first.next > latest + 1 || epoch > newest() {
             let present = client.latest_header().await?.header.height;

@@ -11,7 +11,7 @@ use std::process::ExitCode;
 use std::{fmt, fs};
 
 use serde::Serialize;
-use tidewater_client::{Client, Cursor, Movement, Page};
+use tidewater_client::{Client, Cursor, Error, Movement, Page};
 use tidewater_settings::publish;
 use tidewater_types::{Asset, Epoch, Height, Timestamp, VenueId};
 
@@ -99,11 +99,11 @@ async fn print_all(options: &Options, client: Client, venue: VenueId) -> Result<
     let saved = options.cursor.as_deref().map(load_cursor).transpose()?.flatten();
     client.follow_epochs().await?;
     let next = Height(options.from);
-    let start = match saved.or(options.epoch.map(|epoch| Cursor { epoch: Epoch(epoch), next })) {
+    let start = match saved.or(options.epoch.map(|epoch| Cursor::bare(Epoch(epoch), next))) {
         Some(cursor) => cursor,
         None => client.cursor_at(next).await?,
     };
-    let start = start.cross_hand_overs(client.chain())?;
+    let start = client.carry_over(start).await?;
     let from = start.next.max(Height(1));
     let anchored = Anchored(client.knows_newest_epoch());
     let mut ending = Ending { movements: 0, from, cursor: from, epoch: start.epoch, anchored };
@@ -120,7 +120,7 @@ async fn print_all(options: &Options, client: Client, venue: VenueId) -> Result<
         let printed = print(&page, ending.anchored, &assets, options.format);
         printed.map_err(|why| unwritable("standard output".as_ref(), why))?;
         ending.movements += page.movements.len();
-        Cursor { epoch: ending.epoch, next: ending.cursor } = page.cursor();
+        Cursor { epoch: ending.epoch, next: ending.cursor, .. } = page.cursor();
         let due = !page.movements.is_empty()
             || Some(ending.cursor - 1) == last
             || ending.cursor.0.is_multiple_of(SAVE_EVERY_HEIGHTS);
@@ -167,28 +167,32 @@ fn print(page: &Page, anchored: Anchored, assets: &[Asset], format: Format) -> i
     out.flush()
 }
 
-/// The file has a height, and once there has been a hand-over, the newest epoch after it.
+/// The file has the next height, the newest epoch and the trail. Earlier releases left out the
+/// trail, and epoch 0.
 fn load_cursor(path: &Path) -> Result<Option<Cursor>, Failure> {
     match fs::read_to_string(path) {
-        Ok(text) => {
-            let (height, epoch) = text.trim().split_once(' ').unwrap_or((text.trim(), "0"));
-            let number = |text: &str| text.parse::<u64>().map_err(|why| unreadable(path, why));
-            Ok(Some(Cursor { next: Height(number(height)?), epoch: Epoch(number(epoch)?) }))
-        }
+        Ok(text) => parse_cursor(&text).map(Some).map_err(|why| unreadable(path, why)),
         Err(why) if why.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(why) => Err(unreadable(path, why)),
     }
 }
 
-fn save_cursor(path: &Path, Cursor { epoch, next }: Cursor) -> io::Result<()> {
+fn parse_cursor(text: &str) -> Result<Cursor, Error> {
+    let mut words = text.split_whitespace();
+    let next: u64 = words.next().and_then(|next| next.parse().ok()).ok_or(Error::BadCursor)?;
+    let place = format!("{}-{}", words.next().unwrap_or("0"), next.saturating_sub(1));
+    words.fold(place, |place, trail| format!("{place}-{trail}")).parse()
+}
+
+fn save_cursor(path: &Path, Cursor { epoch, next, trail }: Cursor) -> io::Result<()> {
     // After a loss of power the cursor must not be ahead of the lines.
     let out = fs::File::from(io::stdout().as_fd().try_clone_to_owned()?);
     if out.metadata()?.is_file() {
         out.sync_data()?;
     }
     let fresh = path.with_added_extension("new");
-    let text = if epoch == Epoch(0) { format!("{next}\n") } else { format!("{next} {epoch}\n") };
-    fs::write(&fresh, text)?;
+    let trail = trail.map(|trail| format!(" {trail}")).unwrap_or_default();
+    fs::write(&fresh, format!("{next} {epoch}{trail}\n"))?;
     publish(&fresh, path)
 }
 

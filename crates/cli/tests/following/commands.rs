@@ -110,11 +110,7 @@ async fn books_exports_and_cursors_drop_empty_heights_above_the_base_and_go_on()
         assert_eq!(early["anchored"], !gives_up);
         let export = stage.run("export-accounts early.csv --history log --to-height 3").await;
         assert_eq!(export["error"]["code"].as_str(), gives_up.then_some("unanchored"));
-        let statement = "statement 0 --cursor cursor --until 23";
-        match gives_up {
-            true => stage.fails(statement, "given_up").await,
-            false => assert_eq!(stage.succeeds(statement).await["movements"], 4),
-        }
+        assert_eq!(stage.succeeds("statement 0 --cursor cursor --until 23").await["movements"], 4);
     }
 }
 

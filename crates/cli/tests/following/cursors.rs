@@ -22,13 +22,13 @@ async fn a_cursor_above_the_base_goes_back_and_a_bare_height_there_is_refused() 
     stage.serve(&old.hand_over_at(4, false).idle(2).pay(1).idle(300));
 
     let resumed = page(&stage, saved).await.unwrap();
-    assert_eq!(resumed.cursor(), Cursor { epoch: Epoch(1), next: Height(6) });
+    assert_eq!((resumed.cursor().epoch, resumed.cursor().next), (Epoch(1), Height(6)));
     assert_eq!(page(&stage, saved.next).await.unwrap_err().code(), "bad_cursor");
     // These miss nothing, whenever they were saved.
     for height in [3, 5, 7, 300].map(Height) {
         assert_eq!(page(&stage, height).await.unwrap().certified.header.height, height);
     }
-    let later = Cursor { epoch: Epoch(1), ..saved };
+    let later = Cursor::bare(Epoch(1), saved.next);
     assert_eq!(page(&stage, later).await.unwrap().certified.header.height, saved.next);
     let ahead = Cursor { epoch: Epoch(2), ..saved };
     assert_eq!(page(&stage, ahead).await.unwrap_err().code(), "bad_cursor");
@@ -114,4 +114,56 @@ async fn a_receipt_that_refutes_a_plain_hand_over_shows_a_fork_until_heights_are
             stage.fails("verify lost.json --epochs epochs", code).await;
         }
     }
+}
+
+#[tokio::test]
+async fn a_cursor_that_has_read_a_lost_payment_never_goes_on() {
+    // The cursor ends at height 8. The other side has no payment, or just as many.
+    for (base, pays, gives_up, code) in [
+        (2, false, false, "forked"),
+        (6, true, false, "forked"),
+        (8, true, false, "forked"),
+        (12, true, false, "forked"),
+        (6, true, true, "given_up"),
+        (12, true, true, "given_up"),
+    ] {
+        let (stage, lost) = Stage::start().await;
+        lost.pay(1).idle(5);
+        stage.succeeds("statement 0 --cursor cursor --until 8").await;
+        let kept = if pays { lost.fork_at(2).pay(2) } else { lost.fork_at(2) };
+        stage.serve(&kept.idle(10).hand_over_at(base, gives_up).idle(20));
+        stage.fails("statement 0 --cursor cursor --until 20", code).await;
+    }
+}
+
+#[tokio::test]
+async fn a_cursor_below_a_base_that_gave_heights_up_skips_no_payment() {
+    let (stage, old) = Stage::start().await;
+    old.pay(1).idle(1);
+    stage.succeeds("statement 0 --cursor cursor --until 4").await;
+    stage.serve(&old.pay(2).idle(3).hand_over_at(8, true).pay(3));
+    assert_eq!(stage.succeeds("statement 0 --cursor cursor --until 9").await["movements"], 4);
+
+    // An earlier release's cursor cannot tell the sides of a fork apart, so its reader is asked.
+    fs::write(stage.path("bare"), "5\n").unwrap();
+    let refusal = stage.run("statement 0 --cursor bare --until 9").await;
+    assert!(refusal.to_string().contains("`--from 5 --epoch 1`"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_cursor_on_an_empty_lost_side_goes_back_for_the_payments_of_the_other() {
+    let (stage, lost) = Stage::start().await;
+    lost.pay(1).idle(9);
+    stage.succeeds("statement 0 --cursor cursor --until 12").await;
+    stage.serve(&lost.fork_at(4).pay(2).idle(3).hand_over_at(8, true).idle(9));
+    assert_eq!(stage.succeeds("statement 0 --cursor cursor --until 15").await["movements"], 2);
+}
+
+#[tokio::test]
+async fn a_cursor_that_is_cut_short_is_refused() {
+    let (stage, _) = Stage::start().await;
+    let cursor = page(&stage, Height(2)).await.unwrap().cursor();
+    let text = cursor.to_string();
+    assert_eq!(text.parse::<Cursor>().unwrap(), cursor);
+    assert!(("0-2-".len()..text.len()).all(|end| text[..end].parse::<Cursor>().is_err()));
 }

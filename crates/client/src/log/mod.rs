@@ -2,6 +2,7 @@
 
 mod cursor;
 mod rotation;
+mod straggler;
 mod sweep;
 
 use std::mem::take;
@@ -14,8 +15,9 @@ use tidewater_types::{
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout_at};
 
-pub use self::cursor::Cursor;
+pub use self::cursor::{Cursor, Trail};
 use self::rotation::Rotation;
+use self::straggler::Straggler;
 use self::sweep::{Found, sweep};
 use crate::denials::{Denials, WAIT_FOR_THE_REST};
 use crate::remote::{GRACE, MAX_DOUBLINGS};
@@ -72,15 +74,10 @@ pub struct Log {
     client: Client,
     /// Whose views it takes in place of private heights.
     venue: Option<VenueId>,
+    /// A cursor, once any height has been returned.
     next: LogStart,
-    /// The last header that was returned, or the one that the log has gone back to.
-    last: Option<Header>,
-    /// The last that was returned with transactions.
-    last_busy: Option<Header>,
     returned: Option<Cursor>,
-    /// It stands for whatever the caller had read before, and so crosses each hand-over too.
-    start: LogStart,
-    /// The newest epoch that `start` and `last` have been held against.
+    /// The newest epoch that `next` has been held against.
     epoch: Epoch,
     source: Option<(ValidatorId, Heights)>,
     rotation: Rotation,
@@ -124,6 +121,7 @@ struct Search {
     /// When `n - f` were first found to lack the height.
     pruned_at: Option<Instant>,
     sweep: Sweep,
+    straggler: Straggler,
 }
 
 /// A search sweeps once, when one validator has pruned the height and another has stalled.
@@ -143,10 +141,7 @@ impl Log {
             client,
             venue: None,
             next,
-            last: None,
-            last_busy: None,
             returned: None,
-            start: next,
             epoch: Epoch(0),
             source: None,
             rotation,
@@ -155,7 +150,7 @@ impl Log {
     }
 
     /// The next height, however long that takes. It fails only if the height has been pruned, the
-    /// client may not read, or a hand-over has given up transactions that were returned.
+    /// client may not read, or what was returned is no longer of the chain's history.
     ///
     /// Nothing is lost if the future is dropped.
     pub async fn next(&mut self) -> Result<HeightRecord, Error> {
@@ -193,7 +188,7 @@ impl Log {
     /// Holds what has been read, here or before the start, against any hand-overs that are new.
     async fn cross_hand_overs(&mut self) -> Result<(), Error> {
         let newest = |client: &Client| client.chain().latest().epoch();
-        if let LogStart::Cursor(Cursor { epoch, .. }) = self.start
+        if let LogStart::Cursor(Cursor { epoch, .. }) = self.next
             && epoch > newest(&self.client)
         {
             self.client.ask_for_hand_overs().await?;
@@ -205,77 +200,48 @@ impl Log {
         if epoch == self.epoch {
             return Ok(());
         }
-        match self.start {
-            LogStart::Cursor(it) => self.start = it.cross_hand_overs(self.client.chain())?.into(),
-            LogStart::Height(first) if self.returned.is_none() => {
-                self.client.refuse_ambiguous(first).await?;
-            }
-            LogStart::Position(first) if self.returned.is_none() => {
-                self.client.refuse_ambiguous_position(first)?;
-            }
-            _ => {}
+        match self.next {
+            LogStart::Cursor(cursor) => self.next = self.client.carry_over(cursor).await?.into(),
+            LogStart::Height(first) => self.client.refuse_ambiguous(first).await?,
+            LogStart::Position(first) => self.client.refuse_ambiguous_position(first)?,
         }
-        if self.returned.is_none() {
-            (self.next, self.source, self.search) = (self.start, None, Search::default());
-        }
-        self.go_back().await?;
-        self.epoch = epoch;
+        (self.epoch, self.source, self.search) = (epoch, None, Search::default());
         Ok(())
-    }
-
-    /// Goes back if a hand-over has given up the last height that was returned.
-    async fn go_back(&mut self) -> Result<(), Error> {
-        let Some(last) = self.ended() else { return Ok(()) };
-        if !self.client.upholds(&last).await? {
-            if let Some(busy) = self.last_busy
-                && !self.client.upholds(&busy).await?
-            {
-                return Err(Error::GivenUp(busy.height));
-            }
-            let chain = self.client.chain();
-            // After a fork, the empty heights may have left the chain's history anywhere.
-            let may_have_forked = chain.anchor_needed(&last).is_some();
-            let kept = if may_have_forked { self.last_busy } else { chain.end_of(last.epoch()) };
-            let base = chain.end_of(last.epoch()).expect("its epoch has ended");
-            self.next = match (kept, self.start) {
-                (Some(kept), _) => LogStart::Height(kept.height + 1),
-                (None, LogStart::Height(first)) if may_have_forked && first > Height(1) => {
-                    return Err(Error::CursorGivenUp(base.height));
-                }
-                (None, LogStart::Height(first)) => LogStart::Height(first.min(base.height + 1)),
-                (None, start) => start,
-            };
-            (self.last, self.source, self.search) = (kept, None, Search::default());
-        }
-        Ok(())
-    }
-
-    /// The last header that was returned, if its epoch is known to have ended.
-    fn ended(&self) -> Option<Header> {
-        self.last.filter(|last| self.client.chain().end_of(last.epoch()).is_some())
     }
 
     /// Moves past a height that has been found. If finding it brought a hand-over to light, it may
     /// not be the next one, and is asked for again.
-    fn accept(&mut self, record: Seen) -> Option<Seen> {
-        let header = *record.header();
-        if self.client.chain().end_of(self.epoch).is_some() {
+    fn accept(&mut self, record: Seen) -> Result<Option<Seen>, Error> {
+        if self.client.chain().latest().epoch() != self.epoch {
             (self.source, self.search) = (None, Search::default());
-            return None;
+            return Ok(None);
         }
-        self.next = LogStart::Height(header.height + 1);
-        self.returned = Some(Cursor { epoch: self.epoch, next: header.height + 1 });
-        self.last = Some(header);
-        self.last_busy = Some(header).filter(|_| header.transactions > 0).or(self.last_busy);
-        Some(record)
+        let before = match self.next {
+            LogStart::Cursor(cursor) => cursor,
+            _ => Cursor::bare(self.epoch, record.height()),
+        };
+        let after = before.past(record.header()).inspect_err(|_| self.source = None)?;
+        (self.next, self.returned) = (after.into(), Some(after));
+        Ok(Some(record))
     }
 
     async fn find(&mut self) -> Result<Seen, Error> {
         loop {
-            self.cross_hand_overs().await?;
-            if let Some((id, record, rest)) = self.sweep_if_due().await {
-                self.source = Some((id, rest));
-                let Some(record) = self.accept(record) else { continue };
+            match self.cross_hand_overs().await {
+                // Validators may still be starting in the new epoch.
+                Err(Error::Unanswered { .. }) if self.returned.is_some() => {
+                    sleep(PAUSE).await;
+                    continue;
+                }
+                crossed => crossed?,
+            }
+            let found = match self.sweep_if_due().await {
+                None => self.search.straggler.arrived().await,
+                found => found,
+            };
+            if let Some((id, record, rest)) = found {
+                self.source = Some((id, rest)).filter(|_| !self.rotation.is_over(id));
+                let Some(record) = self.accept(record)? else { continue };
                 return Ok(record);
             }
             let awaited = self.search.awaited.or_else(|| Some((self.choose()?, Instant::now())));
@@ -283,7 +249,7 @@ impl Log {
             let Some((id, asked_at)) = awaited else {
                 self.client.check_unforked()?;
                 let verdict = self.verdict();
-                if !take(&mut self.search.was_hurried) {
+                if !take(&mut self.search.was_hurried) && !self.search.straggler.is_running() {
                     verdict?;
                 }
                 self.search.tried = ValidatorSet::default();
@@ -298,7 +264,7 @@ impl Log {
                 Ok(Some(record)) => {
                     self.rotation.served(id, asked_at.elapsed(), record.header().timestamp, now());
                     self.source.take_if(|_| self.rotation.is_over(id));
-                    let Some(record) = self.accept(record) else { continue };
+                    let Some(record) = self.accept(record)? else { continue };
                     return Ok(record);
                 }
                 Ok(None) => self.rotation.ended(id, asked_at.elapsed()),
@@ -314,6 +280,9 @@ impl Log {
                     self.rotation.failed(id);
                     denials.note(id, &fault);
                     self.client.ranking().failed(id, &fault, Instant::now());
+                    if let Some((id, heights)) = self.source.take().filter(|_| overran) {
+                        self.search.straggler.offer(id, heights, asked_at);
+                    }
                 }
             }
             self.source = None;

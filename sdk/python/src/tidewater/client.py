@@ -126,15 +126,15 @@ class Client:
             except asyncio.CancelledError:
                 self._interrupted[venue] = after, history
                 raise
-            epoch, height, item = fetched
-            after = Cursor(epoch, height)
-            object.__setattr__(item.header if isinstance(item, Record) else item[0], "_read_in", epoch)
+            epoch, height, trail, item = fetched
+            after = Cursor(epoch, height, trail)
+            object.__setattr__(item.header if isinstance(item, Record) else item[0], "_cursor", after)
             yield item
 
 
-def _place(after: int | Cursor) -> tuple[int, int | None]:
-    """The height and any epoch. A cursor that has been stored may come back as a plain tuple or list."""
+def _place(after: int | Cursor) -> tuple[int, int | None, str]:
+    """The height, and any epoch and trail. A stored cursor may come back as a plain tuple or list."""
     if not isinstance(after, tuple | list):
-        return after, None
-    epoch, height = after
-    return height, epoch
+        return after, None, ""
+    epoch, height, trail = Cursor(*after)
+    return height, epoch, trail
