@@ -100,9 +100,20 @@ pub(super) async fn json_read(
     bytes: usize,
     value: impl Serialize + Send + 'static,
 ) -> Response {
-    let held = (bytes > SMALL_RESPONSE_BYTES).then(|| quota.hold(Pool::ResponseBytes, bytes));
-    match held.transpose() {
+    match quota.hold_copy(bytes) {
         Ok(_held) => json(quota, JSON_EXPANSION * bytes, value).await,
+        Err(refusal) => refusal.into_response(),
+    }
+}
+
+/// The same in binary.
+pub(super) async fn binary_read(
+    quota: &Quota,
+    bytes: usize,
+    value: impl Wire + Send + 'static,
+) -> Response {
+    match quota.hold_copy(bytes) {
+        Ok(_held) => binary(quota.work(bytes, move || weighed(value.encode().into())).await),
         Err(refusal) => refusal.into_response(),
     }
 }

@@ -9,6 +9,7 @@ mod admit;
 mod allowance;
 mod checkpoints;
 mod coded;
+mod copied;
 mod epochs;
 mod extract;
 #[cfg(test)]

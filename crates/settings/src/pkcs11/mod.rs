@@ -1,0 +1,173 @@
+//! A venue's or a councillor's Ed25519 key in a PKCS #11 token, such as an HSM's.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::{env, fs};
+
+use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
+use cryptoki::error::{Error, RvError};
+use cryptoki::mechanism::Mechanism;
+use cryptoki::mechanism::eddsa::{EddsaParams, EddsaSignatureScheme};
+use cryptoki::object::{Attribute, AttributeType, KeyType, ObjectClass, ObjectHandle};
+use cryptoki::session::{Session, UserType};
+use cryptoki::types::AuthPin;
+use serde::{Deserialize, Serialize};
+use tidewater_types::{PublicKey, SecretKey, Signature, SigningDevice, SigningError};
+
+const PIN_VARIABLE: &str = "TIDEWATER_PIN";
+/// The object identifier of Ed25519, in DER (RFC 8410).
+const ED25519: [u8; 5] = [0x06, 0x03, 0x2b, 0x65, 0x70];
+
+/// Where a key is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TokenKey {
+    /// The maker's PKCS #11 library.
+    pub module: PathBuf,
+    /// The token's label.
+    pub token: String,
+    /// The key's label.
+    pub label: String,
+    /// A file with the user's PIN. Without one, the PIN is in `TIDEWATER_PIN`.
+    pub pin_file: Option<PathBuf>,
+}
+
+/// Why a token's key cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum TokenError {
+    /// The library or the token refused.
+    #[error("{0}")]
+    Refused(#[from] Error),
+    /// Something that was named is not there.
+    #[error("{0}")]
+    Missing(String),
+}
+
+impl TokenKey {
+    /// Has the token make a key with this label, which can never be read out.
+    pub fn generate(&self) -> Result<SecretKey, TokenError> {
+        let token = Token::load(self)?;
+        let session = token.log_in(Pkcs11::open_rw_session)?;
+        let label = || self.label.clone().into_bytes();
+        let both = [Attribute::Token(true), Attribute::Label(label()), Attribute::Id(label())];
+        let public = [Attribute::EcParams(ED25519.into()), Attribute::Verify(true)];
+        let private = [
+            Attribute::Private(true),
+            Attribute::Sensitive(true),
+            Attribute::Extractable(false),
+            Attribute::Sign(true),
+        ];
+        let (public, private) = ([&both[..], &public].concat(), [&both[..], &private].concat());
+        session.generate_key_pair(&Mechanism::EccEdwardsKeyPairGen, &public, &private)?;
+        self.find()
+    }
+
+    /// The key pair that has this label.
+    pub fn find(&self) -> Result<SecretKey, TokenError> {
+        let token = Token::load(self)?;
+        let (session, private) = token.open()?;
+        let public = token.object(&session, ObjectClass::PUBLIC_KEY)?;
+        // Some tokens wrap the point in a DER string, and some do not.
+        let public = match &session.get_attributes(public, &[AttributeType::EcPoint])?[..] {
+            [Attribute::EcPoint(point)] if point.len() <= 34 => point.last_chunk().copied(),
+            _ => None,
+        };
+        let public = public.map(PublicKey::from_bytes).ok_or_else(|| {
+            TokenError::Missing(format!("the key {:?} is not an Ed25519 key", self.label))
+        })?;
+        *token.open.lock().expect(POISONED) = Some((session, private));
+        Ok(SecretKey::in_device(public, Arc::new(token)))
+    }
+
+    fn pin(&self) -> Result<AuthPin, TokenError> {
+        let read = |path: &Path| {
+            fs::read_to_string(path).map_err(|why| format!("cannot read {}: {why}", path.display()))
+        };
+        let text = self.pin_file.as_deref().map(read).unwrap_or_else(|| {
+            env::var(PIN_VARIABLE).or(Err(format!("set {PIN_VARIABLE} to the token's PIN")))
+        });
+        let text = text.map_err(TokenError::Missing)?;
+        Ok(text.trim_start_matches('\u{feff}').trim_end_matches(['\r', '\n']).into())
+    }
+}
+
+const POISONED: &str = "nothing panics under the lock";
+
+struct Token {
+    place: TokenKey,
+    library: Pkcs11,
+    /// It is forgotten once refused, since a few more tries would lock the token.
+    pin: Mutex<Option<AuthPin>>,
+    /// A session, and the private key's handle in it.
+    open: Mutex<Option<(Session, ObjectHandle)>>,
+}
+
+impl Token {
+    fn load(place: &TokenKey) -> Result<Self, TokenError> {
+        let library = Pkcs11::new(&place.module).map_err(|why| {
+            TokenError::Missing(format!("cannot load {}: {why}", place.module.display()))
+        })?;
+        match library.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK)) {
+            Err(Error::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => {}
+            other => other?,
+        }
+        let pin = Mutex::new(Some(place.pin()?));
+        Ok(Self { place: place.clone(), library, pin, open: Mutex::default() })
+    }
+
+    fn log_in(
+        &self,
+        open: fn(&Pkcs11, cryptoki::slot::Slot) -> Result<Session, Error>,
+    ) -> Result<Session, TokenError> {
+        let Self { library, place: TokenKey { token, .. }, .. } = self;
+        let is_ours = |&slot: &_| library.get_token_info(slot).is_ok_and(|it| it.label() == token);
+        let slot = library.get_slots_with_token()?.into_iter().find(is_ours);
+        let slot = slot.ok_or(TokenError::Missing(format!("no token has the label {token:?}")))?;
+        let (session, mut pin) = (open(library, slot)?, self.pin.lock().expect(POISONED));
+        match pin.as_ref().map(|pin| session.login(UserType::User, Some(pin))) {
+            Some(Ok(()) | Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _))) => Ok(session),
+            Some(Err(Error::Pkcs11(RvError::PinIncorrect, _))) | None => {
+                *pin = None;
+                Err(TokenError::Missing(format!("the token {token:?} refused the PIN")))
+            }
+            Some(Err(error)) => Err(error.into()),
+        }
+    }
+
+    fn open(&self) -> Result<(Session, ObjectHandle), TokenError> {
+        let session = self.log_in(Pkcs11::open_ro_session)?;
+        let private = self.object(&session, ObjectClass::PRIVATE_KEY)?;
+        Ok((session, private))
+    }
+
+    fn object(&self, session: &Session, class: ObjectClass) -> Result<ObjectHandle, TokenError> {
+        let label = &self.place.label;
+        let wanted = [
+            Attribute::Class(class),
+            Attribute::KeyType(KeyType::EC_EDWARDS),
+            Attribute::Label(label.clone().into_bytes()),
+        ];
+        match session.find_objects(&wanted)?[..] {
+            [object] => Ok(object),
+            ref found => Err(TokenError::Missing(format!(
+                "the token must have one Ed25519 key pair with the label {label:?}, and has {}",
+                found.len()
+            ))),
+        }
+    }
+}
+
+impl SigningDevice for Token {
+    /// A token that has restarted has forgotten its sessions, so a failure opens a new one.
+    fn sign(&self, message: &[u8]) -> Result<Signature, SigningError> {
+        let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
+        let sign = |(session, key): &(Session, _)| session.sign(&mechanism, *key, message);
+        let mut open = self.open.lock().expect(POISONED);
+        let signed = open.as_ref().and_then(|open| sign(open).ok()).map(Ok).unwrap_or_else(|| {
+            *open = None;
+            Ok(sign(open.insert(self.open()?))?)
+        });
+        let bytes = signed.map_err(|why: TokenError| SigningError(why.to_string()))?;
+        bytes.try_into().map(Signature).or(Err(SigningError("it gave no Ed25519 signature".into())))
+    }
+}
