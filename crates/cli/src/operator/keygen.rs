@@ -108,16 +108,18 @@ struct Generated {
     public_key: PublicKey,
     key_file: PathBuf,
     contribution: PathBuf,
+    #[serde(skip)]
+    is_in_token: bool,
 }
 
 impl fmt::Display for Generated {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "Public key   {}", self.public_key)?;
-        writeln!(
-            f,
-            "Keep secret  {} (back it up: it cannot be recovered)",
-            self.key_file.display()
-        )?;
+        let (label, advice) = match self.is_in_token {
+            true => ("Key's place", "it holds no key: use the token's own backup"),
+            false => ("Keep secret", "back it up: it cannot be recovered"),
+        };
+        writeln!(f, "{label}  {} ({advice})", self.key_file.display())?;
         write!(f, "Hand over    {}", self.contribution.display())
     }
 }
@@ -165,6 +167,7 @@ fn generate(
     if !test && matches!(public.role, Offer::Validator { .. }) {
         ticket::demand_births(&data_dir)?;
     }
+    let is_in_token = in_token.is_some();
     match in_token {
         Some((_, place)) => secret.save_place(&key_file, place)?,
         None => secret.save(&key_file)?,
@@ -173,5 +176,5 @@ fn generate(
         ticket::issue(&data_dir, &public_key)?;
     }
     contribution::save(&contribution, &public)?;
-    Ok(Generated { public_key, key_file, contribution })
+    Ok(Generated { public_key, key_file, contribution, is_in_token })
 }

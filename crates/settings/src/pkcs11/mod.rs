@@ -1,5 +1,7 @@
 //! A venue's or a councillor's Ed25519 key in a PKCS #11 token, such as an HSM's.
 
+mod gate;
+
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::{env, fs};
@@ -13,6 +15,8 @@ use cryptoki::session::{Session, UserType};
 use cryptoki::types::AuthPin;
 use serde::{Deserialize, Serialize};
 use tidewater_types::{PublicKey, SecretKey, Signature, SigningDevice, SigningError};
+
+use self::gate::Pass;
 
 const PIN_VARIABLE: &str = "TIDEWATER_PIN";
 /// The object identifier of Ed25519, in DER (RFC 8410).
@@ -46,6 +50,7 @@ pub enum TokenError {
 impl TokenKey {
     /// Has the token make a key with this label, which can never be read out.
     pub fn generate(&self) -> Result<SecretKey, TokenError> {
+        let _pass = Pass::take();
         let token = Token::load(self)?;
         let session = token.log_in(Pkcs11::open_rw_session)?;
         let label = || self.label.clone().into_bytes();
@@ -64,8 +69,10 @@ impl TokenKey {
 
     /// The key pair that has this label.
     pub fn find(&self) -> Result<SecretKey, TokenError> {
+        let pass = Pass::take();
         let token = Token::load(self)?;
         let (session, private) = token.open()?;
+        pass.close_at_exit();
         let public = token.object(&session, ObjectClass::PUBLIC_KEY)?;
         // Some tokens wrap the point in a DER string, and some do not.
         let public = match &session.get_attributes(public, &[AttributeType::EcPoint])?[..] {
@@ -100,6 +107,14 @@ struct Token {
     pin: Mutex<Option<AuthPin>>,
     /// A session, and the private key's handle in it.
     open: Mutex<Option<(Session, ObjectHandle)>>,
+    /// Taken only to close the session and unload the module. It is last, so that it outlives both.
+    last_pass: Option<Pass>,
+}
+
+impl Drop for Token {
+    fn drop(&mut self) {
+        self.last_pass = Some(Pass::take());
+    }
 }
 
 impl Token {
@@ -112,7 +127,7 @@ impl Token {
             other => other?,
         }
         let pin = Mutex::new(Some(place.pin()?));
-        Ok(Self { place: place.clone(), library, pin, open: Mutex::default() })
+        Ok(Self { place: place.clone(), library, pin, open: Mutex::default(), last_pass: None })
     }
 
     fn log_in(
@@ -162,6 +177,7 @@ impl SigningDevice for Token {
     fn sign(&self, message: &[u8]) -> Result<Signature, SigningError> {
         let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
         let sign = |(session, key): &(Session, _)| session.sign(&mechanism, *key, message);
+        let _pass = Pass::take();
         let mut open = self.open.lock().expect(POISONED);
         let signed = open.as_ref().and_then(|open| sign(open).ok()).map(Ok).unwrap_or_else(|| {
             *open = None;

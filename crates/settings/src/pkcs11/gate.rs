@@ -1,0 +1,82 @@
+//! Keeps `fork` and `exit` away from the threads that are inside a PKCS #11 module.
+//!
+//! A forked child would inherit the module's locks, or the loader's, held for ever. An exit would
+//! run the module's destructors under a thread that is signing. A library cannot tell when its
+//! program will do either, so both wait here.
+//!
+//! Invariant: while a thread forks, and once one exits, no other has a [`Pass`]. These are counters
+//! and not a lock, since a child must reset them.
+
+#![allow(unsafe_code, reason = "the standard library has no hooks for `fork` and `exit`")]
+
+use std::cell::Cell;
+use std::sync::Once;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::thread::sleep;
+use std::time::Duration;
+
+const PAUSE: Duration = Duration::from_millis(1);
+
+static THREADS_INSIDE: AtomicUsize = AtomicUsize::new(0);
+static CLOSINGS: AtomicUsize = AtomicUsize::new(0);
+thread_local! {
+    static OWN_PASSES: Cell<usize> = const { Cell::new(0) };
+}
+
+/// Leave to load, call or unload a module. The thread that took it must drop it.
+pub struct Pass(());
+
+impl Pass {
+    pub fn take() -> Self {
+        static HOOKS: Once = Once::new();
+        HOOKS.call_once(|| {
+            // SAFETY: the hooks touch only counters, and never unwind.
+            unsafe { libc::pthread_atfork(Some(close), Some(open), Some(reset)) };
+        });
+        if OWN_PASSES.replace(OWN_PASSES.get() + 1) == 0 {
+            THREADS_INSIDE.fetch_add(1, SeqCst);
+            while CLOSINGS.load(SeqCst) > 0 {
+                THREADS_INSIDE.fetch_sub(1, SeqCst);
+                sleep(PAUSE);
+                THREADS_INSIDE.fetch_add(1, SeqCst);
+            }
+        }
+        Self(())
+    }
+
+    /// Hooks run in the reverse of their order, so call this once a module has set its own.
+    pub fn close_at_exit(&self) {
+        // SAFETY: as above.
+        unsafe { libc::atexit(close) };
+    }
+}
+
+impl Drop for Pass {
+    fn drop(&mut self) {
+        if OWN_PASSES.replace(OWN_PASSES.get() - 1) == 1 {
+            THREADS_INSIDE.fetch_sub(1, SeqCst);
+        }
+    }
+}
+
+/// A module may itself fork or exit, and its thread must not then wait for itself.
+fn own_share() -> usize {
+    OWN_PASSES.get().min(1)
+}
+
+extern "C" fn close() {
+    CLOSINGS.fetch_add(1, SeqCst);
+    while THREADS_INSIDE.load(SeqCst) > own_share() {
+        sleep(PAUSE);
+    }
+}
+
+extern "C" fn open() {
+    CLOSINGS.fetch_sub(1, SeqCst);
+}
+
+extern "C" fn reset() {
+    THREADS_INSIDE.store(own_share(), SeqCst);
+    CLOSINGS.store(0, SeqCst);
+}
