@@ -14,6 +14,7 @@ mod node;
 mod operator;
 mod output;
 mod progress;
+mod serving;
 mod status;
 mod venue;
 mod when;

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use serde::Serialize;
-use tidewater_node::FileError;
+use tidewater_node::{FileError, printable};
 use tidewater_store::StoreError;
 use tidewater_types::SigningError;
 
@@ -58,7 +58,8 @@ impl Format {
             (Ok(report), false) => writeln!(out, "{report}"),
             (Ok(report), true) => writeln!(out, "{}", json(report)),
             (Err(Failure { code, message }), false) => {
-                writeln!(io::stderr(), "error[{code}]: {message}")
+                let lines = Vec::from_iter(message.split('\n').map(printable));
+                writeln!(io::stderr(), "error[{code}]: {}", lines.join("\n"))
             }
             (Err(failure), true) => writeln!(out, r#"{{"error":{}}}"#, json(failure)),
         };

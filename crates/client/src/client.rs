@@ -88,15 +88,19 @@ impl Client {
     /// those validators show it, unless it is asked to [follow epochs](Client::follow_epochs).
     pub fn unsurveyed(chain: Arc<Chain>, options: Options) -> Result<Self, Error> {
         let uplink = options.uplink_mbit.map(crate::thin::ThinUplink::new);
-        let (of, Options { delays, outages, packets, .. }) = (chain.clone(), options.clone());
+        let (of, Options { urls, delays, outages, packets, .. }) = (chain.clone(), options.clone());
         let link = move |id: ValidatorId| {
             let one_way = delays.get(id.index()).copied().unwrap_or_default();
             let outages = outages.get(id.index()).cloned();
-            Link::new(of.clone(), id, Distance { one_way, packets }, outages)
-                .map(|link| link.behind(uplink.clone()))
+            let distance = Distance { one_way, packets };
+            let link = match urls.get(&id) {
+                Some(url) => Link::to(url, of.clone(), id, distance, outages),
+                None => Link::new(of.clone(), id, distance, outages),
+            };
+            link.map(|link| link.behind(uplink.clone()))
         };
         if let Some((id, bad)) = chain.entries().find(|(id, _)| link(*id).is_none()) {
-            return Err(Error::BadUrl(id, bad.api.clone()));
+            return Err(Error::BadUrl(id, options.urls.get(&id).unwrap_or(&bad.api).clone()));
         }
         let links = Links::new(Box::new(link));
         Ok(Self(Arc::new(Shared {

@@ -8,7 +8,7 @@ use tidewater_types::{AccountId, Genesis, Nonce, VenueId};
 
 use crate::opening::Opening;
 use crate::venues::Venues;
-use crate::{Balances, Profiles, State};
+use crate::{Balances, Decision, Profiles, State};
 
 /// An account that no chain can start with, and why.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -100,6 +100,11 @@ impl Listing {
         let state = self.venues.get_mut(venue.index()).ok_or("is not in the genesis")?;
         *state = VenueState { opened: 0, used, open };
         Ok(())
+    }
+
+    /// Keeps in force what the council of an earlier chain decided.
+    pub fn uphold(&mut self, decision: Decision) -> Result<(), &'static str> {
+        decision.carry_into(self.council.as_mut().ok_or("protocol 9 has no council")?)
     }
 
     /// The state, with its root fresh.

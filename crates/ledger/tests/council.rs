@@ -8,8 +8,12 @@ use common::council::{
     FIRST_SPARE, approved, carried, contribution, freeing, key, ready, with_council,
 };
 use common::{NOW, batch, block, cosigned, council, genesis, range, terms, with_part};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
-use tidewater_ledger::{Block, Executed, Restore, RestoreError, State, reference};
+use tidewater_ledger::{
+    Block, Decision, Executed, Listing, Restore, RestoreError, State, reference,
+};
 use tidewater_types::protocol::CYCLE_NONCES;
 use tidewater_types::protocol::council::MAX_COUNCILLORS;
 use tidewater_types::state::{CouncilProof, CouncilState};
@@ -602,4 +606,65 @@ fn an_administrator_takes_a_suspended_keepers_place_and_its_pledges_only_if_they
     assert_eq!(ledger.send(1, both.clone()), "ok ok");
     assert_eq!(ledger.order(json!([{"resume": 0}, {"suspend": 0}])), "ok");
     assert_eq!(ledger.send(1, both), "not_authorised not_authorised");
+}
+
+impl Ledger {
+    /// A chain with the same genesis, which starts from this one's accounts and decisions.
+    fn successor(&self) -> Self {
+        let decisions = Decision::in_force(&self.genesis, self.council());
+        let file = AccountsFile { digest: Digest::default(), count: self.state.account_count() };
+        let mut genesis =
+            Genesis { accounts: Vec::new(), accounts_file: Some(file), ..self.genesis.clone() };
+        decisions.iter().for_each(|decision| _ = decision.amend(&mut genesis));
+        let mut listing = Listing::new(&genesis);
+        for id in (0..file.count).map(AccountId) {
+            listing.push(self.state.profiles().get(id).unwrap(), self.state.balance(id)).unwrap();
+        }
+        decisions.into_iter().for_each(|decision| listing.uphold(decision).unwrap());
+        Self { state: listing.finish().unwrap(), genesis, nonce: self.nonce }
+    }
+
+    /// What each venue gets when it issues into, debits and frees each account.
+    fn rights(&mut self) -> Vec<String> {
+        let pairs =
+            (0..self.state.account_count()).flat_map(|account| [(0, account), (1, account)]);
+        Vec::from_iter(pairs.map(|(venue, account)| {
+            let other = u32::from(account == 0);
+            let tries = json!([
+                {"issue": {"account": account, "amount": 1}},
+                {"sweep": {"from": account, "to": other, "keep": 50}},
+                {"restrict": {"account": account, "to": "none"}},
+            ]);
+            self.send(venue, tries)
+        }))
+    }
+}
+
+#[test]
+fn a_successor_gives_every_venue_the_rights_that_it_had() {
+    for seed in 0..200 {
+        let (mut ledger, mut dice) = (Ledger::new(), ChaCha8Rng::seed_from_u64(seed));
+        for (venue, account) in [(0, 1), (1, 2)] {
+            let pledge = json!({"pledged": {"venue": 1 - venue, "until": 1u64 << 50}});
+            let pledging = json!([{"restrict": {"account": account, "to": pledge}}]);
+            assert_eq!(ledger.send(venue, pledging), "ok");
+        }
+        for serial in 0..8 {
+            let (venue, by, void) =
+                (dice.random_range(0..2), dice.random_range(0..2), dice.random::<bool>());
+            let name = format!("listed {serial}");
+            let order = match dice.random_range(0..7) {
+                0 | 1 => json!({"suspend": venue}),
+                2 | 3 => json!({"administer": {"venue": venue, "by": by, "void_pledges": void}}),
+                4 => json!({"resume": venue}),
+                5 => json!({"asset": {"asset": 0, "issuer": void.then_some(venue)}}),
+                _ => {
+                    json!({"list": {"name": name, "decimals": 0, "venue": venue, "supply": 9, "issuer": by}})
+                }
+            };
+            let carrier = u16::from(ledger.council().has_working_key(VenueId(1)));
+            ledger.send(carrier, json!([{"decree": ledger.decree(json!([order]))}]));
+        }
+        assert_eq!(ledger.successor().rights(), ledger.rights(), "seed {seed}");
+    }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use std::{mem, thread};
 
 use tracing::{Dispatch, Level, dispatcher};
-use tracing_subscriber::filter::Targets;
+use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::fmt::MakeWriter;
 use tracing_subscriber::prelude::*;
 
@@ -62,7 +62,7 @@ pub fn with_queued_log(run: impl FnOnce() -> Result<(), NodeError>) -> Result<()
 
 fn log_to(writer: impl for<'a> MakeWriter<'a> + Send + Sync + 'static) -> Dispatch {
     let chosen = std::env::var("TIDEWATER_LOG").ok().and_then(|filter| filter.parse().ok());
-    let filter: Targets = chosen.unwrap_or_else(|| Targets::new().with_default(Level::INFO));
+    let filter = without_callers_lines(chosen.unwrap_or(Targets::new().with_default(Level::INFO)));
     let lines = tracing_subscriber::fmt::layer().with_writer(writer);
     let lines = if std::env::var("TIDEWATER_LOG_FORMAT").is_ok_and(|format| format == "json") {
         lines.json().flatten_event(true).boxed()
@@ -70,6 +70,14 @@ fn log_to(writer: impl for<'a> MakeWriter<'a> + Send + Sync + 'static) -> Dispat
         lines.with_ansi(stderr().is_terminal()).boxed()
     };
     tracing_subscriber::registry().with(lines).with(filter).into()
+}
+
+/// The libraries that speak to callers log what those do wrong, so a stranger could fill the log.
+/// They are heard only if the filter names them.
+fn without_callers_lines(chosen: Targets) -> Targets {
+    let quiet = ["h2", "hyper", "rustls"].map(|library| (library, LevelFilter::OFF));
+    let others = chosen.default_level().unwrap_or(LevelFilter::OFF);
+    Targets::from_iter(quiet).with_default(others).with_targets(chosen)
 }
 
 fn describe(panic: &PanicHookInfo) -> String {

@@ -44,7 +44,7 @@ fn bind(address: SocketAddr) -> io::Result<Socket> {
 }
 
 /// Links, handshakes and venues together can need more than the usual 1,024 descriptors.
-pub(crate) fn raise_file_limit() {
+pub fn raise_file_limit() {
     let mut limit = getrlimit(Resource::Nofile);
     limit.current = limit.maximum;
     if let Err(error) = setrlimit(Resource::Nofile, limit) {

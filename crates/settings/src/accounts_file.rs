@@ -1,7 +1,8 @@
 //! The file of opening accounts that a genesis may name by its digest: CSV, with a line for each.
 //!
 //! Further lines give the nonces that venues have used on an earlier chain. They are in this file so
-//! that nobody can carry over the balances and forget which ids have paid into them.
+//! that nobody can carry over the balances and forget which ids have paid into them. What that
+//! chain's council decided is here for the same reason.
 //!
 //! It is only ever streamed, and whether it is the right file is known only at its end. So nothing
 //! that was read may be kept unless the reader has finished without an error.
@@ -15,7 +16,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use csv::StringRecord;
-use tidewater_ledger::{Listing, State, Unfit};
+use tidewater_ledger::{Decision, Listing, State, Unfit};
 use tidewater_types::state::{
     Capped, Metering, Pledge, Profile, Restriction, VenueSet, VenueState,
 };
@@ -25,7 +26,7 @@ use super::{FileError, FileKind};
 
 pub(crate) const ACCOUNTS: FileKind = FileKind::new("accounts file", "bad_accounts_file");
 /// A file has these columns in this order, and may leave out any from `funder` on.
-pub(crate) const COLUMNS: [&str; 11] = [
+pub(crate) const COLUMNS: [&str; 12] = [
     "account",
     "asset",
     "venue",
@@ -37,10 +38,13 @@ pub(crate) const COLUMNS: [&str; 11] = [
     "meter_for",
     "used",
     "open",
+    "decided",
 ];
 const REQUIRED_COLUMNS: usize = 4;
-/// The rest are for the lines about venues.
+/// The rest are for the lines about venues and decisions.
 const ACCOUNT_COLUMNS: usize = 9;
+/// The last column is written only if some line needs it.
+pub(crate) const UNDECIDED_COLUMNS: usize = 11;
 
 /// The state at height 0. `accounts_file` is read only if the genesis names one.
 pub fn opening_state(chain: &Chain, accounts_file: &Path) -> Result<State, FileError> {
@@ -58,38 +62,54 @@ pub fn opening_state(chain: &Chain, accounts_file: &Path) -> Result<State, FileE
         let refuse = |problem| ACCOUNTS.error(accounts_file, format!("venue {venue} {problem}"));
         listing.carry_over(venue, past).map_err(refuse)?;
     }
+    for decision in accounts.decisions {
+        listing.uphold(decision).map_err(|problem| ACCOUNTS.error(accounts_file, problem))?;
+    }
     listing.finish().map_err(unfit)
 }
 
-/// How a genesis would name this file.
-pub fn survey_accounts(path: &Path) -> Result<AccountsFile, FileError> {
+/// How a genesis would name this file, and the decisions in it.
+pub fn survey_accounts(path: &Path) -> Result<(AccountsFile, Vec<Decision>), FileError> {
     let mut accounts = Accounts::open(path, None)?;
     accounts.try_for_each(|account| account.map(drop))?;
-    Ok(accounts.found())
+    Ok((accounts.found(), accounts.decisions))
 }
 
-/// Writes every account of `state`, meters included, and then every venue's used nonces and open
-/// cycles. The file appears only when it is whole, and only its owner may read it.
-pub fn save_accounts(path: &Path, state: &State) -> Result<(), FileError> {
-    save(path, &COLUMNS, |out| {
+/// Writes every account of `state`, meters included, every venue's used nonces and open cycles, and
+/// the `decisions`. The file appears only when it is whole, and only its owner may read it.
+pub fn save_accounts(path: &Path, state: &State, decisions: &[Decision]) -> Result<(), FileError> {
+    let (columns, end) = match decisions {
+        [] => (&COLUMNS[..UNDECIDED_COLUMNS], ""),
+        _ => (&COLUMNS[..], ","),
+    };
+    save(path, columns, |out| {
         for id in (0..state.account_count()).map(AccountId) {
             write_account(state, id, out)?;
-            writeln!(out, ",,")?;
+            writeln!(out, ",,{end}")?;
         }
-        state.venues().iter().enumerate().try_for_each(|(at, venue)| write_nonces(at, venue, out))
+        for (at, venue) in state.venues().iter().enumerate() {
+            write_nonces(at, venue, end, out)?;
+        }
+        let mut out = csv::Writer::from_writer(out);
+        for decision in decisions {
+            let json = serde_json::to_string(decision)?;
+            out.write_record([""; UNDECIDED_COLUMNS].into_iter().chain([&*json]))?;
+        }
+        out.flush()
     })
 }
 
 pub(crate) fn write_nonces(
     venue: usize,
     state: &VenueState,
+    end: &str,
     out: &mut impl Write,
 ) -> io::Result<()> {
     for run in state.used.runs() {
-        writeln!(out, ",,{venue},,,,,,,{}-{},", run.start(), run.end())?;
+        writeln!(out, ",,{venue},,,,,,,{}-{},{end}", run.start(), run.end())?;
     }
     for (number, digest) in &state.open {
-        writeln!(out, ",,{venue},,,,,,,,{number} {digest}")?;
+        writeln!(out, ",,{venue},,,,,,,,{number} {digest}{end}")?;
     }
     Ok(())
 }
@@ -160,6 +180,7 @@ pub struct Accounts {
     has_gaps: bool,
     /// What the lines about venues have said so far.
     pub(crate) venues: BTreeMap<VenueId, VenueState>,
+    decisions: Vec<Decision>,
 }
 
 struct Hashed(BufReader<File>, blake3::Hasher);
@@ -225,6 +246,7 @@ impl Accounts {
             count: 0,
             has_gaps,
             venues,
+            decisions: Vec::new(),
         })
     }
 
@@ -250,7 +272,7 @@ impl Accounts {
         }
     }
 
-    /// The account on this line, unless the line is blank or about a venue.
+    /// The account on this line, unless the line is blank, or about a venue or a decision.
     fn take_line(&mut self) -> Result<Option<(Profile, u64)>, String> {
         let (found, named) = (self.line.len(), self.places.iter().flatten().count());
         let is_blank_after = |count| self.line.iter().skip(count).all(|it| it.trim().is_empty());
@@ -260,7 +282,15 @@ impl Accounts {
             return Err(format!("it has {found} cells, and the heading names {named}"));
         }
         let cells = self.cells();
-        let [_, _, venue, .., used, open] = cells;
+        let [_, _, venue, .., used, open, decided] = cells;
+        if !decided.1.is_empty() {
+            if cells[..UNDECIDED_COLUMNS].iter().any(|cell| !cell.1.is_empty()) {
+                return Err("a line with `decided` has nothing else".into());
+            }
+            let decision = serde_json::from_str(decided.1);
+            self.decisions.push(decision.map_err(|why| format!("`decided` is damaged: {why}"))?);
+            return Ok(None);
+        }
         if used.1.is_empty() && open.1.is_empty() {
             if self.has_gaps {
                 self.count = self.count.max(cells[0].number()?);

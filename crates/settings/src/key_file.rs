@@ -4,7 +4,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -92,12 +92,9 @@ impl KeyFile {
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let refuse = |problem: &str| KEY.error(path, problem);
         let stored: Stored = KEY.load(path, Ok)?;
-        // Its group may read it, since that is how a container is given a secret that root owns.
-        let exposed = fs::metadata(path).is_ok_and(|file| file.permissions().mode() & 0o037 != 0);
-        if stored.usage == KeyUse::Real && exposed {
-            return Err(refuse(
-                "other users can read or change it; run `chmod 600` or `chmod 440` on it",
-            ));
+        if stored.usage == KeyUse::Real {
+            let file = fs::metadata(path).map_err(|error| KEY.error(path, error))?;
+            crate::check_secret_mode(&file).map_err(refuse)?;
         }
         let (key, mismatch) = match (stored.secret, stored.pkcs11) {
             (Some(Seed(seed)), None) => {

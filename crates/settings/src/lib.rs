@@ -25,7 +25,10 @@ pub use accounts_file::{
 pub use config::{Emulation, NodeConfig, Share, cores, execution_threads};
 pub use delay::DelayProfile;
 pub use epochs_file::{load_epochs, save_epochs};
-pub use file::{FileError, FileKind, create_folder, create_private, publish, sync_name};
+pub use file::{
+    FileError, FileKind, check_secret_mode, create_folder, create_private, printable, publish,
+    sync_name,
+};
 pub use key_file::KeyFile;
 pub use openings::{Opening, Openings};
 pub use partition::{Partition, Partitions};

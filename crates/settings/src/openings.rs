@@ -12,7 +12,9 @@ use tidewater_types::state::{Meter, Profile, VenueState};
 use tidewater_types::{AccountId, Digest, Domain, Genesis, VenueId};
 
 use super::FileError;
-use super::accounts_file::{ACCOUNTS, Accounts, COLUMNS, save_with, write_account, write_nonces};
+use super::accounts_file::{
+    ACCOUNTS, Accounts, COLUMNS, UNDECIDED_COLUMNS, save_with, write_account, write_nonces,
+};
 
 const SECRET: Domain = Domain::new("tidewater/openings");
 const SALT: Domain = Domain::new("tidewater/opening-salt");
@@ -90,12 +92,12 @@ impl<'a> Openings<'a> {
     }
 
     fn write(&self, venue: usize, out: &mut impl Write) -> io::Result<()> {
-        writeln!(out, "{}", COLUMNS.join(","))?;
+        writeln!(out, "{}", COLUMNS[..UNDECIDED_COLUMNS].join(","))?;
         for &id in &self.kept[venue] {
             write_account(self.state, id, out)?;
             writeln!(out, ",,")?;
         }
-        write_nonces(venue, &self.state.venues()[venue], out)?;
+        write_nonces(venue, &self.state.venues()[venue], "", out)?;
         writeln!(out, "# salt {}", SALT.hash_value(&(self.secret, venue)))
     }
 }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::protocol::council::{MAX_COUNCILLORS, MAX_PARAMETERS, MAX_SERIES};
 use crate::state::VenueSet;
@@ -39,9 +39,36 @@ impl From<&Contribution> for Member {
 
 /// Numbers by name. Only a validator needs to know what they mean, so a later version of the
 /// protocol can add one and no ledger or client has to change.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 #[serde(transparent)]
 pub struct Parameters(pub BTreeMap<String, u64>);
+
+/// Refuses a repeated name, of which a map would keep the last and another reader the first.
+impl<'de> Deserialize<'de> for Parameters {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        from.deserialize_map(EachNameOnce)
+    }
+}
+
+struct EachNameOnce;
+
+impl<'de> de::Visitor<'de> for EachNameOnce {
+    type Value = Parameters;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("a map")
+    }
+
+    fn visit_map<A: de::MapAccess<'de>>(self, mut map: A) -> Result<Parameters, A::Error> {
+        let mut all = BTreeMap::new();
+        while let Some((name, value)) = map.next_entry::<String, u64>()? {
+            if all.insert(name.clone(), value).is_some() {
+                return Err(de::Error::custom(format!("the parameter {name:?} is given twice")));
+            }
+        }
+        Ok(Parameters(all))
+    }
+}
 
 /// A list of names and values, in rising order of name.
 impl Wire for Parameters {

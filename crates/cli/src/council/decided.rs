@@ -1,11 +1,11 @@
-//! What decrees have done to a ledger, for an audit's report. A file of accounts shows none of it.
+//! What decrees have done to a ledger, for an audit's report.
 
 use std::fmt;
 
 use serde::Serialize;
-use tidewater_ledger::State;
+use tidewater_ledger::{Decision, State};
 use tidewater_types::state::{AssetState, VenueSet};
-use tidewater_types::{AssetId, Chain};
+use tidewater_types::{Administration, AssetId, Chain};
 
 #[derive(Serialize)]
 pub struct Decided {
@@ -13,6 +13,7 @@ pub struct Decided {
     decrees: u64,
     listed: Vec<(AssetId, AssetState)>,
     suspended: VenueSet,
+    pub in_force: Vec<Decision>,
 }
 
 impl Decided {
@@ -21,7 +22,12 @@ impl Decided {
         let council = state.council().filter(|_| chain.has_council())?;
         let assets = (0..=u16::MAX).map(AssetId).zip(council.assets.iter().cloned());
         let listed = assets.skip(chain.genesis().assets.len()).collect();
-        Some(Self { decrees: council.serial, listed, suspended: council.suspended.clone() })
+        Some(Self {
+            decrees: council.serial,
+            listed,
+            suspended: council.suspended.clone(),
+            in_force: Decision::in_force(chain.genesis(), council),
+        })
     }
 }
 
@@ -32,6 +38,23 @@ impl fmt::Display for Decided {
             let supply = listed.asset().display(listed.outstanding).to_string();
             write!(f, "\nListed        {supply}, as asset {number}, which is not in the genesis")?;
         }
-        self.suspended.iter().try_for_each(|venue| write!(f, "\nSuspended     venue {venue}"))
+        self.in_force
+            .iter()
+            .try_for_each(|it| write!(f, "\nIn force      {}", decision_in_words(it)))
+    }
+}
+
+pub fn decision_in_words(decision: &Decision) -> String {
+    match decision {
+        Decision::Asset(number, asset) => {
+            let issuer = asset.issuer.map_or("nobody".into(), |venue| format!("venue {venue}"));
+            let kind = asset.kind.map_or("asset", |kind| kind.name());
+            format!("{issuer} can issue the {kind} {:?}, number {number}", asset.name)
+        }
+        Decision::Suspended { venue, .. } => format!("venue {venue} is SUSPENDED"),
+        Decision::Administered(Administration { venue, by, void_pledges }) => {
+            let pledges = if *void_pledges { ", whose pledges are void" } else { "" };
+            format!("venue {by} ADMINISTERS venue {venue}{pledges}")
+        }
     }
 }

@@ -19,7 +19,7 @@ use serde::Serialize;
 use tidewater_node::KeyFile;
 use tidewater_types::Digest;
 
-pub use self::decided::Decided;
+pub use self::decided::{Decided, decision_in_words};
 pub use self::draft::{load_order, read_orders};
 use self::file::Proposal;
 use self::review::Review;

@@ -1,6 +1,7 @@
 //! Who may call the gateway: a program that has its token, and never a web page.
 
-use std::io::{ErrorKind, Write};
+use std::io::{ErrorKind, Read, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::{fs, io};
 
@@ -9,8 +10,9 @@ use axum::http::HeaderMap;
 use axum::http::header::{AUTHORIZATION, ORIGIN};
 use axum::middleware::Next;
 use axum::response::Response;
+use rustix::process::geteuid;
 use subtle::ConstantTimeEq;
-use tidewater_settings::{create_private, sync_name};
+use tidewater_settings::{check_secret_mode, create_private, sync_name};
 
 use super::Shared;
 use crate::output::Failure;
@@ -19,6 +21,8 @@ use crate::venue::{unreadable, unwritable};
 /// The only paths that need no token.
 pub const OPEN_PATHS: [&str; 2] = ["/health", "/openapi.json"];
 
+const SHORTEST_TOKEN: usize = 8;
+
 pub struct Token(String);
 
 impl Token {
@@ -26,12 +30,14 @@ impl Token {
         if !path.exists() {
             make(path).map_err(|why| unwritable(path, why))?;
         }
-        let bytes = fs::read(path).map_err(|why| unreadable(path, why))?;
+        let bytes = read_secret(path).map_err(|why| unreadable(path, why))?;
         let (text, ..) = encoding_rs::UTF_8.decode(&bytes);
         let token = text.trim();
-        if token.is_empty() || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
-            let why =
-                "a token is one line of ASCII with no spaces; name a new file to have one made";
+        if token.len() < SHORTEST_TOKEN || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
+            let why = format!(
+                "a token is one line of at least {SHORTEST_TOKEN} ASCII characters, with no spaces; \
+                 name a new file to have one made"
+            );
             return Err(unreadable(path, why));
         }
         Ok(Self(token.into()))
@@ -44,6 +50,17 @@ impl Token {
                 && token.trim().as_bytes().ct_eq(self.0.as_bytes()).into()
         })
     }
+}
+
+/// Whoever can write the file chooses the token. The open file is judged, and not its name.
+fn read_secret(path: &Path) -> io::Result<Vec<u8>> {
+    let (mut file, mut bytes) = (fs::File::open(path)?, Vec::new());
+    let about = file.metadata()?;
+    if ![0, geteuid().as_raw()].contains(&about.uid()) {
+        return Err(io::Error::other("another user owns it; name a new file to have a token made"));
+    }
+    check_secret_mode(&about).map_err(io::Error::other)?;
+    file.read_to_end(&mut bytes).map(|_| bytes)
 }
 
 /// A link never replaces a file, so two gateways that start together end up with the same token.

@@ -19,9 +19,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{DefaultBodyLimit, State};
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{from_extractor, from_fn_with_state};
 use axum::routing::{get, post, put};
-use axum::serve::ListenerExt;
 use axum::{Json, Router};
 use tidewater_client::{Client, Sender, Venue};
 use tidewater_node::start_logging;
@@ -129,9 +128,8 @@ async fn serve(options: &Options) -> Result<(), Failure> {
     let mut terminate = signal(SignalKind::terminate()).map_err(system)?;
     let mut interrupt = signal(SignalKind::interrupt()).map_err(system)?;
     println!("venue {id}, with the token in {}, is at http://{address}", token_file.display());
-    let listener = listener.tap_io(|socket| _ = socket.set_nodelay(true));
     tokio::select! {
-        ended = axum::serve(listener, routes(gateway.into())) => ended.map_err(system),
+        never = crate::serving::serve(listener, routes(gateway.into())) => match never {},
         _ = terminate.recv() => Ok(()),
         _ = interrupt.recv() => Ok(()),
     }
@@ -149,23 +147,31 @@ async fn listen(address: &str) -> Result<(TcpListener, SocketAddr), Failure> {
     Ok((listener, address))
 }
 
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NoParameters {}
+
 fn routes(gateway: Arc<Gateway>) -> Router {
     let unknown = async || Failure::new("unknown_path", "no such path; see /openapi.json");
     let wrong = async || Failure::new("method_not_allowed", "wrong method; see /openapi.json");
-    Router::new()
+    let without_parameters = Router::new()
         .route("/cycles", get(cycles::unfinished))
-        .route("/cycles/{id}", put(cycles::settle).get(cycles::look_up).delete(cycles::withdraw))
+        .route("/cycles/{id}", get(cycles::look_up).delete(cycles::withdraw))
         .route("/cycles/{id}/receipts", get(cycles::receipts))
-        .route("/trades/{id}/draft", put(trades::draft))
         .route("/drafts/review", post(trades::review))
-        .route("/trades/{id}/signature", put(trades::sign))
-        .route("/trades/{id}", put(trades::settle))
-        .route("/accounts", get(many_accounts))
         .route("/accounts/{number}", get(account))
-        .route("/events", get(events::page))
         .route("/metrics", get(monitor::metrics))
         .route("/health", get(monitor::health))
         .route("/openapi.json", get(Json(Arc::new(openapi::describe()))))
+        .route_layer(from_extractor::<Parameters<NoParameters>>());
+    // Each of these checks its own.
+    without_parameters
+        .route("/cycles/{id}", put(cycles::settle))
+        .route("/trades/{id}/draft", put(trades::draft))
+        .route("/trades/{id}/signature", put(trades::sign))
+        .route("/trades/{id}", put(trades::settle))
+        .route("/accounts", get(many_accounts))
+        .route("/events", get(events::page))
         .fallback(unknown)
         .method_not_allowed_fallback(wrong)
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))

@@ -38,6 +38,7 @@ fn status_of(code: &str) -> StatusCode {
         | "empty_cycle"
         | "malformed_transaction"
         | "malformed_batch"
+        | "oversized_batch"
         | "unknown_venue" => StatusCode::BAD_REQUEST,
         "bad_token" => StatusCode::UNAUTHORIZED,
         "web_page" => StatusCode::FORBIDDEN,

@@ -20,7 +20,6 @@ use axum::http::header::{
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName, Request, StatusCode};
 use axum::response::{IntoResponse, Response};
-use axum::serve::ListenerExt;
 use axum::{Json, Router};
 use serde::Serialize;
 use tidewater_client::Relay;
@@ -87,8 +86,7 @@ async fn serve(options: &Options) -> Result<(), Failure> {
     options.validator.format.finish(Ok(Listening { url: format!("http://{address}/{secret}/") }));
 
     let router = Router::new().fallback(pass_on).layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES));
-    let listener = listener.tap_io(|socket| _ = socket.set_nodelay(true));
-    axum::serve(listener, router.with_state(Arc::new(proxy))).await.map_err(cannot_listen)
+    match crate::serving::serve(listener, router.with_state(Arc::new(proxy))).await {}
 }
 
 async fn pass_on(State(proxy): State<Arc<Proxy>>, asked: Parts, body: Bytes) -> Response {

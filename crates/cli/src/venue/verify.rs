@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tidewater_books::Time;
 use tidewater_client::{Draft, Error};
+use tidewater_settings::printable;
 use tidewater_types::api::Lookup;
 use tidewater_types::{
     AccountId, Batch, Instruction, Outcome, Placement, ProofError, Receipt, SavedReceipt, Trade,
@@ -83,6 +84,8 @@ fn verify(options: &Options) -> Result<Report, Failure> {
         }
         (failure, _) => failure.unwrap_or_else(|| false_receipt(&why)),
     };
+    // A chain takes a plan that it knows without looking at the signatures that come with it.
+    chain.afresh().follow_all(&saved.hand_overs).map_err(refuse)?;
     let (placement, receipt) = (saved.verify(&chain).map_err(refuse)?, saved.receipt);
     let chain = Arc::new(chain.latest());
     let batch = batch.map(Batch::try_from).transpose().map_err(|why| false_receipt(&why))?;
@@ -145,12 +148,9 @@ fn parse(bytes: Vec<u8>) -> anyhow::Result<ReceiptFile> {
         _ => serde_json::from_slice(&bytes).map(Wrapped::Committed),
     };
     let not_a_receipt = "it must hold the receipt of a committed batch, and nothing else";
-    wrapped.map_err(|why| anyhow::anyhow!("{not_a_receipt} ({})", printable(&why)))?.into_inner()
-}
-
-/// An error quotes the file's keys, in which its author could put codes that redraw the terminal.
-fn printable(why: &serde_json::Error) -> String {
-    why.to_string().replace(|one: char| !matches!(one, ' '..='~'), "?")
+    wrapped
+        .map_err(|why| anyhow::anyhow!("{not_a_receipt} ({})", printable(&why.to_string())))?
+        .into_inner()
 }
 
 impl Wrapped {

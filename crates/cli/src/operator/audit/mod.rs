@@ -153,7 +153,8 @@ pub fn export(options: &Export) -> ExitCode {
 /// Only a state that has matched its certified root is ever exported.
 fn audit(options: &Options, export_to: Option<&Path>) -> Result<Passed, Failure> {
     export_to.map_or(Ok(()), refuse_to_replace)?;
-    let (chain, last) = (load(options)?, options.to_height.map(Height));
+    let chain = options.known.tell(load_chain(&options.genesis)?)?;
+    let last = options.to_height.map(Height);
     let (auditor, is_confirmed) = if let Some(folder) = &options.history {
         let mut auditor = from_genesis(&chain, options)?;
         audit_files(&mut auditor, &chain, folder, last)?;
@@ -165,9 +166,12 @@ fn audit(options: &Options, export_to: Option<&Path>) -> Result<Passed, Failure>
         let runtime = runtime.map_err(|error| Failure::new("system", error))?;
         runtime.block_on(audit_validator(&chain, id, options.from.unwrap_or(usual), options))?
     };
+    let council = Decided::of(&chain, auditor.state());
     let export = |path| {
+        let decisions = council.as_ref().map_or(&[][..], |decided| &decided.in_force);
         progress::during("Writing the accounts", || {
-            save_accounts(path, auditor.state()).and_then(|()| survey_accounts(path))
+            save_accounts(path, auditor.state(), decisions)?;
+            survey_accounts(path).map(|(file, _)| file)
         })
     };
     let header = auditor.last().expect("at least one height was asked for");
@@ -190,8 +194,8 @@ fn audit(options: &Options, export_to: Option<&Path>) -> Result<Passed, Failure>
         state_root: header.state,
         epoch: header.epoch(),
         anchored: anchored && is_confirmed,
-        council: Decided::of(&chain, auditor.state()),
         exported: export_to.map(export).transpose()?,
+        council,
     })
 }
 
@@ -269,22 +273,10 @@ async fn audit_validator<'a>(
     Ok((auditor, is_confirmed))
 }
 
-/// The chain, with the audited validator at `--api` if that is given.
-fn load(options: &Options) -> Result<Arc<Chain>, Failure> {
-    let mut chain = load_chain(&options.genesis)?;
-    if let Some((api, id)) = options.api.as_ref().zip(options.validator.map(ValidatorId))
-        && chain.committee().contains(id)
-    {
-        let mut genesis = chain.genesis().clone();
-        genesis.validators[id.index()].api.clone_from(api);
-        chain = Chain::new(genesis).map_err(|flaw| Failure::new("bad_genesis", flaw))?;
-    }
-    options.known.tell(chain)
-}
-
 fn connect(chain: Arc<Chain>, options: &Options) -> Result<Client, Failure> {
     let identity = options.caller.identity(&chain)?;
-    let options = tidewater_client::Options { identity, ..Default::default() };
+    let urls = options.validator.map(ValidatorId).zip(options.api.clone()).into_iter().collect();
+    let options = tidewater_client::Options { identity, urls, ..Default::default() };
     Ok(Client::unsurveyed(chain, options)?)
 }
 

@@ -7,7 +7,7 @@ use std::fmt;
 
 use serde::Serialize;
 use serde_json::Value;
-use tidewater_ledger::State;
+use tidewater_ledger::{Decision, State};
 use tidewater_types::contribution::is_private_api;
 use tidewater_types::state::VenueState;
 use tidewater_types::{
@@ -16,7 +16,7 @@ use tidewater_types::{
 };
 
 use super::holdings::Holdings;
-use crate::council::member;
+use crate::council::{decision_in_words, member};
 use crate::operator::setup::usual_archives;
 
 #[derive(Serialize)]
@@ -46,6 +46,9 @@ pub struct Summary {
     council: Option<Council>,
     #[serde(skip_serializing_if = "MemberNames::is_empty")]
     names: MemberNames,
+    /// The suspensions and administrators that it starts with, from an earlier chain.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    decided: Vec<Decision>,
     pub you: Option<Member>,
 }
 
@@ -132,6 +135,8 @@ impl Summary {
             members,
             council: genesis.council.clone(),
             names: genesis.names.clone(),
+            decided: (opening.and_then(State::council))
+                .map_or_else(Vec::new, |council| Decision::in_force(genesis, council)),
             you: None,
         }
     }
@@ -247,6 +252,9 @@ impl fmt::Display for Summary {
                 (false, false) => "NOT checked: pass --accounts",
             };
             writeln!(f, "Their file  {} ({checked})", file.digest)?;
+        }
+        for decision in &self.decided {
+            writeln!(f, "In force    {}", decision_in_words(decision))?;
         }
         let asset = |one: &Supply| Asset { decimals: one.decimals, ..one.name.clone().into() };
         let assets = Vec::from_iter(self.assets.iter().map(asset));

@@ -1,0 +1,23 @@
+"""`.ci/guards` names the folder of the programs in the environment."""
+
+import os
+from collections.abc import Iterator
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from harbour import Harbour
+
+
+@pytest.fixture
+def empty(tmp_path: Path) -> Iterator[Harbour]:
+    with closing(Harbour(tmp_path, Path(os.environ["PROGRAMS"], "tidewater"))) as harbour:
+        yield harbour
+
+
+@pytest.fixture
+def chain(empty: Harbour) -> Harbour:
+    empty.found_from()
+    empty.start()
+    return empty

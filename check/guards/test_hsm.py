@@ -1,0 +1,67 @@
+"""A key in SoftHSM, in programs that fork or exit while the library's threads use it."""
+
+import subprocess
+import sys
+
+import pytest
+
+from harbour import Harbour
+
+IN_TOKEN = ["--pkcs11", "/usr/lib/softhsm/libsofthsm2.so", "--token", "desk"]
+EXITS = """
+import asyncio, sys
+from tidewater import Client, Genesis, Key, Settle, Venue
+
+number = int(sys.argv[1])
+venue = Venue(Client(Genesis.load("genesis.toml")), Key.load("w0/venue.key"), f"{number}.journal")
+
+async def main():
+    try:
+        cycle = venue.settle(number, [Settle({0: -1, 1: 1})] * 100_000)
+        await asyncio.wait_for(cycle, 0.02 + number * 0.002)
+    except TimeoutError:
+        pass
+
+asyncio.run(main())
+"""
+FORKS = """
+import asyncio, os, signal, sys
+from tidewater import Client, Genesis, Key, Settle, Venue
+
+async def pay(number):
+    async with Client(Genesis.load("genesis.toml")) as client:
+        with Venue(client, Key.load("w0/venue.key"), f"{number}.journal") as venue:
+            await venue.settle(number, [Settle({0: -1, 1: 1})])
+
+asyncio.run(pay(2 * int(sys.argv[1])))
+if os.fork():
+    sys.exit(os.wait()[1] != 0)
+signal.alarm(60)
+asyncio.run(pay(2 * int(sys.argv[1]) + 1))
+"""
+
+
+@pytest.fixture(autouse=True)
+def token(empty: Harbour, monkeypatch: pytest.MonkeyPatch) -> None:
+    (empty.home / "tokens").mkdir()
+    (empty.home / "hsm.conf").write_text(f"directories.tokendir = {empty.home}/tokens\n")
+    monkeypatch.setenv("SOFTHSM2_CONF", str(empty.home / "hsm.conf"))
+    monkeypatch.setenv("TIDEWATER_PIN", "1234")
+    make = "softhsm2-util --init-token --free --label desk --pin 1234 --so-pin 5678"
+    subprocess.run(make.split(), check=True, capture_output=True)
+
+
+def test_keygen_says_that_the_key_is_not_in_the_file(empty: Harbour) -> None:
+    advice = empty.words("keygen", "venue", "w0", *IN_TOKEN)
+    assert "the token's own backup" in advice
+    assert "back it up" not in advice
+
+
+@pytest.mark.parametrize("program", [EXITS, FORKS], ids=["exits", "forks"])
+def test_python_neither_hangs_nor_dies(empty: Harbour, program: str) -> None:
+    empty.run("keygen", "venue", "w0", *IN_TOKEN)
+    empty.found_from()
+    empty.start()
+    for number in range(1, 50):
+        command = [sys.executable, "-c", program, str(number)]
+        assert subprocess.run(command, cwd=empty.home, timeout=120).returncode == 0

@@ -1,0 +1,87 @@
+//! What a council has decided that is still in force, as it passes to a successor chain.
+//!
+//! Invariant: with the same accounts and keys, every venue has the same rights on both chains.
+
+use serde::{Deserialize, Serialize};
+use tidewater_types::state::CouncilState;
+use tidewater_types::{Administration, Asset, AssetId, Genesis, PublicKey, VenueId};
+
+/// One way in which a council's state differs from that of its genesis.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Decision {
+    /// An asset was listed, or has another issuer or kind.
+    Asset(AssetId, Asset),
+    /// A venue's accounts may not be debited.
+    Suspended {
+        /// The venue.
+        venue: VenueId,
+        /// Its key, unless that has been replaced since. A new key works, as after a `rekey`.
+        key: Option<PublicKey>,
+    },
+    /// A suspended venue has an administrator.
+    Administered(Administration),
+}
+
+impl Decision {
+    /// All that are in force, in the order in which they are carried over.
+    pub fn in_force(genesis: &Genesis, council: &CouncilState) -> Vec<Self> {
+        let assets = (0..=u16::MAX).map(AssetId).zip(council.assets.iter().map(|it| it.asset()));
+        let changed = assets.filter(|(id, asset)| genesis.assets.get(id.index()) != Some(asset));
+        let suspension = |venue| {
+            let key = council.charter.venue_key(venue).cloned();
+            Self::Suspended { venue, key: key.filter(|_| council.suspended_keys.contains(venue)) }
+        };
+        (changed.map(|(id, asset)| Self::Asset(id, asset)))
+            .chain(council.suspended.iter().map(suspension))
+            .chain(council.administrations.iter().copied().map(Self::Administered))
+            .collect()
+    }
+
+    /// Puts into a successor's genesis the part of this that belongs there, and says if that differed.
+    pub fn amend(&self, genesis: &mut Genesis) -> bool {
+        let Self::Asset(id, asset) = self else { return false };
+        let is_next = id.index() == genesis.assets.len();
+        match genesis.assets.get_mut(id.index()) {
+            Some(listed) if listed != asset => listed.clone_from(asset),
+            None if is_next => genesis.assets.push(asset.clone()),
+            _ => return false,
+        }
+        true
+    }
+
+    /// Puts it into a successor's first state.
+    pub(crate) fn carry_into(self, council: &mut CouncilState) -> Result<(), &'static str> {
+        let require = |holds: bool, problem| if holds { Ok(()) } else { Err(problem) };
+        let venues = council.charter.venues.len();
+        match self {
+            Self::Asset(id, asset) => require(
+                council.assets.get(id.index()).is_some_and(|it| it.asset() == asset),
+                "the genesis has an asset that is not as the council left it",
+            ),
+            Self::Suspended { venue, key } => {
+                require(venue.index() < venues, "a suspended venue is not in the genesis")?;
+                require(
+                    council.charter.threshold > 0,
+                    "a venue is suspended, and this chain has no council to resume it",
+                )?;
+                council.suspended = council.suspended.iter().chain([venue]).collect();
+                if key.as_ref() == council.charter.venue_key(venue) {
+                    council.suspended_keys = council.suspended_keys.iter().chain([venue]).collect();
+                }
+                require(
+                    council.suspended_keys.iter().count() < venues,
+                    "every venue's key is suspended",
+                )
+            }
+            Self::Administered(new) => {
+                let is_next = council.administrations.last().is_none_or(|it| it.venue < new.venue);
+                council.administrations.push(new);
+                require(
+                    is_next && council.suspended.contains(new.venue) && new.by.index() < venues,
+                    "administrators are venues, and come in order after their venues' suspensions",
+                )
+            }
+        }
+    }
+}
