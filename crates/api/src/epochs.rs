@@ -94,8 +94,7 @@ pub(super) async fn ancestors(
     let mut headers = Vec::new();
     for height in (0..count).map(|below| top - below) {
         let found = api.header(height).await;
-        headers
-            .push(found.ok_or_else(|| Refusal::not_held(format_args!("height {height}")))?.header);
+        headers.push(found.ok_or_else(|| api.lacks(height))?.header);
     }
     Ok(format.respond(&api.quota, headers).await)
 }

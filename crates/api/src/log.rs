@@ -66,7 +66,7 @@ pub(super) async fn header(
     format: Format,
 ) -> Result<Response, Refusal> {
     let found = api.header(height).await;
-    let found = found.ok_or_else(|| Refusal::not_held(format_args!("height {height}")))?;
+    let found = found.ok_or_else(|| api.lacks(height))?;
     Ok(format.respond(&api.quota, found).await)
 }
 

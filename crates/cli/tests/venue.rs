@@ -2,6 +2,8 @@
 
 #[path = "venue/council.rs"]
 mod council;
+#[path = "venue/freed_ids.rs"]
+mod freed_ids;
 #[path = "venue/privacy.rs"]
 mod privacy;
 #[path = "venue/progress.rs"]

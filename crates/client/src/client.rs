@@ -30,7 +30,7 @@ use crate::{Distance, Error, Fault, Log, LogStart, Observation, Options, Remote,
 /// A read that has had no answer for this long is put to as many validators again.
 const READ_PATIENCE: Duration = Duration::from_millis(500);
 /// The pause before validators that have all failed a read are asked again.
-const READ_PAUSE: Duration = Duration::from_millis(200);
+pub(crate) const READ_PAUSE: Duration = Duration::from_millis(200);
 
 /// A connection to a chain. Clones share it.
 ///
@@ -267,6 +267,7 @@ impl Client {
         let (order, mut pages) = (self.order().validators, self.anchors().pages());
         let (mut last, mut may_extend) = ((order[0], Fault::TimedOut), true);
         let (mut asked, mut denials) = (0, Denials::default());
+        let mut canvass = Some(self.clone());
         let (mut pending, mut answers) = (FuturesUnordered::new(), BTreeMap::new());
         while answers.len() < enough {
             if self.validators() != seated {
@@ -301,6 +302,10 @@ impl Client {
                     self.ranking().failed(id, &fault, Instant::now());
                     self.check_unforked()?;
                     denials.note(id, &fault);
+                    // They may wait for a height that a hand-over has given up.
+                    if let Some(client) = canvass.take_if(|_| denials.are_behind(self.committee())) {
+                        tokio::spawn(async move { client.ask_for_hand_overs().await });
+                    }
                     match denials.check(self.committee()) {
                         Err(Error::NotHeld) if asked >= order.len() => {
                             deadline = deadline.min(Instant::now() + WAIT_FOR_THE_REST);

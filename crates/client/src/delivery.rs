@@ -4,8 +4,8 @@
 //! The first good answer wins. If every validator that had the part is busy, the whole venue backs
 //! off, or overload would feed itself.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
@@ -31,15 +31,15 @@ pub(crate) struct News {
     pub dropped: Notify,
     /// Another batch is proved to have taken a batch's nonce.
     pub superseded: Notify,
-    /// When a part last came back with a receipt.
-    pub receipt_at: Arc<Mutex<Option<std::time::Instant>>>,
+    /// Who is told when a part comes back with a receipt.
+    pub watchers: Vec<Arc<crate::Progress>>,
     /// How many transactions have an answer, with each trade of a net as one.
     pub answered: Arc<AtomicU64>,
 }
 
 impl News {
     pub fn note_receipt(&self) {
-        *self.receipt_at.lock().expect("no panic under the lock") = Some(std::time::Instant::now());
+        self.watchers.iter().for_each(|progress| progress.note());
     }
 }
 

@@ -14,6 +14,7 @@ pub(crate) const WAIT_FOR_THE_REST: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(crate) struct Denials {
     lacking: ValidatorSet,
+    behind: ValidatorSet,
     forbidding: ValidatorSet,
     reason: Option<ApiError>,
 }
@@ -22,7 +23,8 @@ impl Denials {
     pub fn note(&mut self, id: ValidatorId, fault: &Fault) {
         let Fault::Refused(refusal) = fault else { return };
         match refusal.code {
-            Code::NotHeld if !refusal.behind => _ = self.lacking.insert(id),
+            Code::NotHeld if refusal.behind => _ = self.behind.insert(id),
+            Code::NotHeld => _ = self.lacking.insert(id),
             Code::CredentialRequired | Code::BadCredential | Code::NotPermitted => {
                 self.forbidding.insert(id);
                 self.reason = Some(refusal.clone());
@@ -34,6 +36,11 @@ impl Denials {
     /// Whether this validator has said that it lacks the height.
     pub fn lacks(&self, id: ValidatorId) -> bool {
         self.lacking.contains(id)
+    }
+
+    /// Whether some honest validator has said that it has yet to reach the height.
+    pub fn are_behind(&self, committee: Committee) -> bool {
+        self.behind.len() >= committee.one_honest()
     }
 
     /// The error to give up with, for one who has asked every validator.

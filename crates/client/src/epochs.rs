@@ -18,7 +18,7 @@ use std::time::{Duration, SystemTime};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tidewater_types::api::CONFIRMED_FOR;
-use tidewater_types::{Chain, Digest, Epoch};
+use tidewater_types::{Chain, Digest, Epoch, VenueId};
 use tokio::time::{Instant, sleep};
 
 use crate::client::Shared;
@@ -111,6 +111,14 @@ impl Client {
         self.confirm_epoch().await;
         self.check_unrivalled()?;
         self.chain().awaited().map_or(Ok(()), |digest| Err(Error::UnknownHandOver(digest)))
+    }
+
+    /// Asks for hand-overs, unless [`Client::chain`] has this venue already. One may have admitted it.
+    pub async fn learn_of(&self, venue: VenueId) -> Result<(), Error> {
+        if venue.index() >= self.chain().latest().charter().venues.len() {
+            self.ask_for_hand_overs().await?;
+        }
+        Ok(())
     }
 
     pub(crate) fn check_unrivalled(&self) -> Result<(), Error> {

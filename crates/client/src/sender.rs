@@ -38,6 +38,7 @@ pub struct Sender {
     shared: Arc<Shared>,
     valid_for: Option<Duration>,
     trusts_chain_time: bool,
+    trusts_free_from: bool,
     /// The [`Batch::signing`] of what it signs.
     signing: u32,
 }
@@ -71,8 +72,9 @@ impl Sender {
         }
         let (cosigners, next_nonce) = (Mutex::default(), Mutex::new(next_nonce));
         let Options { valid_for, trust_chain_time: trusts_chain_time, .. } = *client.options();
+        let trusts_free_from = client.options().trust_free_from;
         let shared = Arc::new(Shared { client, id, key, cosigners, next_nonce });
-        Ok(Self { shared, valid_for, trusts_chain_time, signing: 0 })
+        Ok(Self { shared, valid_for, trusts_chain_time, trusts_free_from, signing: 0 })
     }
 
     /// Takes another venue's key, so that cycles may name it among their [`Cycle::cosigners`].
@@ -149,6 +151,10 @@ impl Sender {
         BatchTerms { chain, venue, first_nonce, deadline, after: None }
     }
 
+    pub(crate) fn trusts_free_from(&self) -> bool {
+        self.trusts_free_from
+    }
+
     pub(crate) fn wants_deadline(&self, not_after: Option<Timestamp>) -> bool {
         not_after.is_some() || self.valid_for.is_some()
     }
@@ -193,7 +199,7 @@ impl Sender {
     ) -> Result<Vec<Batch>, Error> {
         let terms = self.terms(first_nonce, self.deadline(cycle.not_after).await?);
         // An id may be signed on several machines, and each must see whether its own signing paid.
-        let signing = digest.map_or(0, |_| rand::random());
+        let signing = digest.map_or(0, |_| new_signing());
         let signer = |cuts: &[Range<usize>]| {
             let (sender, cycle, cuts) =
                 (Self { signing, ..self.clone() }, cycle.clone(), cuts.to_vec());
@@ -255,7 +261,7 @@ impl Sender {
         not_after: Option<Timestamp>,
     ) -> Result<Vec<Batch>, Error> {
         let deadline = self.deadline(not_after).await?;
-        let sender = Self { signing: rand::random(), ..self.clone() };
+        let sender = Self { signing: new_signing(), ..self.clone() };
         let batches = old.iter().map(|batch| sender.with_deadline(batch, deadline));
         let batches = batches.collect::<Result<Vec<_>, _>>()?;
         self.client().observe(Observation::Signed(&batches));
@@ -275,6 +281,11 @@ impl Sender {
         let theirs = Some(batch).filter(|batch| batch.terms().venue != id);
         Ok(self.shared.key.signing(|key| theirs?.cosigned(chain, id, key))?)
     }
+}
+
+/// A cycle's [`Batch::signing`]. Zero is left to withdrawals, which are told apart by it.
+fn new_signing() -> u32 {
+    rand::random::<u32>().max(1)
 }
 
 /// The time by this machine's clock.

@@ -60,7 +60,7 @@ fn of_library(error: &Error) -> PyErr {
         Error::TooManyRuns(_) => "TooManyRunsError",
         Error::Forked(_) | Error::RivalHandOvers(_) => "ForkedError",
         Error::TooLate { .. } => "TooLateError",
-        Error::NotHeld => "NotHeldError",
+        Error::NotHeld | Error::PartlyPruned(_) | Error::FreedUnchecked(_) => "NotHeldError",
         Error::NotCurrent { .. } => "NotCurrentError",
         Error::NotAdmitted(_) => "NotAdmittedError",
         Error::Unanswered { .. } => "UnansweredError",

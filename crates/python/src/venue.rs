@@ -53,8 +53,15 @@ impl Venue {
 #[pymethods]
 impl Venue {
     #[new]
-    fn new(py: Python<'_>, client: &Client, sender: &Sender, journal: PathBuf) -> PyResult<Self> {
+    fn new(
+        py: Python<'_>,
+        client: &Client,
+        sender: &Sender,
+        journal: PathBuf,
+        trust_free_from: bool,
+    ) -> PyResult<Self> {
         let (connection, sender) = (client.scope.get()?, sender.library()?.clone());
+        let sender = sender.trust_free_from(trust_free_from);
         let venue = py.detach(|| tidewater_client::Venue::open_with(sender, &journal));
         Ok(Self(Scope::new((venue.map_err(Problem::from)?, connection))))
     }

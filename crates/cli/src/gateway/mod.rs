@@ -73,6 +73,10 @@ pub struct Options {
     /// that clock is known to be slow.
     #[arg(long)]
     trust_chain_time: bool,
+    /// Uses an id that `keygen --free-from` gave back without asking an archive what it paid before.
+    /// Pass it only if that was above every id that you had used yourself.
+    #[arg(long)]
+    trust_free_from: bool,
 }
 
 /// What every route shares.
@@ -114,6 +118,7 @@ async fn serve(options: &Options) -> Result<(), Failure> {
     let settings = tidewater_client::Options { identity, ..Default::default() };
     let sender = Sender::new(Client::connect(chain, settings).await?, id, key, Nonce(0))?;
     let sender = sender.trust_chain_time(options.trust_chain_time);
+    let sender = sender.trust_free_from(options.trust_free_from);
     let venue = Venue::open_with(sender, &options.journal)?;
     let beside_journal = || options.journal.with_added_extension("token");
     let token_file = options.token_file.clone().unwrap_or_else(beside_journal);

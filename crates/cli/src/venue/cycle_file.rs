@@ -119,9 +119,9 @@ impl CycleFile {
     }
 }
 
-/// Each line with its number, counted from 1.
+/// Each line with its number, counted from 1 as `sed` counts. Only a file with no LF counts its CRs.
 pub(super) fn lines_of(text: &str) -> impl Iterator<Item = (usize, &str)> {
-    let lines = text.lines().flat_map(|line| line.split('\r'));
+    let lines = text.split_terminator(if text.trim_end().contains('\n') { '\n' } else { '\r' });
     // Files that have been joined keep a byte order mark each.
     (1..).zip(lines.map(|line| line.trim_start_matches('\u{feff}').trim_end()))
 }
@@ -151,6 +151,9 @@ fn why_not_json(line: &str, why: &serde_json::Error) -> String {
     let stray = line.get(why.column().saturating_sub(1)..).and_then(|rest| rest.chars().next());
     if why.is_eof() {
         "it ends too soon: a transaction must be whole on one line".into()
+    } else if line.trim_start().contains('\r') {
+        "it has a CR in it, and other lines end in LF; save the file with one kind of line end"
+            .into()
     } else if line.starts_with("\"{") {
         "it is in quotes, as a spreadsheet saves a cell; copy the cells into a plain text file"
             .into()
@@ -307,8 +310,9 @@ from;to;amount                                  => it is not JSON; a cycle has n
     fn a_file_reads_alike_however_it_was_saved() {
         let text = "{\"noop\": {}, \"ref\": \"A\"}\n\n{\"settle\": [[0, -1], [1, 1]]}\n";
         let (windows, marked) = (text.replace('\n', "\r\n"), format!("\u{feff}{text}"));
-        let saved: [Vec<u8>; 7] = [
+        let saved: [Vec<u8>; 8] = [
             windows.into(),
+            text.replace('\n', "\r\r\n").into(),
             text.replace('\n', "\r").into(),
             text.replace('\n', "\t\u{a0}\n").into(),
             marked.replace("\n{", "\n\u{feff}{").into(),

@@ -36,6 +36,10 @@ pub struct Desk {
     /// account that arrives, since a large cycle needs many.
     #[arg(long, value_name = "SECONDS", default_value_t = 120)]
     timeout: u64,
+    /// Uses an id that `keygen --free-from` gave back without asking an archive what it paid before.
+    /// Pass it only if that was above every id that you had used yourself.
+    #[arg(long)]
+    trust_free_from: bool,
 }
 
 /// A desk whose key is a venue's.
@@ -107,6 +111,7 @@ impl Signer<'_> {
         let deadline = Instant::now() + timeout;
         let sender = Sender::new(client, self.venue, self.key.clone(), Nonce(0))?;
         let sender = sender.valid_for(self.valid_for).trust_chain_time(self.trusts_chain_time);
+        let sender = sender.trust_free_from(self.desk.trust_free_from);
         loop {
             match Venue::open_with(sender.clone(), &self.desk.journal) {
                 Err(Error::Journal { source: JournalError::Busy, .. })
@@ -144,12 +149,13 @@ impl Open {
     ) -> Result<T, Failure> {
         let message = "the cycle has no answer yet and may commit; run the same command again, \
                        with a longer --timeout if this recurs, or withdraw the id";
+        let progress = self.venue.progress(self.id);
         let (mut work, mut deadline) = (pin!(work), self.deadline);
         loop {
             if let Ok(done) = timeout_at(deadline, &mut work).await {
                 return Ok(done?);
             }
-            match self.venue.fetched_at().map(|at| Instant::from_std(at) + self.timeout) {
+            match progress.fetched_at().map(|at| Instant::from_std(at) + self.timeout) {
                 Some(later) if later > deadline => deadline = later,
                 _ => {
                     self.venue.client().check_unforked()?;

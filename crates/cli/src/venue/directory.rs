@@ -24,6 +24,8 @@ use crate::output::Failure;
 /// The keys of a transaction that hold an account, and those that hold an amount.
 const ACCOUNT_KEYS: [&str; 3] = ["account", "from", "to"];
 const AMOUNT_KEYS: [&str; 2] = ["amount", "keep"];
+const AMBIGUOUS_KEEP: &str = "\"from\" is a number and \"to\" a name, so \"keep\" could be in smallest \
+                              or in whole units; write both accounts as numbers, or \"from\" as a name";
 
 #[derive(Deserialize)]
 struct Row {
@@ -209,6 +211,7 @@ impl Directory {
                     }
                 }
                 Value::Object(fields) => {
+                    let is_from_numbered = fields.get("from").is_some_and(Value::is_number);
                     let mut named = None;
                     for key in
                         ACCOUNT_KEYS.into_iter().filter(|&key| (&**kind, key) != ("restrict", "to"))
@@ -220,6 +223,10 @@ impl Directory {
                     }
                     let Some(number) = named else { continue };
                     has_names = true;
+                    let is_zero = |it: &Value| it.as_str().is_some_and(|it| it.parse() == Ok(0.0));
+                    if is_from_numbered && fields.get("keep").is_some_and(|it| !is_zero(it)) {
+                        return Err(AMBIGUOUS_KEEP.into());
+                    }
                     for key in AMOUNT_KEYS {
                         fields.get_mut(key).map_or(Ok(()), |amount| convert(number, amount))?;
                     }
@@ -337,6 +344,7 @@ mod tests {
             (r#"{"settle": [["M1", "1"]]}"#, "several accounts"),
             (r#"{"settle": [["M2", "1"]]}"#, "not in the directory"),
             (r#"{"settle": [[5, 1]], "settle": [["DE89", "1"]]}"#, "given twice"),
+            (r#"{"sweep": {"from": 7, "keep": "500", "to": "DE89"}}"#, "smallest or in whole"),
         ] {
             assert!(translate(line).unwrap_err().contains(why), "{line}");
         }

@@ -6,8 +6,9 @@ use std::process::ExitCode;
 
 use serde::Serialize;
 use tidewater_client::{Paid, Settled};
-use tidewater_types::{Outcome, Trade, Transaction, VenueId};
+use tidewater_types::{Instruction, Outcome, Transaction, VenueId};
 
+use super::cycle_file::CycleFile;
 use super::desk::{Desk, Open};
 use super::receipt::Placed;
 use super::submit::Fate;
@@ -22,6 +23,13 @@ pub struct Options {
     /// then shows every posting.
     #[arg(long, value_name = "DIR")]
     receipts: Option<PathBuf>,
+    /// A cycle's file. With --json, `unpaid` then has what is left of it to send under a new id:
+    /// the lines that did not commit, or that failed. It is missing while the id is unfinished.
+    #[arg(long, value_name = "FILE", requires = "json")]
+    cycle: Option<PathBuf>,
+    /// The directory whose names that file uses.
+    #[arg(long, value_name = "FILE", requires = "cycle")]
+    directory: Option<PathBuf>,
     #[command(flatten)]
     format: Format,
 }
@@ -37,6 +45,8 @@ pub struct Standing {
     failures: Vec<Placed>,
     /// The reference of each transaction or trade that has one, and that committed and succeeded.
     settled: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    unpaid: Option<Vec<Instruction>>,
 }
 
 #[derive(Serialize)]
@@ -51,11 +61,19 @@ enum State {
 }
 
 pub fn run(options: &Options) -> ExitCode {
-    let look_up = async |open: Open| {
+    options.format.finish(look_up(options))
+}
+
+fn look_up(options: &Options) -> Result<Standing, Failure> {
+    let signer = options.desk.load()?;
+    let read = |path| CycleFile::read(path, options.directory.as_deref(), &signer);
+    let file = options.cycle.as_deref().map(read).transpose()?;
+    signer.online(async |open| {
         let paid = open.in_time(open.venue.paid(open.id)).await?;
-        Standing::new(&open, paid, options.receipts.as_deref())
-    };
-    options.format.finish(options.desk.load().and_then(|signer| signer.online(look_up)))
+        // Until the id has ended, any line may yet be paid under it.
+        let unpaid = file.filter(|_| paid.is_final).map(|file| paid.unpaid_of(file.transactions));
+        Ok(Standing { unpaid, ..Standing::new(&open, paid, options.receipts.as_deref())? })
+    })
 }
 
 impl Standing {
@@ -77,17 +95,20 @@ impl Standing {
             venue: open.venue.id(),
             id: open.id.to_string(),
             state,
-            anchored: Anchored(open.venue.client().knows_newest_epoch()),
+            anchored: Anchored(paid.is_anchored),
             batches,
             failures,
             settled,
+            unpaid: None,
         })
     }
 }
 
 fn settled_references(one: &Settled) -> Vec<String> {
     let references = one.batch.instructions().flat_map(|it| match &it.transaction {
-        Transaction::Net(net) => net.trades().map(Trade::to_reference).collect(),
+        Transaction::Net(net) => {
+            net.trades().map(|trade| trade.to_reference().or(it.reference.clone())).collect()
+        }
         _ => vec![it.reference],
     });
     let Some(receipt) = one.receipt() else { return Vec::new() };

@@ -283,6 +283,9 @@ impl fmt::Display for Report {
         let id = &self.id;
         match self.run {
             Run::New => {}
+            Run::Resumed if self.batches.iter().any(|it| matches!(it, Fate::Expired { .. })) => {
+                writeln!(f, "cycle {id} had been interrupted, and is still not finished")?;
+            }
             Run::Resumed => writeln!(f, "cycle {id} had been interrupted, and is now finished")?,
             Run::Repeated => writeln!(f, "cycle {id} was finished before; nothing more was paid")?,
         }

@@ -126,17 +126,6 @@ async fn a_lookup_outlasts_its_timeout_while_it_walks_down_to_an_old_receipt() {
 }
 
 #[tokio::test]
-async fn a_paid_id_whose_receipt_cannot_be_anchored_is_used_before() {
-    let (stage, old) = Stage::start().await;
-    settle(&stage.venue().await, 1).await.unwrap();
-    let new = old.idle(10).hand_over_at(13, true).idle(1);
-    new.prune_below(8);
-    stage.serve(&new);
-    assert!(matches!(settle(&stage.venue().await, 1).await, Err(Error::UsedBefore(1))));
-    assert_eq!(new.height(), 14);
-}
-
-#[tokio::test]
 async fn rival_hand_overs_stop_a_client_unless_it_trusts_one() {
     let (stage, old) = Stage::start().await;
     let [one, other] = [1, 2].map(|base| old.hand_over_at(base, true));

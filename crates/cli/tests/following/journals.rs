@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use tidewater_client::Cycle;
+use tidewater_client::{Cycle, Error, Options, Settled, Venue};
 use tidewater_node::wall_clock;
+use tidewater_types::{Epoch, Header, Height, VenueId};
 
 use crate::in_time;
-use crate::stage::{Role, Stage, payment};
+use crate::stage::{Role, Stage, payment, venue_key};
 
 #[tokio::test]
 async fn a_cycle_is_paid_with_its_cut_off_whichever_attempt_gave_that() {
@@ -48,4 +49,80 @@ async fn every_given_up_id_is_unfinished_again_and_resuming_repeats_a_withdrawal
     assert!(in_time(venue.paid(2)).await.unwrap().is_withdrawn);
     in_time(venue.settle(1, Cycle::new(vec![payment()]))).await.unwrap();
     assert!(venue.unfinished().await.is_empty());
+}
+
+fn payments(count: usize) -> Cycle {
+    Cycle::new(vec![payment(); count])
+}
+
+fn headers(settled: Result<Vec<Settled>, Error>) -> Vec<Header> {
+    settled.unwrap().iter().map(|one| one.receipt().unwrap().certified.header).collect()
+}
+
+#[tokio::test]
+async fn receipts_below_the_base_outlive_pruning_and_only_the_given_up_batch_is_paid_again() {
+    for not_after in [None, Some(wall_clock() + 3_600_000)] {
+        let (stage, old) = Stage::start().await;
+        let cycle = || Cycle { not_after, ..payments(2049) };
+        let before = headers(in_time(stage.venue().await.settle(1, cycle())).await);
+        let new = old.hand_over_at(4, true).idle(5);
+        new.prune_below(8);
+        stage.serve(&new);
+        for _ in 0..2 {
+            let venue = stage.venue().await;
+            let after = headers(in_time(venue.settle(1, cycle())).await);
+            assert_eq!((&after[..2], after[2].epoch()), (&before[..2], Epoch(1)));
+            let marks = Vec::from_iter(after.iter().map(|it| venue.client().is_anchored(it)));
+            assert_eq!(marks, [false, true, true]);
+            let paid = in_time(venue.paid(1)).await.unwrap();
+            assert_eq!((paid.batches.len(), paid.is_final, paid.is_anchored), (3, true, false));
+            assert_eq!((new.height(), venue.unfinished().await), (10, vec![]));
+        }
+        std::fs::remove_file(stage.path("journal")).unwrap();
+        let forgetful = in_time(stage.venue().await.settle(1, cycle())).await;
+        assert!(matches!(forgetful, Err(Error::UsedBefore(1))));
+        assert_eq!(new.height(), 10);
+    }
+}
+
+#[tokio::test]
+async fn a_receipt_from_the_lost_side_of_a_pruned_fork_is_refuted_by_the_leaf() {
+    let (stage, lost) = Stage::start().await;
+    headers(in_time(stage.venue().await.settle(1, payments(1))).await);
+    let new = lost.fork_at(2).idle(10).hand_over_at(12, true).idle(1);
+    new.prune_below(8);
+    stage.serve(&new);
+    let paid = headers(in_time(stage.venue().await.settle(1, payments(1))).await);
+    assert_eq!(paid[0].epoch(), Epoch(1));
+}
+
+#[tokio::test]
+async fn a_partly_paid_id_whose_receipts_are_pruned_is_not_said_to_have_ended() {
+    let (stage, whole) = Stage::start().await;
+    headers(in_time(stage.venue().await.settle(1, payments(1025))).await);
+    std::fs::remove_file(stage.path("journal")).unwrap();
+    let half = whole.fork_at(3).idle(2);
+    half.prune_below(5);
+    stage.serve(&half);
+    let venue = stage.venue().await;
+    let keep_committing = async {
+        loop {
+            half.idle(1);
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::select! {
+        paid = in_time(venue.paid(1)) => assert_eq!(paid.unwrap_err().code(), "not_held"),
+        () = keep_committing => {}
+    }
+}
+
+#[tokio::test]
+async fn validators_that_have_yet_to_remake_a_height_are_not_taken_to_have_pruned_it() {
+    let (stage, branch) = Stage::start().await;
+    let options = Options { read_timeout: Duration::from_secs(2), ..Options::default() };
+    let client = tidewater_client::Client::connect(stage.chain(), options).await.unwrap();
+    client.raise_verified_height(Height(branch.height() + 1));
+    let venue = Venue::open(client, VenueId(0), venue_key(), &stage.path("journal")).unwrap();
+    assert_eq!(in_time(venue.withdraw(1)).await.unwrap_err().code(), "unanswered");
 }

@@ -237,11 +237,11 @@ impl Heights {
     fn submit(&mut self, batches: Vec<Batch>) -> Vec<u8> {
         let (mut encoder, mut out) = (ReplyEncoder::default(), Vec::new());
         for (index, batch) in batches.into_iter().enumerate() {
-            let nonce = batch.terms().first_nonce;
+            let (nonce, digest) = (batch.terms().first_nonce, batch.digest());
             if self.receipt(nonce).is_none() {
                 self.add(vec![batch]);
             }
-            let answer = self.receipt(nonce).flatten().map(Answer::Committed);
+            let answer = self.receipt(nonce).flatten().map(|it| Answer::from_receipt(it, digest));
             encoder.put(
                 index,
                 answer.map_or(Reply::NotFinal(Progress::NotHeld), Reply::Final),

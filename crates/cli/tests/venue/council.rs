@@ -36,11 +36,15 @@ impl Desk {
     }
 
     async fn with_spares(preview: Preview, spares: usize) -> Self {
+        Self::with_nodes(NodeConfig::default(), preview, spares).await
+    }
+
+    pub(super) async fn with_nodes(base: NodeConfig, preview: Preview, spares: usize) -> Self {
         let (folder, ledger) = (TempDir::new().unwrap(), toml::from_str(LEDGER).unwrap());
         // Checkpoints come often, so that restarts and exports go through the council's state.
         let protocol = Protocol { checkpoint_heights: 8, preview, ..Protocol::default() };
         let founding = Founding { council: "2/3".parse().ok(), spares, ..protocol.into() };
-        let (base, program) = (NodeConfig::default(), Path::new(PROGRAM));
+        let program = Path::new(PROGRAM);
         let network =
             LocalNetwork::start_from(base, founding, program, folder.path(), 4, &ledger, "none");
         let desk = Self { network: network.await.unwrap(), folder };
@@ -50,7 +54,7 @@ impl Desk {
         desk
     }
 
-    fn until_epoch(&self, epoch: u16) {
+    pub(super) fn until_epoch(&self, epoch: u16) {
         let has_begun = |_| {
             std::thread::sleep(std::time::Duration::from_millis(100));
             self.json("epochs")["epoch"] == epoch
@@ -59,7 +63,7 @@ impl Desk {
     }
 
     /// Drafts `name`, and has councillors 0 and 2 sign a copy each.
-    fn approve(&self, name: &str, orders: &str) {
+    pub(super) fn approve(&self, name: &str, orders: &str) {
         self.write("orders.jsonl", orders);
         self.json(&format!("council draft orders.jsonl --out {name}"));
         let digest = self.json(&format!("council review {name}"))["digest"].take();

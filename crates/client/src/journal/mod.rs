@@ -2,6 +2,8 @@
 //!
 //! No payment depends on it, so it may be lost, copied or rolled back. It lists what is unfinished,
 //! and keeps receipts that validators may prune. Damage is an error, never a shorter history.
+//!
+//! Invariant: no later entry takes a receipt away. Which receipts count is for the reader to judge.
 
 mod entry;
 pub(crate) mod file;
@@ -112,6 +114,8 @@ struct Places {
 #[derive(Default)]
 struct Index {
     ids: BTreeMap<u64, Places>,
+    /// Every `answered` entry, by its id and offset, with the `signed` entry that it refers to.
+    answers: BTreeMap<(u64, u64), Option<u64>>,
     cut_offs: BTreeMap<u64, Timestamp>,
     hand_overs: Vec<Arc<HandOver>>,
 }
@@ -125,6 +129,7 @@ impl Index {
             &Event::CutOff(cut_off) => _ = self.cut_offs.insert(id, cut_off),
             Event::Answered(_) => {
                 let places = self.ids.entry(id).or_default();
+                self.answers.insert((id, offset), places.signed);
                 places.answered = Some(offset);
                 places.latest = event.receipts().map(|(place, _)| place).max().unwrap_or_default();
             }
@@ -188,10 +193,19 @@ impl Journal {
         by_age.into_values().collect()
     }
 
+    /// What was last signed under `id`, and every taker that it has ever had, the newest first.
     pub fn read(&mut self, id: u64) -> Result<Recorded, JournalError> {
+        let mut recorded = self.signed(id)?;
+        let answers = self.index.answers.range((id, 0)..=(id, u64::MAX)).rev();
+        for (signed, answered) in Vec::from_iter(answers.map(|(key, &signed)| (signed, key.1))) {
+            recorded.takers.extend(self.read_at(id, signed, Some(answered))?.takers);
+        }
+        Ok(recorded)
+    }
+
+    fn signed(&mut self, id: u64) -> Result<Recorded, JournalError> {
         self.follow_path()?;
-        let Places { signed, answered, .. } = self.index.ids.get(&id).copied().unwrap_or_default();
-        self.read_at(id, signed, answered)
+        self.read_at(id, self.index.ids.get(&id).and_then(|places| places.signed), None)
     }
 
     /// The takers that `id` had before a hand-over gave them up, if it has no answer since.
@@ -239,7 +253,7 @@ impl Journal {
     }
 
     pub fn answer(&mut self, id: u64, takers: &[Taker]) -> Result<(), JournalError> {
-        let answered = self.read(id)?.answered(takers);
+        let answered = self.signed(id)?.answered(takers);
         self.append(id, answered)
     }
 

@@ -50,7 +50,7 @@ fn everything_survives_any_number_of_restarts() {
             [6, 7, 8].map(|id| journal.stage(id)),
             [Stage::Unfinished, Stage::New, Stage::New]
         );
-        let renewed = Recorded { signed: vec![batch(5 << 20, 9)], takers: Vec::new() };
+        let renewed = Recorded { signed: vec![batch(5 << 20, 9)], ..Recorded::default() };
         assert_eq!(journal.read(5).unwrap(), renewed);
     }
 }

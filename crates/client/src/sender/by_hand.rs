@@ -20,6 +20,11 @@ impl Sender {
         Self { trusts_chain_time, ..self }
     }
 
+    /// The same sender with its own [`Options::trust_free_from`](crate::Options::trust_free_from).
+    pub fn trust_free_from(self, trusts_free_from: bool) -> Self {
+        Self { trusts_free_from, ..self }
+    }
+
     /// Cuts a cycle into batches from `first_nonce` on, and signs them. It sends nothing, and leaves
     /// the counter alone.
     ///

@@ -65,7 +65,7 @@ impl Venue {
             Err(Error::NotHeld) => return Err(Error::NotHeld),
             _ => return Ok(Found::Nothing(batch)),
         };
-        self.note_fetched();
+        self.note_fetched(nonce.cycle());
         let answer = match receipt.result.batch == batch.digest() {
             true => Answer::Committed(receipt),
             false => Answer::Superseded(receipt),

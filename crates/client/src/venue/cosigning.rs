@@ -18,10 +18,11 @@ use tidewater_types::{AccountId, Batch, Height, Instruction, Nonce, Part, Signer
 use tokio::time::sleep;
 
 use super::Venue;
+use super::freed::Ours;
 use super::takers::{NO_CYCLE, has, is_touched, settled};
 use crate::draft::{MAX_DESCRIBED, named};
 use crate::id::check_id;
-use crate::journal::{Recorded, Taker};
+use crate::journal::{Recorded, Stage, Taker};
 use crate::present::WIDELY_ONE_IN;
 use crate::sender::{Course, later_by};
 use crate::{Consent, Cycle, Draft, DraftError, Error, Settled};
@@ -60,10 +61,14 @@ impl Venue {
     ) -> Result<Draft, Error> {
         let (venues, numbers): (Vec<_>, Vec<_>) = cosigners.iter().copied().unzip();
         numbers.iter().copied().try_for_each(check_id)?;
-        let known =
-            venues.iter().all(|&one| self.client().chain().latest().venue_key(one).is_some());
-        if venues.is_empty() || !known || !Signers::are_well_formed(self.id(), &venues) {
+        if venues.is_empty() || !Signers::are_well_formed(self.id(), &venues) {
             return Err(Error::BadCycle("cosigners must be 1 to 15 other venues, in rising order"));
+        }
+        for &venue in &venues {
+            self.client().learn_of(venue).await?;
+            if self.client().chain().latest().venue_key(venue).is_none() {
+                return Err(Error::BadCycle("a cosigner is no venue of this chain"));
+            }
         }
         let is_empty = transactions.is_empty();
         let mut trade = Cycle { cosigners: venues, ..Cycle::new(transactions) };
@@ -76,9 +81,10 @@ impl Venue {
         }
         check_id(id)?;
         // This comes before the draft's life starts, since a near liar can make it take longer than that.
-        let accounts = self.describe_accounts(&trade.transactions).await?;
+        let accounts = self.describe_accounts(id, &trade.transactions).await?;
         let _turn = self.turn(id).await;
-        let (recorded, mut read) = (self.recall(id).await?, self.latest_leaf().await?);
+        let recorded = self.recall_trade(id, &trade.transactions).await?;
+        let mut read = self.latest_leaf().await?;
         let earlier = recorded.draft().filter(|batch| has(batch, &trade.transactions));
         // A draft's life starts at a certified time. By this machine's clock, if that were an hour
         // fast, the last cosigner could keep it for an hour.
@@ -91,7 +97,7 @@ impl Venue {
                 && batch.numbers() == cosigners
                 && !batch.terms().has_expired_at(latest)
         };
-        let draft = if is_touched(&read, id) {
+        let draft = if is_touched(&read, id) || !recorded.takers.is_empty() {
             let taker = self.end(id, &trade.transactions, &recorded).await?;
             if taker.is_withdrawal() {
                 return Err(Error::Superseded(id));
@@ -123,7 +129,8 @@ impl Venue {
         Ok(Draft { batch: draft.batch, nonces, accounts, hand_overs: chain.hand_overs() })
     }
 
-    /// Signs another venue's draft, and gives it back with that signature. This asks nobody.
+    /// Signs another venue's draft, and gives it back with that signature. This asks nobody,
+    /// unless a new key has freed the id.
     ///
     /// **The signature lends the batch every right of this venue**, so first see that its
     /// transactions are what was agreed. The draft must use up `id`, so of all that you ever sign
@@ -137,10 +144,15 @@ impl Venue {
             return Err(DraftError::OtherId(id).into());
         }
         let _turn = self.turn(id).await;
-        let recorded = self.recall(id).await?;
+        let trade = Vec::from_iter(batch.instructions());
+        let recorded = self.recall_trade(id, &trade).await?;
+        let nonce = *Nonce::all_of(id).start();
+        let is_freed = |it: &Taker| {
+            chain.check_series(&it.receipt.certified.header, self.id(), nonce).is_err()
+        };
         let mut known = recorded.signed.iter().chain(recorded.takers.iter().map(|it| &it.batch));
-        if !known.any(|earlier| earlier.digest() == batch.digest()) {
-            let trade = Vec::from_iter(batch.instructions());
+        // The ledger would pay a freed id again, even by a draft that the old key had signed.
+        if recorded.takers.iter().any(is_freed) || !known.any(|it| it.digest() == batch.digest()) {
             if let Some(taker) = recorded.takers.first() {
                 self.check_taker(id, &trade, taker)?;
                 return Err(DraftError::Ended(id).into());
@@ -188,7 +200,14 @@ impl Venue {
         allows_renewal: bool,
     ) -> Result<Settled, Error> {
         let mut recorded = self.recall(id).await?;
-        // Drafting again with a new journal finds the id taken, and signs nothing. So does a withdrawal.
+        // That this journal has no draft says nothing: another machine may have signed one.
+        if recorded.signed.is_empty() && drafts.is_empty() {
+            Box::pin(self.learn_takers(id, &mut recorded)).await?;
+            let mut earlier = self.before_freeing(id, &recorded).await?.into_iter();
+            if let Some(trade) = earlier.find(|series| series[0].batch.signature_count() > 1) {
+                recorded.takers = trade;
+            }
+        }
         if let (None, [], [taker, ..]) = (recorded.draft(), drafts, &recorded.takers[..]) {
             self.check_taker(id, &Vec::from_iter(taker.batch.instructions()), taker)?;
             let is_never = taker.is_withdrawal();
@@ -199,6 +218,7 @@ impl Venue {
             Err(error) => return self.paid_by_earlier_keys(id, drafts).await?.ok_or(error),
         };
         let trade = Vec::from_iter(batch.instructions());
+        recorded = self.recall_trade(id, &trade).await?;
         // The wait may be long, so it is out of turn: another call may bring the signatures.
         while recorded.takers.is_empty() {
             let fate = self.fate(&batch).await?;
@@ -225,6 +245,20 @@ impl Venue {
         }
         let taker = self.end(id, &trade, &recorded).await?;
         Ok(if taker.is_withdrawal() { taker.supersedes(&batch) } else { taker.paid() })
+    }
+
+    /// What the journal has of `id`. If the trade was paid before a new key freed the id, that is its
+    /// taker still.
+    async fn recall_trade(&self, id: u64, trade: &[Instruction]) -> Result<Recorded, Error> {
+        let mut recorded = self.recall(id).await?;
+        let earlier = self.own_before_freeing(id, &mut recorded, Ours::Trade(trade)).await?;
+        if !earlier.is_empty() {
+            recorded.takers = earlier;
+        }
+        if self.have_all_of(id, &recorded.takers) && self.stage(id).await == Stage::Unfinished {
+            self.record_takers(id, recorded.takers.clone()).await?;
+        }
+        Ok(recorded)
     }
 
     /// A draft stops verifying when a signer's key is replaced, but its trade may have been paid.
@@ -374,13 +408,14 @@ impl Venue {
 
     async fn describe_accounts(
         &self,
+        trade_id: u64,
         trade: &[Instruction],
     ) -> Result<Vec<(AccountId, Bytes)>, Error> {
         // No later read goes back behind this one, so no liar can show an account as not yet opened.
         self.latest_leaf().await?;
         let read = |id| async move { Ok(self.client().label(id).await?.map(|label| (id, label))) };
         let reads = stream::iter(named(trade.to_vec())).take(MAX_DESCRIBED).map(read);
-        let reads = reads.buffered(READS_AT_ONCE).inspect_ok(|_| self.note_fetched());
+        let reads = reads.buffered(READS_AT_ONCE).inspect_ok(|_| self.note_fetched(trade_id));
         reads.try_filter_map(future::ok).try_collect().await
     }
 }

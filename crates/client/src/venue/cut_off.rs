@@ -1,38 +1,49 @@
 //! Settling a cycle by a cut-off, or else ending its id.
 //!
-//! The ledger keeps the cut-off, as each batch's deadline. This machine's clock only decides whether
-//! to sign again after a setback, which ends every deadline.
+//! The ledger keeps the cut-off, as each batch's deadline. But a batch also expires at the end of
+//! its lifetime, and at a setback. So a cycle is late only if a certified header says so. This
+//! machine's clock only decides whether to sign again, unasked, after a setback.
 
 use tidewater_types::Timestamp;
 use tidewater_types::api::Answer;
 
 use super::Venue;
-use crate::{Cycle, Error, Settled};
+use crate::{Error, Settled};
 
 impl Venue {
-    pub(super) async fn settle_by(
+    /// `attempt` signs the cycle once, and gets that signing's answers.
+    pub(super) async fn settle_by<F: Future<Output = Result<Vec<Settled>, Error>>>(
         &self,
         cut_off: Timestamp,
         id: u64,
-        cycle: Cycle,
+        attempt: impl Fn() -> F,
     ) -> Result<Vec<Settled>, Error> {
         let is_paid = |one: &Settled| one.receipt().is_some();
+        let is_late = |one: &Settled| one.answer.certified().header.timestamp > cut_off;
         loop {
-            let settled = self.settle_one_signing(id, cycle.clone()).await?;
-            let is_early = self.client().clock() <= cut_off;
-            let has_expired = settled.iter().any(|one| matches!(one.answer, Answer::Expired(_)));
-            // In the second case somebody has withdrawn the id, and not for being late.
-            if settled.iter().all(is_paid) || is_early && !has_expired {
-                return Ok(settled);
-            }
-            if !(is_early && settled.iter().any(was_set_back)) {
+            let settled = match attempt().await {
+                Err(Error::PartlyPruned(_))
+                    if self.latest_leaf().await?.certified.header.timestamp > cut_off =>
+                {
+                    break;
+                }
+                settled => settled?,
+            };
+            if settled.iter().any(|one| !is_paid(one) && is_late(one)) {
                 break;
             }
+            if !(self.client().clock() <= cut_off && settled.iter().any(was_set_back)) {
+                return Ok(settled);
+            }
         }
-        let paid = self.withdraw(id).await?;
+        Box::pin(self.withdraw(id)).await?;
         // Another signing may have paid the rest first. The journal now has every answer.
-        let settled = self.settle_one_signing(id, cycle).await?;
-        if settled.iter().all(is_paid) { Ok(settled) } else { Err(Error::TooLate { id, paid }) }
+        let mut paid = attempt().await?;
+        if paid.iter().all(is_paid) {
+            return Ok(paid);
+        }
+        paid.retain(is_paid);
+        Err(Error::TooLate { id, paid })
     }
 }
 

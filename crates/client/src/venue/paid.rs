@@ -1,13 +1,18 @@
 //! Finding what has been paid under an id, by any machine, without signing anything.
 
+use std::collections::{HashMap, VecDeque};
 use std::ops::RangeInclusive;
 
+use bytes::Bytes;
 use tidewater_types::api::Lookup;
-use tidewater_types::{Batch, Height, Nonce};
+use tidewater_types::{
+    Batch, Height, Instruction, Net, Nonce, Outcome, Receipt, Trade, Transaction, Wire,
+};
 
 use super::Venue;
+use super::freed::Ours;
 use super::takers::spent_of;
-use crate::journal::Taker;
+use crate::journal::{Recorded, Taker};
 use crate::{Cycle, Error, Settled};
 
 /// What had been paid under an id when it was asked for.
@@ -19,55 +24,153 @@ pub struct Paid {
     pub is_final: bool,
     /// Whether a withdrawal took some or all of the id.
     pub is_withdrawn: bool,
+    /// False if any of this may have been given up. See [`Client::is_anchored`](crate::Client::is_anchored).
+    pub is_anchored: bool,
+}
+
+impl Paid {
+    /// What is left of `cycle` once everything that was paid, and did not fail, is taken out.
+    ///
+    /// It compares whole transactions, with each trade of a `net` as one, and counts repeats. So it
+    /// needs no references, and `cycle` may be another file than the one that was paid.
+    pub fn unpaid_of(&self, cycle: Vec<Instruction>) -> Vec<Instruction> {
+        let mut settled = HashMap::<Bytes, VecDeque<bool>>::new();
+        for (item, has_settled) in self.items() {
+            settled.entry(item.encode()).or_default().push_back(has_settled);
+        }
+        // Of equal lines, the ones that failed are left, unless `cycle` has fewer than were sent.
+        let mut counts = HashMap::<Bytes, usize>::new();
+        for item in cycle.iter().cloned().flat_map(items) {
+            *counts.entry(item.encode()).or_default() += 1;
+        }
+        for (item, outcomes) in &mut settled {
+            if counts.get(item) < Some(&outcomes.len()) {
+                outcomes.retain(|&has_settled| has_settled);
+            }
+        }
+        let mut is_unpaid = |item: &Instruction| {
+            settled.get_mut(&item.encode()).and_then(VecDeque::pop_front) != Some(true)
+        };
+        let rest = |line: Instruction| {
+            let Transaction::Net(net) = &line.transaction else {
+                return is_unpaid(&line).then_some(line);
+            };
+            let mut rest = Net::default();
+            for trade in net.trades().map(Trade::to_instruction).filter(&mut is_unpaid) {
+                rest.push(&trade).expect("it was in a larger net");
+            }
+            (rest.trade_count() > 0).then(|| Instruction { transaction: rest.into(), ..line })
+        };
+        cycle.into_iter().filter_map(rest).collect()
+    }
+
+    /// Each transaction or netted trade that committed, and whether it succeeded.
+    fn items(&self) -> impl Iterator<Item = (Instruction, bool)> {
+        self.batches.iter().flat_map(|one| {
+            let outcomes = one.receipt().expect("it committed").result.outcomes.items();
+            let have_settled = outcomes.iter().map(|it| !matches!(it, Outcome::Failed(_)));
+            one.batch.instructions().flat_map(items).zip(Vec::from_iter(have_settled))
+        })
+    }
 }
 
 impl Venue {
     /// What has been paid under `id`. Unless the journal has the final answer, this reads the
     /// present, and so fails while the chain is stalled.
+    ///
+    /// If a new key has freed the id, and nothing has been paid since, it gives what was paid before.
     pub async fn paid(&self, id: u64) -> Result<Paid, Error> {
-        let mut takers = self.recall(id).await?.takers;
-        if !self.have_all_of(id, &takers) {
-            let used = self.client().used_nonces(self.id()).await?.value;
-            let (first, last) = Nonce::all_of(id).into_inner();
-            let within = used.runs().map(|run| first.max(*run.start())..=last.min(*run.end()));
-            let runs = Vec::from_iter(within.filter(|run| !run.is_empty()));
-            takers = self.or_used_before(id, self.takers_of(id, &runs, &[]).await).await?;
-            if self.have_all_of(id, &takers) {
-                self.record_takers(id, takers.clone()).await?;
-            }
-        }
-        let (batches, is_final) = (payments(&takers), self.have_all_of(id, &takers));
-        Ok(Paid { is_withdrawn: batches.len() < takers.len(), batches, is_final })
+        let mut recorded = self.recall(id).await?;
+        self.learn_takers(id, &mut recorded).await?;
+        self.sum_up(id, &recorded).await
     }
 
-    /// Every batch that took nonces in these `runs` of `id`, which this client has seen used.
+    /// Adds the takers that `id` has by now.
+    pub(super) async fn learn_takers(&self, id: u64, recorded: &mut Recorded) -> Result<(), Error> {
+        if self.have_all_of(id, &recorded.takers) {
+            return Ok(());
+        }
+        let used = self.client().used_nonces(self.id()).await?.value;
+        let (first, last) = Nonce::all_of(id).into_inner();
+        let within = used.runs().map(|run| first.max(*run.start())..=last.min(*run.end()));
+        let runs = Vec::from_iter(within.filter(|run| !run.is_empty()));
+        let found = self.takers_of(id, &runs, &recorded.takers, &[]).await;
+        recorded.takers = self.or_used_before(id, found).await?;
+        if self.have_all_of(id, &recorded.takers) {
+            self.record_takers(id, recorded.takers.clone()).await?;
+        }
+        Ok(())
+    }
+
+    /// What the takers in `recorded`, and any from before `id` was freed, come to.
+    pub(super) async fn sum_up(&self, id: u64, recorded: &Recorded) -> Result<Paid, Error> {
+        let (mut takers, mut is_final) = (&recorded.takers, self.have_all_of(id, &recorded.takers));
+        let earlier = self.before_freeing(id, recorded).await?;
+        // Only a journal that has the venue's own cycle can tell that an earlier one was a thief's.
+        let is_known = !recorded.signed.is_empty();
+        let may_be_own = |series: &&Vec<Taker>| {
+            !series.iter().all(Taker::is_withdrawal)
+                && (!is_known || Ours::Signed(&recorded.signed).are_among(series))
+        };
+        if let Some(series) = earlier.iter().find(may_be_own) {
+            takers = series;
+            is_final |= is_known && self.have_all_of(id, series);
+        }
+        let (batches, client) = (payments(takers), self.client());
+        let is_withdrawn =
+            batches.len() < takers.len() || is_final && !self.have_all_of(id, takers);
+        let is_anchored = client.knows_newest_epoch()
+            && takers.iter().all(|it| client.is_anchored(&it.receipt.certified.header));
+        Ok(Paid { batches, is_final, is_withdrawn, is_anchored })
+    }
+
+    /// Every batch that took nonces in these `runs` of `id`, which this client has seen used. Only
+    /// those that are not `recorded` are asked for.
     pub(super) async fn takers_of(
         &self,
         id: u64,
         runs: &[RangeInclusive<Nonce>],
+        recorded: &[Taker],
         known: &[Batch],
     ) -> Result<Vec<Taker>, Error> {
         let mut receipts = Vec::new();
         for run in runs {
             let mut next = Some(*run.start());
             while let Some(nonce) = next {
-                let lookup = self.client().at_least(Height(0)).lookup(self.id(), nonce).await?;
-                // No read goes back behind a verified height, unless that has just been given up.
-                let Lookup::Committed(receipt) = lookup else { return Err(Error::NotHeld) };
-                self.note_fetched();
+                let receipt = match self.taker_of(recorded, nonce..=nonce) {
+                    Some(taker) => taker.receipt.clone(),
+                    None => self.receipt_of(nonce).await?,
+                };
                 let reached = *spent_of(&receipt, self.id()).end();
                 receipts.push(receipt);
                 next = (reached < *run.end()).then(|| reached + 1);
             }
         }
-        self.takers(id, receipts, known).await
+        let known = known.iter().chain(recorded.iter().map(|it| &it.batch));
+        self.takers(id, receipts, &Vec::from_iter(known.cloned())).await
+    }
+
+    async fn receipt_of(&self, used: Nonce) -> Result<Receipt, Error> {
+        let lookup = self.client().at_least(Height(0)).lookup(self.id(), used).await?;
+        self.note_fetched(used.cycle());
+        // No read goes back behind a verified height, unless that has just been given up.
+        let Lookup::Committed(receipt) = lookup else { return Err(Error::NotHeld) };
+        Ok(receipt)
+    }
+}
+
+/// The trades of a `net`, or else the transaction itself.
+pub(super) fn items(line: Instruction) -> Vec<Instruction> {
+    match &line.transaction {
+        Transaction::Net(net) => net.trades().map(Trade::to_instruction).collect(),
+        _ => vec![line],
     }
 }
 
 /// The takers of an id that are not withdrawals.
 pub(super) fn payments(takers: &[Taker]) -> Vec<Settled> {
-    // A cycle's last batch may be one `noop`, as a withdrawal of its rest is. The digest tells which.
-    let is_whole = takers.last().is_some_and(Taker::is_withdrawal) && are_a_whole_cycle(takers);
+    // In protocol 9 a cycle's batch of one `noop` looks just like a withdrawal. The digest tells which.
+    let is_whole = takers.iter().any(Taker::is_withdrawal) && are_a_whole_cycle(takers);
     takers.iter().filter(|it| is_whole || !it.is_withdrawal()).map(Taker::paid).collect()
 }
 

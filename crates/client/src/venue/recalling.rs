@@ -1,36 +1,61 @@
 //! Reading the journal in the light of hand-overs.
 //!
-//! Invariant: no receipt leaves the journal unless the client would believe it from a validator.
+//! Invariant: a receipt in the journal counts until there is proof that it was given up.
 
-use tidewater_types::{Nonce, ProofError};
+use tidewater_types::api::Lookup;
+use tidewater_types::{Header, Nonce, ProofError, UsedNonces};
 
 use super::Venue;
 use crate::Error;
 use crate::id::check_id;
 use crate::journal::{Recorded, Taker};
+use crate::witness::place;
+
+/// What is known of an epoch whose history is gone.
+struct Pruned {
+    /// Neither this header nor any below it can be anchored.
+    from: Header,
+    /// The venue's used nonces, at that height or later.
+    used: UsedNonces,
+}
 
 impl Venue {
     /// What the journal has of `id`. Its receipts are verified again, which also keeps the client's
     /// reads from going back behind them.
     ///
-    /// If a hand-over has given any of them up, or may have, the id is as if unanswered: the chain
-    /// then says what is paid, and pays the rest.
+    /// Each is judged alone, and one that a hand-over has given up is left out. The chain then says
+    /// what has become of its nonces.
     pub(super) async fn recall(&self, id: u64) -> Result<Recorded, Error> {
         check_id(id)?;
         let mut recorded = self.on_disk(move |journal| journal.read(id)).await?;
-        let mut all_stand = true;
-        for taker in &mut recorded.takers {
-            all_stand = all_stand && self.stands(id, taker).await?;
+        let mut unjudged = std::mem::take(&mut recorded.takers);
+        let name = |it: &Taker| (it.receipt.certified.header.digest(), it.batch.digest());
+        unjudged.sort_by_cached_key(|it| (place(&it.receipt.certified), name(it)));
+        unjudged.dedup_by_key(|it| name(it));
+
+        let (mut standing, mut pruned) = (Vec::new(), None);
+        // From the highest down, since whatever lies below a pruned height is pruned too.
+        while let Some(mut taker) = unjudged.pop() {
+            if Box::pin(self.stands(id, &mut taker, &mut pruned)).await? {
+                standing.push(taker);
+            }
         }
-        if !all_stand {
-            recorded.takers.clear();
-        }
+        let (chain, venue) = (self.client().chain().latest(), self.id());
+        (recorded.takers, recorded.freed) = standing.into_iter().partition(|it: &Taker| {
+            chain.charter().honours(venue, id, it.receipt.certified.header.epoch())
+        });
+        recorded.takers = self.in_order(recorded.takers);
         self.record_hand_overs().await?;
         Ok(recorded)
     }
 
-    async fn stands(&self, id: u64, Taker { receipt, .. }: &mut Taker) -> Result<bool, Error> {
-        let client = self.client();
+    async fn stands(
+        &self,
+        id: u64,
+        taker: &mut Taker,
+        pruned: &mut Option<Pruned>,
+    ) -> Result<bool, Error> {
+        let (client, receipt) = (self.client(), &mut taker.receipt);
         if !client.can_judge(&mut receipt.certified) {
             client.follow_epochs().await?;
         }
@@ -43,17 +68,46 @@ impl Venue {
                 return Err(self.failed(std::io::Error::other(why).into()));
             }
         }
-        if !client.chain().latest().charter().honours(
-            self.id(),
-            id,
-            receipt.certified.header.epoch(),
-        ) {
-            return Ok(false);
+        let header = receipt.certified.header;
+        if let Some(pruned) = pruned.as_ref().filter(|it| it.from.epoch() == header.epoch()) {
+            return Ok(self.agrees_with(pruned, id, taker));
         }
-        match client.upholds(&receipt.certified.header).await {
-            Err(Error::NotHeld) => Ok(false),
+        match client.upholds(&header).await {
+            Err(Error::NotHeld) => self.stands_unanchored(id, taker, pruned).await,
             upheld => Ok(upheld? && client.verify(&mut receipt.certified).is_ok()),
         }
+    }
+
+    /// Judges a receipt that no validator can join to its epoch's base, by what the chain still
+    /// shows of its nonces. If nothing refutes it, it counts, and is not
+    /// [anchored](crate::Client::is_anchored).
+    async fn stands_unanchored(
+        &self,
+        id: u64,
+        taker: &Taker,
+        pruned: &mut Option<Pruned>,
+    ) -> Result<bool, Error> {
+        let (venue, from) = (self.id(), taker.receipt.certified.header);
+        let nonce = *taker.nonces_of(venue).start().max(Nonce::all_of(id).start());
+        let reads = self.client().at_least(from.height);
+        if self.client().chain().check_series(&from, venue, nonce).is_ok() {
+            match reads.lookup(venue, nonce).await {
+                Ok(Lookup::Committed(found)) => return Ok(found.certified.header == from),
+                Ok(Lookup::Unused(_)) => return Ok(false),
+                Err(Error::NotHeld) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let used = reads.used_nonces(venue).await?.value;
+        Ok(self.agrees_with(pruned.insert(Pruned { from, used }), id, taker))
+    }
+
+    /// The leaf says nothing of an id that has been freed since.
+    fn agrees_with(&self, pruned: &Pruned, id: u64, taker: &Taker) -> bool {
+        let (all, nonces) = (Nonce::all_of(id), taker.nonces_of(self.id()));
+        let within = *all.start().max(nonces.start())..=*all.end().min(nonces.end());
+        pruned.used.contains_all(within)
+            || !self.client().chain().latest().charter().honours(self.id(), id, pruned.from.epoch())
     }
 
     /// Adds the hand-overs that the journal lacks, so that it can verify its receipts offline, and

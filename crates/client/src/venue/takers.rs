@@ -2,7 +2,7 @@
 //!
 //! A liar can choose which true receipt to give, so each verdict here holds whichever it chooses.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
 use std::time::Instant;
 
@@ -31,10 +31,12 @@ impl Taker {
         self.batch.signature_count() > 1 && has(&self.batch, trade)
     }
 
-    /// Whether it only uses nonces up. An empty cycle is one `noop` too, but has its own digest.
+    /// Whether it only uses nonces up. A cycle's batch may be one `noop` too. But an empty cycle
+    /// has its own digest, and no withdrawal has an `after` or a number of signing.
     pub(super) fn is_withdrawal(&self) -> bool {
         let is_empty_cycle = |digest| Cycle::default().cut_for_id().is_ok_and(|it| it.1 == digest);
         self.batch.signature_count() == 1
+            && (self.batch.signing(), self.batch.terms().after) == (0, None)
             && has(&self.batch, &[Transaction::Noop {}.into()])
             && !self.batch.part().is_some_and(|part| is_empty_cycle(part.cycle))
     }
@@ -68,7 +70,7 @@ impl Venue {
         for receipt in receipts {
             if !known.contains_key(&receipt.result.batch) {
                 let record = self.client().record(receipt.certified.header.height).await?;
-                self.note_fetched();
+                self.note_fetched(id);
                 let of_id = |batch: &&Batch| {
                     batch.signers().contains(self.id())
                         && (batch.digest() == receipt.result.batch
@@ -87,23 +89,46 @@ impl Venue {
         Ok(takers)
     }
 
+    /// Sorts takers by their nonces. Of two that share one, the earlier in the list is kept.
+    pub(super) fn in_order(&self, takers: Vec<Taker>) -> Vec<Taker> {
+        let mut by_last = BTreeMap::<Nonce, Taker>::new();
+        for taker in takers {
+            let (first, last) = taker.nonces_of(self.id()).into_inner();
+            let next = by_last.range(first..).next();
+            if next.is_none_or(|(_, next)| last < *next.nonces_of(self.id()).start()) {
+                by_last.insert(last, taker);
+            }
+        }
+        by_last.into_values().collect()
+    }
+
+    /// The first of `takers`, which are in order, that took any of `nonces`.
+    pub(super) fn taker_of<'a>(
+        &self,
+        takers: &'a [Taker],
+        nonces: RangeInclusive<Nonce>,
+    ) -> Option<&'a Taker> {
+        let place = takers.partition_point(|it| it.nonces_of(self.id()).end() < nonces.start());
+        takers.get(place).filter(|taker| taker.receipt.result.took(self.id(), nonces))
+    }
+
     /// This venue's leaf, no older than what some honest validator has.
     pub(super) async fn latest_leaf(&self) -> Result<NonceRead, Error> {
         self.client().latest_nonce_read(self.id()).await
     }
 
     /// Validators' word that a height is pruned proves nothing of `id`, so this asks for proof.
-    ///
-    /// `answer` must be from history. To a read of the state, `not_held` means "not yet".
     pub(super) async fn or_used_before<T>(
         &self,
         id: u64,
         answer: Result<T, Error>,
     ) -> Result<T, Error> {
         match answer {
-            Err(Error::NotHeld) if is_touched(&self.latest_leaf().await?, id) => {
-                Err(Error::UsedBefore(id))
-            }
+            Err(Error::NotHeld) => Err(match self.latest_leaf().await? {
+                read if read.proof.leaf.open_cycle(id).is_some() => Error::PartlyPruned(id),
+                read if is_touched(&read, id) => Error::UsedBefore(id),
+                _ => Error::NotHeld,
+            }),
             answer => answer,
         }
     }

@@ -13,10 +13,9 @@ use tidewater_types::state::VenueState;
 use tidewater_types::{Batch, Digest, Nonce, Part, Transaction};
 
 use super::Venue;
-use super::paid::payments;
 use super::takers::{NO_CYCLE, has_room};
 use crate::id::check_id;
-use crate::journal::Taker;
+use crate::journal::{Recorded, Stage, Taker};
 use crate::sender::Course;
 use crate::{Error, Settled};
 
@@ -35,19 +34,29 @@ impl Venue {
     /// trade can do this, and gets the trade if that came first. Of a cycle that is partly paid, it
     /// cancels the rest.
     pub async fn withdraw(&self, id: u64) -> Result<Vec<Settled>, Error> {
-        let recorded = self.recall(id).await?;
-        let mut takers = recorded.takers;
-        if !self.have_all_of(id, &takers) {
+        let mut recorded = self.recall(id).await?;
+        self.end_id(id, &mut recorded).await?;
+        let paid = self.sum_up(id, &recorded).await?;
+        // An empty list has no receipt to carry the mark of a withdrawal that may be a fork's.
+        let is_in_doubt = !paid.is_anchored && self.client().knows_newest_epoch();
+        if paid.batches.is_empty() && is_in_doubt {
+            return Err(Error::UsedBefore(id));
+        }
+        Ok(paid.batches)
+    }
+
+    /// Uses up the rest of `id`, and leaves all its takers in `recorded` and in the journal.
+    pub(super) async fn end_id(&self, id: u64, recorded: &mut Recorded) -> Result<(), Error> {
+        if !self.have_all_of(id, &recorded.takers) {
             // A draft here may lack signatures, which the batch that committed has.
             let mut known = self.use_up(id..=id).await?;
-            known.extend(recorded.signed.into_iter().filter(|it| it.signature_count() == 1));
-            let found = self
-                .or_used_before(id, self.takers_of(id, &[Nonce::all_of(id)], &known).await)
-                .await;
-            takers = self.forget_if_over(id, found).await?;
-            self.record_takers(id, takers.clone()).await?;
+            known.extend(recorded.signed.iter().filter(|it| it.signature_count() == 1).cloned());
+            let found = self.takers_of(id, &[Nonce::all_of(id)], &recorded.takers, &known).await;
+            recorded.takers = self.forget_if_over(id, self.or_used_before(id, found).await).await?;
+        } else if self.stage(id).await == Stage::Finished {
+            return Ok(());
         }
-        Ok(payments(&takers))
+        self.record_takers(id, recorded.takers.clone()).await
     }
 
     /// Ends all these ids, as [`Venue::withdraw`] would, without asking what was paid under them.
@@ -57,7 +66,15 @@ impl Venue {
         if ids.is_empty() || ids.end() - ids.start() >= MAX_CLOSED {
             return Err(Error::BadIds("a range goes upwards, and has at most 4,294,967,296 ids"));
         }
-        self.use_up(ids).await.map(drop)
+        self.use_up(ids.clone()).await?;
+        // The journal stops listing them, and remembers the withdrawal if they are ever freed.
+        for id in self.unfinished().await.into_iter().filter(|id| ids.contains(id)) {
+            match self.end_id(id, &mut self.recall(id).await?).await {
+                Ok(()) | Err(Error::UsedBefore(_)) => self.note_fetched(*ids.start()),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
     }
 
     /// Fills the holes in `ids` until a proved leaf has none, and gives what it signed for that.
@@ -70,6 +87,7 @@ impl Venue {
                 return Ok(signed);
             }
             signed.extend(self.fill(&read, holes).await?);
+            self.note_fetched(*ids.start());
         }
     }
 

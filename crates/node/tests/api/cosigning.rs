@@ -85,12 +85,15 @@ async fn either_signer_sends_it_and_both_get_the_one_receipt_across_crashes() {
         assert_eq!(buyer.withdraw(id).await.unwrap()[0].answer, bought, "it is too late");
         assert_eq!(taken(&seller).await, 7 * id);
 
-        // With both journals lost, the first draft is enough.
+        // With both journals lost, the id is enough, and so is the first draft.
         drop((buyer, seller));
         for venue in [0, 1] {
             lose_journal(&network, venue);
             let forgetful = open(&network, venue).await;
-            assert_eq!(forgetful.conclude(id, &[]).await.unwrap_err().code(), "unknown_id");
+            assert_eq!(result(conclude(&forgetful, id, &[]).await), result(bought.clone()));
+            drop(forgetful);
+            lose_journal(&network, venue);
+            let forgetful = open(&network, venue).await;
             let again = conclude(&forgetful, id, std::slice::from_ref(&draft)).await;
             assert_eq!(result(again), result(bought.clone()));
         }

@@ -648,3 +648,67 @@ async fn a_deadline_ends_its_call_and_only_another_call_pays() {
     patient.pay(1, payment(1)).await;
     assert_eq!(patient.paid().await, 1);
 }
+
+#[tokio::test]
+async fn a_lifetime_that_ends_before_the_cut_off_leaves_the_id_open() {
+    let network = Network::start().await;
+    let not_after = Some(tidewater_node::wall_clock() + 3_600_000);
+    let cycle = Cycle { not_after, ..payment(1) };
+    let hasty = Machine::signing_for(&network, "hasty", Some(Duration::ZERO)).await;
+    let settled = hasty.settle(1, cycle.clone()).await.unwrap();
+    assert!(matches!(settled[0].answer, Answer::Expired(_)));
+    Machine::start(&network, "patient").await.pay(1, cycle).await;
+}
+
+#[tokio::test]
+async fn a_cycle_that_is_resumed_after_its_cut_off_is_withdrawn() {
+    let network = Network::start().await;
+    let machine = Machine::start(&network, "journal").await;
+    machine.begin(1, Cycle { not_after: Some(Timestamp(1)), ..payment(1) }).await;
+    assert_eq!(machine.venue.resume(1).await.unwrap_err().code(), "too_late");
+    assert!(machine.venue.paid(1).await.unwrap().is_withdrawn);
+}
+
+#[tokio::test]
+async fn a_batch_of_one_noop_is_not_taken_for_a_withdrawal() {
+    let network = Network::start().await;
+    let machine = Machine::start(&network, "journal").await;
+    let mut net = Net::default();
+    net.push(&pay(0, 1, 1).into()).unwrap();
+    let cycle = Cycle::new(vec![Transaction::Noop {}, net.into()]);
+    let kept = machine.begin(1, cycle.clone()).await;
+    for (count, is_final) in [(1, false), (2, true)] {
+        assert!(release(&network, &kept[..count]).await);
+        let paid = machine.venue.paid(1).await.unwrap();
+        assert_eq!(
+            (paid.batches.len(), paid.is_final, paid.is_withdrawn),
+            (count, is_final, false)
+        );
+    }
+}
+
+#[tokio::test]
+async fn what_is_left_to_pay_needs_no_references_and_counts_equal_lines() {
+    let network = Network::start().await;
+    let machine = Machine::start(&network, "journal").await;
+    let lines = |amounts: &[i64]| Cycle::new(amounts.iter().map(|&it| pay(0, 1, it)).collect());
+    let most = BALANCE as i64 * 2 / 3;
+    machine.pay(1, lines(&[1, most, 2, most, 1])).await;
+    let paid = machine.venue.paid(1).await.unwrap();
+    let left = |amounts| paid.unpaid_of(lines(amounts).transactions);
+    assert_eq!(left(&[1, most, 2, most, 1]), lines(&[most]).transactions);
+    assert_eq!(left(&[2, 1, 3, 1, most, 1]), lines(&[3, 1]).transactions);
+    let netted = |amounts| Cycle::netting(&lines(amounts).transactions).unwrap().transactions;
+    assert_eq!(paid.unpaid_of(netted(&[2, 3, 2])), netted(&[3, 2]));
+}
+
+#[tokio::test]
+async fn ids_that_are_closed_are_no_longer_unfinished() {
+    let network = Network::start().await;
+    let machine = Machine::start(&network, "journal").await;
+    for id in [2, 9] {
+        machine.begin(id, payment(1)).await;
+    }
+    machine.venue.close(1..=3).await.unwrap();
+    assert_eq!(machine.venue.unfinished().await, [9]);
+}

@@ -1,0 +1,86 @@
+//! The handler that finds what a venue's nonces were used for, before a new key freed them.
+
+use axum::response::Response;
+use serde::Deserialize;
+use tidewater_types::api::Code;
+use tidewater_types::{Epoch, Nonce, VenueId};
+use utoipa::IntoParams;
+
+use super::extract::{Format, Path, Query};
+use super::limits::SEEK_WEIGHT;
+use super::openapi::{Refusals, schema};
+use super::{Api, Refusal};
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Wanted {
+    /// The first epoch to search.
+    #[param(maximum = 18_446_744_073_709_551_615u64)]
+    first_epoch: u64,
+    /// The last, which must have ended.
+    #[param(maximum = 18_446_744_073_709_551_615u64)]
+    last_epoch: u64,
+    /// The first nonce to search for.
+    #[param(maximum = 18_446_744_073_709_551_615u64)]
+    first_nonce: u64,
+    /// The last.
+    #[param(maximum = 18_446_744_073_709_551_615u64)]
+    last_nonce: u64,
+}
+
+/// Look up freed nonces
+///
+/// Gives one receipt from these ended epochs that used any of these nonces. If there is none, the
+/// answer is null only if this validator holds those epochs whole, and is otherwise `not_held`.
+#[utoipa::path(
+    get,
+    path = "/v1/venues/{venue}/freed",
+    tag = "venues",
+    params(("venue" = u16, Path, maximum = 65_535), Wanted),
+    responses(
+        (status = OK, description = "A receipt, or null", content(
+            (Option<schema::Receipt> = "application/json"), (schema::Binary = "application/octet-stream"))),
+        Refusals,
+    ),
+)]
+pub(super) async fn earlier_use(
+    api: Api,
+    Path(venue): Path<VenueId>,
+    Query(wanted): Query<Wanted>,
+    format: Format,
+) -> Result<Response, Refusal> {
+    api.check_reads_as(venue)?;
+    let epochs = Epoch(wanted.first_epoch)..=Epoch(wanted.last_epoch);
+    let nonces = Nonce(wanted.first_nonce)..=Nonce(wanted.last_nonce);
+    if epochs.is_empty() || nonces.is_empty() {
+        return Err(Refusal::new(Code::BadRequest, "no first may be above its last"));
+    }
+    let (chain, store) = (api.node.chain(), api.node.store().clone());
+    let (Some(first), Some(base)) = (chain.in_epoch(*epochs.start()), chain.end_of(*epochs.end()))
+    else {
+        let message = "this validator knows of no hand-over that ended `last_epoch`";
+        return Err(Refusal::new(Code::BadRequest, message));
+    };
+    let stored = api.stored_height();
+    if stored < base.height {
+        return Err(Refusal::behind(base.height));
+    }
+    let sought = nonces.clone();
+    let search = move || {
+        let (height, seeks) = store.height_of_nonces_in(venue, sought, epochs);
+        // Read after the search, so that nothing was pruned during it.
+        ((height, store.retained()), seeks * SEEK_WEIGHT)
+    };
+    let lacking = || Refusal::not_held("all of those epochs");
+    let receipt = match api.quota.work(usize::MAX, search).await {
+        (None, Some(held)) if *held.start() <= first.base_height() + 1 => None,
+        (height, _) => {
+            let certified = api.height(height.ok_or_else(lacking)?).await.ok_or_else(lacking)?;
+            let mut results = certified.record.results.iter();
+            let at = results.position(|one| one.took(venue, nonces.clone()));
+            Some(certified.receipt(at.ok_or_else(lacking)?))
+        }
+    };
+    Ok(format.respond(&api.quota, receipt).await)
+}

@@ -1,0 +1,104 @@
+//! A new key frees too many ids, and still nothing that the venue paid or withdrew is paid again.
+
+use serde_json::{Value, json};
+use tidewater_client::{Client, Options};
+use tidewater_node::NodeConfig;
+use tidewater_types::{Preview, ValidatorId};
+
+use super::Desk;
+use super::council::signer;
+
+const PAYMENT: &str = r#"{"settle": [[0, -1], [2, 1]]}"#;
+
+impl Desk {
+    /// Venue 0 has paid `pay` under the id 1.
+    async fn before_a_theft(nodes: NodeConfig) -> Self {
+        let desk = Self::with_nodes(nodes, Preview::CORE, 0).await;
+        desk.write("pay", PAYMENT);
+        desk.json(&format!("submit pay {}", signer(0, 1)));
+        desk
+    }
+
+    fn free_every_id(&self) {
+        let decree = |orders, id| {
+            self.approve("decree", orders);
+            let passed = self.json(&format!("council submit decree.0 decree.2 {}", signer(1, id)));
+            assert_eq!(passed["outcome"], "ok");
+        };
+        self.says("keygen venue new --test --free-from 0", "");
+        decree(r#"{"suspend": 0}"#, 101);
+        decree(r#"{"rekey": 0, "files": ["new/venue.toml"]}"#, 102);
+        self.until_epoch(1);
+        decree(r#"{"resume": 0}"#, 103);
+    }
+
+    fn with_new_key(&self, command: &str, journal: &str, id: u64) -> Value {
+        let line = format!("{command} --key new/venue.key --journal {journal} --id {id} --json");
+        self.run(&line).1.parse().unwrap()
+    }
+}
+
+#[tokio::test]
+async fn a_freed_id_repeats_no_payment_trade_or_withdrawal_and_the_thiefs_ids_are_free() {
+    let desk = Desk::before_a_theft(NodeConfig::default()).await;
+    let paid = desk.json(&format!("paid {}", signer(0, 1)))["batches"][0]["height"].take();
+    desk.json(&format!("withdraw {}", signer(0, 2)));
+    let draft = |id| {
+        let line = format!("cosign draft pay --cosigner 0:3 --valid-for 600 {}", signer(1, id));
+        let digest = desk.json(&format!("{line} --out draft"))["digest"].take();
+        let digest = digest.as_str().unwrap();
+        format!("cosign sign draft --max-valid-for 600 --agree {digest} --out draft")
+    };
+    desk.json(&format!("{} {}", draft(1), signer(0, 3)));
+    let traded = desk.json(&format!("cosign settle {}", signer(0, 3)))["height"].take();
+    desk.write("loot", r#"{"settle": [[1, -7], [3, 7]]}"#);
+    let thief = "--key venues/venue-0.key --journal thief";
+    desk.json(&format!("submit loot {thief} --id 4"));
+    desk.json(&format!("withdraw {thief} --id 5 --through 1000"));
+    desk.free_every_id();
+
+    let sign_again = draft(2);
+    desk.write("longer", &[PAYMENT; 2].join("\n"));
+    assert_eq!(desk.with_new_key("submit longer", "standby", 1)["error"]["code"], "id_reused");
+    for journal in ["0.journal", "empty"] {
+        let run = |command, id| desk.with_new_key(command, journal, id);
+        for command in ["paid", "submit pay"] {
+            assert_eq!(run(command, 1)["batches"][0]["height"], paid, "{command}");
+        }
+        assert_eq!(run("paid", 1)["state"], "committed");
+        assert_eq!(run(&sign_again, 3)["error"]["code"], "bad_draft");
+        assert_eq!(run("cosign settle", 3)["height"], traded);
+    }
+    for journal in ["empty", "0.journal"] {
+        let run = |command, id| desk.with_new_key(command, journal, id);
+        assert_eq!(run("submit pay", 2)["batches"][0]["answer"], "superseded");
+        assert_eq!(run("withdraw", 1)["paid"][0]["height"], paid);
+    }
+    assert_eq!(desk.json("account 2")["account"]["balance"], "2");
+    for id in [4, 5, 1001] {
+        let report = desk.with_new_key("submit pay", "0.journal", id);
+        assert_eq!((&report["run"], &report["unfinished"]), (&json!("new"), &json!([])));
+    }
+    assert_eq!(desk.json("account 2")["account"]["balance"], "5");
+}
+
+#[tokio::test]
+async fn a_freed_id_whose_history_is_gone_is_paid_only_on_the_callers_word() {
+    let desk = Desk::before_a_theft(NodeConfig { retention_mb: 1, ..NodeConfig::default() }).await;
+    desk.free_every_id();
+    let chain = desk.network.testnet.chain().clone();
+    let client = Client::connect(chain, Options::default()).await.unwrap();
+    let freed_at = client.latest_header().await.unwrap().header.height.0;
+    desk.write("filler", &format!("{}\n", json!({"noop": {}, "ref": "x".repeat(64)})).repeat(8000));
+    let mut ids = 200..2000;
+    for validator in (0..4).map(|id| client.validator(ValidatorId(id))) {
+        let oldest = async || validator.status().await.ok()?["oldest_height"].as_u64();
+        while oldest().await <= Some(freed_at) {
+            desk.json(&format!("submit filler {}", signer(1, ids.next().unwrap())));
+        }
+    }
+    assert_eq!(desk.with_new_key("submit pay", "empty", 1)["error"]["code"], "not_held");
+    let trusting = |id| desk.with_new_key("submit pay --trust-free-from", "0.journal", id);
+    assert_eq!([1, 2].map(|id| trusting(id)["run"].take()), ["repeated", "new"]);
+    assert_eq!(desk.json("account 2")["account"]["balance"], "2");
+}

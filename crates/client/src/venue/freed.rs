@@ -1,0 +1,156 @@
+//! Ids that a new key has freed: what the ledger has forgotten, the venue must not pay again.
+//!
+//! The epochs between two freeings of an id are a *series*. The ledger pays an id once in each, so
+//! before a freed id is used, its earlier series are searched, in the journal and in history.
+//!
+//! A thief signs with the venue's key, so only contents tell the two apart. An earlier use counts
+//! as the venue's own if it shares a payment with the caller's, or is a withdrawal of that one id.
+//! See `journal/decisions/145-a-freed-id-is-looked-up-first.md`.
+
+use std::collections::HashSet;
+use std::ops::RangeInclusive;
+
+use tidewater_types::{Batch, Epoch, Instruction, Nonce, Receipt, Transaction, Wire};
+
+use super::Venue;
+use super::takers::{NO_CYCLE, spent_of};
+use crate::Error;
+use crate::journal::{Recorded, Taker};
+
+/// Nonces under which nothing was paid in some ended epochs.
+pub(super) type Unpaid = (RangeInclusive<Epoch>, RangeInclusive<Nonce>);
+
+impl Venue {
+    /// The takers with which `id` paid any of `ours` before it was freed, or else none.
+    ///
+    /// If the id was withdrawn then, or is left partly paid, this withdraws it now and updates
+    /// `recorded`. "Never" then rests on the ledger again, and holds on every machine.
+    pub(super) async fn own_before_freeing(
+        &self,
+        id: u64,
+        recorded: &mut Recorded,
+        ours: Ours<'_>,
+    ) -> Result<Vec<Taker>, Error> {
+        let mut was_withdrawn = false;
+        let mut own = Vec::new();
+        for series in self.before_freeing(id, recorded).await? {
+            was_withdrawn |= series.iter().all(Taker::is_withdrawal);
+            if own.is_empty() && ours.are_among(&series) {
+                own = series;
+            }
+        }
+        let must_end = if own.is_empty() { was_withdrawn } else { !self.have_all_of(id, &own) };
+        if must_end {
+            Box::pin(self.end_id(id, recorded)).await?;
+        }
+        Ok(own)
+    }
+
+    /// The takers of `id` in each earlier series that has any, the latest series first. There are
+    /// none if the journal shows a payment since, which is then the id's answer.
+    pub(super) async fn before_freeing(
+        &self,
+        id: u64,
+        recorded: &Recorded,
+    ) -> Result<Vec<Vec<Taker>>, Error> {
+        let mut earlier = Vec::new();
+        if !recorded.takers.iter().all(Taker::is_withdrawal) {
+            return Ok(earlier);
+        }
+        for epochs in self.earlier_series(id).into_iter().rev() {
+            let is_within = |it: &&Taker| epochs.contains(&it.receipt.certified.header.epoch());
+            let mut takers =
+                self.in_order(recorded.freed.iter().filter(is_within).cloned().collect());
+            let is_trusted = takers.is_empty() && self.0.sender.trusts_free_from();
+            if !is_trusted && !self.have_all_of(id, &takers) {
+                takers.extend(Box::pin(self.search(id, epochs)).await?);
+                takers = self.in_order(takers);
+            }
+            earlier.extend((!takers.is_empty()).then_some(takers));
+        }
+        Ok(earlier)
+    }
+
+    fn earlier_series(&self, id: u64) -> Vec<RangeInclusive<Epoch>> {
+        let (chain, mut first) = (self.client().chain().latest(), Epoch(0));
+        let freeings = chain.charter().series.iter();
+        let freeings = freeings.filter(|it| it.venue == self.id() && it.from <= id);
+        let series = freeings.map(|it| std::mem::replace(&mut first, it.epoch)..=it.epoch - 1);
+        series.filter(|epochs| !epochs.is_empty()).collect()
+    }
+
+    /// Every taker that history has for `id` in `epochs`, but for a withdrawal of many ids.
+    async fn search(&self, id: u64, epochs: RangeInclusive<Epoch>) -> Result<Vec<Taker>, Error> {
+        let found = async { self.takers(id, self.receipts_in(id, &epochs).await?, &[]).await };
+        match found.await {
+            Err(Error::NotHeld) => Err(Error::FreedUnchecked(id)),
+            found => found,
+        }
+    }
+
+    async fn receipts_in(
+        &self,
+        id: u64,
+        epochs: &RangeInclusive<Epoch>,
+    ) -> Result<Vec<Receipt>, Error> {
+        let (all, venue) = (Nonce::all_of(id), self.id());
+        let unpaid = || self.0.unpaid.lock().expect("no panic under the lock");
+        if unpaid().iter().any(|known| known.0 == *epochs && known.1.contains(all.start())) {
+            return Ok(Vec::new());
+        }
+        // This is the usual case, and its one answer does for all the venue's later ids.
+        let onwards = *all.start()..=Nonce(u64::MAX);
+        if self.client().earlier_use(venue, epochs, &onwards).await?.is_none() {
+            let mut unpaid = unpaid();
+            unpaid.retain(|known| known.0 != *epochs || known.1.start() < onwards.start());
+            unpaid.push((epochs.clone(), onwards));
+            return Ok(Vec::new());
+        }
+        let (mut receipts, mut unsearched) = (Vec::new(), vec![all.clone()]);
+        while let Some(nonces) = unsearched.pop() {
+            let Some(receipt) = self.client().earlier_use(venue, epochs, &nonces).await? else {
+                continue;
+            };
+            self.note_fetched(id);
+            let (first, last) = spent_of(&receipt, venue).into_inner();
+            if first < *all.start() || last > *all.end() {
+                // No cycle spans ids. This is how a thief uses them up, and what freeing undoes.
+                unpaid().push((epochs.clone(), first..=last - all.end().since(*all.start())));
+                continue;
+            }
+            unsearched.extend((first > *nonces.start()).then(|| *nonces.start()..=first - 1));
+            unsearched.extend((last < *nonces.end()).then(|| last + 1..=*nonces.end()));
+            receipts.push(receipt);
+        }
+        Ok(receipts)
+    }
+}
+
+/// What a caller wants paid under an id.
+#[derive(Clone, Copy)]
+pub(super) enum Ours<'a> {
+    Signed(&'a [Batch]),
+    Trade(&'a [Instruction]),
+}
+
+impl Ours<'_> {
+    /// Whether `takers` are of this very cycle, or have any of its payments.
+    pub fn are_among(self, takers: &[Taker]) -> bool {
+        let cycle = |batch: &Batch| batch.part().map(|it| it.cycle).filter(|&it| it != NO_CYCLE);
+        let (digest, instructions) = match self {
+            Self::Signed(batches) => (
+                batches.first().and_then(cycle),
+                batches.iter().flat_map(Batch::instructions).collect(),
+            ),
+            Self::Trade(trade) => (None, trade.to_vec()),
+        };
+        let ours = instructions.into_iter().flat_map(super::paid::items);
+        let ours = ours.filter(|item| item.transaction != Transaction::Noop {});
+        let ours: HashSet<_> = ours.map(|item| item.encode()).collect();
+        takers.iter().any(|Taker { batch, .. }| {
+            let mut theirs = batch.instructions().flat_map(super::paid::items);
+            digest.is_some() && cycle(batch) == digest
+                || theirs.any(|item| ours.contains(&item.encode()))
+        })
+    }
+}

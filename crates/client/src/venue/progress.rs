@@ -1,0 +1,64 @@
+//! When a venue's calls last got somewhere, so that no time limit ends one that is making progress.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Instant;
+
+use super::Venue;
+
+/// How some calls are getting on. See [`Venue::progress`].
+#[derive(Debug, Default)]
+pub struct Progress(Mutex<Option<Instant>>);
+
+impl Progress {
+    /// When a call last got one of the receipts, heights or accounts that it waits for in turn.
+    ///
+    /// Near liars can delay each of a thousand, and a call that is dropped begins again with the first.
+    /// So count any time limit from this, or a large cycle may meet it at every try.
+    pub fn fetched_at(&self) -> Option<Instant> {
+        *self.0.lock().expect("no panic under the lock")
+    }
+
+    pub(crate) fn note(&self) {
+        *self.0.lock().expect("no panic under the lock") = Some(Instant::now());
+    }
+}
+
+impl Venue {
+    /// Watches the calls for one id, for as long as the value is kept.
+    pub fn progress(&self, id: u64) -> Arc<Progress> {
+        self.0.progress.0.get(id)
+    }
+
+    /// The [`Progress::fetched_at`] of all ids together.
+    pub fn fetched_at(&self) -> Option<Instant> {
+        self.0.progress.1.fetched_at()
+    }
+
+    pub(super) fn watchers(&self, id: u64) -> Vec<Arc<Progress>> {
+        vec![self.progress(id), self.0.progress.1.clone()]
+    }
+
+    pub(super) fn note_fetched(&self, id: u64) {
+        self.watchers(id).iter().for_each(|progress| progress.note());
+    }
+}
+
+/// A value for each id, which lasts while somebody holds it.
+#[derive(Default)]
+pub(super) struct ById<T>(Mutex<HashMap<u64, Weak<T>>>);
+
+impl<T: Default> ById<T> {
+    pub fn get(&self, id: u64) -> Arc<T> {
+        let mut values = self.0.lock().expect("no panic under the lock");
+        // Only when the table is full, or `n` calls at once would take `n` squared steps.
+        if values.len() == values.capacity() {
+            values.retain(|_, value| value.strong_count() > 0);
+            let held = values.len();
+            values.reserve(held);
+        }
+        let value = values.get(&id).and_then(Weak::upgrade).unwrap_or_default();
+        values.insert(id, Arc::downgrade(&value));
+        value
+    }
+}
