@@ -229,8 +229,11 @@ async def test_asking_about_a_trade_does_not_make_another_pass_for_it(network: N
             journal(network, 1).unlink()
             with pytest.raises(IdReusedError):
                 await seller.conclude(SALE, [unpaid])
-            with pytest.raises(JournalError, match="may still have been paid"):
-                await seller.conclude(SALE)
+            found = await seller.conclude(SALE)
+            assert isinstance(found, Receipt)
+            assert found.result == (await buyer.paid(PURCHASE)).receipts[0].result
+            with pytest.raises(IdReusedError):
+                await seller.conclude(SALE, [unpaid])
 
 
 @pytest.mark.parametrize("over", [0, 1])
