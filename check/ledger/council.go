@@ -38,7 +38,11 @@ func (s *State) foundCouncil() {
 
 // Enter takes the state at a hand-over's base into the new epoch, whose charter decides the rules.
 func (s *State) Enter(h *wire.HandOver) {
-	s.begin(s.under(h.Charter), h.Digest())
+	ended := s.council.copy()
+	for venue := range h.Suspends {
+		ended.suspended[venue], ended.suspendedKeys[venue] = true, true
+	}
+	s.begin(ended.under(h.Charter), h.Digest())
 }
 
 // Outstanding is how much of each asset the genesis, the decrees and the issuers have made.

@@ -13,6 +13,7 @@ type HandOver struct {
 	Base     Header
 	Charter  *Charter
 	Preview  []string
+	Suspends Numbers
 	GivesUp  bool
 	Online   *Online // nil if stopped validators made it
 	Tokens   []Token
@@ -41,6 +42,9 @@ func (h *HandOver) Digest() Digest {
 	for _, name := range h.Preview {
 		w = w.Text(name)
 	}
+	if len(h.Suspends) > 0 {
+		w = w.Uint(3).Set(h.Suspends)
+	}
 	if h.Online != nil {
 		w = w.Uint(2).Decree(h.Online.Decree).Uint(h.Online.Leader)
 	} else {
@@ -57,7 +61,11 @@ func (h *HandOver) Digest() Digest {
 func ReadHandOvers(r *Reader) []*HandOver {
 	return list(r, func(r *Reader) *HandOver {
 		h := &HandOver{Previous: r.digest(), Base: readHeader(r), Charter: readCharter(r), Preview: list(r, (*Reader).text)}
-		switch manner := r.byte(); manner {
+		manner := r.byte()
+		if manner == 3 {
+			h.Suspends, manner = readVenues(r), r.byte()
+		}
+		switch manner {
 		case 0, 1:
 			h.GivesUp = manner == 1
 		case 2:
@@ -71,9 +79,21 @@ func ReadHandOvers(r *Reader) []*HandOver {
 	})
 }
 
+func readVenues(r *Reader) Numbers {
+	venues := Numbers{}
+	for at, bits := range r.bytes() {
+		for bit := range 8 {
+			if bits>>bit&1 == 1 {
+				venues[uint64(8*at+bit)] = true
+			}
+		}
+	}
+	return venues
+}
+
 func readCharter(r *Reader) *Charter {
 	member := func(r *Reader) Member { return Member{r.digest(), r.text()} }
-	c := &Charter{Epoch: r.u64(), Version: r.u32(), Parameters: readParameters(r), Validators: map[uint64]Member{}, Removed: Numbers{}}
+	c := &Charter{Epoch: r.u64(), Version: r.u32(), Parameters: readParameters(r), Validators: map[uint64]Member{}}
 	numbers := list(r, func(r *Reader) uint64 {
 		number := r.u16()
 		c.Validators[number] = member(r)
@@ -83,13 +103,7 @@ func readCharter(r *Reader) *Charter {
 		r.fail("validators whose numbers do not rise")
 	}
 	c.Venues = list(r, member)
-	for at, bits := range r.bytes() {
-		for bit := range 8 {
-			if bits>>bit&1 == 1 {
-				c.Removed[uint64(8*at+bit)] = true
-			}
-		}
-	}
+	c.Removed = readVenues(r)
 	c.Series = list(r, func(r *Reader) Series { return Series{r.u16(), r.u64(), r.u64()} })
 	c.Threshold, c.Councillors = r.byte(), listOfAtMost(r, MaxCouncillors, member)
 	return c
@@ -178,7 +192,7 @@ func (v *Verifier) checkHandOver(h *HandOver) error {
 		return v.checkOnline(h, ending)
 	case !maps.Equal(next.Validators, old.Validators):
 		return errors.New("changes the validators")
-	case !allowsVenues(old, next):
+	case !allowsVenues(old, next) || len(h.Suspends) > 0 && len(old.Councillors) == 0:
 		return errors.New("changes the venues in a way that it may not")
 	case !keepsCouncil && !isMajority:
 		return errors.New("has a threshold that is no majority")

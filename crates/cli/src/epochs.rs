@@ -177,6 +177,9 @@ impl fmt::Display for Report {
             if plan.base.epoch() < ended {
                 write!(f, " That height is of epoch {}.", plan.base.epoch())?;
             }
+            for venue in plan.suspends.iter() {
+                write!(f, " Its hand-over suspended venue {venue}.")?;
+            }
             if plan.gives_up {
                 write!(f, " Any payments above that, or on a fork below it, were GIVEN UP.")?;
             }

@@ -73,9 +73,10 @@ impl Network {
     }
 
     /// Has these stopped validators go on from the highest height that any of them holds.
-    fn hand_over(&self, ids: &[ValidatorId]) {
+    fn hand_over(&self, ids: &[ValidatorId], flags: &str) {
         let configs = ids.iter().map(|id| format!(" validator-{id}/config.toml"));
-        let plan = self.json(&format!("migrate all --give-up{}", String::from_iter(configs)));
+        let plan =
+            self.json(&format!("migrate all --give-up{flags}{}", String::from_iter(configs)));
         assert_eq!(plan["epoch"], 1, "{plan}");
     }
 
@@ -164,7 +165,7 @@ async fn old_images_do_not_contradict_what_a_venue_an_indexer_or_an_exporter_hol
     for data in IMAGES.map(|id| network.testnet.data_dir(id)) {
         fs::remove_dir_all(&data).and_then(|()| fs::create_dir(&data)).unwrap();
     }
-    network.hand_over(&[&[CURRENT], &IMAGES[..]].concat());
+    network.hand_over(&[&[CURRENT], &IMAGES[..]].concat(), "");
     network.start(&[CURRENT]);
     network.start(&IMAGES);
     network.until_ready().await;
@@ -208,7 +209,8 @@ async fn a_receipt_that_comes_too_late_halts_the_fork_until_its_history_is_given
     }
 
     network.fleet.kill(&IMAGES);
-    network.hand_over(&IMAGES);
+    // A certificate may be on a later header than the receipt's own.
+    network.hand_over(&IMAGES, &format!(" --discard-to {}", height + 64));
     network.start(&IMAGES);
     let paid = network.json(&next_payment);
     assert!(paid["error"].is_null(), "{paid}");

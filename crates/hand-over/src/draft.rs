@@ -1,110 +1,237 @@
 //! Choosing a hand-over's base from the validators' reports.
 //!
+//! The base is the highest logged height, and then as many more as the reports' graphs give.
+//!
 //! A signature seals its folder for good. So this refuses whatever the signers later would, while
 //! every validator can still be started again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-use tidewater_types::{Chain, Digest, Header, Height, Plan, ValidatorId};
+use bytes::Bytes;
+use tidewater_types::state::CouncilState;
+use tidewater_types::{
+    CertifiedHeader, Chain, Digest, Header, Height, Order, Plan, ProofError, ValidatorId,
+};
+use tidewater_validator::{Remains, Unlogged};
 
-use crate::{Heights, Proposal, Refusal};
+use crate::rebuilt::execute;
+use crate::{Heights, Orders, Proposal, Rebuilt, Refusal, Report, Snapshot};
 
-/// What one stopped validator says of its folder. It is not signed, and only its heights prove
-/// anything.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Report {
-    /// Whose folder.
-    pub validator: ValidatorId,
-    /// The digest of the hand-over that began its epoch, or the chain id.
-    pub previous: Digest,
-    /// Its new token.
-    pub token: Digest,
-    /// Whether it shows that nothing was paid above its last height.
-    pub drained: bool,
-    /// Why not, if not.
-    pub problem: Option<String>,
-    /// The lowest height at which it can rebuild the state.
-    pub replays_from: Height,
-    /// The heights up to the highest at which it can.
-    pub heights: Heights,
-}
-
-/// A plan in the making. It takes one report at a time, and keeps the heights of only one.
+/// A plan in the making. It takes one report at a time, and keeps the heights and the state of
+/// only one.
 pub struct Draft {
     chain: Chain,
     wanted: Option<Height>,
     gives_up: bool,
-    /// Each reporter's token and last header.
-    reported: BTreeMap<ValidatorId, (Digest, Option<Header>)>,
-    /// They end with the best base so far.
+    reported: BTreeMap<ValidatorId, Reported>,
+    /// They end with the best logged height so far.
     heights: Heights,
+    /// A true state at one of those.
+    state: Option<Snapshot>,
+    /// One copy of each vertex and parcel, which most reports share.
+    shared: BTreeSet<Bytes>,
+    /// Headers that are known to be certified.
+    certified: Vec<Header>,
+    /// The council's state at some of those.
+    councils: Vec<(Header, Arc<CouncilState>)>,
+}
+
+/// What is kept of every report.
+struct Reported {
+    token: Digest,
+    last: Option<Header>,
+    /// Whether its folder goes on from its own header of the wanted height.
+    passes_wanted: bool,
+    remains: Remains,
+    unlogged: Heights,
 }
 
 impl Draft {
-    /// Begins a plan to end the latest epoch at the highest height reported, or at `height`. If two
-    /// reports differ there, the one that is added first counts.
+    /// Begins a plan to end the latest epoch at the highest height that the reports give, or at
+    /// `height`. If two reports differ there, the one that is added first counts.
     ///
     /// With `gives_up`, the reports need not be drained, and need not agree with the base.
     pub fn new(chain: &Chain, height: Option<Height>, gives_up: bool) -> Self {
-        let (reported, heights) = (BTreeMap::new(), Heights::default());
-        Self { chain: chain.latest(), wanted: height, gives_up, reported, heights }
+        Self {
+            chain: chain.latest(),
+            wanted: height,
+            gives_up,
+            reported: BTreeMap::new(),
+            heights: Heights::default(),
+            state: None,
+            shared: BTreeSet::new(),
+            certified: Vec::new(),
+            councils: Vec::new(),
+        }
     }
 
     /// Takes one validator's report.
     pub fn add(&mut self, report: Report) -> Result<(), Refusal> {
-        let Report { validator, previous, token, drained, problem, replays_from, heights } = report;
+        let Report { validator, token, heights, mut remains, unlogged, .. } = report;
         let bad = |problem: &str| Refusal::BadReport { validator, problem: problem.into() };
-        if previous != self.chain.epoch_id() || self.chain.seat_of(validator).is_none() {
+        if report.previous != self.chain.epoch_id() || self.chain.seat_of(validator).is_none() {
             return Err(bad("is of another chain or epoch; check the genesis and the epochs file"));
-        } else if self.reported.insert(validator, (token, heights.last().copied())).is_some() {
+        } else if self.reported.contains_key(&validator) {
             return Err(bad("is given twice; give only its latest"));
-        } else if !drained && !self.gives_up {
-            let problem = problem.unwrap_or_default().escape_debug().to_string();
+        } else if !report.drained && !self.gives_up {
+            let problem = report.problem.unwrap_or_default().escape_debug().to_string();
             return Err(Refusal::NotDrained { validator, problem });
         }
 
-        let offered = self.wanted.or(heights.last().map(|last| last.height));
+        let highest = report.council.iter().map(|(it, _)| &it.header).chain(heights.last());
+        let highest = highest.map(|it| it.height).max().unwrap_or_default();
+        let at_wanted = self.wanted.and_then(|at| heights.get(at)).map(|it| *it.header());
+        let passes_wanted = self.wanted.is_some_and(|wanted| wanted < highest);
+        if passes_wanted && !self.gives_up {
+            return Err(Refusal::WouldGiveUp { validator, height: highest });
+        }
+        let last = at_wanted.or(heights.last().copied());
+        let offered = self.wanted.or(last.map(|last| last.height));
         let best = self.heights.last().map(|base| base.height);
-        if offered > best && offered >= Some(replays_from) {
+        if offered > best && offered >= Some(report.replays_from) {
             self.heights =
                 Heights::up_to(offered.and_then(|at| heights.get(at)), |at| heights.get(at));
             let verified =
                 self.heights.all().iter().try_for_each(|it| it.verify_unanchored(&self.chain));
             verified.map_err(|why| bad(&format!("is false: {why}")))?;
         }
+        let place = |state: &Option<Snapshot>| state.as_ref()?.place_in(&self.heights);
+        if place(&report.state) > place(&self.state) {
+            let state = report.state.filter(|it| it.advance(&self.chain, &self.heights).is_some());
+            self.state = Some(state.ok_or_else(|| bad("is false: its state is not certified"))?);
+        }
+        // A folder of an ended epoch may hold certificates that were given up long ago.
+        report.certificates.iter().for_each(|certified| _ = self.show(certified));
+        if let Some((certified, proof)) = report.council
+            && let Ok(state) = self.show(&certified).and(proof.verify(certified.header.state))
+        {
+            self.councils.push((certified.header, state.clone()));
+        }
+        for bytes in remains.vertices.iter_mut().chain(&mut remains.parcels) {
+            match self.shared.get(bytes) {
+                Some(shared) => *bytes = shared.clone(),
+                None => _ = self.shared.insert(bytes.clone()),
+            }
+        }
+        self.reported.insert(validator, Reported { token, last, passes_wanted, remains, unlogged });
+        Ok(())
+    }
+
+    /// Takes the header of a receipt. A plan that leaves it out is refused, or says so.
+    pub fn show(&mut self, certified: &CertifiedHeader) -> Result<(), ProofError> {
+        certified.verify_unanchored(&self.chain)?;
+        self.certified.extend([certified.header, *certified.signed_header()]);
         Ok(())
     }
 
     /// The plan, with no signature. It changes nothing in the charter but the epoch and the version.
     pub fn finish(self) -> Result<Proposal, Refusal> {
-        let Self { chain, wanted, gives_up, reported, mut heights } = self;
-        let (found, needed) = (reported.len(), chain.committee().quorum());
+        self.finish_with(Orders::default())
+    }
+
+    /// The same, but it also carries out `orders`, and repeats any suspension that it would undo.
+    pub fn finish_with(mut self, mut orders: Orders) -> Result<Proposal, Refusal> {
+        let (found, needed) = (self.reported.len(), self.chain.committee().quorum());
         if found < needed {
             return Err(Refusal::TooFew { what: "validators' reports", found, needed });
         }
-        let base = *heights.last().ok_or(Refusal::NoBase(wanted))?;
-        for (&validator, (_, last)) in reported.iter().filter(|_| !gives_up) {
-            let height = last.map(|last| last.height).unwrap_or_default();
-            let digest = last.map_or(chain.id(), |last| last.digest());
-            match heights.get(height + 1) {
-                _ if digest == base.digest() => {}
-                Some(next) if next.header().previous == digest => {}
-                None if height < base.height => return Err(Refusal::Behind { validator, height }),
-                _ => return Err(Refusal::WouldGiveUp { validator, height }),
+        let logged = *self.heights.last().ok_or(Refusal::NoBase(self.wanted))?;
+        let all_reach = self.reported.iter().try_for_each(|(id, it)| self.reaches(*id, it.last));
+        let all_reach = if self.gives_up { all_reach.is_ok() } else { all_reach.map(|()| true)? };
+        let rebuilt = self.rebuild(all_reach);
+
+        let kept = self.heights.followed_by(rebuilt.as_ref());
+        let base = *kept.last().unwrap_or(&logged);
+        let left_out = self.certified.iter().filter(|it| kept.leave_out_payments_of(it));
+        let leaves_out = left_out.map(|header| header.height).max();
+        if let Some(height) = leaves_out.filter(|_| !self.gives_up) {
+            return Err(Refusal::Refuted(height));
+        }
+        let (undone, below): (Vec<_>, Vec<_>) =
+            self.councils.iter().partition(|(header, _)| kept.leave_out_payments_of(header));
+        for venue in undone.iter().flat_map(|(_, council)| council.suspended_keys.iter()) {
+            if !orders.orders.contains(&Order::Suspend(venue)) {
+                orders.orders.push(Order::Suspend(venue));
             }
         }
+        // Only a transaction changes who is suspended.
+        let council = below.iter().find(|(it, _)| it.next_position() == base.next_position());
+        let (charter, suspends) = orders.carry_out(&self.chain, council.map(|it| &*it.1))?;
+
         // A plan is copied once for each signer, so it carries no trades that all of them have.
-        let heights_held = reported.values().map(|(_, last)| last.map(|last| last.height));
-        if let Some(held) = heights_held.min().flatten().filter(|_| !gives_up) {
-            heights.drop_batches_up_to(held);
+        let heights_held = self.reported.values().map(|it| it.last.map(|last| last.height));
+        if let Some(held) = heights_held.min().flatten().filter(|_| !self.gives_up) {
+            self.heights.drop_batches_up_to(held);
         }
-        let tokens =
-            reported.into_iter().map(|(validator, (token, _))| (validator, token)).collect();
-        let proposal =
-            Proposal::new(Plan { gives_up, tokens, ..Plan::after(&chain, base) }, heights);
-        proposal.plan().check(&chain)?;
-        Ok(proposal)
+        let Self { chain, gives_up, reported, heights, .. } = self;
+        let tokens = reported.into_iter().map(|(validator, it)| (validator, it.token)).collect();
+        let plan = Plan { gives_up, tokens, charter, suspends, ..Plan::after(&chain, base) };
+        plan.check(&chain)?;
+        Ok(Proposal { rebuilt, orders, leaves_out, ..Proposal::new(plan, heights) })
+    }
+
+    /// Refuses a reporter whose folder, which ends at `last`, does not lead to the best height.
+    fn reaches(&self, validator: ValidatorId, last: Option<Header>) -> Result<(), Refusal> {
+        let best = self.heights.last().expect("there is a base");
+        let height = last.map(|last| last.height).unwrap_or_default();
+        let digest = last.map_or(self.chain.id(), |last| last.digest());
+        match self.heights.get(height + 1) {
+            _ if digest == best.digest() => Ok(()),
+            Some(next) if next.header().previous == digest => Ok(()),
+            None if height < best.height => Err(Refusal::Behind { validator, height }),
+            _ => Err(Refusal::WouldGiveUp { validator, height }),
+        }
+    }
+
+    /// The heights above the logged ones that anyone may have seen, as far as they can be made.
+    fn rebuild(&mut self, all_reach: bool) -> Option<Rebuilt> {
+        let last = self.heights.all().last()?;
+        // A folder that is higher, or of a fork's other side, has no say in what follows `last`.
+        let is_on_side = |it: &&Reported| {
+            it.last.is_none_or(|own| own.height <= last.height() && !self.heights.contradict(&own))
+        };
+        let side = Vec::from_iter(self.reported.values().filter(is_on_side).map(|it| &it.remains));
+        // A chosen height is the base. But if it is the last that its side of a fork has logged,
+        // it names that side, whose later payments are then kept.
+        if self.reported.values().any(|it| it.passes_wanted && it.last == Some(*last.header())) {
+            return None;
+        }
+        let mut closing = Remains::close(&self.chain, Some(last), &side);
+        let whole = closing.heights.iter().take_while(|it| it.batches.is_some()).count();
+        let is_due =
+            |it: &Unlogged| it.is_decided && self.wanted.is_none() || self.gives_up && it.may_pay();
+        let count = 1 + closing.heights[..whole].iter().rposition(is_due)?;
+        closing.heights.truncate(count);
+
+        let execution = self.state.as_ref().and_then(|it| it.advance(&self.chain, &self.heights));
+        let (heights, copied_from) = match execution {
+            Some(mut execution) => (execute(&mut execution, &self.chain, &closing.heights), None),
+            None if all_reach => self.best_copy(last.header(), &closing.heights)?,
+            // Every folder with a state is drained, so these heights pay nothing.
+            None => return None,
+        };
+        heights.last()?;
+        let state = self.state.take().filter(|_| !all_reach);
+        Some(Rebuilt { heights, remains: closing.evidence, state, copied_from, signatures: vec![] })
+    }
+
+    /// The most of `ordered` that some reporter has executed, and that reporter. Of those that got
+    /// equally far, the largest group that agrees counts.
+    fn best_copy(
+        &self,
+        last: &Header,
+        ordered: &[Unlogged],
+    ) -> Option<(Heights, Option<ValidatorId>)> {
+        let copy = |(id, reported): (&ValidatorId, &Reported)| {
+            let find = |it: &Unlogged| {
+                reported.unlogged.get(it.height).filter(|record| it.is_ordered_in(record.header()))
+            };
+            let heights = Heights::from_iter(ordered.iter().map_while(find));
+            heights.check_after(last).is_ok().then_some((heights, Some(*id)))
+        };
+        let copies = Vec::from_iter(self.reported.iter().filter_map(copy));
+        let votes = |it: &Heights| copies.iter().filter(|(of, _)| of.last() == it.last()).count();
+        copies.iter().max_by_key(|(heights, _)| (heights.all().len(), votes(heights))).cloned()
     }
 }

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use tidewater_types::{Chain, Header, Height, HeightRecord, ProofError, Wire};
 
+use crate::Rebuilt;
+
 /// Validators that were running together stop within 64 heights of each other.
 const MAX_HEIGHTS: usize = 256;
 /// An idle chain's heights take a few KB each. This bounds those of one that was stopped under load.
@@ -38,12 +40,40 @@ impl Heights {
         self.0.last().map(|record| record.header())
     }
 
-    pub(crate) fn all(&self) -> &[Arc<HeightRecord>] {
+    /// All of them, lowest first.
+    pub fn all(&self) -> &[Arc<HeightRecord>] {
         &self.0
     }
 
     pub(crate) fn get(&self, height: Height) -> Option<Arc<HeightRecord>> {
         self.0.iter().find(|record| record.height() == height).cloned()
+    }
+
+    /// These, and then the rebuilt ones without their certificates.
+    pub(crate) fn followed_by(&self, rebuilt: Option<&Rebuilt>) -> Self {
+        self.0.iter().chain(rebuilt.into_iter().flat_map(|it| &it.heights.0)).cloned().collect()
+    }
+
+    /// Whether one of these is another header of the same height.
+    pub(crate) fn contradict(&self, header: &Header) -> bool {
+        self.get(header.height).is_some_and(|own| own.header() != header)
+    }
+
+    /// Whether the history of `header` may have payments that the history of these lacks.
+    pub(crate) fn leave_out_payments_of(&self, header: &Header) -> bool {
+        self.contradict(header)
+            || self.last().is_some_and(|last| header.next_position() > last.next_position())
+    }
+
+    /// Checks that these follow `last`, and fit their headers. No certificate is checked.
+    pub(crate) fn check_after(&self, last: &Header) -> Result<(), ProofError> {
+        let follow = |previous, record: &Arc<HeightRecord>| {
+            if record.header().previous != previous {
+                return Err(ProofError::Mismatch("chain of headers"));
+            }
+            record.verify_parts().map(|()| record.header().digest())
+        };
+        self.0.iter().try_fold(last.digest(), follow).map(drop)
     }
 
     /// Drops the last height up to `held` that has batches, and all before it. The highest stays.
@@ -63,6 +93,12 @@ impl Heights {
             return Err(ProofError::Mismatch("chain of headers"));
         }
         self.0.last().map_or(Ok(()), |record| record.verify_unanchored(chain))
+    }
+}
+
+impl FromIterator<Arc<HeightRecord>> for Heights {
+    fn from_iter<I: IntoIterator<Item = Arc<HeightRecord>>>(records: I) -> Self {
+        Self(records.into_iter().collect())
     }
 }
 

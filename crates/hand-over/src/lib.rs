@@ -6,6 +6,9 @@
 //! 3. Each validator checks it against its own folder, seals that, and signs: [`Seat::sign`].
 //! 4. With a quorum's signatures, each converts its folder: [`Seat::apply`].
 //!
+//! The newest heights are in no log, so step 2 makes them again from the reports' graphs, and
+//! step 3 certifies them: see [`Rebuilt`].
+//!
 //! Nobody trusts a report or the drafter. Safety rests on step 3 alone.
 //!
 //! Invariant: a step that refuses has changed nothing. All I/O goes through a [`Disk`], so tests
@@ -15,12 +18,21 @@
 
 mod draft;
 mod heights;
+mod in_hex;
+mod orders;
 mod proposal;
+mod rebuilt;
 mod refusal;
+mod report;
 mod seat;
+mod snapshot;
 
-pub use draft::{Draft, Report};
+pub use draft::Draft;
 pub use heights::Heights;
+pub use orders::Orders;
 pub use proposal::Proposal;
+pub use rebuilt::Rebuilt;
 pub use refusal::Refusal;
-pub use seat::{Applied, Consent, Seat};
+pub use report::Report;
+pub use seat::{Applied, Consent, Progress, Seat};
+pub use snapshot::Snapshot;

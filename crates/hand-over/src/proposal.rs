@@ -3,20 +3,32 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use tidewater_types::state::CouncilState;
 use tidewater_types::{
-    Chain, Claim, HandOver, Kind, Plan, ProofError, PublicKey, SecretKey, Signature, ValidatorId,
+    Chain, Claim, HandOver, Height, Kind, Plan, ProofError, PublicKey, SecretKey, Signature,
+    ValidatorId,
 };
+use tidewater_validator::Remains;
 
-use crate::{Heights, Refusal};
+use crate::{Heights, Orders, Rebuilt, Refusal, Snapshot};
 
 /// A plan, the signatures on it so far, and the heights that lead to its base.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct Proposal {
     /// The plan, with too few signatures or enough.
     pub hand_over: HandOver,
-    /// They end with the base.
+    /// Certified heights. They end with the base, or just below the rebuilt ones.
     pub heights: Heights,
+    /// The heights up to the base that no log holds, if there are any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rebuilt: Option<Rebuilt>,
+    /// The orders from which the plan's charter follows.
+    #[serde(default)]
+    pub orders: Orders,
+    /// The highest height with payments that the drafter knew of and could not keep. It is only a
+    /// warning: each signer judges by its own folder.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub leaves_out: Option<Height>,
 }
 
 impl Proposal {
@@ -24,6 +36,9 @@ impl Proposal {
         Self {
             hand_over: HandOver { plan, validators: Vec::new(), councillors: Vec::new() },
             heights,
+            rebuilt: None,
+            orders: Orders::default(),
+            leaves_out: None,
         }
     }
 
@@ -37,11 +52,39 @@ impl Proposal {
         let epoch = self.plan().epoch() - 1;
         let ending = chain.in_epoch(epoch).ok_or(ProofError::UnknownEpoch(epoch))?;
         self.plan().check(&ending)?;
-        if self.heights.last() != Some(&self.plan().base) {
+        let reached = self.rebuilt.as_ref().map_or(&self.heights, |it| &it.heights).last();
+        let Some(last) = self.heights.last().filter(|_| reached == Some(&self.plan().base)) else {
             return Err(ProofError::BadHandOver("does not show its base to be certified").into());
-        }
+        };
         self.heights.verify(chain)?;
+        self.rebuilt.iter().try_for_each(|it| it.heights.check_after(last))?;
         Ok(ending)
+    }
+
+    /// Checks that the orders are allowed, and that the plan does just what they say. Whoever has
+    /// the council's state `at_base` gives it. Every signer checks this, so nobody else need.
+    pub fn check_orders(
+        &self,
+        ending: &Chain,
+        at_base: Option<&CouncilState>,
+    ) -> Result<(), Refusal> {
+        let (plan, (mut charter, suspends)) =
+            (self.plan(), self.orders.carry_out(ending, at_base)?);
+        charter.version = plan.charter.version;
+        if (&charter, &suspends) != (&plan.charter, &plan.suspends) {
+            return Err(ProofError::BadHandOver("changes more or less than its orders say").into());
+        }
+        Ok(())
+    }
+
+    pub(crate) fn state(&self) -> Option<&Snapshot> {
+        self.rebuilt.as_ref()?.state.as_ref()
+    }
+
+    /// All its heights up to the base. The rebuilt ones are certified once enough have signed.
+    pub(crate) fn certified_heights(&self, ending: &Chain) -> Heights {
+        let rebuilt = self.rebuilt.iter().flat_map(|it| it.certified(ending));
+        self.heights.all().iter().cloned().chain(rebuilt).collect()
     }
 
     /// The validators that gave no report.
@@ -50,15 +93,34 @@ impl Proposal {
         ending.charter().validator_set().iter().filter(|id| !has_reported(id)).collect()
     }
 
-    /// With this many signatures missing, some honest signer still held every ordered parcel. Each
-    /// is on `least_acks` disks, of which `f` may be liars'.
+    /// How many signatures may be missing before liars could hide a payment.
+    ///
+    /// Any quorum will do where signers can read their graphs. Otherwise some honest signer must
+    /// hold every ordered parcel. Each is on `least_acks` disks, of which `f` may be liars'.
     pub fn safely_absent(ending: &Chain) -> usize {
-        ending.protocol().least_acks(ending.committee()) - ending.committee().one_honest()
+        match Remains::are_legible_in(ending) {
+            true => ending.committee().max_faulty(),
+            false => {
+                ending.protocol().least_acks(ending.committee()) - ending.committee().one_honest()
+            }
+        }
+    }
+
+    /// Refuses a plan that says that nothing was paid above its base, if so few `validators` sign it
+    /// that `f` liars could make that false.
+    pub fn count_absent(plan: &Plan, ending: &Chain, validators: usize) -> Result<(), Refusal> {
+        let absent = ending.committee().size().saturating_sub(validators);
+        let most = Self::safely_absent(ending);
+        if absent > most && !plan.gives_up && plan.online.is_none() {
+            return Err(Refusal::TooManyAbsent { absent, most });
+        }
+        Ok(())
     }
 
     /// Adds a councillor's signature, and gives that councillor's number.
     pub fn approve(&mut self, chain: &Chain, key: &SecretKey) -> Result<u8, Refusal> {
         let ending = self.check(chain)?;
+        self.check_orders(&ending, None)?;
         let number =
             ending.charter().councillor_of(&key.public()).ok_or(Refusal::NotACouncillor)?;
         let signature = self.plan().sign(chain, key);
@@ -81,22 +143,33 @@ impl Proposal {
         });
         merge(validators, &[]);
         merge(councillors, &[]);
+        self.rebuilt.iter_mut().for_each(|rebuilt| rebuilt.sift(&ending));
         Ok(self)
     }
 
     /// Adds the signatures of a copy that has been [sifted](Self::sifted).
-    pub fn merge(&mut self, copy: &HandOver) -> Result<(), Refusal> {
-        if copy.plan != *self.plan() {
-            return Err(Refusal::OtherPlan(self.plan().digest(), copy.plan.digest()));
+    pub fn merge(&mut self, copy: Self) -> Result<(), Refusal> {
+        if copy.plan() != self.plan() {
+            return Err(Refusal::OtherPlan(self.plan().digest(), copy.plan().digest()));
         }
-        merge(&mut self.hand_over.validators, &copy.validators);
-        merge(&mut self.hand_over.councillors, &copy.councillors);
+        merge(&mut self.hand_over.validators, &copy.hand_over.validators);
+        merge(&mut self.hand_over.councillors, &copy.hand_over.councillors);
+        if let Some((own, other)) = self.rebuilt.as_mut().zip(copy.rebuilt)
+            && own.heights.all().len() == other.heights.all().len()
+        {
+            merge(&mut own.signatures, &other.signatures);
+        }
         Ok(())
     }
 
     /// Has `chain` follow the hand-over, if [enough](Self::count_signers) have signed it.
     pub fn enact(&self, chain: &Chain, allow_absent: bool) -> Result<(), Refusal> {
         self.count_signers(chain, self.hand_over.validators.len(), allow_absent)?;
+        let needed = self.check(chain)?.committee().one_honest();
+        let found = self.rebuilt.as_ref().map_or(needed, |it| it.signatures.len());
+        if found < needed {
+            return Err(Refusal::TooFew { what: "signatures on its base", found, needed });
+        }
         chain.follow(self.hand_over.clone().into())?;
         Ok(())
     }
@@ -121,16 +194,11 @@ impl Proposal {
                 return Err(Refusal::TooFew { what, found, needed });
             }
         }
-        let absent = ending.committee().size().saturating_sub(validators);
-        let most = Self::safely_absent(&ending);
-        if absent > most && !plan.gives_up && !allow_absent {
-            return Err(Refusal::TooManyAbsent { absent, most });
-        }
-        Ok(())
+        if allow_absent { Ok(()) } else { Self::count_absent(plan, &ending, validators) }
     }
 }
 
 /// Leaves one signature for each signer, in rising order.
-pub(crate) fn merge<Id: Copy + Ord>(into: &mut Vec<(Id, Signature)>, more: &[(Id, Signature)]) {
-    *into = BTreeMap::from_iter(into.iter().chain(more).copied()).into_iter().collect();
+pub(crate) fn merge<Id: Copy + Ord, T: Clone>(into: &mut Vec<(Id, T)>, more: &[(Id, T)]) {
+    *into = BTreeMap::from_iter(into.iter().chain(more).cloned()).into_iter().collect();
 }

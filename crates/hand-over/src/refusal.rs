@@ -1,7 +1,7 @@
 //! Why a step of a hand-over was refused, and the way on.
 
 use tidewater_store::StoreError;
-use tidewater_types::{Digest, Height, ProofError, ValidatorId};
+use tidewater_types::{Digest, Flaw, Height, ProofError, ValidatorId};
 
 /// Why a step was refused. Unless the disk failed, nothing has changed.
 #[derive(Debug, thiserror::Error)]
@@ -22,10 +22,36 @@ pub enum Refusal {
     WouldGiveUp { validator: ValidatorId, height: Height },
     #[error(
         "this folder holds a certificate for height {0}, with payments that the hand-over leaves \
-         out although it claims to give up none. Tell the other operators and the venues. Then \
+         out and that its signers did not know of. Tell the other operators and the venues. Then \
          pass `--give-up`, which sets those heights aside in the folder"
     )]
     PaidAboveBase(Height),
+    #[error(
+        "a receipt or a report shows payments up to height {0}, which these folders do not lead to. \
+         They may be old images. Draft again with the report of a folder that has that height. If \
+         none has, see `--give-up` in docs/operators/recovering.md"
+    )]
+    Refuted(Height),
+    #[error(
+        "this plan would undo payments up to height {height}, which validator {validator} holds or \
+         knows of. Nothing is sealed. To keep them, draft again from new reports of every \
+         validator, with no `--height`. To give them up, pass `--discard-to {height}`"
+    )]
+    NeedsConsent { validator: ValidatorId, height: Height },
+    #[error(
+        "this plan was not drafted from validator {validator}'s latest report, and its folder has \
+         gone on to height {height}. Destroy the plan, and begin again with `report`"
+    )]
+    Outrun { validator: ValidatorId, height: Height },
+    #[error(
+        "the plan's last heights do not follow from its vertices and parcels; {}",
+        .0.map_or("have someone else draft it".into(), |id| {
+            format!("draft again without validator {id}'s report, from which it took them")
+        })
+    )]
+    FalselyRebuilt(Option<ValidatorId>),
+    #[error("the plan's {0}; draft it again")]
+    BadOrders(#[from] Flaw),
     #[error(
         "validator {validator}'s folder stops at height {height}, too far below the base. Leave it \
          out, and have it only `apply` the hand-over. Or let it catch up, and begin again"
@@ -54,7 +80,8 @@ pub enum Refusal {
     #[error("this needs {needed} {what}, and has {found}; give the files of more")]
     TooFew { what: &'static str, found: usize, needed: usize },
     #[error(
-        "no report has the state at {}; give the report of a folder that has",
+        "no report has the state at {}; give the report of a folder that has. A report holds only \
+         its last 256 heights, unless it is made with `--height`",
         .0.map_or("any certified height".into(), |height| format!("height {height}"))
     )]
     NoBase(Option<Height>),
@@ -80,7 +107,12 @@ impl Refusal {
     pub fn code(&self) -> &'static str {
         match self {
             Self::NotDrained { .. } => "not_drained",
-            Self::WouldGiveUp { .. } | Self::PaidAboveBase(_) => "would_give_up",
+            Self::WouldGiveUp { .. }
+            | Self::PaidAboveBase(_)
+            | Self::Refuted(_)
+            | Self::NeedsConsent { .. }
+            | Self::Outrun { .. } => "would_give_up",
+            Self::BadOrders(_) => "bad_orders",
             Self::Behind { .. } => "too_far_behind",
             Self::SideUnknown { .. } => "side_unknown",
             Self::Sealed(_) => "already_signed",
@@ -90,7 +122,7 @@ impl Refusal {
             Self::NoBase(_) => "no_base",
             Self::TooManyAbsent { .. } => "too_many_absent",
             Self::BadPlan(ProofError::RivalHandOver(_)) => "forked",
-            Self::OtherPlan(..) | Self::BadPlan(_) => "bad_plan",
+            Self::OtherPlan(..) | Self::FalselyRebuilt(_) | Self::BadPlan(_) => "bad_plan",
             Self::NotACouncillor => "not_a_councillor",
             Self::Store(error) => error.code(),
             Self::NoOpening(_) => "bad_accounts_file",

@@ -5,16 +5,21 @@
 //!   one plan, and nothing more in the epoch that it ends.
 //! - Unless a plan says that it gives heights up, its signer held nothing that could have been paid
 //!   above the base.
+//! - If it does, its signer holds no payment that it leaves out, beyond a height that the operator
+//!   has named.
+
+mod judge;
 
 use std::sync::Arc;
 
 use tidewater_ledger::State;
 use tidewater_store::{AtBase, Conversion, Disk, Options, Replayed, Stopped, StoreError};
 use tidewater_types::{Chain, Header, Height, HeightRecord, Plan, SecretKey};
-use tidewater_validator::Execution;
+use tidewater_validator::{Execution, Remains};
 
 use crate::proposal::merge;
-use crate::{Heights, Proposal, Refusal, Report};
+use crate::rebuilt::execute;
+use crate::{Heights, Proposal, Refusal, Report, Snapshot};
 
 /// A validator that is not running.
 pub struct Seat<'a> {
@@ -48,35 +53,105 @@ pub struct Applied {
     pub gave_up: Option<Height>,
 }
 
+/// How far a folder has come with some plan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Progress {
+    /// Nothing binds it to the plan.
+    Unsealed,
+    /// It is sealed for the plan, or knows it to be enacted, and is not yet converted.
+    Bound,
+    /// It is converted, and has no height of the new epoch.
+    Converted,
+    /// It has gone on from the plan's base.
+    Outrun,
+}
+
 impl Seat<'_> {
     /// Describes the folder, and gives it a new token from `random`.
     pub fn report(&self, random: [u8; 32]) -> Result<Report, Refusal> {
-        let folder = self.open_for_a_plan()?;
+        self.report_up_to(None, random)
+    }
+
+    /// The same, but if the folder goes on from `height`, the report's heights end there.
+    pub fn report_up_to(
+        &self,
+        height: Option<Height>,
+        random: [u8; 32],
+    ) -> Result<Report, Refusal> {
+        let (folder, chain) = (self.open_for_a_plan()?, self.chain());
         if let Some(plan) = folder.bound_to() {
             return Err(Refusal::Sealed(plan));
         }
-        let end = folder.epoch().and_then(|epoch| self.chain().end_of(epoch));
+        let end = folder.epoch().and_then(|epoch| chain.end_of(epoch));
         let end = end.map_or(Height(u64::MAX), |end| end.height);
-        let (last, _) = self.replay(&folder, end, &Heights::default())?;
-        let problem = self.undrained(&folder, &last)?;
+        let (mut at, _) = self.replay(&folder, end, &Heights::default(), None)?;
+        let is_passed = |it: &Height| at.record.as_ref().is_some_and(|last| *it < last.height());
+        let lower = height.filter(is_passed).and_then(|height| folder.height(height));
+        let problem = self.undrained(&folder, &at)?;
+        let remains =
+            if lower.is_none() { self.remains(&folder, &at)? } else { Remains::default() };
+
+        let last = at.record.as_deref();
+        let council = last.map(|it| it.certified.clone()).zip(at.execution.state().prove_council());
+        let (mut unlogged, mut state) = (Heights::default(), None);
+        if problem.is_none() {
+            let closing = Remains::close(&chain, last, &[&remains]);
+            unlogged = execute(&mut at.execution, &chain, &closing.heights);
+        } else if !(remains.vertices.is_empty() && remains.parcels.is_empty()) {
+            state = last.map(|last| Snapshot::of(at.execution.into_state(), last.header()));
+        }
+        let highest = folder.highest().map(|it| it.certified.clone());
         Ok(Report {
             validator: self.options.validator,
-            previous: self.chain().epoch_id(),
+            previous: chain.epoch_id(),
             drained: problem.is_none(),
             problem,
             replays_from: folder.replays_from(),
-            heights: Heights::up_to(last.record, |height| folder.height(height)),
+            heights: Heights::up_to(lower.or(at.record), |height| folder.height(height)),
+            remains,
+            unlogged,
+            state,
+            certificates: highest.into_iter().chain(folder.witness()?.map(|it| it.shown)).collect(),
+            council,
             token: folder.new_token(random)?,
         })
     }
 
-    /// Refuses the plan as [`Self::sign`] and then [`Self::apply`] would, and changes nothing.
+    fn remains(&self, folder: &Stopped, at: &Replayed<Execution>) -> Result<Remains, Refusal> {
+        let (core, parcels) = folder.uncollected(at)?;
+        Ok(Remains::new(&self.chain(), at.record.as_deref(), &core, &parcels))
+    }
+
+    /// How far the folder has come with `plan`.
+    pub fn progress(&self, plan: &Plan) -> Result<Progress, Refusal> {
+        let (folder, chain) = (self.open()?, self.chain());
+        let is_enacted =
+            chain.in_epoch(plan.epoch()).is_some_and(|it| it.epoch_id() == plan.digest());
+        let has_gone_on = chain.epoch() > plan.epoch()
+            || folder.highest().is_some_and(|it| it.height() > plan.base.height);
+        Ok(if folder.sealed_for() == Some(plan.digest()) {
+            Progress::Bound
+        } else if !is_enacted {
+            Progress::Unsealed
+        } else if folder.epoch() < Some(plan.epoch()) && chain.epoch() == plan.epoch() {
+            // A folder that was emptied since needs no converting.
+            if folder.epoch().is_some() { Progress::Bound } else { Progress::Converted }
+        } else if has_gone_on {
+            Progress::Outrun
+        } else {
+            Progress::Converted
+        })
+    }
+
+    /// Refuses the plan as [`Self::sign_discarding`] and then [`Self::apply`] would, and changes
+    /// nothing.
     pub fn consider(
         &self,
         proposal: &Proposal,
+        discard_to: Option<Height>,
         leads_to_base: impl FnOnce(&Header) -> Option<bool>,
     ) -> Result<(), Refusal> {
-        let (folder, _) = self.judge(proposal)?;
+        let (folder, _) = self.judge(proposal, discard_to)?;
         let last = unplaced(&folder, &self.chain(), proposal.plan(), &proposal.heights);
         let unknown = last.filter(|last| leads_to_base(last).is_none());
         unknown.map_or(Ok(()), |last| Err(self.side_unknown(&last)))
@@ -99,76 +174,51 @@ impl Seat<'_> {
         Refusal::SideUnknown { validator: self.options.validator, height: last.height }
     }
 
-    /// Seals the folder and signs the plan. Gives the highest certificate that it thereby gives up.
+    /// Seals the folder and signs the plan, unless that undoes a payment which could be kept. Gives
+    /// the highest height with payments that it knows to be given up.
     pub fn sign(&self, proposal: &mut Proposal) -> Result<Option<Height>, Refusal> {
-        let (mut folder, gives_up) = self.judge(proposal)?;
+        self.sign_discarding(proposal, None)
+    }
+
+    /// The same, with the operator's consent to undo payments up to the height `discard_to`.
+    pub fn sign_discarding(
+        &self,
+        proposal: &mut Proposal,
+        discard_to: Option<Height>,
+    ) -> Result<Option<Height>, Refusal> {
+        let (mut folder, gives_up) = self.judge(proposal, discard_to)?;
         folder.seal(proposal.plan().digest())?;
         let signature = proposal.plan().sign(&self.chain(), &self.key);
         let seat = self.options.chain.seat_of(self.options.validator).expect("it is a validator");
         merge(&mut proposal.hand_over.validators, &[(seat, signature)]);
+        if let Some(rebuilt) = &mut proposal.rebuilt {
+            rebuilt.sign(&self.chain(), seat, &self.key);
+        }
         Ok(gives_up)
     }
 
-    /// A validator whose ledger has ended the epoch may have signed its online hand-over, of which
-    /// this one would be a rival.
-    fn undrained(
-        &self,
-        folder: &Stopped,
-        at: &Replayed<Execution>,
-    ) -> Result<Option<String>, Refusal> {
-        if folder.epoch().is_some_and(|epoch| epoch < self.chain().epoch()) {
-            return Ok(Some("it never reached the base of the last hand-over".into()));
-        }
-        let council = at.execution.council().filter(|it| it.hand_over == self.chain().epoch_id());
-        if council.is_some_and(|council| council.closing_decree().is_some()) {
-            return Ok(Some("a decree has ended the epoch, and the next may have begun".into()));
-        }
-        Ok(folder.undrained(at)?.map(|why| why.to_string()))
-    }
-
-    fn judge(&self, proposal: &Proposal) -> Result<(Stopped, Option<Height>), Refusal> {
-        let (plan, validator) = (proposal.plan(), self.options.validator);
-        let ending = proposal.check(&self.chain())?;
-        plan.check(&self.chain())?;
-        let folder = self.open_for_a_plan()?;
-        if let Some(other) = folder.bound_to().filter(|sealed| *sealed != plan.digest()) {
-            return Err(Refusal::Sealed(other));
-        }
-        let keeps = last_in_common(&folder, &ending, &plan.base, &proposal.heights);
-        let lost = left_out(&folder, &plan.base, keeps)?;
-        let (at, _) = self.replay(&folder, keeps, &proposal.heights)?;
-
-        if !plan.gives_up {
-            let logged = folder.highest().map(|it| it.height()).filter(|height| *height > keeps);
-            if let Some(height) = lost.max(logged) {
-                return Err(Refusal::WouldGiveUp { validator, height });
-            }
-            if let Some(problem) = self.undrained(&folder, &at)? {
-                return Err(Refusal::NotDrained { validator, problem });
-            }
-            let height = at.record.map(|record| record.height()).unwrap_or_default();
-            if height != plan.base.height {
-                return Err(Refusal::Behind { validator, height });
-            }
-        }
-        let has_token = folder.token()?.is_some_and(|it| plan.tokens.contains(&(validator, it)));
-        if folder.has_forgotten() && !has_token {
-            return Err(Refusal::StaleToken);
-        }
-        Ok((folder, lost))
+    /// [Counts the absent](Proposal::count_absent) of each hand-over that the folder has yet to
+    /// pass. One that has no log has nothing to lose by them.
+    pub fn count_absent(&self) -> Result<(), Refusal> {
+        let chain = self.chain();
+        let passed = self.open()?.epoch().unwrap_or(chain.epoch());
+        chain.hand_overs().iter().skip(passed.0 as usize).try_for_each(|it| {
+            let ending = chain.in_epoch(it.plan.epoch() - 1).expect("earlier epochs are known");
+            Proposal::count_absent(&it.plan, &ending, it.validators.len())
+        })
     }
 
     /// Converts the folder for the latest epoch, unless that has been done. The chain has followed
-    /// that epoch's hand-over, and `heights` are its proposal's, or none.
+    /// that epoch's hand-over, and `proposal` is its signed proposal, if that is at hand.
     ///
-    /// If that epoch may have forked, and those do not reach down to the folder's own,
+    /// If that epoch may have forked, and no heights of a proposal reach down to the folder's own,
     /// `leads_to_base` is asked about its last. Without an answer the folder is refused.
     ///
     /// `before_changing` is called once nothing more can be refused. The caller keeps the hand-over
     /// there, since a converted folder cannot be opened without it.
     pub fn apply<E: From<Refusal>>(
         &self,
-        heights: &Heights,
+        proposal: Option<&Proposal>,
         consent: Consent,
         random: [u8; 32],
         leads_to_base: impl FnOnce(&Header) -> Option<bool>,
@@ -179,7 +229,7 @@ impl Seat<'_> {
             return before_changing().map(|()| None);
         }
         let (conversion, applied) =
-            self.prepare(&folder, heights, consent, random, leads_to_base)?;
+            self.prepare(&folder, proposal, consent, random, leads_to_base)?;
         before_changing()?;
         folder.convert(conversion).map_err(Refusal::from)?;
         Ok(Some(Applied { has_forgotten: self.open()?.has_forgotten(), ..applied }))
@@ -188,7 +238,7 @@ impl Seat<'_> {
     fn prepare(
         &self,
         folder: &Stopped,
-        heights: &Heights,
+        proposal: Option<&Proposal>,
         consent: Consent,
         random: [u8; 32],
         leads_to_base: impl FnOnce(&Header) -> Option<bool>,
@@ -199,6 +249,8 @@ impl Seat<'_> {
         let epoch = folder.epoch().unwrap_or(chain.epoch()).min(chain.epoch() - 1);
         let ending = chain.in_epoch(epoch).expect("every earlier epoch is known");
         let first = &chain.ending_of(epoch).expect("it is not the latest").plan;
+        let signing = chain.in_epoch(chain.epoch() - 1).expect("every earlier epoch is known");
+        let heights = &proposal.map(|it| it.certified_heights(&signing)).unwrap_or_default();
 
         let keeps = last_in_common(folder, &ending, &first.base, heights);
         let keeps = match (folder.was_keeping(), unplaced(folder, &ending, first, heights)) {
@@ -210,19 +262,27 @@ impl Seat<'_> {
                 None => return Err(self.side_unknown(&last)),
             },
         };
-        let gave_up = left_out(folder, &first.base, keeps)?;
+        let logged = logged_and_left_out(folder, &first.base, keeps);
+        let gave_up = logged.max(shown_and_left_out(folder, &first.base)?);
+        // Its signers gave up what the reports showed, and not what this validator has paid since.
+        let token = folder.token()?.map(|token| (self.options.validator, token));
+        let has_run_on = logged.is_some()
+            && token.is_none()
+            && folder.sealed_for().is_none()
+            && first.tokens.iter().any(|(of, _)| *of == self.options.validator);
         if let Some(height) = gave_up
-            && !(first.gives_up || consent.give_up || folder.was_keeping().is_some())
+            && !(first.gives_up && !has_run_on || consent.give_up || folder.was_keeping().is_some())
         {
             return Err(Refusal::PaidAboveBase(height));
         }
 
-        let (Replayed { execution, record, .. }, taken) = self.replay(folder, keeps, heights)?;
+        let state = proposal.and_then(Proposal::state);
+        let (Replayed { execution, record, .. }, taken) =
+            self.replay(folder, keeps, heights, state)?;
         let at_base = record.filter(|it| *it.header() == latest.base).map(|base| AtBase {
             state: execution.into_state(),
             heights: if taken.is_empty() { vec![base] } else { taken },
         });
-        let token = folder.token()?.map(|token| (self.options.validator, token));
         // A folder that took no part in the plan may be an image from any time before it.
         let is_vouched = consent.never_ran || folder.sealed_for() == Some(latest.digest());
         let is_current = (is_vouched && !folder.has_forgotten())
@@ -264,17 +324,26 @@ impl Seat<'_> {
     }
 
     /// Executes the folder's own heights up to `keeps`, and then those of `more` that follow them.
-    /// Also gives those.
+    /// If none follows them, it starts from `state` instead. Also gives those that it took.
     fn replay(
         &self,
         folder: &Stopped,
         keeps: Height,
         more: &Heights,
+        state: Option<&Snapshot>,
     ) -> Result<(Replayed<Execution>, Vec<Arc<HeightRecord>>), Refusal> {
         let opening = || (self.opening)().map_err(Refusal::NoOpening);
         let mut at: Replayed<Execution> = folder.replay(keeps, opening)?;
         let reached = at.record.as_ref().map(|record| record.height()).unwrap_or_default();
         let taken = Vec::from_iter((1..).map_while(|step| more.get(reached + step)));
+        if taken.is_empty()
+            && more.last().is_some_and(|last| last.height > reached)
+            && let Some(execution) = state.and_then(|it| it.advance(&self.chain(), more))
+        {
+            (at.execution, at.record) = (execution, more.all().last().cloned());
+            more.all().iter().try_for_each(|it| it.verify_unanchored(&self.options.chain))?;
+            return Ok((at, more.all().to_vec()));
+        }
         for record in &taken {
             record.verify_unanchored(&self.options.chain)?;
             at.execution.replay(record).map_err(StoreError::from)?;
@@ -319,13 +388,17 @@ fn unplaced(folder: &Stopped, ending: &Chain, plan: &Plan, heights: &Heights) ->
     (plan.gives_up && is_below && last.height > before_any_fork(ending, &plan.base)).then_some(last)
 }
 
-/// The folder's highest certificate that is left out, unless all such heights paid nothing.
-fn left_out(folder: &Stopped, base: &Header, keeps: Height) -> Result<Option<Height>, Refusal> {
+/// The highest height in the folder's log, if it is left out and such heights paid anything.
+fn logged_and_left_out(folder: &Stopped, base: &Header, keeps: Height) -> Option<Height> {
+    let highest = *folder.highest().filter(|it| it.height() > keeps)?.header();
+    (keeps < base.height || highest.next_position() > base.next_position())
+        .then_some(highest.height)
+}
+
+/// The height of the folder's witness, if that has payments which `base` lacks, or is of a fork.
+fn shown_and_left_out(folder: &Stopped, base: &Header) -> Result<Option<Height>, Refusal> {
     let has_paid_more = |header: &Header| header.next_position() > base.next_position();
-    let logged = folder.highest().map(|record| *record.header());
-    let logged =
-        logged.filter(|it| it.height > keeps && (keeps < base.height || has_paid_more(it)));
     let witness =
         folder.witness()?.filter(|it| it.ours.is_some() || has_paid_more(&it.shown.header));
-    Ok(logged.map(|header| header.height).max(witness.map(|it| it.shown.header.height)))
+    Ok(witness.map(|it| it.shown.header.height))
 }

@@ -98,7 +98,7 @@ impl State {
             Some(council) => CouncilState::clone(council),
             None => CouncilState::first(chain.genesis(), &self.supplies()),
         };
-        let next = ended.under(chain.charter().clone(), chain.epoch_id());
+        let next = ended.after_hand_over(&chain.hand_overs()[chain.epoch().0 as usize - 1].plan);
         self.take_charter(next.expect("a plan admits only venues whose accounts can be numbered"));
     }
 

@@ -16,7 +16,7 @@ use crate::state::VenueSet;
 use crate::{
     Chain, Charter, Claim, DecodeError, Digest, Domain, Epoch, Header, Kind, MAX_VALIDATORS,
     Member, Nonce, Online, Preview, ProofError, Protocol, PublicKey, Reader, SecretKey, Series,
-    Signature, ValidatorId, Wire, wire_enum, wire_struct,
+    Signature, ValidatorId, VenueId, Wire, wire_enum, wire_struct,
 };
 
 const PLAN: Domain = Domain::new("tidewater/hand-over");
@@ -43,6 +43,9 @@ pub struct Plan {
     /// A random number from each validator's report, in rising order of validator. A folder that
     /// holds its own knows that the plan is newer than anything that it has signed.
     pub tokens: Vec<(ValidatorId, Digest)>,
+    /// The venues that are suspended before the new epoch begins, as by a decree.
+    #[serde(default, skip_serializing_if = "VenueSet::is_empty")]
+    pub suspends: VenueSet,
     /// Its decree, if running validators make it. It then gives nothing up, and has no tokens.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub online: Option<Online>,
@@ -56,24 +59,37 @@ enum Manner {
 }
 wire_enum!(Manner { 0 => Drained, 1 => GivenUp, 2 => Online(online) });
 
+/// Comes before the [`Manner`] of a plan that suspends venues, and is followed by those.
+const SUSPENDS: u8 = 3;
+
 impl Wire for Plan {
     fn put(&self, out: &mut Vec<u8>) {
         (self.previous, self.base).put(out);
         self.charter.put(out);
         let offline = if self.gives_up { Manner::GivenUp } else { Manner::Drained };
-        (self.preview, self.online.clone().map_or(offline, Manner::Online)).put(out);
+        self.preview.put(out);
+        if !self.suspends.is_empty() {
+            (SUSPENDS, self.suspends.clone()).put(out);
+        }
+        self.online.clone().map_or(offline, Manner::Online).put(out);
         self.tokens.put(out);
     }
 
     fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         let ((previous, base), (charter, preview)) = reader.take()?;
+        let suspends = match reader.peek()? {
+            SUSPENDS => Some(reader.take::<(u8, VenueSet)>()?.1)
+                .filter(|venues| !venues.is_empty())
+                .ok_or(DecodeError::Invalid("set of suspended venues"))?,
+            _ => VenueSet::default(),
+        };
         let (gives_up, online) = match reader.take()? {
             Manner::Drained => (false, None),
             Manner::GivenUp => (true, None),
             Manner::Online(online) => (false, Some(online)),
         };
         let tokens = reader.list(MAX_VALIDATORS, "number of tokens")?;
-        Ok(Self { previous, base, charter, preview, gives_up, tokens, online })
+        Ok(Self { previous, base, charter, preview, gives_up, tokens, suspends, online })
     }
 }
 
@@ -93,6 +109,7 @@ impl Plan {
             preview: ending.protocol().preview,
             gives_up: false,
             tokens: Vec::new(),
+            suspends: VenueSet::default(),
             online: None,
         }
     }
@@ -126,6 +143,12 @@ impl Plan {
         let is_handed_on = ending.base() == Some(&self.base);
         let goes_back = self.gives_up && ending.may_go_back_to(&self.base);
         require(is_inside || is_handed_on || goes_back, "has a base outside its epoch")?;
+        let may_suspend = self.online.is_none() && !old.councillors.is_empty();
+        let is_allowed = |venue: VenueId| may_suspend && venue.index() < old.venues.len();
+        require(
+            self.suspends.iter().all(is_allowed),
+            "suspends an unknown venue, or has no council",
+        )?;
         if let Some(online) = &self.online {
             return self.check_online(online, ending);
         }

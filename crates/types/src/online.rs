@@ -35,6 +35,7 @@ impl Plan {
             charter: ending.charter().after(&online.decree)?,
             preview: ending.protocol().preview,
             gives_up: false,
+            suspends: Default::default(),
             tokens: Vec::new(),
             online: Some(online),
         })

@@ -1,20 +1,23 @@
 //! `tidewater migrate all`: every step, for validators whose files are on one machine.
 //!
-//! Invariant: no folder is sealed until all would sign, and the plan is on disk from then until
-//! every folder is converted. So a refusal leaves the old chain able to run, and a run that is cut
-//! short is finished by the next.
+//! Invariants:
+//! - No folder is sealed until all would sign, and the plan is on disk from then until every folder
+//!   is converted. So a refusal leaves the old chain able to run, and a run that is cut short is
+//!   finished by the next.
+//! - A run carries out only its own arguments. It takes up an earlier run's plan only if that had
+//!   the same ones, and a folder is bound to it.
 
 use std::path::{Path, PathBuf};
 use std::{fmt, fs};
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tidewater_cli::UNDER_WAY;
-use tidewater_hand_over::{Consent, Proposal, Refusal};
+use tidewater_hand_over::{Consent, Progress, Proposal};
 use tidewater_settings::{KeyFile, sync_name};
-use tidewater_types::{Header, SecretKey};
+use tidewater_types::{Header, Height, SecretKey};
 
 use super::apply::{Converted, convert};
-use super::draft::Terms;
+use super::draft::{Asked, Terms};
 use super::files::PLAN;
 use super::home::{Expected, Home};
 use super::review::Review;
@@ -35,6 +38,9 @@ pub struct Options {
     /// Go on although so few sign that liars among them could hide a payment.
     #[arg(long)]
     allow_absent: bool,
+    /// Go on although that undoes payments up to this height. `--height` consents to all above it.
+    #[arg(long, value_name = "H", requires = "give_up")]
+    discard_to: Option<u64>,
     #[command(flatten)]
     expected: Expected,
     #[command(flatten)]
@@ -45,32 +51,89 @@ pub struct Options {
 pub struct Migrated {
     #[serde(flatten)]
     review: Review,
+    /// Whether it finished the plan of an earlier run that had the same arguments.
+    resumed: bool,
     validators: Vec<Converted>,
+}
+
+/// The file [`UNDER_WAY`].
+#[derive(Serialize, Deserialize)]
+struct UnderWay {
+    #[serde(flatten)]
+    proposal: Proposal,
+    /// An earlier release did not note this.
+    asked: Option<Asked>,
 }
 
 pub fn run(options: &Options) -> Result<Migrated, Failure> {
     let open = |config: &PathBuf| Home::open(config, &options.expected);
     let homes: Vec<Home> = options.configs.iter().map(open).collect::<Result<_, _>>()?;
     let places = Vec::from_iter(options.configs.iter().map(|it| it.with_file_name(UNDER_WAY)));
-    let (path, mut proposal) = match places.iter().find(|path| path.exists()) {
-        Some(path) => (path, PLAN.load(path)?),
-        None => (&places[0], PLAN.save(&places[0], || agree(options, &homes))?),
-    };
-    if proposal.hand_over.validators.is_empty() {
-        for home in &homes {
-            home.seat.sign(&mut proposal).map_err(|why| of_an_earlier_run(why, path))?;
-        }
-        outwait_leases(&proposal);
-        PLAN.save(path, || Ok(&proposal))?;
+    let (asked, mut earlier) = (options.terms.asked()?, None);
+    for path in places.iter().filter(|path| path.exists()) {
+        earlier = take_up(path, &asked, &homes)?.map(|it| (path, it)).or(earlier);
     }
-    let mut validators = Vec::new();
+    let resumed = earlier.is_some();
+    let begin = || Ok(UnderWay { proposal: agree(options, &homes)?, asked: Some(asked) });
+    let (path, mut under_way) = match earlier {
+        Some(earlier) => earlier,
+        None => (&places[0], PLAN.save(&places[0], begin)?),
+    };
+    if under_way.proposal.hand_over.validators.is_empty() {
+        for home in &homes {
+            home.seat.sign_discarding(&mut under_way.proposal, options.discard_to())?;
+        }
+        outwait_leases(&under_way.proposal);
+        PLAN.save(path, || Ok(&under_way))?;
+    }
+    let (proposal, mut validators) = (under_way.proposal, Vec::new());
     for home in &homes {
         proposal.enact(home.chain(), true)?;
         let ask_folders = |last: &Header| leads_to_base(last, &proposal, &homes);
-        validators.push(convert(home, &proposal.heights, Consent::default(), ask_folders)?);
+        validators.push(convert(home, Some(&proposal), Consent::default(), ask_folders)?);
     }
-    fs::remove_file(path).and_then(|()| sync_name(path)).map_err(|why| unwritable(path, why))?;
-    Ok(Migrated { review: Review::of(&proposal, homes[0].chain())?, validators })
+    remove(path)?;
+    Ok(Migrated { review: Review::of(&proposal, homes[0].chain())?, resumed, validators })
+}
+
+impl Options {
+    fn discard_to(&self) -> Option<Height> {
+        self.discard_to.or(self.terms.height.and(Some(u64::MAX))).map(Height)
+    }
+}
+
+/// The plan that an earlier run left at `path`, if this run is to finish it. One that no folder
+/// waits for is removed.
+fn take_up(path: &Path, asked: &Asked, homes: &[Home]) -> Result<Option<UnderWay>, Failure> {
+    let earlier: UnderWay = PLAN.load(path)?;
+    let plan = earlier.proposal.plan();
+    let progress = homes.iter().map(|home| home.seat.progress(plan));
+    let progress: Vec<Progress> = progress.collect::<Result<_, _>>()?;
+    let is_given = |(id, _): &(_, _)| homes.iter().any(|home| home.validator() == *id);
+    let has_all = plan.tokens.iter().all(is_given);
+    let was_asked = earlier.asked.clone().or_else(|| Asked::plainly(plan, homes[0].chain()));
+    let is_same = was_asked.as_ref() == Some(asked) && has_all && plan.tokens.len() == homes.len();
+
+    let never_began = has_all && progress.iter().all(|it| *it == Progress::Unsealed);
+    let is_over = progress.iter().all(|it| *it >= Progress::Converted)
+        && (!is_same || progress.contains(&Progress::Outrun));
+    if never_began || is_over {
+        return remove(path).map(|()| None);
+    } else if is_same {
+        return Ok(Some(earlier));
+    }
+    let validators = Vec::from_iter(plan.tokens.iter().map(|(id, _)| id.to_string())).join(", ");
+    let message = format!(
+        "an earlier `migrate all` for validators {validators} was cut short, and had other \
+         arguments{}. Finish it first: repeat that command, or `sign` and `apply` its plan, {}",
+        was_asked.map(|it| format!(" ({it})")).unwrap_or_default(),
+        path.display()
+    );
+    Err(Failure::new("hand_over_under_way", message))
+}
+
+fn remove(path: &Path) -> Result<(), Failure> {
+    fs::remove_file(path).and_then(|()| sync_name(path)).map_err(|why| unwritable(path, why))
 }
 
 /// A plan that the council has signed, that every one of `homes` would sign, and that would then
@@ -79,30 +142,31 @@ fn agree(options: &Options, homes: &[Home]) -> Result<Proposal, Failure> {
     let chain = homes[0].chain();
     let load = |path: &PathBuf| KeyFile::load_for(path, chain);
     let keys: Vec<SecretKey> = options.key.iter().map(load).collect::<Result<_, _>>()?;
-    let reports = homes.iter().map(|home| Ok(home.seat.report(rand::random())?));
+    let height = options.terms.height.map(Height);
+    let reports = homes.iter().map(|home| Ok(home.seat.report_up_to(height, rand::random())?));
     let mut proposal = options.terms.draft(chain, reports)?;
     for key in &keys {
         proposal.approve(chain, key)?;
     }
     proposal.count_signers(chain, homes.len(), options.allow_absent)?;
     for home in homes {
-        home.seat.consider(&proposal, |last| leads_to_base(last, &proposal, homes))?;
+        let ask_folders = |last: &Header| leads_to_base(last, &proposal, homes);
+        home.seat.consider(&proposal, options.discard_to(), ask_folders)?;
     }
     Ok(proposal)
 }
 
+/// `header` is below the proposal's heights. No log need hold the base, but one holds the last of
+/// those.
 fn leads_to_base(header: &Header, proposal: &Proposal, homes: &[Home]) -> Option<bool> {
-    homes.iter().find_map(|home| home.seat.joins(header, &proposal.plan().base))
-}
-
-fn of_an_earlier_run(refusal: Refusal, path: &Path) -> Failure {
-    let advice =
-        format!("If the validators have run since it was drafted, remove {}", path.display());
-    Failure::new(refusal.code(), format!("{refusal}. {advice}"))
+    homes.iter().find_map(|home| home.seat.joins(header, proposal.heights.last()?))
 }
 
 impl fmt::Display for Migrated {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.resumed {
+            writeln!(f, "An earlier run of this command was cut short, and is now finished.")?;
+        }
         write!(f, "{}", self.review)?;
         self.validators.iter().try_for_each(|converted| write!(f, "\n{converted}"))
     }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
-use tidewater_hand_over::{Consent, Heights, Proposal};
+use tidewater_hand_over::{Consent, Proposal};
 use tidewater_settings::{load_epochs, save_epochs};
 use tidewater_types::{Digest, Epoch, Header, Height, ValidatorId};
 
@@ -74,7 +74,7 @@ pub fn run(options: &Options) -> Result<Converted, Failure> {
         let copy =
             copy.map_err(|why| Failure::new(why.code(), format!("{}: {why}", path.display())))?;
         match &mut merged {
-            Some(merged) => merged.merge(&copy.hand_over)?,
+            Some(merged) => merged.merge(copy)?,
             None => merged = Some(copy),
         }
     }
@@ -84,10 +84,13 @@ pub fn run(options: &Options) -> Result<Converted, Failure> {
     if home.chain().hand_overs().is_empty() {
         return Err(Failure::new("bad_plan", "the file has no hand-over; give the signed plans"));
     }
+    if !options.allow_absent {
+        home.seat.count_absent()?;
+    }
     let is_latest = |it: &Proposal| it.plan().epoch() == home.chain().latest().epoch();
     convert(
         &home,
-        &merged.filter(is_latest).map(|it| it.heights).unwrap_or_default(),
+        merged.filter(is_latest).as_ref(),
         Consent { give_up: options.give_up, never_ran: options.never_ran },
         |last| upholds(&home.chain().latest().into(), identity, last).ok(),
     )
@@ -96,12 +99,12 @@ pub fn run(options: &Options) -> Result<Converted, Failure> {
 /// Brings all of a validator's files into the latest epoch that its chain has followed.
 pub fn convert(
     home: &Home,
-    heights: &Heights,
+    proposal: Option<&Proposal>,
     consent: Consent,
     leads_to_base: impl FnOnce(&Header) -> Option<bool>,
 ) -> Result<Converted, Failure> {
     let chain = home.chain().latest();
-    let applied = home.seat.apply(heights, consent, rand::random(), leads_to_base, || {
+    let applied = home.seat.apply(proposal, consent, rand::random(), leads_to_base, || {
         save_epochs(&home.file.config.epochs_file, &chain)?;
         home.file.comment_out().map_err(Failure::from)
     })?;

@@ -1,12 +1,14 @@
 //! `tidewater migrate draft`.
 
+use std::fmt;
 use std::path::PathBuf;
 
-use tidewater_hand_over::{Draft, Proposal, Report};
-use tidewater_types::{Chain, Height, Preview};
+use serde::{Deserialize, Serialize};
+use tidewater_hand_over::{Draft, Orders, Proposal, Report};
+use tidewater_types::{CertifiedHeader, Chain, Charter, Height, Plan, Preview, ProofError};
 
-use super::files::{PLAN, REPORT};
-use super::orders;
+use super::files::{PLAN, RECEIPT, REPORT};
+use super::orders::OrdersFile;
 use super::review::{Known, Review};
 use crate::output::{Failure, Format};
 
@@ -32,15 +34,33 @@ pub struct Terms {
     /// Orders, one a line, that change the venues, the council, the auditors or parameters.
     #[arg(long, value_name = "FILE")]
     orders: Option<PathBuf>,
-    /// The height to go on from [default: the highest reported].
+    /// The height to go on from [default: the highest that the reports lead to].
     #[arg(long, value_name = "H")]
-    height: Option<u64>,
+    pub height: Option<u64>,
     /// After lost disks or a fork: go on although that may undo receipts.
     #[arg(long)]
     give_up: bool,
     /// On a test chain, the previews that the new epoch runs [default: the same].
     #[arg(long, value_name = "PARTS")]
     preview: Option<Preview>,
+    /// A saved receipt, to check that the plan keeps it. Repeat it for each venue's newest.
+    #[arg(long, value_name = "FILE")]
+    receipt: Vec<PathBuf>,
+}
+
+/// The [`Terms`] that decide a plan, with the contents of the files that they name.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Asked {
+    orders: Orders,
+    height: Option<u64>,
+    give_up: bool,
+    preview: Option<Preview>,
+}
+
+/// All that is needed of a saved receipt.
+#[derive(Deserialize)]
+struct Shown {
+    certified: CertifiedHeader,
 }
 
 pub fn run(options: &Options) -> Result<Review, Failure> {
@@ -55,17 +75,58 @@ impl Terms {
         chain: &Chain,
         reports: impl Iterator<Item = Result<Report, Failure>>,
     ) -> Result<Proposal, Failure> {
+        let file = self.orders_file()?;
         let mut draft = Draft::new(chain, self.height.map(Height), self.give_up);
+        for path in &self.receipt {
+            match draft.show(&RECEIPT.load::<Shown>(path)?.certified) {
+                Ok(()) | Err(ProofError::GivenUp { .. }) => {}
+                Err(why) => {
+                    return Err(Failure::new("bad_receipt", format!("{}: {why}", path.display())));
+                }
+            }
+        }
         for report in reports {
             draft.add(report?)?;
         }
-        let mut proposal = draft.finish()?;
+        let mut proposal =
+            draft.finish_with(file.orders.clone()).map_err(|why| file.explain(why))?;
         let plan = &mut proposal.hand_over.plan;
         plan.preview = self.preview.unwrap_or(plan.preview);
-        if let Some(path) = &self.orders {
-            orders::carry_out(path, &chain.latest(), &mut plan.charter)?;
-        }
         plan.check(&chain.latest()).map_err(|why| Failure::new("bad_plan", why))?;
         Ok(proposal)
+    }
+
+    pub fn asked(&self) -> Result<Asked, Failure> {
+        let Self { height, give_up, preview, .. } = *self;
+        Ok(Asked { orders: self.orders_file()?.orders, height, give_up, preview })
+    }
+
+    fn orders_file(&self) -> Result<OrdersFile, Failure> {
+        self.orders.as_deref().map_or_else(|| Ok(OrdersFile::default()), OrdersFile::load)
+    }
+}
+
+impl Asked {
+    /// What was asked for `plan`, if it gives nothing up and changes nothing.
+    pub fn plainly(plan: &Plan, chain: &Chain) -> Option<Self> {
+        let ending = chain.in_epoch(plan.epoch() - 1)?;
+        let Charter { epoch, version, .. } = plan.charter;
+        let is_plain = plan.charter == Charter { epoch, version, ..ending.charter().clone() }
+            && plan.preview == ending.protocol().preview
+            && !plan.gives_up;
+        is_plain.then(Self::default)
+    }
+}
+
+impl fmt::Display for Asked {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} orders", self.orders.orders.len())?;
+        if self.give_up {
+            write!(f, ", --give-up")?;
+        }
+        if let Some(height) = self.height {
+            write!(f, ", --height {height}")?;
+        }
+        self.preview.iter().try_for_each(|it| write!(f, ", --preview {}", it.names().join(",")))
     }
 }

@@ -1,6 +1,7 @@
 //! The files that go between the operators: reports and plans.
 //!
-//! Both hold the last heights, with any trades in them, so only their owner may read them.
+//! Both hold the last heights, with any trades in them, and perhaps every balance. So
+//! only their owner may read them.
 
 use std::fs;
 use std::io::Write;
@@ -25,6 +26,7 @@ pub const REPORT: Kind =
     Kind { what: "a report from `migrate report`", code: "bad_report", start: br#"{"validator":"# };
 pub const PLAN: Kind =
     Kind { what: "a plan from `migrate draft`", code: "bad_plan", start: br#"{"hand_over":"# };
+pub const RECEIPT: Kind = Kind { what: "a saved receipt", code: "bad_receipt", start: b"{" };
 
 impl Kind {
     pub fn load<T: DeserializeOwned>(&self, path: &Path) -> Result<T, Failure> {

@@ -19,6 +19,9 @@ pub struct Options {
     /// Where to write the report.
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
+    /// End the report at this height, for a `draft --height` that lies far back.
+    #[arg(long, value_name = "H")]
+    height: Option<u64>,
     #[command(flatten)]
     expected: Expected,
     #[command(flatten)]
@@ -36,8 +39,10 @@ pub struct Summary {
 
 pub fn run(options: &Options) -> Result<Summary, Failure> {
     let home = Home::open(&options.config, &options.expected)?;
-    let Report { validator, token, drained, problem, heights, .. } =
-        REPORT.save(&options.out, || Ok(home.seat.report(rand::random())?))?;
+    let Report { validator, token, drained, problem, heights, .. } = REPORT
+        .save(&options.out, || {
+            Ok(home.seat.report_up_to(options.height.map(Height), rand::random())?)
+        })?;
     let height = heights.last().map(|last| last.height).unwrap_or_default();
     Ok(Summary { validator, height, token, drained, problem })
 }

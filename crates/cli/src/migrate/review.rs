@@ -57,6 +57,11 @@ pub struct Review {
     /// How many may fail to sign before `apply` needs `--allow-absent`.
     safely_absent: usize,
     gives_up: bool,
+    /// How many heights up to the base were in no log, and are made again from the graphs.
+    rebuilt: u64,
+    /// The highest height with payments that the drafter knew to be left out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    leaves_out: Option<Height>,
     /// The base's epoch, if the base is below that of the last hand-over.
     #[serde(skip_serializing_if = "Option::is_none")]
     goes_back_to: Option<Epoch>,
@@ -77,7 +82,9 @@ struct Council {
 }
 
 pub fn run(options: &Options) -> Result<Review, Failure> {
-    Review::of(&PLAN.load(&options.plan)?, &options.known.load()?)
+    let (proposal, chain): (Proposal, _) = (PLAN.load(&options.plan)?, options.known.load()?);
+    proposal.check_orders(&proposal.check(&chain)?, None)?;
+    Review::of(&proposal, &chain)
 }
 
 impl Review {
@@ -88,6 +95,7 @@ impl Review {
         parameters.retain(|name, value| old.parameters.0.get(name) != Some(value));
         let keeps_council = (new.threshold, &new.councillors) == (old.threshold, &old.councillors);
         let council = Council { threshold: new.threshold, members: new.councillors.clone() };
+        let suspension = |venue| format!("SUSPEND venue {venue}, until the council resumes it.");
         Ok(Self {
             digest: plan.digest(),
             epoch: plan.epoch(),
@@ -98,9 +106,11 @@ impl Review {
             absent: proposal.absent(&ending),
             safely_absent: Proposal::safely_absent(&ending),
             gives_up: plan.gives_up,
+            rebuilt: proposal.heights.last().map_or(0, |it| plan.base.height.since(it.height)),
+            leaves_out: proposal.leaves_out,
             goes_back_to: (plan.base.height < ending.base_height()).then(|| plan.base.epoch()),
             parameters,
-            venues: venue_changes(old, new),
+            venues: plan.suspends.iter().map(suspension).chain(venue_changes(old, new)).collect(),
             council: (!keeps_council).then_some(council),
             auditors: (new.auditors != old.auditors).then(|| new.auditors.clone()),
             preview: plan.preview.names(),
@@ -116,6 +126,13 @@ impl fmt::Display for Review {
             "Epoch {epoch}, in protocol {protocol_version}, goes on from height {height}."
         )?;
         writeln!(f, "  that header:   {header}\n  next position: {next_position}")?;
+        if self.rebuilt > 0 {
+            let count = self.rebuilt;
+            writeln!(
+                f,
+                "No log held the last {count} of those heights. Each signer makes them again."
+            )?;
+        }
         for (name, value) in &self.parameters {
             writeln!(f, "It sets {name} to {value}.")?;
         }
@@ -140,6 +157,9 @@ impl fmt::Display for Review {
                 f,
                 "It GOES BACK into epoch {epoch}. Sign only if no disk has a later height."
             )?;
+        }
+        if let Some(height) = self.leaves_out {
+            writeln!(f, "It UNDOES PAYMENTS that are certified, up to height {height}.")?;
         }
         if self.gives_up {
             writeln!(f, "It GIVES UP every receipt that does not lead to that header.")?;

@@ -27,6 +27,9 @@ pub struct Options {
     /// The digest that `review` printed, and that the other operators have confirmed.
     #[arg(long, value_name = "DIGEST")]
     agree: String,
+    /// Sign although the plan undoes payments up to this height, which this validator holds.
+    #[arg(long, value_name = "H", requires = "config")]
+    discard_to: Option<u64>,
     /// Where to write the signed plan.
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -41,7 +44,7 @@ pub struct Signed {
     digest: Digest,
     validator: Option<ValidatorId>,
     councillor: Option<u8>,
-    /// The highest certificate that the validator holds and gives up.
+    /// The highest height with payments that the validator knows to be given up.
     given_up_height: Option<Height>,
 }
 
@@ -56,7 +59,8 @@ pub fn run(options: &Options) -> Result<Signed, Failure> {
     PLAN.save(&options.out, || {
         if let Some(config) = &options.config {
             let home = Home::open(config, &Expected { genesis: options.known.genesis.clone() })?;
-            signed.given_up_height = home.seat.sign(&mut proposal)?;
+            signed.given_up_height =
+                home.seat.sign_discarding(&mut proposal, options.discard_to.map(Height))?;
             outwait_leases(&proposal);
             signed.validator = Some(home.validator());
         } else if let Some(key) = &options.key {
@@ -86,7 +90,7 @@ impl fmt::Display for Signed {
             writeln!(f, "Signed as councillor {councillor}.")?;
         }
         if let Some(height) = self.given_up_height {
-            writeln!(f, "It GIVES UP its certificate for height {height}. Tell the venues.")?;
+            writeln!(f, "It GIVES UP payments up to height {height}. Tell the venues.")?;
         }
         write!(f, "Send the signed plan to every operator.")
     }

@@ -1,6 +1,6 @@
 //! A folder enters the new epoch whole, however often that is cut short, and never twice as new.
 
-use tidewater_hand_over::{Consent, Heights};
+use tidewater_hand_over::Consent;
 use tidewater_store::Memory;
 use tidewater_types::{Chain, Height, Preview, ValidatorId, Wire};
 use tidewater_validator::Message;
@@ -22,7 +22,7 @@ fn a_conversion_is_finished_after_a_power_cut_at_any_point() {
         network.stop_all();
         network.wipe(2);
         let mut proposal = network.draft_at(Some(base), &ALL, true).unwrap();
-        network.enact(&mut proposal, &ALL);
+        network.enact_discarding(&mut proposal, &ALL);
 
         let mut was_cut = false;
         for id in ALL {
@@ -122,13 +122,7 @@ fn one_that_slept_through_two_hand_overs_or_lost_its_disk_joins_later() {
             network.wipe(3);
         } else {
             let done = || Ok::<_, tidewater_hand_over::Refusal>(());
-            let applied = network.seat(3).apply(
-                &Heights::default(),
-                Consent::default(),
-                [0; 32],
-                |_| None,
-                done,
-            );
+            let applied = network.seat(3).apply(None, Consent::default(), [0; 32], |_| None, done);
             assert!(!applied.unwrap().unwrap().has_base);
         }
         network.start(3);

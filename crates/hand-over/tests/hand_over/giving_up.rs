@@ -54,7 +54,14 @@ fn the_chain_restarts_whatever_the_disks_have_lost_and_keeps_every_height_that_i
                 highest.height >= logged,
                 "{size}, seed {seed}: a report has left a height out"
             );
-            assert_eq!(network.hand_over(&ids, true).plan().base, highest);
+            let proposal = network.hand_over(&ids, true);
+            assert_eq!(proposal.heights.last(), Some(&highest));
+            for rebuilt in proposal.rebuilt.iter().flat_map(|it| it.heights.all()) {
+                let mut made =
+                    network.certified.iter().filter(|it| it.height() == rebuilt.height());
+                assert!(made.all(|it| it.header() == rebuilt.header()), "{size}, seed {seed}");
+            }
+            let base = proposal.plan().base;
             for _ in 0..network.rng.random_range(0..4) {
                 let (id, ms) =
                     (network.rng.random_range(0..size), network.rng.random_range(0..500));
@@ -63,7 +70,7 @@ fn the_chain_restarts_whatever_the_disks_have_lost_and_keeps_every_height_that_i
                 network.start(id);
             }
             assert!(network.goes_on(), "{size}, seed {seed}");
-            assert_eq!(network.pay(0, 1000).header().first_position, highest.next_position());
+            assert_eq!(network.pay(0, 1000).header().first_position, base.next_position());
             assert!(ids.iter().all(|id| network.status(*id).evidence.is_empty()), "seed {seed}");
         }
     }
@@ -91,8 +98,10 @@ fn a_receipt_that_only_an_absent_disk_holds_is_given_up_and_delays_nobody() {
         network.stop_all();
 
         let mut proposal = network.draft(&[0, 1, 2], true).unwrap();
-        assert!(network.seat(0).sign(&mut proposal).unwrap() >= Some(lost.height()));
-        network.enact(&mut proposal, &[0, 1, 2]);
+        assert_eq!(code(network.seat(0).sign(&mut proposal)), "would_give_up");
+        let given_up = network.seat(0).sign_discarding(&mut proposal, Some(network.highest()));
+        assert!(given_up.unwrap() >= Some(lost.height()));
+        network.enact_discarding(&mut proposal, &[0, 1, 2]);
         assert!(matches!(lost.verify(&network.chain), Err(ProofError::GivenUp { .. })));
         assert_eq!(kept.verify_unanchored(&network.chain), Ok(()));
         assert_eq!(network.seat(0).joins(kept.header(), &proposal.plan().base), Some(true));
@@ -183,7 +192,7 @@ fn after_a_fork_no_folder_keeps_a_height_of_the_other_side() {
         assert_eq!(code(network.apply(0, &proposal)), "would_give_up");
         assert!(network.files(0) == before);
         let done = || Ok::<_, tidewater_hand_over::Refusal>(());
-        network.seat(0).apply(&proposal.heights, GIVE_UP, [0; 32], |_| None, done).unwrap();
+        network.seat(0).apply(Some(&proposal), GIVE_UP, [0; 32], |_| None, done).unwrap();
         network.start(0);
         assert!(network.goes_on());
         let header = |id, at| network.logged(id, Height(at)).map(|record| *record.header());
@@ -275,7 +284,7 @@ fn a_folder_below_the_plans_heights_keeps_its_own_only_if_they_lead_to_the_base(
     for (disk, is_kept) in [(network.disk(0).clone(), true), (fork.disk(0).clone(), false)] {
         network.disks[0] = disk;
         let (before, done) = (network.files(0), || Ok::<_, tidewater_hand_over::Refusal>(()));
-        let alone = network.seat(0).apply(&proposal.heights, GIVE_UP, [0; 32], |_| None, done);
+        let alone = network.seat(0).apply(Some(&proposal), GIVE_UP, [0; 32], |_| None, done);
         assert_eq!(code(alone), "side_unknown");
         assert!(network.files(0) == before);
 
@@ -312,7 +321,9 @@ fn a_chain_whose_base_is_lost_goes_on_from_the_best_disk_that_is_left() {
         (1..4).for_each(|id| network.wipe(id));
 
         assert_ne!(code(network.draft(&[0, 1, 2], false)), "ok");
-        let second = network.hand_over(&[0, 1, 2], true);
+        let mut second = network.draft(&[0, 1, 2], true).unwrap();
+        network.enact_discarding(&mut second, &[0, 1, 2]);
+        (0..3).for_each(|id| network.join(id, &second));
         assert!(network.goes_on(), "{signers:?}, {is_converted}");
         assert_eq!(network.logged(0, kept.height()).unwrap().header(), kept.header());
         assert_eq!(network.chain.anchor_needed(kept.header()), Some(second.plan().base));

@@ -1,9 +1,12 @@
 //! Hand-overs among real validators on simulated disks. `check/migration` begins from the first
 //! release's folders, on real processes.
 
+mod consent;
 mod converting;
 mod decrees;
 mod giving_up;
+mod members;
 mod network;
 mod paths;
+mod rebuilding;
 mod signing;

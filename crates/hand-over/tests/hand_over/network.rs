@@ -1,6 +1,6 @@
 //! Real validators with real stores on simulated disks, one tick apart.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,7 +30,15 @@ pub struct Network {
     pub certified: Vec<Arc<HeightRecord>>,
     /// The validators that have stopped because their epoch has ended.
     pub ended: Vec<u16>,
+    /// No parcel and no height reaches these.
+    pub starved: Vec<u16>,
+    /// How often a link delivers nothing for a tick.
+    pub stall_percent: u32,
+    /// Whether a validator held proof of twins when it was stopped.
+    pub has_convicted: bool,
     running: BTreeMap<u16, (Validator, Store)>,
+    /// A second validator with a liar's key. It proposes to odd peers, and the first to even ones.
+    second_faces: BTreeMap<u16, (Validator, Store)>,
     in_flight: Vec<(u16, u16, Bytes)>,
     now_ms: u64,
 }
@@ -67,7 +75,11 @@ impl Network {
             rng: ChaCha8Rng::seed_from_u64(seed),
             certified: Vec::new(),
             ended: Vec::new(),
+            starved: Vec::new(),
+            stall_percent: 0,
+            has_convicted: false,
             running: BTreeMap::new(),
+            second_faces: BTreeMap::new(),
             in_flight: Vec::new(),
             now_ms: 0,
         };
@@ -132,8 +144,8 @@ impl Network {
         tidewater_store::open(disk, &options)
     }
 
-    pub fn start(&mut self, id: u16) {
-        let config = Config {
+    fn config(&mut self, id: u16) -> Config {
+        Config {
             chain: self.chain.latest().into(),
             id: ValidatorId(id),
             key: key(id),
@@ -142,7 +154,24 @@ impl Network {
             shares: BTreeMap::new(),
             archive: false,
             lift_history_bound: false,
-        };
+        }
+    }
+
+    /// Makes a liar of a validator that has not yet signed.
+    pub fn start_a_second_face(&mut self, id: u16) {
+        let disk = SimulatedDisk::default();
+        disk.keep_births(1);
+        initialise(&disk, &self.chain, ValidatorId(id)).unwrap();
+        let (config, options) = (self.config(id), self.seat(id).options);
+        let open = || -> Store { tidewater_store::open(Arc::new(disk.clone()), &options).unwrap() };
+        let mut validator = Validator::new(config, open().recovered, self.now());
+        let peers = self.running.keys().filter(|peer| **peer != id);
+        peers.for_each(|peer| validator.connected(ValidatorId(*peer)));
+        self.second_faces.insert(id, (validator, open()));
+    }
+
+    pub fn start(&mut self, id: u16) {
+        let config = self.config(id);
         let mut validator = Validator::new(config, self.open(id).unwrap().recovered, self.now());
         for (&other, (peer, _)) in &mut self.running {
             peer.connected(ValidatorId(id));
@@ -153,7 +182,9 @@ impl Network {
 
     /// Cuts its power.
     pub fn stop(&mut self, id: u16) {
-        self.running.remove(&id);
+        let stopped = self.running.remove(&id);
+        self.has_convicted |= stopped.is_some_and(|(it, _)| !it.status().evidence.is_empty());
+        self.second_faces.remove(&id);
         self.running.values_mut().for_each(|(peer, _)| peer.disconnected(ValidatorId(id)));
         self.in_flight.retain(|(from, to, _)| id != *from && id != *to);
         self.disks[usize::from(id)].cut_power(&mut self.rng);
@@ -169,6 +200,11 @@ impl Network {
 
     pub fn status(&self, id: u16) -> Status {
         self.running[&id].0.status()
+    }
+
+    /// The highest height that was ever certified.
+    pub fn highest(&self) -> Height {
+        self.certified.iter().map(|it| it.height()).max().unwrap_or_default()
     }
 
     pub fn logged(&self, id: u16, height: Height) -> Option<Arc<HeightRecord>> {
@@ -222,7 +258,7 @@ impl Network {
         self.runs_until(ms, |_| false);
     }
 
-    fn runs_until(&mut self, most_ms: u64, holds: impl Fn(&Self) -> bool) -> bool {
+    pub fn runs_until(&mut self, most_ms: u64, holds: impl Fn(&Self) -> bool) -> bool {
         (0..most_ms / TICK_MS).any(|_| {
             self.tick();
             holds(self)
@@ -247,7 +283,7 @@ impl Network {
     ) -> Result<Proposal, Refusal> {
         let mut draft = Draft::new(&self.chain, height, gives_up);
         ids.iter().try_for_each(|id| draft.add(self.report(*id)?))?;
-        draft.finish()
+        Ok(serde_json::from_value(serde_json::to_value(draft.finish()?).unwrap()).unwrap())
     }
 
     /// Has these sign a plan, and the chain follow it.
@@ -256,11 +292,19 @@ impl Network {
         proposal.enact(&self.chain, true).unwrap();
     }
 
+    /// The same, with their operators' consent to undo any payment.
+    pub fn enact_discarding(&self, proposal: &mut Proposal, ids: &[u16]) {
+        for id in ids {
+            self.seat(*id).sign_discarding(proposal, Some(Height(u64::MAX))).unwrap();
+        }
+        proposal.enact(&self.chain, true).unwrap();
+    }
+
     pub fn apply(&mut self, id: u16, proposal: &Proposal) -> Result<Option<Applied>, Refusal> {
-        let (random, base) = (self.rng.random(), &proposal.plan().base);
+        let (random, base) = (self.rng.random(), proposal.heights.last().unwrap());
         let mut peers = (0..self.disks.len() as u16).filter(|peer| *peer != id);
         let ask_peers = |last: &_| peers.find_map(|peer| self.seat(peer).joins(last, base));
-        self.seat(id).apply(&proposal.heights, Consent::default(), random, ask_peers, || Ok(()))
+        self.seat(id).apply(Some(proposal), Consent::default(), random, ask_peers, || Ok(()))
     }
 
     /// Takes these stopped validators through every step, and starts them.
@@ -282,16 +326,47 @@ impl Network {
 
     fn tick(&mut self) {
         self.now_ms += TICK_MS;
+        let links = BTreeSet::from_iter(self.in_flight.iter().map(|(from, to, _)| (*from, *to)));
+        let stalls =
+            |_: &_| self.stall_percent > 0 && self.rng.random_ratio(self.stall_percent, 100);
+        let stalled = BTreeSet::from_iter(links.into_iter().filter(stalls));
         for (from, to, message) in std::mem::take(&mut self.in_flight) {
-            self.validator(to).receive(ValidatorId(from), message);
-        }
-        let now = self.now();
-        for id in Vec::from_iter(self.running.keys().copied()) {
-            for effect in self.validator(id).step(now) {
-                self.carry_out(id, effect);
+            use Message::{FetchedParcel, Parcel, Reply};
+            let is_bulk =
+                || matches!(Message::decode(&message), Ok(Parcel(_) | FetchedParcel(_) | Reply(_)));
+            if stalled.contains(&(from, to)) {
+                self.in_flight.push((from, to, message));
+            } else if !(self.starved.contains(&to) && is_bulk()) {
+                if let Some((face, _)) = self.second_faces.get_mut(&to) {
+                    face.receive(ValidatorId(from), message.clone());
+                }
+                self.validator(to).receive(ValidatorId(from), message);
             }
         }
+        for id in Vec::from_iter(self.running.keys().copied()) {
+            let Some(second) = self.second_faces.remove(&id) else {
+                self.step(id, |_| true);
+                continue;
+            };
+            self.step(id, |peer| peer % 2 == 0);
+            let first = self.running.insert(id, second).unwrap();
+            self.step(id, |peer| peer % 2 == 1);
+            self.second_faces.extend(self.running.insert(id, first).map(|second| (id, second)));
+        }
         self.in_flight.retain(|(from, to, _)| from != to && self.running.contains_key(to));
+    }
+
+    /// Steps a validator, which proposes only to the peers that it `faces`.
+    fn step(&mut self, id: u16, faces: impl Fn(u16) -> bool) {
+        let (now, earlier) = (self.now(), self.in_flight.len());
+        for effect in self.validator(id).step(now) {
+            self.carry_out(id, effect);
+        }
+        let mut sent = self.in_flight.split_off(earlier);
+        sent.retain(|(_, to, it)| {
+            faces(*to) || !matches!(Message::decode(it), Ok(Message::Proposal(_)))
+        });
+        self.in_flight.extend(sent);
     }
 
     fn carry_out(&mut self, id: u16, effect: Effect) {

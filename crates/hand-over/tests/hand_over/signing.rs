@@ -1,14 +1,16 @@
 //! A plan that claims to give nothing up undoes no receipt, and no validator signs two.
 
 use rand::RngExt;
+use tidewater_hand_over::{Draft, Orders};
 use tidewater_store::Disk;
-use tidewater_types::{Member, Nonce, Preview, ValidatorId};
+use tidewater_types::{Contribution, KeyUse, Nonce, Order, Preview, Role, ValidatorId};
 
 use crate::network::{BOTH_CORES, Network, code, key};
 
 const ALL: [u16; 4] = [0, 1, 2, 3];
 
-/// The drafter is a liar: it takes undrained reports, and says that its plan gives nothing up.
+/// The drafter is a liar: it takes only the logs of undrained reports, and says that its plan gives
+/// nothing up.
 #[test]
 fn no_quorum_signs_away_a_receipt_after_a_power_cut_under_load() {
     for core in BOTH_CORES.into_iter().chain([Preview::PARCELS]) {
@@ -22,8 +24,11 @@ fn no_quorum_signs_away_a_receipt_after_a_power_cut_under_load() {
 
             let mut proposal = network.draft(&ALL, true).unwrap();
             proposal.hand_over.plan.gives_up = false;
-            let signers =
-                ALL.iter().filter(|id| network.seat(**id).consider(&proposal, |_| None).is_ok());
+            proposal.hand_over.plan.base = *proposal.heights.last().unwrap();
+            proposal.rebuilt = None;
+            let signers = ALL
+                .iter()
+                .filter(|id| network.seat(**id).consider(&proposal, None, |_| None).is_ok());
             let (signers, base) = (signers.count(), proposal.plan().base.height);
             if network.certified.iter().any(|it| it.height() > base && !it.results.is_empty()) {
                 assert!(signers < 2, "seed {seed}: with one liar, {signers} are a quorum");
@@ -141,22 +146,55 @@ fn a_base_that_is_not_certified_is_not_signed() {
 
 #[test]
 fn a_hand_over_needs_a_quorum_and_leave_to_lack_more_than_is_safe() {
-    let mut network = Network::drained(7, Preview::NONE);
-    let mut proposal = network.draft(&Vec::from_iter(0..7), false).unwrap();
-    let codes = Vec::from_iter((0..6).map(|id| {
-        network.seat(id).sign(&mut proposal).unwrap();
-        code(proposal.enact(&network.chain, false))
-    }));
-    assert_eq!(codes[3..], ["too_few", "too_many_absent", "ok"]);
+    for (core, with_five) in [(Preview::NONE, "ok"), (Preview::CORE, "too_many_absent")] {
+        let mut network = Network::drained(7, core);
+        let mut proposal = network.draft(&Vec::from_iter(0..7), false).unwrap();
+        let codes = Vec::from_iter((0..6).map(|id| {
+            network.seat(id).sign(&mut proposal).unwrap();
+            code(proposal.enact(&network.chain.afresh(), false))
+        }));
+        assert_eq!(codes[3..], ["too_few", with_five, "ok"]);
+    }
+}
+
+#[test]
+fn a_folder_counts_the_absent_of_a_hand_over_that_others_have_enacted() {
+    let mut network = Network::drained(7, Preview::CORE);
+    let five = Vec::from_iter(0..5);
+    let mut proposal = network.draft(&five, false).unwrap();
+    network.enact(&mut proposal, &five);
+    assert_eq!(code(network.seat(1).count_absent()), "too_many_absent");
+    network.apply(1, &proposal).unwrap();
+    assert_eq!(code(network.seat(1).count_absent()), "ok");
+}
+
+/// Of seven, the parcel reaches only 3 to 6. Then 3 and 4 lie that they are drained, and 5 and 6
+/// are absent. So one of the other three must refuse, although none of them holds the batch.
+#[test]
+fn liars_and_absentees_cannot_hide_a_payment_from_a_bare_quorum() {
+    for ms in (0..100).step_by(10) {
+        let mut network = Network::of(7, Preview::NONE, ms);
+        network.pay(0, 0);
+        network.run_ms(1000 + ms);
+        network.starved.extend(0..3);
+        network.pay(3, 1);
+        network.stop_all();
+        (3..7).for_each(|id| network.wipe(id));
+        let mut proposal = network.draft(&[0, 1, 2, 3, 4], true).unwrap();
+        proposal.hand_over.plan.gives_up = false;
+        let codes = [0, 1, 2].map(|id| code(network.seat(id).sign(&mut proposal)));
+        assert!(codes.contains(&"not_drained"), "at {ms} ms: {codes:?}");
+    }
 }
 
 #[test]
 fn a_council_must_sign_too() {
     let mut network = Network::drained(4, Preview::NONE);
-    let mut founding = network.draft(&ALL, false).unwrap();
-    let charter = &mut founding.hand_over.plan.charter;
-    charter.councillors.push(Member { key: key(100).public(), name: String::new() });
-    charter.threshold = 1;
+    let mut draft = Draft::new(&network.chain, None, false);
+    ALL.into_iter().for_each(|id| draft.add(network.report(id).unwrap()).unwrap());
+    let orders = vec![Order::Council { threshold: 1, size: 1 }];
+    let contributions = vec![Contribution::sign(&key(100), KeyUse::Test, Role::Councillor)];
+    let mut founding = draft.finish_with(Orders { orders, contributions }).unwrap();
     network.enact(&mut founding, &ALL);
     ALL.into_iter().for_each(|id| _ = network.apply(id, &founding).unwrap());
 
@@ -177,6 +215,6 @@ fn a_liars_false_signatures_do_not_spoil_those_of_a_quorum() {
     let forged = spoilt.plan().sign(&network.chain, &key(100));
     spoilt.hand_over.validators = ALL.map(|id| (ValidatorId(id), forged)).into();
     spoilt.hand_over.councillors.push((0, forged));
-    honest.merge(&spoilt.sifted(&network.chain).unwrap().hand_over).unwrap();
+    honest.merge(spoilt.sifted(&network.chain).unwrap()).unwrap();
     assert_eq!(code(honest.enact(&network.chain, false)), "ok");
 }

@@ -44,7 +44,10 @@ impl Validators {
         let epochs = NodeConfig::load(&configs[0])?.epochs_file;
         for id in absent {
             self.disk(id).finish()?;
-            self.step(&["apply", "--config"], &[self.testnet.config_file(id), epochs.clone()])?;
+            self.step(
+                &["apply", "--allow-absent", "--config"],
+                &[self.testnet.config_file(id), epochs.clone()],
+            )?;
         }
         Ok(())
     }

@@ -24,7 +24,7 @@ use crate::protocol::{MAX_BATCH_BYTES, MAX_VALIDATORS};
 use crate::state::{StateSummary, VenueSet};
 use crate::{
     Administration, Asset, AssetKind, Charter, Committee, Decree, Digest, Domain, Failure, Flaw,
-    Genesis, Note, ProofError, Time, Timestamp, ValidatorId, ValidatorSet, VenueId, amount,
+    Genesis, Note, Plan, ProofError, Time, Timestamp, ValidatorId, ValidatorSet, VenueId, amount,
     wire_struct,
 };
 
@@ -213,6 +213,12 @@ impl CouncilState {
     /// hand-over with this digest.
     pub fn next_epoch(&self, decree: &Decree, hand_over: Digest) -> Result<Self, Flaw> {
         self.under(self.charter.after(decree)?, hand_over)
+    }
+
+    /// The state with which the epoch of an offline `plan` begins.
+    pub fn after_hand_over(mut self, plan: &Plan) -> Result<Self, Flaw> {
+        plan.suspends.iter().for_each(|venue| self.set_suspended(venue, true));
+        self.under(plan.charter.clone(), plan.digest())
     }
 
     /// The state with which the epoch of `charter` begins, after the hand-over with this digest.

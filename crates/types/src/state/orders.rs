@@ -21,10 +21,29 @@ use crate::{
 /// The rest of a sentence that begins with an order.
 type Problem = String;
 
+const NO_CARRIER: &str = "leave no venue with a working key, to carry the next decree";
+
 impl CouncilState {
     /// The state that the orders of `decree` leave at a height with the timestamp `now`, or why they
     /// are not allowed, in words. It asks for no councillor's signature.
     pub fn carry_out(&self, decree: &Arc<Decree>, now: Timestamp) -> Result<Self, Flaw> {
+        let mut after = self.obey_all(decree)?;
+        if decree.changes_charter() {
+            let (due, ready) = (now + 1000 * self.charter.notice_s(), ValidatorSet::default());
+            after.pending = Some(Pending { due, ready, decree: decree.clone() });
+        }
+        after.check_way_on(decree).map(|()| after)
+    }
+
+    /// Refuses orders that an offline hand-over may not give. The rules are a decree's, but for
+    /// those on the time until the next epoch, since no height comes between.
+    pub fn check_offline(&self, decree: &Decree) -> Result<(), Flaw> {
+        let next = self.obey_all(decree)?.next_epoch(decree, self.hand_over)?;
+        Flaw::unless(next.has_carrier(), "orders", NO_CARRIER)
+    }
+
+    /// Checks every order and every new key, and does whatever the orders do at once.
+    fn obey_all(&self, decree: &Decree) -> Result<Self, Flaw> {
         self.check_charter(&self.charter.after(decree)?)?;
         let mut after = Self { serial: self.serial + 1, ..self.clone() };
         let mut new_keys = BTreeSet::new();
@@ -38,11 +57,7 @@ impl CouncilState {
             }
         }
         after.claim_numbers(decree.listed().count() as u64)?;
-        if decree.changes_charter() {
-            let (due, ready) = (now + 1000 * self.charter.notice_s(), ValidatorSet::default());
-            after.pending = Some(Pending { due, ready, decree: decree.clone() });
-        }
-        after.check_way_on(decree).map(|()| after)
+        Ok(after)
     }
 
     /// Compares one order with the present charter, and does whatever it does at once.
@@ -103,7 +118,7 @@ impl CouncilState {
         Ok(())
     }
 
-    fn set_suspended(&mut self, venue: VenueId, is_suspended: bool) {
+    pub(super) fn set_suspended(&mut self, venue: VenueId, is_suspended: bool) {
         self.suspended = self.suspended.with(venue, is_suspended);
         self.suspended_keys = self.suspended_keys.with(venue, is_suspended);
     }
@@ -170,11 +185,10 @@ impl CouncilState {
 
     /// The rules on the state that `decree` has left, and on the epoch that is pending in it.
     fn check_way_on(&self, decree: &Decree) -> Result<(), Flaw> {
-        let problem = "leave no venue with a working key, to carry the next decree";
-        Flaw::unless(self.has_carrier(), "orders", problem)?;
+        Flaw::unless(self.has_carrier(), "orders", NO_CARRIER)?;
         let Some(Pending { decree: pending, .. }) = &self.pending else { return Ok(()) };
         let next = self.next_epoch(pending, self.hand_over)?;
-        Flaw::unless(next.has_carrier(), "orders", format_args!("{problem} in the next epoch"))?;
+        Flaw::unless(next.has_carrier(), "orders", format_args!("{NO_CARRIER} in the next epoch"))?;
         for (order, joining) in pending.orders_with_keys()? {
             let Order::Rekey(venue) = *order else { continue };
             let problem = format_args!(

@@ -1,0 +1,78 @@
+"""A hand-over keeps every receipt, and `migrate all` does only what its own arguments say."""
+
+import json
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+from consortium import EVERYONE, Consortium, until
+
+CONFIGS = [f"v{v}/config.toml" for v in EVERYONE]
+
+
+def seals(chain: Consortium) -> list[Path]:
+    return list(chain.home.glob("v?/data/sealed*[0-9]"))
+
+
+def cancel_a_give_up(chain: Consortium) -> None:
+    """Leaves every folder sealed, and the plan beside the first config."""
+    cancelled = chain.spawn("migrate", "all", *CONFIGS, "--give-up")
+    until("all are sealed", lambda: len(seals(chain)) == len(EVERYONE))
+    cancelled.kill()
+    cancelled.wait()
+
+
+def test_a_cancelled_give_up_is_not_carried_out_by_a_later_command(chain: Consortium) -> None:
+    chain.upgrade()
+    chain.kill()
+    cancel_a_give_up(chain)
+    assert chain.refusal("migrate", "all", *CONFIGS) == "hand_over_under_way"
+    for seal in seals(chain):
+        seal.unlink()
+    chain.start()
+    receipts = chain.pay(0)
+    plan = chain.upgrade()
+    assert (plan["gives_up"], plan["resumed"]) == (False, False)
+    assert chain.pay(0, journal="empty-journal") == receipts
+
+
+def test_the_plan_of_a_finished_hand_over_swallows_no_orders(chain: Consortium) -> None:
+    chain.upgrade()
+    chain.kill()
+    cancel_a_give_up(chain)
+    under_way = chain.home / "v0/hand-over-under-way.json"
+    leftover = under_way.read_bytes()
+    assert chain.migrate("--give-up")["resumed"]
+
+    under_way.write_bytes(leftover)
+    (chain.home / "orders").write_text(json.dumps({"set": {"checkpoint_heights": 128}}))
+    plan = chain.migrate("--orders", "orders")
+    assert (plan["epoch"], plan["parameters"]) == (3, {"checkpoint_heights": 128})
+    assert not under_way.exists()
+
+
+def test_a_receipt_that_the_second_release_never_logged_outlives_two_disks(programs: Consortium) -> None:
+    chain, second_release = programs, Path(os.environ["RELEASED_10"], "tidewater")
+    chain.program = second_release
+    chain.found()
+    report = ["migrate", "report", "--config"]
+    for number in range(40):  # It is nearly always the first.
+        chain.program = second_release
+        chain.start()
+        [(height, _)] = receipt = chain.pay(number)
+        chain.kill()
+        chain.program = chain.today
+        if 0 < max(chain.run(*report, CONFIGS[v], "--out", "report")["height"] for v in (0, 1)) < height:
+            break
+    else:
+        pytest.fail("no kill came before the receipt's height was synced")
+
+    for v in (2, 3):
+        shutil.rmtree(chain.home / f"v{v}/data")
+    plan = chain.migrate("--give-up")
+    assert plan["height"] >= height > plan["height"] - plan["rebuilt"]
+    chain.start()
+    assert chain.pay(number, journal="empty-journal") == receipt
+    assert [chain.paid(number, v, height) for v in EVERYONE] == [1] * 4

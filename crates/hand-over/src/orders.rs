@@ -1,0 +1,111 @@
+//! The orders that a plan carries out. Its charter follows from them, by a decree's own rules.
+
+use serde::{Deserialize, Serialize};
+use tidewater_types::protocol::VERSION;
+use tidewater_types::state::{CouncilState, VenueSet};
+use tidewater_types::{
+    Chain, Charter, Contribution, Council, Decree, Epoch, Flaw, NOTICE_S, Order, Time,
+};
+
+use crate::Refusal;
+
+/// Orders, as a decree has them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Orders {
+    /// The orders.
+    pub orders: Vec<Order>,
+    /// The signed contribution of each key that they bring in, in their order.
+    pub contributions: Vec<Contribution>,
+}
+
+impl Orders {
+    /// The charter of the epoch after `ending`, and the venues that begin it suspended.
+    ///
+    /// `at_base` is the council's state at the plan's base. Without it, nobody is taken to be
+    /// suspended there.
+    pub(crate) fn carry_out(
+        &self,
+        ending: &Chain,
+        at_base: Option<&CouncilState>,
+    ) -> Result<(Charter, VenueSet), Refusal> {
+        let decree = Decree {
+            chain: ending.id(),
+            serial: 0,
+            hand_over: ending.epoch_id(),
+            deadline: Time::MAX,
+            orders: self.orders.clone(),
+            contributions: self.contributions.clone(),
+            signatures: Vec::new(),
+        };
+        let mut suspends = VenueSet::default();
+        for (at, (order, joining)) in decree.orders_with_keys()?.into_iter().enumerate() {
+            let flaw = |problem| Flaw { key: format!("orders.{at}"), problem };
+            check(order, joining, &self.orders[..at], ending).map_err(flaw)?;
+            if let Order::Suspend(venue) = order {
+                suspends = suspends.with(*venue, true);
+            }
+        }
+        // A chain that is in a bad way already must still be able to restart.
+        if !self.orders.is_empty() {
+            state_in(ending, at_base)?.check_offline(&decree)?;
+        }
+        let mut charter = Charter { version: VERSION, ..ending.charter().after(&decree)? };
+        if self.orders.iter().any(|order| matches!(order, Order::Council { .. })) {
+            charter.parameters.0.entry(NOTICE_S.into()).or_insert(Council::default_notice_s());
+        }
+        Ok((charter, suspends))
+    }
+}
+
+/// The rules that a hand-over has beyond a decree's. `earlier` are the orders before this one.
+fn check(
+    order: &Order,
+    joining: &[Contribution],
+    earlier: &[Order],
+    ending: &Chain,
+) -> Result<(), String> {
+    match order {
+        // A key that is replaced at once could free ids, and would be in no review.
+        Order::Rekey(venue) if earlier.contains(order) => {
+            return Err(format!("gives venue {venue} a second new key"));
+        }
+        Order::Set(_) => {
+            let mut charter = ending.charter().clone();
+            let mut sets = earlier.iter().chain([order]).filter(|it| matches!(it, Order::Set(_)));
+            sets.try_for_each(|set| charter.apply(set, &[]))?;
+            let protocol = ending.protocol().with(&charter.parameters);
+            protocol.map_err(|flaw| format!("cannot be carried out: {flaw}"))?;
+        }
+        Order::Admit(_) | Order::Rekey(_) | Order::Remove(_) | Order::Suspend(_) => {}
+        Order::Council { .. } | Order::Auditors(_) => {}
+        _ => {
+            let taken = "`admit`, `rekey`, `remove`, `suspend`, `council`, `auditors` and `set`";
+            return Err(format!("is not an order that a hand-over takes. Those are {taken}"));
+        }
+    }
+    // A venue's key is replaced because it was stolen, so it never comes back in any role.
+    for past in (0..ending.epoch().0).filter_map(|epoch| ending.in_epoch(Epoch(epoch))) {
+        let had = |new: &&Contribution| past.charter().venues.iter().any(|it| it.key == new.key);
+        if let Some(new) = joining.iter().find(had) {
+            return Err(format!(
+                "brings in the key {}, which a member already has or had",
+                new.key
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// The council's state in the epoch of `ending`, which may be later than that of the base.
+fn state_in(ending: &Chain, at_base: Option<&CouncilState>) -> Result<CouncilState, Flaw> {
+    let genesis = ending.genesis();
+    let first = || CouncilState::first(genesis, &vec![0; genesis.assets.len()]);
+    let state = at_base.cloned().unwrap_or_else(first);
+    let mut later = ending.hand_overs().into_iter().take(ending.epoch().0 as usize);
+    let from = state.charter.epoch;
+    later.try_fold(state, |state, it| match it.plan.epoch() > from {
+        true => state.after_hand_over(&it.plan),
+        false => Ok(state),
+    })
+}

@@ -1,0 +1,100 @@
+//! Heights that no log holds, made again from the graphs and certified by a plan's signers.
+//!
+//! Invariants:
+//! - A validator signs such a header only if it has ordered and executed that height itself.
+//! - A plan that gives nothing up has only heights that the ordinary commit rule decides. Their
+//!   certificates are true even if the plan is abandoned.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidewater_types::{
+    Certificate, CertifiedHeader, Chain, Claim, HeightRecord, Kind, SecretKey, Signature,
+    ValidatorId,
+};
+use tidewater_validator::{Computed, Execution, Remains, Unlogged};
+
+use crate::proposal::merge;
+use crate::{Heights, Refusal, Snapshot};
+
+/// The heights from a proposal's last certified one up to its base.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Rebuilt {
+    /// They have no certificates.
+    pub heights: Heights,
+    /// The vertices and parcels that order them.
+    #[serde(with = "crate::in_hex::OfRemains")]
+    pub remains: Remains,
+    /// A state to execute them on, if some reporter's folder has none.
+    pub state: Option<Snapshot>,
+    /// The validator from whose report they were copied, unless the drafter executed them.
+    pub copied_from: Option<ValidatorId>,
+    /// Each signer's signatures on their headers, in rising order of seat.
+    pub signatures: Vec<(ValidatorId, Vec<Signature>)>,
+}
+
+/// Executes `heights` until one lacks a parcel, or a decree has ended the epoch.
+pub(crate) fn execute(execution: &mut Execution, chain: &Chain, heights: &[Unlogged]) -> Heights {
+    let execute = |it: &Unlogged| {
+        let batches = it.batches.clone().filter(|_| !has_ended(execution, chain))?;
+        let Computed { header, resume, batches, executed } =
+            execution.execute(it.time, batches, it.resume.clone());
+        let certified = Arc::new(CertifiedHeader { header, certificate: Certificate::default() });
+        Some(Arc::new(HeightRecord { certified, resume, batches, results: executed.results }))
+    };
+    heights.iter().map_while(execute).collect()
+}
+
+/// Whether a decree has ended the epoch of `chain` in this ledger.
+pub(crate) fn has_ended(execution: &Execution, chain: &Chain) -> bool {
+    let council = execution.council().filter(|it| it.hand_over == chain.epoch_id());
+    council.is_some_and(|council| council.closing_decree().is_some())
+}
+
+impl Rebuilt {
+    /// Orders and executes the heights again, on a ledger that stands at `last`.
+    pub(crate) fn redo(
+        &self,
+        chain: &Chain,
+        last: &HeightRecord,
+        execution: &mut Execution,
+        gives_up: bool,
+    ) -> Result<(), Refusal> {
+        let mut ordered = Remains::close(chain, Some(last), &[&self.remains]).heights;
+        ordered.truncate(self.heights.all().len());
+        ordered.retain(|it| gives_up || it.is_decided);
+        let is_true = execute(execution, chain, &ordered).last() == self.heights.last();
+        is_true.then_some(()).ok_or(Refusal::FalselyRebuilt(self.copied_from))
+    }
+
+    pub(crate) fn sign(&mut self, chain: &Chain, seat: ValidatorId, key: &SecretKey) {
+        let sign = |it: &Arc<HeightRecord>| key.sign(Kind::Header, chain, it.header().digest());
+        merge(&mut self.signatures, &[(seat, self.heights.all().iter().map(sign).collect())]);
+    }
+
+    /// Drops each signer that has not truly signed every header.
+    pub(crate) fn sift(&mut self, ending: &Chain) {
+        let digests = Vec::from_iter(self.heights.all().iter().map(|it| it.header().digest()));
+        self.signatures.retain(|(seat, signatures)| {
+            let Some(key) = ending.validator_key(*seat) else { return false };
+            let claim = |(digest, it): (&_, _)| Claim::new(Kind::Header, ending, *digest, key, it);
+            signatures.len() == digests.len()
+                && digests.iter().zip(signatures).map(claim).all(|claim| claim.holds())
+        });
+        merge(&mut self.signatures, &[]);
+    }
+
+    /// The heights, each with the first `f + 1` signatures.
+    pub(crate) fn certified(&self, ending: &Chain) -> impl Iterator<Item = Arc<HeightRecord>> {
+        let needed = ending.committee().one_honest();
+        self.heights.all().iter().enumerate().map(move |(at, record)| {
+            let each =
+                self.signatures.iter().filter_map(|(seat, all)| Some((*seat, *all.get(at)?)));
+            let signatures = each.take(needed).collect();
+            let certificate = Certificate { descendants: Vec::new(), signatures };
+            let certified = Arc::new(CertifiedHeader { header: *record.header(), certificate });
+            Arc::new(HeightRecord { certified, ..HeightRecord::clone(record) })
+        })
+    }
+}

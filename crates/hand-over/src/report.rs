@@ -1,0 +1,45 @@
+//! What a stopped validator tells the drafter.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidewater_types::state::CouncilProof;
+use tidewater_types::{CertifiedHeader, Digest, Height, ValidatorId};
+use tidewater_validator::Remains;
+
+use crate::{Heights, Snapshot};
+
+/// What one stopped validator says of its folder. It is not signed, and nobody trusts it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Report {
+    /// Whose folder.
+    pub validator: ValidatorId,
+    /// The digest of the hand-over that began its epoch, or the chain id.
+    pub previous: Digest,
+    /// Its new token.
+    pub token: Digest,
+    /// Whether it shows that nothing was paid above its last height.
+    pub drained: bool,
+    /// Why not, if not.
+    pub problem: Option<String>,
+    /// The lowest height at which it can rebuild the state.
+    pub replays_from: Height,
+    /// The heights up to the highest at which it can, or up to the one that was asked for.
+    pub heights: Heights,
+    /// Its vertices and parcels above those, from which later heights can be made again.
+    #[serde(default, with = "crate::in_hex::OfRemains")]
+    pub remains: Remains,
+    /// If it is drained, the heights that it has made of those. They have no certificates.
+    #[serde(default)]
+    pub unlogged: Heights,
+    /// If it is not, its state at the last of `heights`, so that the drafter can make them.
+    #[serde(default)]
+    pub state: Option<Snapshot>,
+    /// The highest certificate in its log, and the highest that it has been shown.
+    #[serde(default)]
+    pub certificates: Vec<Arc<CertifiedHeader>>,
+    /// What the council had decided at the highest height that it can replay.
+    #[serde(default)]
+    pub council: Option<(Arc<CertifiedHeader>, CouncilProof)>,
+}

@@ -1,0 +1,158 @@
+//! Every reason for which a validator refuses a plan. They all come before the seal.
+
+use tidewater_store::{Replayed, Stopped};
+use tidewater_types::{Height, Plan};
+use tidewater_validator::{Execution, Remains, Unlogged};
+
+use super::{Seat, last_in_common, logged_and_left_out, shown_and_left_out};
+use crate::rebuilt::has_ended;
+use crate::{Proposal, Refusal};
+
+/// The highest heights with payments that a plan leaves out, as one folder sees them.
+#[derive(Clone, Copy, Default)]
+struct Loss {
+    /// The folder holds those payments.
+    held: Option<Height>,
+    /// It only knows of them.
+    known: Option<Height>,
+}
+
+impl Seat<'_> {
+    /// Gives the folder, and the highest height with payments that the plan gives up.
+    pub(super) fn judge(
+        &self,
+        proposal: &Proposal,
+        discard_to: Option<Height>,
+    ) -> Result<(Stopped, Option<Height>), Refusal> {
+        let (plan, validator, chain) = (proposal.plan(), self.options.validator, self.chain());
+        let ending = proposal.check(&chain)?;
+        plan.check(&chain)?;
+        let folder = self.open_for_a_plan()?;
+        if let Some(other) = folder.bound_to().filter(|sealed| *sealed != plan.digest()) {
+            return Err(Refusal::Sealed(other));
+        }
+        let heights = proposal.heights.followed_by(proposal.rebuilt.as_ref());
+        let keeps = last_in_common(&folder, &ending, &plan.base, &heights);
+        let at = self.reach_base(&folder, keeps, proposal)?;
+        let is_at_base = at.record.as_ref().is_some_and(|it| *it.header() == plan.base);
+        let council = at.execution.council().filter(|_| is_at_base);
+        proposal.check_orders(&chain, council.map(|it| &**it))?;
+
+        let logged = logged_and_left_out(&folder, &plan.base, keeps);
+        let shown = shown_and_left_out(&folder, &plan.base)?;
+        let above = folder.highest().map(|it| it.height()).filter(|height| *height > keeps);
+        let problem = self.undrained(&folder, &at)?;
+        if !plan.gives_up {
+            if let Some(height) = shown.max(above) {
+                return Err(Refusal::WouldGiveUp { validator, height });
+            } else if let Some(problem) = problem {
+                return Err(Refusal::NotDrained { validator, problem });
+            }
+        }
+        // Nothing but its own execution shows a signer that a rebuilt base is true.
+        if !is_at_base && (!plan.gives_up || proposal.rebuilt.is_some()) {
+            let height = at.record.map(|record| record.height()).unwrap_or_default();
+            return Err(Refusal::Behind { validator, height });
+        }
+        self.check_token(&folder, plan, above)?;
+
+        let unlogged = match problem {
+            Some(_) => self.unlogged_and_left_out(&folder, &at, proposal)?,
+            None => Loss::default(),
+        };
+        // Clients have been told that all below the last hand-over's base is anchored.
+        let anchored = ending.base().filter(|it| it.next_position() > plan.base.next_position());
+        let held = logged.max(unlogged.held);
+        let known = shown.max(unlogged.known).max(anchored.map(|base| base.height));
+        // What no reporter holds is gone, whatever the plan. But an absent validator may hold it.
+        let avoidable = held.max(known.filter(|_| !proposal.absent(&ending).is_empty()));
+        match avoidable {
+            Some(height) if Some(height) > discard_to && folder.bound_to().is_none() => {
+                Err(Refusal::NeedsConsent { validator, height })
+            }
+            _ => Ok((folder, held.max(known))),
+        }
+    }
+
+    /// Why the folder cannot vouch that nothing was paid above the height of `at`, if it cannot.
+    pub(super) fn undrained(
+        &self,
+        folder: &Stopped,
+        at: &Replayed<Execution>,
+    ) -> Result<Option<String>, Refusal> {
+        let chain = self.chain();
+        if folder.epoch().is_some_and(|epoch| epoch < chain.epoch()) {
+            return Ok(Some("it never reached the base of the last hand-over".into()));
+        }
+        // It may have signed that decree's online hand-over, of which this one would be a rival.
+        if has_ended(&at.execution, &chain) {
+            return Ok(Some("a decree has ended the epoch, and the next may have begun".into()));
+        }
+        if let Some(why) = folder.undrained(at)? {
+            return Ok(Some(why.to_string()));
+        }
+        // A quorum may have no honest holder of a parcel. But it has an honest author of a
+        // certificate for the last anchor, and that one's graph names every ordered parcel.
+        let closing = Remains::close(&chain, at.record.as_deref(), &[&self.remains(folder, at)?]);
+        let lacking = closing.heights.into_iter().find(|it| it.batches.is_none());
+        Ok(lacking.map(|it| format!("it lacks a parcel that height {} may have paid", it.height)))
+    }
+
+    /// The ledger at the base, or as near to it as this folder can come.
+    fn reach_base(
+        &self,
+        folder: &Stopped,
+        keeps: Height,
+        proposal: &Proposal,
+    ) -> Result<Replayed<Execution>, Refusal> {
+        let last = proposal.heights.all().last().expect("the proposal has been checked");
+        let keeps = keeps.min(last.height());
+        let (mut at, _) = self.replay(folder, keeps, &proposal.heights, proposal.state())?;
+        if let Some(rebuilt) = &proposal.rebuilt
+            && at.record.as_ref().is_some_and(|it| it.header() == last.header())
+        {
+            rebuilt.redo(&self.chain(), last, &mut at.execution, proposal.plan().gives_up)?;
+            at.record = rebuilt.heights.all().last().cloned();
+        }
+        Ok(at)
+    }
+
+    /// Refuses a plan that was drafted from a report which no longer describes the folder.
+    /// `above` is the folder's highest height, if the plan leaves that out.
+    fn check_token(
+        &self,
+        folder: &Stopped,
+        plan: &Plan,
+        above: Option<Height>,
+    ) -> Result<(), Refusal> {
+        let validator = self.options.validator;
+        let reported = plan.tokens.iter().find(|(of, _)| *of == validator).map(|(_, it)| *it);
+        if reported.is_some() && reported == folder.token()? {
+            return Ok(());
+        } else if folder.has_forgotten() {
+            return Err(Refusal::StaleToken);
+        }
+        reported.and(above).map_or(Ok(()), |height| Err(Refusal::Outrun { validator, height }))
+    }
+
+    /// The payments that this folder's graph and the plan's together order, and the plan lacks.
+    fn unlogged_and_left_out(
+        &self,
+        folder: &Stopped,
+        at: &Replayed<Execution>,
+        proposal: &Proposal,
+    ) -> Result<Loss, Refusal> {
+        let (chain, last) = (self.chain(), proposal.heights.all().last().map(|it| &**it));
+        let (core, parcels) = folder.uncollected(at)?;
+        let own = Remains::new(&chain, last, &core, &parcels);
+        let all = Vec::from_iter(proposal.rebuilt.iter().map(|it| &it.remains).chain([&own]));
+        let ordered = Remains::close(&chain, last, &all).heights;
+
+        let rebuilt = proposal.rebuilt.iter().flat_map(|it| it.heights.all());
+        let kept = ordered.iter().zip(rebuilt).take_while(|(it, of)| it.is_ordered_in(of.header()));
+        let left_out = &ordered[kept.count()..];
+        let whole = left_out.iter().take_while(|it| it.batches.is_some()).count();
+        let highest = |of: &[Unlogged]| of.iter().rfind(|it| it.may_pay()).map(|it| it.height);
+        Ok(Loss { held: highest(&left_out[..whole]), known: highest(left_out) })
+    }
+}

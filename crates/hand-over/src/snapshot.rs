@@ -1,0 +1,52 @@
+//! The ledger's state at one height, for a drafter or a signer that has no folder to execute on.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_ledger::{Restore, State};
+use tidewater_types::{Chain, Digest, Header};
+use tidewater_validator::Execution;
+
+use crate::Heights;
+
+/// A checkpoint's manifest and pieces. Whoever uses it checks it against a certified header.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Snapshot {
+    /// The digest of the header that it stands at.
+    header: Digest,
+    /// The manifest, and then each piece in order.
+    #[serde(with = "crate::in_hex")]
+    parts: Vec<Bytes>,
+}
+
+impl Snapshot {
+    pub(crate) fn of(mut state: State, header: &Header) -> Self {
+        let manifest = state.begin_checkpoint(header);
+        let mut pieces = Vec::from_iter(std::iter::from_fn(|| state.next_piece()));
+        pieces.sort_by_key(|(index, _)| *index);
+        let parts = [manifest].into_iter().chain(pieces.into_iter().map(|(_, bytes)| bytes));
+        Self { header: header.digest(), parts: parts.collect() }
+    }
+
+    /// Its place among `heights`, if it has one.
+    pub(crate) fn place_in(&self, heights: &Heights) -> Option<usize> {
+        heights.all().iter().position(|it| it.header().digest() == self.header)
+    }
+
+    /// The ledger at the last of `heights`, unless this is false or is not of one of them.
+    pub(crate) fn advance(&self, chain: &Chain, heights: &Heights) -> Option<Execution> {
+        let (own, later) = heights.all()[self.place_in(heights)?..].split_first()?;
+        let (manifest, pieces) = self.parts.split_first()?;
+        let mut restore = Restore::of_checkpoint(chain, own.header(), manifest).ok()?;
+        for index in 0..restore.piece_count() {
+            restore.add(index, pieces.get(index as usize)?).ok()?;
+        }
+        let state = restore.finish().ok()?;
+        let mut execution = Execution::new(chain.latest().into(), 1, state, Some(*own.header()));
+        for record in later {
+            record.verify_unanchored(chain).ok()?;
+            execution.replay(record).ok()?;
+        }
+        execution.settle().ok().map(|()| execution)
+    }
+}

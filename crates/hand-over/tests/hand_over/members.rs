@@ -1,0 +1,151 @@
+//! A plan changes the members only as its orders say, and only as a decree could.
+
+use std::time::Duration;
+
+use tidewater_hand_over::{Draft, Orders, Proposal, Refusal};
+use tidewater_types::*;
+
+use crate::network::{Network, code, key};
+
+const ALL: [u16; 4] = [0, 1, 2, 3];
+const CHAIR: u16 = 100;
+/// The first key of venue 0.
+const STOLEN: u16 = 255;
+
+fn contribution(number: u16, free_from: Option<u64>) -> Contribution {
+    let unsigned = Contribution::unsigned(key(number).public(), KeyUse::Test, Role::Venue);
+    Contribution { free_from, ..unsigned }.signed_by(&key(number))
+}
+
+fn orders(orders: &[Order], keys: &[u16]) -> Orders {
+    let contributions = keys.iter().map(|number| contribution(*number, None)).collect();
+    Orders { orders: orders.into(), contributions }
+}
+
+fn draft(network: &mut Network, at: Option<Height>, orders: Orders) -> Result<Proposal, Refusal> {
+    let mut draft = Draft::new(&network.chain, at, at.is_some());
+    ALL.into_iter().try_for_each(|id| draft.add(network.report(id)?))?;
+    draft.finish_with(orders)
+}
+
+fn carry_out(network: &mut Network, mut proposal: Proposal) {
+    proposal.approve(&network.chain, &key(CHAIR)).unwrap();
+    network.enact_discarding(&mut proposal, &ALL);
+    let plan = proposal.plan();
+    assert_eq!(Plan::decode(&plan.encode()).as_ref(), Ok(plan));
+    ALL.into_iter().for_each(|id| network.join(id, &proposal));
+    assert!(network.goes_on());
+}
+
+fn drain(network: &mut Network) {
+    network.run_ms(1000);
+    network.stop_all();
+}
+
+/// A running chain with a council, and venues 0 and 1.
+fn two_venues() -> Network {
+    let council = Council { threshold: 1, notice_s: 0, members: vec![key(CHAIR).public()] };
+    let mut network = Network::with_council(Some(council), 4, Preview::NONE, 0);
+    network.pay(0, 0);
+    drain(&mut network);
+    let admitting = draft(&mut network, None, orders(&[Order::Admit(VenueId(1))], &[101])).unwrap();
+    carry_out(&mut network, admitting);
+    network
+}
+
+/// The council suspends venue 1.
+fn suspend(network: &mut Network) {
+    let chain = network.chain.latest();
+    let mut decree = Decree {
+        chain: chain.id(),
+        serial: 1,
+        hand_over: chain.epoch_id(),
+        deadline: Time::MAX,
+        orders: vec![Order::Suspend(VenueId(1))],
+        contributions: Vec::new(),
+        signatures: Vec::new(),
+    };
+    decree.sign(0, &key(CHAIR));
+    let (venue, first_nonce) = (VenueId(0), Nonce(1));
+    let terms = BatchTerms { chain: chain.id(), venue, first_nonce, deadline: None, after: None };
+    let batch = Batch::sign(&chain, &key(STOLEN), terms, &[Transaction::Decree(decree.into())]);
+    network.validator(0).submit(Verified::vouch(batch.unwrap()), Duration::ZERO).unwrap();
+    network.run_ms(1000);
+}
+
+#[test]
+fn a_drafter_frees_no_id_that_the_venue_has_not_signed_for() {
+    let mut network = two_venues();
+    drain(&mut network);
+    let rekey = Order::Rekey(VenueId(0));
+    let twice = Orders {
+        orders: vec![rekey.clone(); 2],
+        contributions: vec![contribution(103, Some(0)), contribution(102, None)],
+    };
+    assert_eq!(code(draft(&mut network, None, twice)), "bad_orders");
+
+    let signed = Orders { orders: vec![rekey], contributions: vec![contribution(102, Some(100))] };
+    let honest = draft(&mut network, None, signed).unwrap();
+    let edits: [fn(&mut Proposal); 3] = [
+        |it| it.hand_over.plan.charter.series[0].from = 0,
+        |it| it.hand_over.plan.charter.series.extend_from_within(..),
+        |it| {
+            it.hand_over.plan.charter.series[0].from = 0;
+            it.orders.contributions[0].free_from = Some(0);
+        },
+    ];
+    for edit in edits {
+        let mut edited = honest.clone();
+        edit(&mut edited);
+        assert_ne!(code(edited.approve(&network.chain, &key(CHAIR))), "ok");
+        assert_ne!(code(network.seat(0).sign(&mut edited)), "ok");
+    }
+    carry_out(&mut network, honest);
+}
+
+#[test]
+fn a_replaced_key_comes_back_neither_at_once_nor_later() {
+    let mut network = two_venues();
+    drain(&mut network);
+    let (rekey, admit) = (Order::Rekey(VenueId(0)), Order::Admit(VenueId(2)));
+    let both = orders(&[rekey.clone(), admit.clone()], &[102, STOLEN]);
+    assert_eq!(code(draft(&mut network, None, both)), "bad_orders");
+
+    let rekeying = draft(&mut network, None, orders(&[rekey], &[102])).unwrap();
+    carry_out(&mut network, rekeying);
+    drain(&mut network);
+    assert_eq!(code(draft(&mut network, None, orders(&[admit], &[STOLEN]))), "bad_orders");
+}
+
+#[test]
+fn the_last_venue_with_a_working_key_is_not_removed() {
+    let mut network = two_venues();
+    suspend(&mut network);
+    drain(&mut network);
+    let removal = orders(&[Order::Remove(VenueId(0))], &[]);
+    assert_eq!(code(draft(&mut network, None, removal.clone())), "bad_orders");
+
+    let mut forced = Proposal { orders: removal, ..network.draft(&ALL, false).unwrap() };
+    forced.hand_over.plan.charter.removed = [VenueId(0)].into_iter().collect();
+    assert_eq!(code(network.seat(0).sign(&mut forced)), "bad_orders");
+}
+
+#[test]
+fn a_suspension_holds_from_the_first_height_if_its_decree_is_given_up_or_a_plan_orders_it() {
+    for is_decreed in [true, false] {
+        let mut network = two_venues();
+        let below = network.highest();
+        let mut given = orders(&[Order::Rekey(VenueId(1))], &[102]);
+        match is_decreed {
+            true => suspend(&mut network),
+            false => given.orders.push(Order::Suspend(VenueId(1))),
+        }
+        drain(&mut network);
+        let proposal = draft(&mut network, Some(below), given).unwrap();
+        carry_out(&mut network, proposal);
+        drain(&mut network);
+        let (_, proof) = network.report(0).unwrap().council.unwrap();
+        assert!(proof.state.suspended.contains(VenueId(1)), "{is_decreed}");
+        assert!(proof.state.has_working_key(VenueId(1)), "the new key can undo mandates");
+    }
+}

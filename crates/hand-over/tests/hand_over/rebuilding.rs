@@ -1,0 +1,182 @@
+//! A hand-over keeps every receipt that the remaining disks' graphs lead to, though no log has it.
+
+use std::sync::Arc;
+
+use rand::RngExt;
+use rand::seq::SliceRandom;
+use tidewater_hand_over::{Draft, Heights, Proposal, Report};
+use tidewater_types::{CertifiedHeader, Height, HeightRecord, Preview};
+
+use crate::network::{Network, code};
+
+const ALL: [u16; 4] = [0, 1, 2, 3];
+
+/// Pays for a while, and then cuts all power: just after a receipt, if `is_aimed`.
+fn cut_under_load(network: &mut Network, first_nonce: u64, is_aimed: bool) {
+    let size = network.disks.len() as u64;
+    for nonce in first_nonce..first_nonce + network.rng.random_range(60..160) {
+        network.submit((nonce % size) as u16, nonce);
+        network.run_ms(10);
+    }
+    let before = network.highest();
+    assert!(!is_aimed || network.runs_until(60_000, |it| it.highest() > before));
+    network.stop_all();
+}
+
+/// Four that were cut just after a receipt which no log holds. Also gives that receipt.
+fn with_an_unlogged_receipt(heights: u64) -> (Network, Arc<HeightRecord>) {
+    let mut network = Network::of(4, Preview::NONE, 0);
+    network.pay(0, 0);
+    assert!(network.runs_until(60_000, |it| it.highest() > Height(heights)));
+    for nonce in 1.. {
+        let receipt = network.pay(0, nonce);
+        network.stop_all();
+        let logged = ALL.map(|id| network.report(id).unwrap().heights.last().unwrap().height);
+        if logged.iter().all(|height| *height < receipt.height()) {
+            return (network, receipt);
+        }
+        ALL.into_iter().for_each(|id| network.start(id));
+    }
+    unreachable!()
+}
+
+/// What a liar reports: that it is drained, and has nothing above its log.
+fn hiding(report: Report) -> Report {
+    let (remains, unlogged, state, certificates) = Default::default();
+    Report { drained: true, problem: None, remains, unlogged, state, certificates, ..report }
+}
+
+fn assert_keeps_every_receipt(network: &Network, proposal: &Proposal, holder: u16, run: &str) {
+    for receipt in network.certified.iter().filter(|it| !it.results.is_empty()) {
+        let is_kept = network.seat(holder).joins(receipt.header(), &proposal.plan().base);
+        assert_eq!(is_kept, Some(true), "{run}: height {} is given up", receipt.height());
+    }
+}
+
+/// Each run draws two-faced liars, slow links, a power cut and lost disks. The liars and the lost
+/// are `f + 1` at most, so an honest disk is left with each certificate, and one with each parcel.
+/// The liars hide what they hold, and do not sign.
+#[test]
+fn no_receipt_is_given_up_among_liars_power_cuts_and_lost_disks() {
+    let times = std::env::var("TIMES").map_or(1, |times| times.parse().unwrap());
+    let (mut runs, mut unlogged, mut with_convicts) = (0, 0, 0);
+    for (size, seeds) in [(4, 32), (6, 6), (7, 6), (10, 2)] {
+        for seed in 0..seeds * times {
+            let (mut network, run) =
+                (Network::of(size, Preview::NONE, seed), format!("{size}, {seed}"));
+            let (mut ids, most) = (Vec::from_iter(0..size), network.chain.committee().max_faulty());
+            ids.shuffle(&mut network.rng);
+            let (liars, honest) = ids.split_at(network.rng.random_range(0..=most));
+            let lost = if seed % 4 == 3 { 0 } else { most + 1 - liars.len() };
+            liars.iter().for_each(|id| network.start_a_second_face(*id));
+            network.stall_percent = [0, 50, 80][network.rng.random_range(0..3)];
+            network.pay(honest[0], 0);
+            network.run_ms(1000);
+            cut_under_load(&mut network, 1, seed % 3 > 0);
+            honest[..lost].iter().for_each(|id| network.wipe(*id));
+
+            let mut draft = Draft::new(&network.chain, None, true);
+            for id in &ids {
+                let report = network.report(*id).unwrap();
+                draft.add(if liars.contains(id) { hiding(report) } else { report }).unwrap();
+            }
+            let mut proposal = draft.finish().unwrap();
+            network.enact(&mut proposal, honest);
+            honest.iter().for_each(|id| _ = network.apply(*id, &proposal).unwrap());
+            assert_keeps_every_receipt(&network, &proposal, honest[lost], &run);
+            honest.iter().for_each(|id| network.start(*id));
+            network.stall_percent = 0;
+            assert!(network.goes_on(), "{run}");
+
+            let logged = proposal.heights.last().unwrap().next_position();
+            unlogged += u64::from(proposal.plan().base.next_position() > logged);
+            with_convicts += u64::from(network.has_convicted);
+            runs += 1;
+        }
+    }
+    assert!(unlogged > runs / 4 && with_convicts > runs / 4, "{unlogged}, {with_convicts}, {runs}");
+}
+
+/// The plan's heights do not reach back to the genesis, so the empty folders need its state.
+#[test]
+fn one_disk_is_enough_and_every_folder_then_serves_the_receipt() {
+    let (mut network, receipt) = with_an_unlogged_receipt(300);
+    (1..4).for_each(|id| network.wipe(id));
+    let mut proposal = network.draft(&ALL, true).unwrap();
+    network.enact(&mut proposal, &[1, 2, 3]);
+    network.wipe(0);
+    (1..4).for_each(|id| network.join(id, &proposal));
+    assert!(network.goes_on());
+    for id in 1..4 {
+        let kept = network.logged(id, receipt.height()).unwrap();
+        assert_eq!((kept.header(), &kept.results), (receipt.header(), &receipt.results));
+        assert_eq!(kept.verify_unanchored(&network.chain), Ok(()));
+    }
+}
+
+#[test]
+fn receipts_are_kept_through_one_loss_after_another() {
+    let mut network = Network::of(4, Preview::NONE, 0);
+    network.run_ms(1000);
+    for round in 0..6 {
+        cut_under_load(&mut network, 1000 * round, true);
+        [1 + round as u16 % 3, 1 + (round as u16 + 1) % 3]
+            .into_iter()
+            .for_each(|id| network.wipe(id));
+        let proposal = network.hand_over(&ALL, true);
+        assert_keeps_every_receipt(&network, &proposal, 0, &round.to_string());
+    }
+}
+
+#[test]
+fn a_drafter_who_leaves_out_an_unlogged_receipt_needs_its_holders_consent() {
+    let (mut network, receipt) = with_an_unlogged_receipt(10);
+    let mut draft = Draft::new(&network.chain, None, true);
+    ALL.into_iter().for_each(|id| draft.add(hiding(network.report(id).unwrap())).unwrap());
+    let mut proposal = draft.finish().unwrap();
+    assert_eq!(code(network.seat(0).sign(&mut proposal)), "would_give_up");
+    let given_up = network.seat(0).sign_discarding(&mut proposal, Some(receipt.height()));
+    assert_eq!(given_up.unwrap(), Some(receipt.height()));
+}
+
+#[test]
+fn not_even_an_empty_folder_signs_a_rebuilt_height_that_it_has_not_made_itself() {
+    let (mut network, _) = with_an_unlogged_receipt(300);
+    network.wipe(3);
+    let honest = network.draft(&ALL, true).unwrap();
+
+    let mut forged = honest.clone();
+    let rebuilt = forged.rebuilt.as_mut().unwrap();
+    let mut records = Vec::from_iter(rebuilt.heights.all().iter().cloned());
+    let last = Arc::make_mut(records.last_mut().unwrap());
+    let CertifiedHeader { header, .. } = Arc::make_mut(&mut last.certified);
+    header.state.0[0] ^= 1;
+    forged.hand_over.plan.base = *header;
+    rebuilt.heights = Heights::from_iter(records);
+    assert_eq!([0, 3].map(|id| code(network.seat(id).sign(&mut forged))), ["bad_plan"; 2]);
+
+    forged.rebuilt.as_mut().unwrap().state = None;
+    assert_eq!(code(network.seat(3).sign(&mut forged)), "too_far_behind");
+    assert_eq!(code(network.seat(3).sign(&mut honest.clone())), "ok");
+}
+
+#[test]
+fn a_plain_hand_over_takes_back_no_height_that_was_certified() {
+    let mut rebuilt = 0;
+    for seed in 0..16 {
+        let mut network = Network::of(4, Preview::NONE, seed);
+        network.stall_percent = 50 * (seed as u32 % 2);
+        network.pay(0, 0);
+        network.run_ms(1000 + 10 * seed);
+        network.stop_all();
+        let (highest, proposal) = (network.highest(), network.hand_over(&ALL, false));
+        assert!(proposal.plan().base.height >= highest, "seed {seed}");
+        assert!(network.goes_on());
+        for seen in network.certified.iter().filter(|it| it.height() <= highest) {
+            let kept = network.logged(3, seen.height()).unwrap();
+            assert_eq!((kept.header(), kept.verify(&network.chain)), (seen.header(), Ok(())));
+        }
+        rebuilt += u32::from(proposal.rebuilt.is_some());
+    }
+    assert!(rebuilt > 0);
+}
