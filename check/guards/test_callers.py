@@ -58,4 +58,4 @@ def test_reads_that_wait_for_one_height_stay_within_their_pool(empty: Harbour) -
     before = peak_mb(empty.nodes[0].pid)
     with ThreadPoolExecutor(readers) as pool:
         assert any(list(pool.map(read, links)))
-    assert peak_mb(empty.nodes[0].pid) - before < 200
+    assert peak_mb(empty.nodes[0].pid) - before < 120

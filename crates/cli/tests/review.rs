@@ -31,7 +31,7 @@ const WORDS: &str = r#"Venue 0 asks venue 1 to co-sign. You are venue 1.
 
 2. Transaction, all or nothing:
    YOU MAY PAY 2.50 USD from account 2, by your mandate on it: its keeper, venue 2, does not sign
-   YOU MAY PAY 0.01 USD from account 9: the draft does not prove whose that is
+   YOU MAY PAY 1 of its asset's smallest unit from account 9: the draft does not prove whose that is
    venue 0 gets 2.51 USD in account 0
 
 3. Transaction, all or nothing:

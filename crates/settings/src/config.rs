@@ -1,7 +1,7 @@
 //! One validator's own settings. The committed order depends on none of them.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
@@ -43,6 +43,9 @@ pub struct NodeConfig {
     /// Where to serve the status, the metrics and the page, in place of `api_listen`. Whoever
     /// reaches this address may also read everything.
     pub operator_listen: Option<SocketAddr>,
+    /// The TCP proxies in front of `api_listen`, which name each caller by the PROXY protocol.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub api_proxies: Vec<IpAddr>,
     /// An ordinary certificate chain for the API, in PEM. Venues need none.
     pub tls_certificate: Option<PathBuf>,
     /// Its private key, in PEM.
@@ -161,6 +164,7 @@ impl Default for NodeConfig {
             peer_listen: ([0, 0, 0, 0], 7400).into(),
             api_listen: ([127, 0, 0, 1], 7401).into(),
             operator_listen: None,
+            api_proxies: Vec::new(),
             tls_certificate: None,
             tls_key: None,
             strangers_may_read: None,

@@ -77,6 +77,30 @@ async fn a_validator_with_an_https_url_takes_plain_http_from_its_own_machine_onl
     assert!(ask(&mut call(&server, LOCAL).await, "").await.ends_with("at 127.0.0.1."));
 }
 
+/// Who a validator with these `proxies` takes a local caller for, whose first bytes are `header`.
+async fn taken_for(proxies: &[Ipv4Addr], header: &[u8]) -> Option<String> {
+    let api_proxies = proxies.iter().map(|&it| it.into()).collect();
+    let (config, chain) = (NodeConfig { api_proxies, ..Default::default() }, chain("ours"));
+    let server = Server::new(&config, &chain, ValidatorId(0), &key(9)).unwrap();
+    let listener = TcpListener::bind((LOCAL, 0)).await.unwrap();
+    let mut socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let name = async |caller: axum::Extension<Caller>| format!("{}.", caller.quota.party());
+    tokio::spawn(server.serve(listener, Interface::Public, Router::new().fallback(name)));
+    socket.write_all(header).await.unwrap();
+    let link = tidewater_client::tls::connect(&chain, ValidatorId(0), None, socket).await;
+    Some(ask(&mut link.ok()?, "").await.rsplit(' ').next()?.to_owned())
+}
+
+#[tokio::test]
+async fn each_caller_behind_a_proxy_has_its_own_limits_and_nobody_else_can_name_an_address() {
+    let text = b"PROXY TCP4 127.0.0.9 127.0.0.1 50000 443\r\n";
+    let binary = b"\r\n\r\n\0\r\nQUIT\n\x21\x11\0\x0c\x7f\0\0\x08\x7f\0\0\x01\xc3\x50\x01\xbb";
+    assert_eq!(taken_for(&[LOCAL], text).await.unwrap(), "127.0.0.9.");
+    assert_eq!(taken_for(&[LOCAL], binary).await.unwrap(), "127.0.0.8.");
+    assert_eq!(taken_for(&[LOCAL], b"").await.unwrap(), "127.0.0.1.");
+    assert_eq!(taken_for(&[REMOTE], text).await, None);
+}
+
 /// The tests of the quiet thread cap what a step counts for. A busy machine only adds to that, so the cheapest try shows it.
 #[tokio::test]
 async fn two_ordinary_requests_do_not_make_a_venue_busy() {

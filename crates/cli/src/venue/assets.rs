@@ -38,7 +38,8 @@ impl Assets {
         self.chain.genesis().assets.iter().chain(&self.listed).nth(asset.index())
     }
 
-    /// The asset of every account, on a chain that can have only one.
+    /// The asset of every account in the epochs that are known, if there can be only one. That is
+    /// enough for a receipt, but a later hand-over may have founded a council that has listed more.
     pub fn only(&self) -> Option<&Asset> {
         let [only] = &self.chain.genesis().assets[..] else { return None };
         (!self.chain.has_council()).then_some(only)
@@ -47,7 +48,9 @@ impl Assets {
     pub fn of(&self, account: AccountId) -> Option<&Asset> {
         let range = self.chain.genesis().range_of(account);
         let known = range.map(|range| range.asset).or_else(|| self.proved.get(&account).copied());
-        known.map_or(self.only(), |asset| self.get(asset))
+        let genesis = self.chain.genesis();
+        let is_sole = genesis.assets.len() == 1 && u64::from(account.0) < genesis.account_count();
+        self.get(known.or(is_sole.then_some(AssetId(0)))?)
     }
 
     /// Takes in an account's asset, which has been verified.

@@ -10,6 +10,7 @@ use std::{fmt, fs, io, iter};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 use tidewater_client::{Cycle, Error};
+use tidewater_types::protocol::CYCLE_NONCES;
 use tidewater_types::{Instruction, Reference, Restriction, Transaction, amount};
 
 use super::desk::Signer;
@@ -41,6 +42,8 @@ const KINDS: [(&str, &[(&str, Holds)]); 10] = [
     ("issue", &[("account", Holds::Account), ("amount", Holds::Amount)]),
     ("redeem", &[("account", Holds::Account), ("amount", Holds::Amount)]),
 ];
+/// Far more than the largest `net` takes. To explain or translate a line takes 30 times its size.
+const MAX_LINE_BYTES: usize = 8 << 20;
 const EXAMPLE: &str = r#"{"settle": [[12, -500], [0, 500]], "ref": "T-1"}"#;
 
 /// The transactions of a file, of which there is one at least.
@@ -75,8 +78,16 @@ impl CycleFile {
     pub fn parse(bytes: &[u8], name: &str) -> Result<Self, Failure> {
         let (text, ..) = encoding_rs::UTF_8.decode(bytes);
         let (mut transactions, mut lines) = (Vec::new(), Vec::new());
-        for (number, line) in lines_of(&text) {
+        for line in lines_of(&text, name) {
+            let (number, line) = line?;
             if !line.is_empty() {
+                if lines.len() as u64 == CYCLE_NONCES {
+                    let message = format!(
+                        "{name} has more than the {CYCLE_NONCES} transactions that a cycle can \
+                         have; split it among several ids. Nothing was sent"
+                    );
+                    return Err(Failure::new("bad_cycle", message));
+                }
                 transactions.push(parse(line).map_err(|why| bad_line(number, name, why))?);
                 lines.push(number);
             }
@@ -120,16 +131,29 @@ impl CycleFile {
 }
 
 /// Each line with its number, counted from 1 as `sed` counts. Only a file with no LF counts its CRs.
-pub(super) fn lines_of(text: &str) -> impl Iterator<Item = (usize, &str)> {
+pub(super) fn lines_of<'a>(
+    text: &'a str,
+    name: &str,
+) -> impl Iterator<Item = Result<(usize, &'a str), Failure>> {
     let lines = text.split_terminator(if text.trim_end().contains('\n') { '\n' } else { '\r' });
     // Files that have been joined keep a byte order mark each.
-    (1..).zip(lines.map(|line| line.trim_start_matches('\u{feff}').trim_end()))
+    let lines = lines.map(|line| line.trim_start_matches('\u{feff}').trim_end());
+    (1..).zip(lines).map(move |(number, line)| {
+        if line.len() <= MAX_LINE_BYTES {
+            return Ok((number, line));
+        }
+        let why = format!(
+            "it is over {} MiB; write one transaction a line, and not a JSON array",
+            MAX_LINE_BYTES >> 20
+        );
+        Err(bad_line(number, name, why))
+    })
 }
 
 pub(super) fn bad_line(number: usize, name: &str, why: impl fmt::Display) -> Failure {
     Failure::new(
         "malformed_transaction",
-        format!("line {number} of {name}: {why}; nothing was sent"),
+        format!("line {number} of {name}: {:.1024}; nothing was sent", why.to_string()),
     )
 }
 
@@ -304,6 +328,15 @@ from;to;amount                                  => it is not JSON; a cycle has n
             let said = parse(line.trim_end()).unwrap_err();
             assert!(said.starts_with(expected), "{line}: {said}");
         }
+    }
+
+    #[test]
+    fn what_is_too_large_is_refused_unread_and_in_few_words() {
+        let refusal = |text: String| CycleFile::parse(text.as_bytes(), "").err().unwrap().message;
+        let array = format!("[{}{EXAMPLE}]", format!("{EXAMPLE},").repeat(200_000));
+        assert!(refusal(array).contains("not a JSON array"));
+        assert!(refusal("{\"noop\":{}}\n".repeat(1 << 20) + "?").contains("several ids"));
+        assert!(refusal(format!("{{\"{}\": 1}}", "k".repeat(1 << 20))).len() < 2000);
     }
 
     #[test]

@@ -170,7 +170,8 @@ impl Directory {
         mut convert: impl FnMut(AccountId, &mut Value) -> Result<(), String>,
     ) -> Result<Vec<u8>, Failure> {
         let mut out = Vec::with_capacity(text.len());
-        for (number, line) in lines_of(text) {
+        for line in lines_of(text, name) {
+            let (number, line) = line?;
             let mut json = serde_json::from_str(line).unwrap_or_default();
             let has_repeated_key = count_colons(&json) < line.matches(':').count();
             match self.replace_names(&mut json, &mut convert) {
