@@ -25,6 +25,8 @@ pub struct Draft {
     wanted: Option<Height>,
     gives_up: bool,
     reported: BTreeMap<ValidatorId, Reported>,
+    /// With a wanted height, the first reported header at or below it, which names a fork's side.
+    chosen: Option<Header>,
     /// They end with the best logged height so far.
     heights: Heights,
     /// A true state at one of those.
@@ -43,6 +45,7 @@ struct Reported {
     last: Option<Header>,
     /// Whether its folder goes on from its own header of the wanted height.
     passes_wanted: bool,
+    landmarks: Vec<(Height, Digest)>,
     remains: Remains,
     unlogged: Heights,
 }
@@ -58,6 +61,7 @@ impl Draft {
             wanted: height,
             gives_up,
             reported: BTreeMap::new(),
+            chosen: None,
             heights: Heights::default(),
             state: None,
             shared: BTreeSet::new(),
@@ -68,7 +72,7 @@ impl Draft {
 
     /// Takes one validator's report.
     pub fn add(&mut self, report: Report) -> Result<(), Refusal> {
-        let Report { validator, token, heights, mut remains, unlogged, .. } = report;
+        let Report { validator, token, heights, landmarks, mut remains, unlogged, .. } = report;
         let bad = |problem: &str| Refusal::BadReport { validator, problem: problem.into() };
         if report.previous != self.chain.epoch_id() || self.chain.seat_of(validator).is_none() {
             return Err(bad("is of another chain or epoch; check the genesis and the epochs file"));
@@ -87,9 +91,18 @@ impl Draft {
             return Err(Refusal::WouldGiveUp { validator, height: highest });
         }
         let last = at_wanted.or(heights.last().copied());
+        // Otherwise a report of the other side of a fork could give the base.
+        if passes_wanted && at_wanted.is_none() && self.chosen.is_none() {
+            return Err(bad(
+                "comes first, and does not reach back to the chosen height; make it again with \
+                 the same `--height`, or list first another report of its side",
+            ));
+        }
+        self.chosen = self.chosen.or(last.filter(|_| self.wanted.is_some()));
+        let is_on_side = self.chosen.is_none_or(|chosen| !heights.contradict(&chosen));
         let offered = self.wanted.or(last.map(|last| last.height));
         let best = self.heights.last().map(|base| base.height);
-        if offered > best && offered >= Some(report.replays_from) {
+        if is_on_side && offered > best && offered >= Some(report.replays_from) {
             self.heights =
                 Heights::up_to(offered.and_then(|at| heights.get(at)), |at| heights.get(at));
             let verified =
@@ -114,7 +127,10 @@ impl Draft {
                 None => _ = self.shared.insert(bytes.clone()),
             }
         }
-        self.reported.insert(validator, Reported { token, last, passes_wanted, remains, unlogged });
+        self.reported.insert(
+            validator,
+            Reported { token, last, passes_wanted, landmarks, remains, unlogged },
+        );
         Ok(())
     }
 
@@ -159,16 +175,27 @@ impl Draft {
         let council = below.iter().find(|(it, _)| it.next_position() == base.next_position());
         let (charter, suspends) = orders.carry_out(&self.chain, council.map(|it| &*it.1))?;
 
+        let on_side = self.reported.iter().filter(|(id, it)| self.reaches(**id, it.last).is_ok());
+        let landmarks = on_side.map(|(_, it)| &it.landmarks).filter(|it| !it.is_empty());
+        let landmarks = landmarks.min_by_key(|it| it[0].0).cloned().unwrap_or_default();
         // A plan is copied once for each signer, so it carries no trades that all of them have.
         let heights_held = self.reported.values().map(|it| it.last.map(|last| last.height));
         if let Some(held) = heights_held.min().flatten().filter(|_| !self.gives_up) {
             self.heights.drop_batches_up_to(held);
         }
-        let Self { chain, gives_up, reported, heights, .. } = self;
+        let Self { chain, gives_up, reported, heights, state, .. } = self;
+        let state = state.filter(|_| rebuilt.is_some() && !all_reach);
         let tokens = reported.into_iter().map(|(validator, it)| (validator, it.token)).collect();
         let plan = Plan { gives_up, tokens, charter, suspends, ..Plan::after(&chain, base) };
         plan.check(&chain)?;
-        Ok(Proposal { rebuilt, orders, leaves_out, ..Proposal::new(plan, heights) })
+        Ok(Proposal {
+            rebuilt,
+            state,
+            landmarks,
+            orders,
+            leaves_out,
+            ..Proposal::new(plan, heights)
+        })
     }
 
     /// Refuses a reporter whose folder, which ends at `last`, does not lead to the best height.
@@ -185,7 +212,7 @@ impl Draft {
     }
 
     /// The heights above the logged ones that anyone may have seen, as far as they can be made.
-    fn rebuild(&mut self, all_reach: bool) -> Option<Rebuilt> {
+    fn rebuild(&self, all_reach: bool) -> Option<Rebuilt> {
         let last = self.heights.all().last()?;
         // A folder that is higher, or of a fork's other side, has no say in what follows `last`.
         let is_on_side = |it: &&Reported| {
@@ -212,8 +239,7 @@ impl Draft {
             None => return None,
         };
         heights.last()?;
-        let state = self.state.take().filter(|_| !all_reach);
-        Some(Rebuilt { heights, remains: closing.evidence, state, copied_from, signatures: vec![] })
+        Some(Rebuilt { heights, remains: closing.evidence, copied_from, signatures: vec![] })
     }
 
     /// The most of `ordered` that some reporter has executed, and that reporter. Of those that got

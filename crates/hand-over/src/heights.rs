@@ -54,6 +54,18 @@ impl Heights {
         self.0.iter().chain(rebuilt.into_iter().flat_map(|it| &it.heights.0)).cloned().collect()
     }
 
+    /// The longest run of true heights that these and `other` give, up to the higher one's last.
+    /// Both are of one history. A record that they have alike is left for its user to verify.
+    pub(crate) fn joined_with(&self, other: &Self, chain: &Chain) -> Self {
+        let find = |height| match [self, other].map(|it| it.get(height)) {
+            [ours, theirs] if ours == theirs => ours,
+            both => both.into_iter().flatten().find(|it| it.verify_unanchored(chain).is_ok()),
+        };
+        let last = [self, other].into_iter().filter_map(Self::last).map(|it| it.height).max();
+        let downwards = std::iter::successors(last.and_then(find), |it| find(it.height() - 1));
+        Vec::from_iter(downwards).into_iter().rev().collect()
+    }
+
     /// Whether one of these is another header of the same height.
     pub(crate) fn contradict(&self, header: &Header) -> bool {
         self.get(header.height).is_some_and(|own| own.header() != header)

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tidewater_types::state::CouncilState;
 use tidewater_types::{
-    Chain, Claim, HandOver, Height, Kind, Plan, ProofError, PublicKey, SecretKey, Signature,
-    ValidatorId,
+    Chain, Claim, Digest, HandOver, Height, Kind, Plan, ProofError, PublicKey, SecretKey,
+    Signature, ValidatorId,
 };
 use tidewater_validator::Remains;
 
@@ -22,6 +22,12 @@ pub struct Proposal {
     /// The heights up to the base that no log holds, if there are any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rebuilt: Option<Rebuilt>,
+    /// A state at one of `heights` to execute those on, if some reporter's folder has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub state: Option<Snapshot>,
+    /// The digests of some earlier headers, by which a folder finds where its fork began.
+    #[serde(default)]
+    pub landmarks: Vec<(Height, Digest)>,
     /// The orders from which the plan's charter follows.
     #[serde(default)]
     pub orders: Orders,
@@ -37,6 +43,8 @@ impl Proposal {
             hand_over: HandOver { plan, validators: Vec::new(), councillors: Vec::new() },
             heights,
             rebuilt: None,
+            state: None,
+            landmarks: Vec::new(),
             orders: Orders::default(),
             leaves_out: None,
         }
@@ -75,10 +83,6 @@ impl Proposal {
             return Err(ProofError::BadHandOver("changes more or less than its orders say").into());
         }
         Ok(())
-    }
-
-    pub(crate) fn state(&self) -> Option<&Snapshot> {
-        self.rebuilt.as_ref()?.state.as_ref()
     }
 
     /// All its heights up to the base. The rebuilt ones are certified once enough have signed.
@@ -147,17 +151,28 @@ impl Proposal {
         Ok(self)
     }
 
-    /// Adds the signatures of a copy that has been [sifted](Self::sifted).
-    pub fn merge(&mut self, copy: Self) -> Result<(), Refusal> {
+    /// Adds the signatures of another copy, and whatever else a liar has left out of this one or
+    /// falsified. Both have been [sifted](Self::sifted).
+    pub fn merge(&mut self, mut copy: Self, chain: &Chain) -> Result<(), Refusal> {
         if copy.plan() != self.plan() {
             return Err(Refusal::OtherPlan(self.plan().digest(), copy.plan().digest()));
         }
         merge(&mut self.hand_over.validators, &copy.hand_over.validators);
         merge(&mut self.hand_over.councillors, &copy.hand_over.councillors);
-        if let Some((own, other)) = self.rebuilt.as_mut().zip(copy.rebuilt)
-            && own.heights.all().len() == other.heights.all().len()
-        {
-            merge(&mut own.signatures, &other.signatures);
+        self.landmarks.append(&mut copy.landmarks);
+        self.landmarks.sort();
+        self.landmarks.dedup();
+        self.heights = self.heights.joined_with(&copy.heights, chain);
+        let count = |it: &Self| it.rebuilt.as_ref().map(|it| it.heights.all().len());
+        if count(&copy) < count(self) {
+            std::mem::swap(&mut self.rebuilt, &mut copy.rebuilt);
+        }
+        if let Some((own, other)) = self.rebuilt.as_mut().zip(copy.rebuilt) {
+            own.merge(other);
+        }
+        let is_true = |state: &Snapshot| state.advance(chain, &self.heights).is_some();
+        if self.state != copy.state && !self.state.as_ref().is_some_and(is_true) {
+            self.state = copy.state;
         }
         Ok(())
     }

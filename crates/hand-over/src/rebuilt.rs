@@ -15,7 +15,7 @@ use tidewater_types::{
 use tidewater_validator::{Computed, Execution, Remains, Unlogged};
 
 use crate::proposal::merge;
-use crate::{Heights, Refusal, Snapshot};
+use crate::{Heights, Refusal};
 
 /// The heights from a proposal's last certified one up to its base.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,8 +26,6 @@ pub struct Rebuilt {
     /// The vertices and parcels that order them.
     #[serde(with = "crate::in_hex::OfRemains")]
     pub remains: Remains,
-    /// A state to execute them on, if some reporter's folder has none.
-    pub state: Option<Snapshot>,
     /// The validator from whose report they were copied, unless the drafter executed them.
     pub copied_from: Option<ValidatorId>,
     /// Each signer's signatures on their headers, in rising order of seat.
@@ -83,6 +81,13 @@ impl Rebuilt {
                 && digests.iter().zip(signatures).map(claim).all(|claim| claim.holds())
         });
         merge(&mut self.signatures, &[]);
+    }
+
+    /// Adds the signatures of another copy, which ends with the same base and is no shorter.
+    pub(crate) fn merge(&mut self, copy: Self) {
+        let surplus = copy.heights.all().len() - self.heights.all().len();
+        let last = |(seat, mut all): (_, Vec<_>)| (seat, all.split_off(surplus));
+        merge(&mut self.signatures, &Vec::from_iter(copy.signatures.into_iter().map(last)));
     }
 
     /// The heights, each with the first `f + 1` signatures.

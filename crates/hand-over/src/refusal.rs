@@ -66,6 +66,13 @@ pub enum Refusal {
     )]
     SideUnknown { validator: ValidatorId, height: Height },
     #[error(
+        "validator {validator} is an archive on the other side of a fork, and nothing shows where \
+         after height {start} that began. It may hold the only copy of the history before. Run \
+         `apply` while an archive of the kept side is running, or pass the last height that both \
+         sides share as `--shared-to`"
+    )]
+    ForkUnplaced { validator: ValidatorId, start: Height },
+    #[error(
         "this folder is sealed for the plan {0}, and a validator signs one plan only. Finish that \
          plan; or, if a quorum signs another, `apply` that one"
     )]
@@ -114,7 +121,7 @@ impl Refusal {
             | Self::Outrun { .. } => "would_give_up",
             Self::BadOrders(_) => "bad_orders",
             Self::Behind { .. } => "too_far_behind",
-            Self::SideUnknown { .. } => "side_unknown",
+            Self::SideUnknown { .. } | Self::ForkUnplaced { .. } => "side_unknown",
             Self::Sealed(_) => "already_signed",
             Self::StaleToken => "stale_token",
             Self::BadReport { .. } => "bad_report",

@@ -27,6 +27,9 @@ pub struct Report {
     pub replays_from: Height,
     /// The heights up to the highest at which it can, or up to the one that was asked for.
     pub heights: Heights,
+    /// The digests of some earlier headers, from just below the lowest that it holds.
+    #[serde(default)]
+    pub landmarks: Vec<(Height, Digest)>,
     /// Its vertices and parcels above those, from which later heights can be made again.
     #[serde(default, with = "crate::in_hex::OfRemains")]
     pub remains: Remains,

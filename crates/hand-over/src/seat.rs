@@ -9,6 +9,7 @@
 //!   has named.
 
 mod judge;
+mod place;
 
 use std::sync::Arc;
 
@@ -17,6 +18,7 @@ use tidewater_store::{AtBase, Conversion, Disk, Options, Replayed, Stopped, Stor
 use tidewater_types::{Chain, Header, Height, HeightRecord, Plan, SecretKey};
 use tidewater_validator::{Execution, Remains};
 
+use self::place::{Kept, landmarks, logged_and_left_out, shown_and_left_out};
 use crate::proposal::merge;
 use crate::rebuilt::execute;
 use crate::{Heights, Proposal, Refusal, Report, Snapshot};
@@ -40,6 +42,8 @@ pub struct Consent {
     pub give_up: bool,
     /// The validator has never run in the new epoch, from this disk or any other.
     pub never_ran: bool,
+    /// If the folder is of a fork's other side, the last height that both sides share.
+    pub shared_to: Option<Height>,
 }
 
 /// What [`Seat::apply`] did.
@@ -101,13 +105,15 @@ impl Seat<'_> {
             state = last.map(|last| Snapshot::of(at.execution.into_state(), last.header()));
         }
         let highest = folder.highest().map(|it| it.certified.clone());
+        let heights = Heights::up_to(lower.or(at.record), |height| folder.height(height));
         Ok(Report {
             validator: self.options.validator,
             previous: chain.epoch_id(),
             drained: problem.is_none(),
             problem,
             replays_from: folder.replays_from(),
-            heights: Heights::up_to(lower.or(at.record), |height| folder.height(height)),
+            landmarks: landmarks(&folder, heights.last().map(|it| it.height).unwrap_or_default()),
+            heights,
             remains,
             unlogged,
             state,
@@ -149,12 +155,14 @@ impl Seat<'_> {
         &self,
         proposal: &Proposal,
         discard_to: Option<Height>,
-        leads_to_base: impl FnOnce(&Header) -> Option<bool>,
+        shared_to: Option<Height>,
+        leads_to_base: impl FnMut(&Header) -> Option<bool>,
     ) -> Result<(), Refusal> {
         let (folder, _) = self.judge(proposal, discard_to)?;
-        let last = unplaced(&folder, &self.chain(), proposal.plan(), &proposal.heights);
-        let unknown = last.filter(|last| leads_to_base(last).is_none());
-        unknown.map_or(Ok(()), |last| Err(self.side_unknown(&last)))
+        let (ending, plan) = (&self.chain(), proposal.plan());
+        let kept =
+            Kept { ending, plan, heights: &proposal.heights, landmarks: &proposal.landmarks };
+        self.last_to_keep(&folder, &kept, shared_to, leads_to_base).map(drop)
     }
 
     /// Whether `base` descends from `header`, if this folder holds every height between them.
@@ -168,10 +176,6 @@ impl Seat<'_> {
             child = (parent.digest() == child.previous).then_some(parent)?;
         }
         Some(child.previous == header.digest())
-    }
-
-    fn side_unknown(&self, last: &Header) -> Refusal {
-        Refusal::SideUnknown { validator: self.options.validator, height: last.height }
     }
 
     /// Seals the folder and signs the plan, unless that undoes a payment which could be kept. Gives
@@ -211,6 +215,8 @@ impl Seat<'_> {
     /// Converts the folder for the latest epoch, unless that has been done. The chain has followed
     /// that epoch's hand-over, and `proposal` is its signed proposal, if that is at hand.
     ///
+    /// A folder that was converted without the base takes it now, if `proposal` leads there.
+    ///
     /// If that epoch may have forked, and no heights of a proposal reach down to the folder's own,
     /// `leads_to_base` is asked about its last. Without an answer the folder is refused.
     ///
@@ -221,16 +227,31 @@ impl Seat<'_> {
         proposal: Option<&Proposal>,
         consent: Consent,
         random: [u8; 32],
-        leads_to_base: impl FnOnce(&Header) -> Option<bool>,
+        mut leads_to_base: impl FnMut(&Header) -> Option<bool>,
         before_changing: impl FnOnce() -> Result<(), E>,
     ) -> Result<Option<Applied>, E> {
         let folder = self.open()?;
-        if !folder.needs_converting() {
+        let lacks_base = folder.highest().is_none_or(|it| it.height() < self.chain().base_height());
+        // Converting it again would drop a seal or a witness of the new epoch.
+        let may_gain_base = lacks_base
+            && proposal.is_some()
+            && folder.sealed_for().is_none()
+            && folder.witness().map_err(Refusal::from)?.is_none();
+        if !folder.needs_converting() && !may_gain_base {
             return before_changing().map(|()| None);
         }
-        let (conversion, applied) =
-            self.prepare(&folder, proposal, consent, random, leads_to_base)?;
+        // A converted folder has been placed already.
+        let ask = |last: &Header| {
+            if folder.needs_converting() { leads_to_base(last) } else { Some(true) }
+        };
+        let (mut conversion, applied) = self.prepare(&folder, proposal, consent, random, ask)?;
+        if !folder.needs_converting() {
+            conversion.is_unsigned = folder.has_never_signed();
+        }
         before_changing()?;
+        if !folder.needs_converting() && !applied.has_base {
+            return Ok(None);
+        }
         folder.convert(conversion).map_err(Refusal::from)?;
         Ok(Some(Applied { has_forgotten: self.open()?.has_forgotten(), ..applied }))
     }
@@ -241,7 +262,7 @@ impl Seat<'_> {
         proposal: Option<&Proposal>,
         consent: Consent,
         random: [u8; 32],
-        leads_to_base: impl FnOnce(&Header) -> Option<bool>,
+        leads_to_base: impl FnMut(&Header) -> Option<bool>,
     ) -> Result<(Conversion, Applied), Refusal> {
         let (chain, hand_overs) = (self.chain(), self.chain().hand_overs());
         let latest = &hand_overs.last().expect("the chain has followed a hand-over").plan;
@@ -252,16 +273,9 @@ impl Seat<'_> {
         let signing = chain.in_epoch(chain.epoch() - 1).expect("every earlier epoch is known");
         let heights = &proposal.map(|it| it.certified_heights(&signing)).unwrap_or_default();
 
-        let keeps = last_in_common(folder, &ending, &first.base, heights);
-        let keeps = match (folder.was_keeping(), unplaced(folder, &ending, first, heights)) {
-            (Some(earlier), _) => earlier.min(keeps),
-            (None, None) => keeps,
-            (None, Some(last)) => match leads_to_base(&last) {
-                Some(true) => keeps,
-                Some(false) => before_any_fork(&ending, &first.base),
-                None => return Err(self.side_unknown(&last)),
-            },
-        };
+        let landmarks = proposal.map_or(&[][..], |it| &it.landmarks);
+        let kept = Kept { ending: &ending, plan: first, heights, landmarks };
+        let keeps = self.last_to_keep(folder, &kept, consent.shared_to, leads_to_base)?;
         let logged = logged_and_left_out(folder, &first.base, keeps);
         let gave_up = logged.max(shown_and_left_out(folder, &first.base)?);
         // Its signers gave up what the reports showed, and not what this validator has paid since.
@@ -276,7 +290,7 @@ impl Seat<'_> {
             return Err(Refusal::PaidAboveBase(height));
         }
 
-        let state = proposal.and_then(Proposal::state);
+        let state = proposal.and_then(|it| it.state.as_ref());
         let (Replayed { execution, record, .. }, taken) =
             self.replay(folder, keeps, heights, state)?;
         let at_base = record.filter(|it| *it.header() == latest.base).map(|base| AtBase {
@@ -317,7 +331,9 @@ impl Seat<'_> {
             return Ok(folder);
         };
         let Some(ending) = own.ending_of(own.epoch()) else { return Ok(folder) };
-        match unplaced(&folder, &own, &ending.plan, &Heights::default()) {
+        let kept =
+            Kept { ending: &own, plan: &ending.plan, heights: &Heights::default(), landmarks: &[] };
+        match kept.unplaced(&folder) {
             Some(_) => Ok(folder),
             None => Err(StoreError::EpochEnded(own.epoch()).into()),
         }
@@ -352,53 +368,4 @@ impl Seat<'_> {
         at.execution.settle().map_err(StoreError::from)?;
         Ok((at, taken))
     }
-}
-
-/// The height up to which the folder's history is kept as that of `base`.
-///
-/// If the folder is shown to be on the other side of a fork, and the fork is older than `heights`,
-/// nothing of the ending epoch is kept.
-fn last_in_common(folder: &Stopped, ending: &Chain, base: &Header, heights: &Heights) -> Height {
-    let headers = heights.all().iter().map(|record| record.header()).chain([base]);
-    let digests = headers.flat_map(|it| [(it.height - 1, it.previous), (it.height, it.digest())]);
-    let compare =
-        |(height, digest)| Some((height, folder.height(height)?.header().digest() == digest));
-    let compared = Vec::from_iter(digests.filter(|it| it.0 <= base.height).filter_map(compare));
-    if compared.iter().all(|&(_, agrees)| agrees) {
-        return base.height;
-    }
-    let common = compared.into_iter().filter_map(|(height, agrees)| agrees.then_some(height));
-    common.max().unwrap_or(before_any_fork(ending, base))
-}
-
-/// The height up to which every folder of the epoch of `ending` shares the history of `base`.
-fn before_any_fork(ending: &Chain, base: &Header) -> Height {
-    if base.height >= ending.base_height() {
-        return ending.base_height();
-    }
-    ending.in_epoch(base.epoch()).expect("a plan's base is of a known epoch").base_height()
-}
-
-/// The folder's last header below the base, if the epoch may have forked and `heights` do not reach
-/// down to it.
-fn unplaced(folder: &Stopped, ending: &Chain, plan: &Plan, heights: &Heights) -> Option<Header> {
-    let last = *folder.highest_up_to(plan.base.height)?.header();
-    let lowest = heights.all().first().map_or(plan.base.height, |record| record.height());
-    let is_below = last.height + 1 < lowest.min(plan.base.height);
-    (plan.gives_up && is_below && last.height > before_any_fork(ending, &plan.base)).then_some(last)
-}
-
-/// The highest height in the folder's log, if it is left out and such heights paid anything.
-fn logged_and_left_out(folder: &Stopped, base: &Header, keeps: Height) -> Option<Height> {
-    let highest = *folder.highest().filter(|it| it.height() > keeps)?.header();
-    (keeps < base.height || highest.next_position() > base.next_position())
-        .then_some(highest.height)
-}
-
-/// The height of the folder's witness, if that has payments which `base` lacks, or is of a fork.
-fn shown_and_left_out(folder: &Stopped, base: &Header) -> Result<Option<Height>, Refusal> {
-    let has_paid_more = |header: &Header| header.next_position() > base.next_position();
-    let witness =
-        folder.witness()?.filter(|it| it.ours.is_some() || has_paid_more(&it.shown.header));
-    Ok(witness.map(|it| it.shown.header.height))
 }

@@ -9,7 +9,7 @@ use tidewater_validator::Execution;
 use crate::Heights;
 
 /// A checkpoint's manifest and pieces. Whoever uses it checks it against a certified header.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Snapshot {
     /// The digest of the header that it stands at.

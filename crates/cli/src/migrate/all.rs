@@ -41,6 +41,9 @@ pub struct Options {
     /// Go on although that undoes payments up to this height. `--height` consents to all above it.
     #[arg(long, value_name = "H", requires = "give_up")]
     discard_to: Option<u64>,
+    /// For an archive on the lost side of a fork: the last height that both sides share.
+    #[arg(long, value_name = "H")]
+    shared_to: Option<u64>,
     #[command(flatten)]
     expected: Expected,
     #[command(flatten)]
@@ -86,11 +89,12 @@ pub fn run(options: &Options) -> Result<Migrated, Failure> {
         outwait_leases(&under_way.proposal);
         PLAN.save(path, || Ok(&under_way))?;
     }
+    let consent = Consent { shared_to: options.shared_to.map(Height), ..Consent::default() };
     let (proposal, mut validators) = (under_way.proposal, Vec::new());
     for home in &homes {
         proposal.enact(home.chain(), true)?;
         let ask_folders = |last: &Header| leads_to_base(last, &proposal, &homes);
-        validators.push(convert(home, Some(&proposal), Consent::default(), ask_folders)?);
+        validators.push(convert(home, Some(&proposal), consent, ask_folders)?);
     }
     remove(path)?;
     Ok(Migrated { review: Review::of(&proposal, homes[0].chain())?, resumed, validators })
@@ -151,7 +155,12 @@ fn agree(options: &Options, homes: &[Home]) -> Result<Proposal, Failure> {
     proposal.count_signers(chain, homes.len(), options.allow_absent)?;
     for home in homes {
         let ask_folders = |last: &Header| leads_to_base(last, &proposal, homes);
-        home.seat.consider(&proposal, options.discard_to(), ask_folders)?;
+        home.seat.consider(
+            &proposal,
+            options.discard_to(),
+            options.shared_to.map(Height),
+            ask_folders,
+        )?;
     }
     Ok(proposal)
 }

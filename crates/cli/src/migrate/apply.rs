@@ -33,6 +33,9 @@ pub struct Options {
     /// needs no quorum of others to start. Never pass it for a disk that was restored.
     #[arg(long)]
     never_ran: bool,
+    /// For an archive on the lost side of a fork: the last height that both sides share.
+    #[arg(long, value_name = "H")]
+    shared_to: Option<u64>,
     #[command(flatten)]
     caller: Caller,
     #[command(flatten)]
@@ -74,7 +77,7 @@ pub fn run(options: &Options) -> Result<Converted, Failure> {
         let copy =
             copy.map_err(|why| Failure::new(why.code(), format!("{}: {why}", path.display())))?;
         match &mut merged {
-            Some(merged) => merged.merge(copy)?,
+            Some(merged) => merged.merge(copy, home.chain())?,
             None => merged = Some(copy),
         }
     }
@@ -91,8 +94,12 @@ pub fn run(options: &Options) -> Result<Converted, Failure> {
     convert(
         &home,
         merged.filter(is_latest).as_ref(),
-        Consent { give_up: options.give_up, never_ran: options.never_ran },
-        |last| upholds(&home.chain().latest().into(), identity, last).ok(),
+        Consent {
+            give_up: options.give_up,
+            never_ran: options.never_ran,
+            shared_to: options.shared_to.map(Height),
+        },
+        |last| upholds(&home.chain().latest().into(), identity.clone(), last).ok(),
     )
 }
 
@@ -101,7 +108,7 @@ pub fn convert(
     home: &Home,
     proposal: Option<&Proposal>,
     consent: Consent,
-    leads_to_base: impl FnOnce(&Header) -> Option<bool>,
+    leads_to_base: impl FnMut(&Header) -> Option<bool>,
 ) -> Result<Converted, Failure> {
     let chain = home.chain().latest();
     let applied = home.seat.apply(proposal, consent, rand::random(), leads_to_base, || {

@@ -4,7 +4,8 @@ use tidewater_store::{Replayed, Stopped};
 use tidewater_types::{Height, Plan};
 use tidewater_validator::{Execution, Remains, Unlogged};
 
-use super::{Seat, last_in_common, logged_and_left_out, shown_and_left_out};
+use super::Seat;
+use super::place::{Kept, logged_and_left_out, shown_and_left_out};
 use crate::rebuilt::has_ended;
 use crate::{Proposal, Refusal};
 
@@ -32,7 +33,9 @@ impl Seat<'_> {
             return Err(Refusal::Sealed(other));
         }
         let heights = proposal.heights.followed_by(proposal.rebuilt.as_ref());
-        let keeps = last_in_common(&folder, &ending, &plan.base, &heights);
+        let kept =
+            Kept { ending: &ending, plan, heights: &heights, landmarks: &proposal.landmarks };
+        let keeps = kept.last_in_common(&folder).unwrap_or(kept.before_any_fork());
         let at = self.reach_base(&folder, keeps, proposal)?;
         let is_at_base = at.record.as_ref().is_some_and(|it| *it.header() == plan.base);
         let council = at.execution.council().filter(|_| is_at_base);
@@ -107,7 +110,7 @@ impl Seat<'_> {
     ) -> Result<Replayed<Execution>, Refusal> {
         let last = proposal.heights.all().last().expect("the proposal has been checked");
         let keeps = keeps.min(last.height());
-        let (mut at, _) = self.replay(folder, keeps, &proposal.heights, proposal.state())?;
+        let (mut at, _) = self.replay(folder, keeps, &proposal.heights, proposal.state.as_ref())?;
         if let Some(rebuilt) = &proposal.rebuilt
             && at.record.as_ref().is_some_and(|it| it.header() == last.header())
         {

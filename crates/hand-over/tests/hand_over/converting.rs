@@ -1,8 +1,10 @@
 //! A folder enters the new epoch whole, however often that is cut short, and never twice as new.
 
-use tidewater_hand_over::Consent;
+use std::sync::Arc;
+
+use tidewater_hand_over::{Consent, Proposal};
 use tidewater_store::Memory;
-use tidewater_types::{Chain, Height, Preview, ValidatorId, Wire};
+use tidewater_types::{Chain, Height, HeightRecord, Preview, ValidatorId, Wire};
 use tidewater_validator::Message;
 
 use crate::network::{BOTH_CORES, Network, code};
@@ -174,4 +176,44 @@ fn a_folder_that_took_no_part_in_the_plan_asks_its_peers_what_it_has_signed() {
         network.start(3);
         assert!(network.goes_on(), "{core:?}");
     }
+}
+
+/// A plain plan that all have signed. Validator 1 needs several of its heights.
+fn signed_with_a_laggard() -> (Network, Proposal) {
+    let mut network = Network::of(4, Preview::NONE, 0);
+    network.pay(0, 0);
+    network.run_ms(500);
+    network.stop(1);
+    network.run_ms(1500);
+    network.stop_all();
+    let mut proposal = network.draft(&ALL, false).unwrap();
+    network.enact(&mut proposal, &ALL);
+    (network, proposal)
+}
+
+#[test]
+fn a_liars_copy_of_the_plan_keeps_no_folder_from_the_base() {
+    for is_cut in [true, false] {
+        let (mut network, honest) = signed_with_a_laggard();
+        let (last, lower) = honest.heights.all().split_last().unwrap();
+        let spoil = |it: &Arc<HeightRecord>| {
+            Arc::new(HeightRecord { resume: "false".into(), ..(**it).clone() })
+        };
+        let heights = lower.iter().filter(|_| !is_cut).map(spoil).chain([last.clone()]).collect();
+        let mut merged = Proposal { heights, ..honest.clone() }.sifted(&network.chain).unwrap();
+        merged.merge(honest, &network.chain).unwrap();
+        assert!(network.apply(1, &merged).unwrap().unwrap().has_base);
+    }
+}
+
+#[test]
+fn a_folder_that_was_converted_without_the_base_takes_it_from_the_plan_later() {
+    let (mut network, proposal) = signed_with_a_laggard();
+    let done = || Ok::<_, tidewater_hand_over::Refusal>(());
+    let applied = network.seat(1).apply(None, Consent::default(), [0; 32], |_| None, done);
+    assert!(!applied.unwrap().unwrap().has_base);
+    let again = network.apply(1, &proposal).unwrap().unwrap();
+    assert!(again.has_base && !again.has_forgotten);
+    (0..3).for_each(|id| network.join(id, &proposal));
+    assert!(network.goes_on());
 }

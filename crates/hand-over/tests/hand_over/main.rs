@@ -4,6 +4,7 @@
 mod consent;
 mod converting;
 mod decrees;
+mod forks;
 mod giving_up;
 mod members;
 mod network;

@@ -149,3 +149,18 @@ fn a_suspension_holds_from_the_first_height_if_its_decree_is_given_up_or_a_plan_
         assert!(proof.state.has_working_key(VenueId(1)), "the new key can undo mandates");
     }
 }
+
+#[test]
+fn a_suspended_key_that_goes_on_submitting_does_not_keep_the_chain_from_draining() {
+    let mut network = two_venues();
+    suspend(&mut network);
+    let chain = network.chain.latest();
+    let (venue, first_nonce) = (VenueId(1), Nonce(0));
+    let terms = BatchTerms { chain: chain.id(), venue, first_nonce, deadline: None, after: None };
+    let batch = Batch::sign(&chain, &key(101), terms, &[Transaction::Noop {}]);
+    network.validator(0).submit(Verified::vouch(batch.unwrap()), Duration::ZERO).unwrap();
+    drain(&mut network);
+    assert!(network.certified.iter().any(|it| it.results.len() < it.batches.len()));
+    let rekeying = draft(&mut network, None, orders(&[Order::Rekey(venue)], &[102])).unwrap();
+    carry_out(&mut network, rekeying);
+}

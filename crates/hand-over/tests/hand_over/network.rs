@@ -302,8 +302,8 @@ impl Network {
 
     pub fn apply(&mut self, id: u16, proposal: &Proposal) -> Result<Option<Applied>, Refusal> {
         let (random, base) = (self.rng.random(), proposal.heights.last().unwrap());
-        let mut peers = (0..self.disks.len() as u16).filter(|peer| *peer != id);
-        let ask_peers = |last: &_| peers.find_map(|peer| self.seat(peer).joins(last, base));
+        let peers = (0..self.disks.len() as u16).filter(|peer| *peer != id);
+        let ask_peers = |last: &_| peers.clone().find_map(|peer| self.seat(peer).joins(last, base));
         self.seat(id).apply(Some(proposal), Consent::default(), random, ask_peers, || Ok(()))
     }
 

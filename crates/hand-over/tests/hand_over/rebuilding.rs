@@ -155,7 +155,7 @@ fn not_even_an_empty_folder_signs_a_rebuilt_height_that_it_has_not_made_itself()
     rebuilt.heights = Heights::from_iter(records);
     assert_eq!([0, 3].map(|id| code(network.seat(id).sign(&mut forged))), ["bad_plan"; 2]);
 
-    forged.rebuilt.as_mut().unwrap().state = None;
+    forged.state = None;
     assert_eq!(code(network.seat(3).sign(&mut forged)), "too_far_behind");
     assert_eq!(code(network.seat(3).sign(&mut honest.clone())), "ok");
 }

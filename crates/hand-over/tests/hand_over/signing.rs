@@ -28,7 +28,7 @@ fn no_quorum_signs_away_a_receipt_after_a_power_cut_under_load() {
             proposal.rebuilt = None;
             let signers = ALL
                 .iter()
-                .filter(|id| network.seat(**id).consider(&proposal, None, |_| None).is_ok());
+                .filter(|id| network.seat(**id).consider(&proposal, None, None, |_| None).is_ok());
             let (signers, base) = (signers.count(), proposal.plan().base.height);
             if network.certified.iter().any(|it| it.height() > base && !it.results.is_empty()) {
                 assert!(signers < 2, "seed {seed}: with one liar, {signers} are a quorum");
@@ -215,6 +215,6 @@ fn a_liars_false_signatures_do_not_spoil_those_of_a_quorum() {
     let forged = spoilt.plan().sign(&network.chain, &key(100));
     spoilt.hand_over.validators = ALL.map(|id| (ValidatorId(id), forged)).into();
     spoilt.hand_over.councillors.push((0, forged));
-    honest.merge(spoilt.sifted(&network.chain).unwrap()).unwrap();
+    honest.merge(spoilt.sifted(&network.chain).unwrap(), &network.chain).unwrap();
     assert_eq!(code(honest.enact(&network.chain, false)), "ok");
 }

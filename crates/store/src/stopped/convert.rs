@@ -56,9 +56,9 @@ impl Stopped {
         self.seal?.converting.map(|converting| converting.keeps)
     }
 
-    /// Makes the folder one of the latest epoch.
+    /// Makes the folder one of the latest epoch, or gives one of that epoch the base that it lacks.
     pub fn convert(self, conversion: Conversion) -> Result<(), StoreError> {
-        assert!(self.needs_converting());
+        assert!(self.needs_converting() || self.seal.is_none() && conversion.at_base.is_some());
         let Converting { keeps, unsigned_with } = self.decide(&conversion)?;
         released::rename_all(&*self.disk)?;
         self.cut_off_above(keeps)?;

@@ -48,12 +48,16 @@ impl Stopped {
             return Ok(Some(Undrained::Gap(reached + 1)));
         }
 
-        // Only these two reasons for dropping a batch hold for good.
-        let used = at.execution.used_nonces();
+        // These two reasons for dropping a batch hold for good. A suspended key's batch can commit
+        // only after a decree has, whose own batch counts. But a new epoch may free ids and keys.
+        let has_entered = header.is_some_and(|it| it.epoch() == self.options.chain.epoch());
+        let (used, council) = (at.execution.used_nonces(), at.execution.council());
         let could_commit = |batch: &Batch| {
             let terms = batch.terms();
             let has_expired = header.is_some_and(|header| terms.has_expired_at(header.time()));
-            !has_expired && !used.get(&terms.venue).is_some_and(|it| it.overlaps(batch.nonces()))
+            let is_used = used.get(&terms.venue).is_some_and(|it| it.overlaps(batch.nonces()));
+            let is_suspended = council.as_ref().is_some_and(|it| !it.has_working_key(terms.venue));
+            !(has_expired || has_entered && (is_used || is_suspended))
         };
 
         let sealed = self.reader.0.catalogue.lock().sealed.clone();
