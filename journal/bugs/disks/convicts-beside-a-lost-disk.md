@@ -50,3 +50,5 @@ A convict that signs still counts as silent in three cases.
    `it_goes_on_if_only_the_one_that_has_forgotten…` is expected to fail.
 
 [The override](../../../docs/operators/running.md), on the one validator, ended the first in memory, and the second in 12 s. See `the_override_ends_a_stall_beside_convicts`. It was not tried on real processes.
+
+A hand-over has since replaced the override. `no_receipt_is_given_up_among_liars_power_cuts_and_lost_disks`, in `crates/hand-over`, shows that one beside two-faced liars keeps every receipt.

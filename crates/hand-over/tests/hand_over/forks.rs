@@ -47,7 +47,7 @@ fn an_archive_on_the_lost_side_keeps_the_history_that_both_sides_share() {
     let Fork { mut network, shared, kept } = long_fork();
     let mut proposal = network.draft(&[1, 2, 3], true).unwrap();
     network.enact(&mut proposal, &[1, 2, 3]);
-    let (archive, base) = (network.disk(0).copy(), proposal.plan().base);
+    let (archive, base) = (network.disk(0).copy(), *proposal.heights.last().unwrap());
 
     let mut apply = |proposal: Option<&Proposal>, asks_a_peer: bool, shared_to| {
         network.disks[0] = archive.copy();

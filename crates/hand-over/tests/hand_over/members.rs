@@ -164,3 +164,28 @@ fn a_suspended_key_that_goes_on_submitting_does_not_keep_the_chain_from_draining
     let rekeying = draft(&mut network, None, orders(&[Order::Rekey(venue)], &[102])).unwrap();
     carry_out(&mut network, rekeying);
 }
+
+#[test]
+#[should_panic(expected = "known issue lost-council-ends-recovery")]
+fn all_validators_can_restart_a_chain_whose_council_has_lost_its_keys() {
+    let mut network = two_venues();
+    drain(&mut network);
+    [2, 3].into_iter().for_each(|id| network.wipe(id));
+    let mut proposal = network.draft(&ALL, true).unwrap();
+    ALL.into_iter().for_each(|id| _ = network.seat(id).sign(&mut proposal).unwrap());
+    let enacted = proposal.enact(&network.chain, false);
+    assert!(enacted.is_ok(), "known issue lost-council-ends-recovery");
+}
+
+#[test]
+#[should_panic(expected = "known issue validator-key-for-good")]
+fn a_hand_over_replaces_a_validators_stolen_key() {
+    let mut network = two_venues();
+    drain(&mut network);
+    let role = Role::Validator { address: "127.0.0.1:1".into(), api: "https://127.0.0.1:2".into() };
+    let replacing = Orders {
+        orders: vec![Order::Unseat(ValidatorId(3)), Order::Seat(ValidatorId(4))],
+        contributions: vec![Contribution::sign(&key(4), KeyUse::Test, role)],
+    };
+    assert!(draft(&mut network, None, replacing).is_ok(), "known issue validator-key-for-good");
+}

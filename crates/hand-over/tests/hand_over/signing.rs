@@ -218,3 +218,15 @@ fn a_liars_false_signatures_do_not_spoil_those_of_a_quorum() {
     honest.merge(spoilt.sifted(&network.chain).unwrap(), &network.chain).unwrap();
     assert_eq!(code(honest.enact(&network.chain, false)), "ok");
 }
+
+#[test]
+#[should_panic(expected = "known issue split-signers-stay-sealed")]
+fn signers_who_split_between_two_plans_can_still_agree_on_one() {
+    let mut network = Network::drained(4, Preview::NONE);
+    let mut plans = [(); 2].map(|()| network.draft(&ALL, false).unwrap());
+    for id in ALL {
+        network.seat(id).sign(&mut plans[usize::from(id % 2)]).unwrap();
+    }
+    let signers = ALL.into_iter().filter(|id| network.seat(*id).sign(&mut plans[1]).is_ok());
+    assert!(signers.count() >= 3, "known issue split-signers-stay-sealed");
+}
