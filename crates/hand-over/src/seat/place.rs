@@ -111,7 +111,7 @@ impl Seat<'_> {
         }
         if let Some(last) = kept.unplaced(folder) {
             let unknown = Refusal::SideUnknown { validator, height: last.height };
-            if !leads_to_base(&last).ok_or(unknown)? {
+            if !leads_to_base(&last).or(shared_to.and(Some(false))).ok_or(unknown)? {
                 common = kept.landmark_below(folder, last.height);
             }
         }
