@@ -5,6 +5,8 @@
 //! leap wait until the indexer's own clock confirms it, or a setback undoes it.
 //! See `journal/decisions/099-a-booking-time-that-never-falls.md`.
 
+use std::ops::Range;
+
 use tidewater_types::{Header, Height, Timestamp};
 
 /// A longer step of the chain's time is a leap: a stop of the chain, or wrong clocks.
@@ -37,6 +39,17 @@ impl Leap {
     /// would land inside that leap, so none counts.
     pub fn is_plain_start(&self, clock: Timestamp) -> bool {
         self.from == Timestamp(0) && self.to.time <= clock
+    }
+
+    /// Whether by `later` the chain has run for as long as it leapt over these times. Clocks that
+    /// are put right can then no longer set it back into them.
+    pub fn is_outlasted(times: &Range<Timestamp>, later: &Header) -> bool {
+        later.timestamp.since(times.end) >= times.end.since(times.start)
+    }
+
+    /// The times that it passes over with this landing, unless those are too few to be a leap.
+    pub fn times(&self, landing: Landing) -> Option<Range<Timestamp>> {
+        (landing.time.since(self.from) > LONGEST_STEP_MS).then_some(self.from..landing.time)
     }
 
     /// Where it lands, or `None` if the indexer must wait and ask again.

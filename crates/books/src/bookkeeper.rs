@@ -3,6 +3,7 @@
 //! The rows follow from the log and the settings alone. Where commits fall, and so where crashes
 //! do, makes no difference to them.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::{io, mem};
 
@@ -13,10 +14,10 @@ use tidewater_types::{
 };
 
 use crate::balances::{Balances, last_brought_forward};
-use crate::books::{SCHEMA_VERSION, Summary};
+use crate::books::Summary;
 use crate::database::{Access, Database, Value, row};
 use crate::rows::{CHUNK_ROWS, Rows};
-use crate::{Error, Location, Moment, hand_overs, last_certified};
+use crate::{Error, Leap, Location, Moment, hand_overs, schema, wholeness};
 
 /// Balances are brought forward once there have been this many rows for each account. That bounds
 /// both what they add to the books, and the entries that must be read to find a balance.
@@ -47,7 +48,6 @@ pub struct Bookkeeper {
     summary: Summary,
     committed: Height,
     timestamp: Timestamp,
-    last_certified: Option<Arc<CertifiedHeader>>,
     balances: Balances,
     pending: Rows,
     /// The first height that this run entered from a view.
@@ -78,10 +78,17 @@ impl Bookkeeper {
         opening: impl FnOnce() -> io::Result<Accounts>,
     ) -> Result<Self, Error> {
         let mut database = location.connect(Access::Write)?;
+        database.begin()?;
         if !database.has_table("books")? {
             start(&mut *database, chain, settings, opening().map_err(Error::Opening)?)?;
         }
-        Summary::read(&mut *database)?.check(chain, settings.venue)?;
+        let found = Summary::read(&mut *database)?;
+        found.check(chain, settings.venue)?;
+        wholeness::count_open_period(&mut *database, &found)?;
+        if found.version < schema::VERSION {
+            schema::upgrade(&mut *database, chain)?;
+        }
+        database.run("COMMIT")?;
         let chain = hand_overs::cross_all(&mut *database, chain)?;
         let summary = Summary::read(&mut *database)?;
 
@@ -90,10 +97,9 @@ impl Bookkeeper {
             balances.keep(AccountId(row[0].unsigned() as u32), 0);
             Ok(())
         })?;
-        let end = summary.cut(&mut *database, Moment::Height(summary.height))?;
+        let end = summary.after(&mut *database, summary.height)?;
         balances.load(&mut *database, end)?;
         Ok(Self {
-            last_certified: last_certified::open(&mut *database)?,
             database,
             chain,
             pending_headers: Vec::new(),
@@ -118,7 +124,7 @@ impl Bookkeeper {
 
     /// The header of the last height that was entered with its certificate. It is not verified again.
     pub fn last_certified(&self) -> Option<&Arc<CertifiedHeader>> {
-        self.last_certified.as_ref()
+        self.summary.notes.certified.as_ref()
     }
 
     /// Whether the heights that have been entered are all that come before `moment`.
@@ -128,7 +134,7 @@ impl Bookkeeper {
 
     /// Enters the next height, which has been verified. Nobody sees it before the next commit.
     ///
-    /// It is booked at its own time. One who follows a real chain looks out for a [`crate::Leap`],
+    /// It is booked at its own time. One who follows a real chain looks out for a [`Leap`],
     /// and calls [`Bookkeeper::enter_at`].
     pub fn enter(&mut self, record: &HeightRecord) -> Result<(), Error> {
         self.enter_at(&Seen::Whole(record.clone()), record.header().timestamp)
@@ -142,10 +148,11 @@ impl Bookkeeper {
             self.first_view.get_or_insert(record.height());
         }
         self.check_follows(record)?;
+        self.check_unconfirmed(record.header())?;
         self.pending_headers.push(record.header().digest());
         let summary = &mut self.summary;
         self.timestamp = self.timestamp.max(time);
-        self.last_certified = Some(record.certified().clone());
+        summary.notes.certified = Some(record.certified().clone());
         let before = self.pending.len();
         self.pending.add(record, self.timestamp, summary.period, summary.venue, &mut self.balances);
         summary.filled_rows += (self.pending.len() - before) as u64;
@@ -154,6 +161,25 @@ impl Bookkeeper {
             self.commit()?;
         }
         Ok(())
+    }
+
+    /// Notes that the next height leaps over these times, though a setback may yet undo that.
+    pub fn leap_unconfirmed(&mut self, times: Range<Timestamp>) {
+        self.summary.notes.unconfirmed.push(times);
+    }
+
+    /// Closes the books if `header` is set back into an [unconfirmed](Self::leap_unconfirmed) leap.
+    fn check_unconfirmed(&mut self, header: &Header) -> Result<(), Error> {
+        let leaps = &mut self.summary.notes.unconfirmed;
+        leaps.retain(|times| !Leap::is_outlasted(times, header));
+        if !leaps.iter().any(|times| times.contains(&header.timestamp)) {
+            return Ok(());
+        }
+        self.summary.notes.misdated = Some(header.height);
+        self.database.begin()?;
+        self.summary.notes.write(&mut *self.database)?;
+        self.database.run("COMMIT")?;
+        Err(Error::Misdated(header.height))
     }
 
     /// Closes the books, whose last header has been shown not to lead to this base of a hand-over.
@@ -185,13 +211,14 @@ impl Bookkeeper {
         if self.committed == self.summary.height {
             return Ok(());
         }
-        self.database.run("BEGIN")?;
+        self.database.begin()?;
+        wholeness::check_last_rows(&mut *self.database)?;
         if let Some(height) = self.first_view.filter(|_| !self.summary.has_views) {
             self.database.run("CREATE TABLE first_view (height BIGINT NOT NULL)")?;
             self.database.insert("first_view", &[row![height.0]])?;
             self.summary.has_views = true;
         }
-        mem::take(&mut self.pending).write(&mut *self.database, &self.summary)?;
+        mem::take(&mut self.pending).write(&mut *self.database, self.summary.period)?;
         if self.summary.filled_rows >= self.summary.period_rows {
             self.begin_period()?;
         }
@@ -199,9 +226,8 @@ impl Bookkeeper {
         let advance = row![height.0, header.clone(), period, filled_rows, self.committed.0];
         // Fails if the books were put back from a backup, or a replica took over, under our feet.
         self.database.one(ADVANCE, &advance)?.ok_or(Error::Locked)?;
-        if let Some(certified) = &self.last_certified {
-            last_certified::write(&mut *self.database, certified)?;
-        }
+        self.summary.notes.write(&mut *self.database)?;
+        wholeness::note_last_rows(&mut *self.database)?;
         let digests = mem::take(&mut self.pending_headers);
         hand_overs::note_headers(&mut *self.database, height, &digests)?;
         self.database.run("COMMIT")?;
@@ -237,7 +263,7 @@ pub fn numbered(
     accounts.zip(0..=u32::MAX).map(|(account, number)| Ok((AccountId(number), account?)))
 }
 
-/// Makes the tables and enters the genesis, in one transaction.
+/// Makes the tables of the oldest version and enters the genesis, within the caller's transaction.
 fn start(
     database: &mut dyn Database,
     chain: &Chain,
@@ -245,12 +271,11 @@ fn start(
     opening: impl Iterator<Item = io::Result<Numbered>>,
 ) -> Result<(), Error> {
     const ZERO: Value = Value::Integer(0);
-    database.run("BEGIN")?;
     database.create_tables(include_str!("schema.sql"))?;
-    database.create_tables(include_str!("trades.sql"))?;
     let (id, keeper) = (chain.id().to_string(), venue.map(|venue| venue.0));
     let venues = chain.genesis().venues.len() as u64;
-    let books = row![SCHEMA_VERSION, id.clone(), keeper, period_rows, ZERO, id, ZERO, ZERO, venues];
+    let books =
+        row![schema::OLDEST_VERSION, id.clone(), keeper, period_rows, ZERO, id, ZERO, ZERO, venues];
     database.insert("books", &[books])?;
     database.insert("periods", &[[ZERO; 2]])?;
     database.insert("heights", &[[ZERO; 4]])?;
@@ -277,5 +302,5 @@ fn start(
         database.insert("asset_runs", &runs)?;
         database.insert("brought_forward", &balances)?;
     }
-    database.run("COMMIT")
+    Ok(())
 }

@@ -5,7 +5,7 @@
 //! entered.
 
 use serde::Serialize;
-use tidewater_client::{Cause, for_each_movement};
+use tidewater_client::{Cause, Cursor, for_each_movement};
 use tidewater_types::{
     AccountId, Asset, AssetId, AssetKind, Chain, Epoch, Height, Nonce, Outcome, Position,
     Timestamp, Transaction, VenueId, amount,
@@ -13,12 +13,8 @@ use tidewater_types::{
 
 use crate::balances::Balances;
 use crate::database::{Access, Database, Value, row};
-use crate::{Cut, Error, Location, Moment, Time};
-
-pub(crate) const SCHEMA_VERSION: u64 = 2;
-
-/// Where the table `books` counts the venues. The first books of version 2 lack that column.
-pub(crate) const VENUES_COLUMN: usize = 8;
+use crate::notes::Notes;
+use crate::{Cut, Error, Location, Moment, Time, hand_overs, schema, wholeness};
 
 /// Books, open for reading, as they were when they were opened.
 pub struct Books {
@@ -27,8 +23,9 @@ pub struct Books {
     assets: Vec<Asset>,
 }
 
-/// The one row of the table `books`.
+/// The one row of the table `books`, and what else says how far the books have got.
 pub(crate) struct Summary {
+    pub version: u64,
     pub chain: String,
     pub venue: Option<VenueId>,
     pub period_rows: u64,
@@ -40,6 +37,9 @@ pub(crate) struct Summary {
     pub has_trades: bool,
     /// Whether any height was entered from a view, so that `asset_runs` may be incomplete.
     pub has_views: bool,
+    /// The base of each hand-over that they have crossed.
+    pub bases: Vec<Height>,
+    pub notes: Notes,
 }
 
 /// A transaction, or one trade of a `net`, that was found by its reference.
@@ -127,8 +127,15 @@ impl Books {
             return Err(Error::Missing);
         }
         let summary = Summary::read(&mut *database)?;
-        let assets = read_assets(&mut *database, &summary)?;
+        let assets = read_assets(&mut *database, &summary, summary.height)?;
         Ok(Self { database, summary, assets })
+    }
+
+    /// Takes in the heights that have been entered since they were opened.
+    pub fn refresh(&mut self) -> Result<(), Error> {
+        self.summary = Summary::read(&mut *self.database)?;
+        self.assets = read_assets(&mut *self.database, &self.summary, self.summary.height)?;
+        Ok(())
     }
 
     /// The chain's id, in hexadecimal.
@@ -153,16 +160,23 @@ impl Books {
 
     /// Where the books end.
     pub fn end(&self) -> Moment {
-        Moment::Height(self.summary.height)
+        let height = self.summary.height;
+        match self.summary.notes.dropped.iter().any(|old| height <= old.height) {
+            true => Moment::HeightIn(height, self.epoch()),
+            false => Moment::Height(height),
+        }
     }
 
     /// The epoch of the last hand-over that they have crossed.
-    pub fn epoch(&mut self) -> Result<Epoch, Error> {
-        if !self.database.has_table("hand_overs")? {
-            return Ok(Epoch(0));
-        }
-        let row = self.database.one("SELECT COUNT(*) FROM hand_overs", &[])?;
-        Ok(Epoch(row.ok_or(Error::Missing)?[0].unsigned()))
+    pub fn epoch(&self) -> Epoch {
+        Epoch(self.summary.bases.len() as u64)
+    }
+
+    /// Where a reader of the log goes on from their end.
+    pub fn cursor(&self) -> Cursor {
+        let (epoch, height) = (self.epoch(), self.summary.height);
+        let last = self.summary.notes.certified.as_ref().filter(|it| it.header.height == height);
+        last.map_or(Cursor::bare(epoch, height + 1), |it| Cursor::after(epoch, (&it.header).into()))
     }
 
     /// Finds a moment in the log, unless the books have not passed it.
@@ -245,7 +259,7 @@ impl Books {
         const ENTRIES: &str = "SELECT e.account, asset, amount, cause, trade
             FROM entries e JOIN accounts a ON a.account = e.account
             WHERE period = $1 AND position = $2 ORDER BY line";
-        let period = after(&mut *self.database, found.height)?.period;
+        let period = self.summary.after(&mut *self.database, found.height)?.period;
         for row in self.database.all(ENTRIES, &row![period, found.position.0])? {
             let trade = row[4].present().map(|trade| trade.unsigned() as usize);
             let cause = Cause::ALL.iter().find(|cause| cause.name() == row[3].text());
@@ -289,12 +303,12 @@ impl Books {
     /// Whether the books can tell that the chain has this venue.
     fn knows(&mut self, venue: VenueId) -> Result<bool, Error> {
         const ANY: &str = "SELECT account FROM accounts WHERE venue >= $1 AND opened <= $2 LIMIT 1";
-        let books = self.database.one("SELECT * FROM books", &[])?.ok_or(Error::Missing)?;
-        Ok(match books.get(VENUES_COLUMN) {
-            Some(venues) => u64::from(venue.0) < venues.unsigned(),
-            // Venues are numbered without a gap, so a later one's account also shows that this one exists.
-            None => self.database.one(ANY, &row![venue.0, self.summary.height.0])?.is_some(),
-        })
+        if schema::counts_venues(&mut *self.database)? {
+            let sql = "SELECT venues FROM books WHERE venues > $1";
+            return Ok(self.database.one(sql, &row![venue.0])?.is_some());
+        }
+        // Venues are numbered without a gap, so a later one's account also shows that this one exists.
+        Ok(self.database.one(ANY, &row![venue.0, self.summary.height.0])?.is_some())
     }
 
     /// Every account that `venue` kept at `cut`, in order.
@@ -327,14 +341,19 @@ impl Books {
     }
 }
 
-fn read_assets(database: &mut dyn Database, summary: &Summary) -> Result<Vec<Asset>, Error> {
+/// Every asset, with the kind that it had at `height`.
+pub(crate) fn read_assets(
+    database: &mut dyn Database,
+    summary: &Summary,
+    height: Height,
+) -> Result<Vec<Asset>, Error> {
     const KINDS: &str = "SELECT asset, kind FROM asset_kinds WHERE height <= $1 ORDER BY height";
     let rows = database.all("SELECT name, decimals FROM assets ORDER BY asset", &[])?;
     let asset =
         |row: &Vec<Value>| Asset { decimals: row[1].unsigned() as u8, ..row[0].text().into() };
     let mut assets = Vec::from_iter(rows.iter().map(asset));
     if summary.has_trades {
-        for row in database.all(KINDS, &row![summary.height.0])? {
+        for row in database.all(KINDS, &row![height.0])? {
             let asset = assets.get_mut(row[0].unsigned() as usize);
             let asset = asset.ok_or_else(|| Error::Damaged("a kind is of no asset".into()))?;
             let is_named =
@@ -349,14 +368,29 @@ impl Summary {
     pub fn read(database: &mut dyn Database) -> Result<Self, Error> {
         const ALL: &str =
             "SELECT chain, venue, period_rows, height, header, period, filled_rows FROM books";
-        let version = database.one("SELECT version FROM books", &[])?.ok_or(Error::Missing)?;
+        let version = database.one("SELECT version FROM books", &[])?;
+        let version = version.ok_or_else(|| Error::Damaged("the table `books` is empty".into()))?;
         let version = version[0].unsigned();
-        if version != SCHEMA_VERSION {
-            return Err(Error::Other(format!("of version {version}, not {SCHEMA_VERSION}")));
+        let notes = match version {
+            schema::OLDEST_VERSION => Notes::default(),
+            schema::VERSION => {
+                let notes = Notes::read(database)?;
+                wholeness::check_last_rows(database)?;
+                notes
+            }
+            _ => {
+                return Err(Error::Other(format!("of version {version}, not {}", schema::VERSION)));
+            }
+        };
+        hand_overs::check_open(database)?;
+        if let Some(height) = notes.misdated {
+            return Err(Error::Misdated(height));
         }
-        crate::hand_overs::check_open(database)?;
         let row = database.one(ALL, &[])?.ok_or(Error::Missing)?;
         Ok(Self {
+            version,
+            notes,
+            bases: hand_overs::bases(database)?,
             chain: row[0].text().into(),
             venue: row[1].present().map(|venue| VenueId(venue.unsigned() as u16)),
             period_rows: row[2].unsigned(),
@@ -380,29 +414,4 @@ impl Summary {
             Ok(())
         }
     }
-
-    pub fn cut(&self, database: &mut dyn Database, moment: Moment) -> Result<Cut, Error> {
-        const BEFORE: &str = "SELECT height FROM heights WHERE timestamp < $1
-            ORDER BY timestamp DESC, height DESC LIMIT 1";
-        let end = after(database, self.height)?;
-        if !moment.is_passed_by(end.height, end.time.0) {
-            return Err(Error::Behind { height: end.height, time: end.time, asked: moment });
-        }
-        match moment {
-            Moment::Height(height) => after(database, height),
-            Moment::Time(time) => {
-                let before = database.one(BEFORE, &row![time.0.0])?;
-                let height = Height(before.map_or(0, |row| row[0].unsigned()));
-                Ok(Cut { time, ..after(database, height)? })
-            }
-        }
-    }
-}
-
-fn after(database: &mut dyn Database, height: Height) -> Result<Cut, Error> {
-    let sql = "SELECT timestamp, next_position, period FROM heights WHERE height = $1";
-    let row = database.one(sql, &row![height.0])?;
-    let row = row.ok_or_else(|| Error::Damaged(format!("height {height} is missing")))?;
-    let (time, position) = (Time(Timestamp(row[0].unsigned())), Position(row[1].unsigned()));
-    Ok(Cut { height, time, position, period: row[2].unsigned() })
 }

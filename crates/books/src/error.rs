@@ -5,7 +5,7 @@ use std::io;
 
 use tidewater_types::{AccountId, Height, ProofError, VenueId};
 
-use crate::Time;
+use crate::{Moment, Time};
 
 /// What went wrong. Whatever it was, the books stay whole at the last height that was committed.
 #[derive(Debug, thiserror::Error)]
@@ -59,8 +59,45 @@ pub enum Error {
         /// Its time.
         time: Time,
         /// What was asked for.
-        asked: crate::Moment,
+        asked: Moment,
     },
+    /// The books have answered for a moment, and a hand-over has since put transactions before it.
+    #[error(
+        "{asked} has two meanings, since a hand-over dropped empty heights that these books had. \
+         To go on from an answer that they gave before it, write {before}. Otherwise write {now}"
+    )]
+    Ambiguous {
+        /// What was asked for.
+        asked: Moment,
+        /// What it meant before the hand-over.
+        before: Moment,
+        /// What it means now.
+        now: Moment,
+    },
+    /// A height that was asked for has been given up, and may have had transactions.
+    #[error(
+        "the chain gave up that epoch's height {height}, and went on from height {base}. Whatever \
+         an earlier answer showed above that did not happen"
+    )]
+    HeightGivenUp {
+        /// What was asked for.
+        height: Height,
+        /// The last height that is left.
+        base: Height,
+    },
+    /// A leap of the chain's time was booked from exported history, and this height undoes it.
+    #[error(
+        "these books followed a leap of the chain's time while no validator could be asked, and \
+         height {0} shows that it was false. Their times are wrong: index into a new database"
+    )]
+    Misdated(Height),
+    /// SQLite's log is not that of the file beside it.
+    #[error(
+        "the books are damaged: a backup has been copied beside the log of the file that it \
+         replaced. Stop all that uses them, delete the file and those whose names add -wal and \
+         -shm, and copy the backup again"
+    )]
+    OtherLog,
     /// A span of time ends before it starts.
     #[error("the statement would end before it starts")]
     Backwards,
@@ -74,7 +111,9 @@ pub enum Error {
     #[error("these books hold the accounts of venue {0} alone")]
     OtherVenue(VenueId),
     /// Rows have been changed or removed.
-    #[error("the books are damaged: {0}. Index the chain again into an empty database")]
+    #[error(
+        "the books are damaged: {0}. Restore a backup whole, or index the chain into a new database"
+    )]
     Damaged(String),
     /// A statement has no true form in camt.053.
     #[error(
@@ -97,13 +136,15 @@ impl Error {
             Self::Other(_) | Self::OtherVenue(_) => "other_books",
             Self::Opening(_) => "bad_accounts_file",
             Self::Forked(_) | Self::OtherHistory(_) => "forked",
-            Self::GivenUp(_) => "given_up",
+            Self::GivenUp(_) | Self::HeightGivenUp { .. } => "given_up",
+            Self::Ambiguous { .. } => "bad_cursor",
+            Self::Misdated(_) => "books_ahead",
             Self::NewEpoch(_) => "unknown_epoch",
             Self::Behind { .. } => "books_behind",
             Self::Backwards => "bad_span",
             Self::UnknownAccount(_) => "unknown_account",
             Self::UnknownVenue(_) => "unknown_venue",
-            Self::Damaged(_) => "books_damaged",
+            Self::Damaged(_) | Self::OtherLog => "books_damaged",
             Self::Unfit(_) => "unfit_for_camt",
             Self::Output(_) => "unwritable_file",
         }
@@ -112,7 +153,10 @@ impl Error {
 
 impl From<rusqlite::Error> for Error {
     fn from(error: rusqlite::Error) -> Self {
-        Self::Database(error.to_string())
+        match error.sqlite_error_code() {
+            Some(rusqlite::ErrorCode::DatabaseCorrupt) => Self::Damaged(error.to_string()),
+            _ => Self::Database(error.to_string()),
+        }
     }
 }
 
@@ -122,6 +166,9 @@ impl From<tokio_postgres::Error> for Error {
             Some(cause) if cause.to_string().contains("UnknownIssuer") => {
                 format!("{error}: {cause}; give the server's authority as `sslrootcert`")
             }
+            Some(cause) if cause.to_string() == "password missing" => format!(
+                "{cause}; set PGPASSWORD, since `passfile`, PGPASSFILE and .pgpass are not supported"
+            ),
             Some(cause) => format!("{error}: {cause}"),
             None => error.to_string(),
         })

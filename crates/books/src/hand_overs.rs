@@ -8,24 +8,36 @@ use std::sync::Arc;
 
 use tidewater_types::{Chain, Digest, HandOver, Header, Height};
 
-use crate::books::{Summary, VENUES_COLUMN};
-use crate::database::{Database, row};
-use crate::{Error, Moment};
+use crate::books::Summary;
+use crate::database::{Database, Value, row};
+use crate::notes::Dropped;
+use crate::{Cut, Error, wholeness};
 
 /// How many of the last headers' digests are kept. That is two hours of an idle chain.
 const RECENT_HEADERS: u64 = 1 << 16;
 
+/// The hand-overs that the books have crossed, unverified.
+pub(crate) fn recorded(database: &mut dyn Database) -> Result<Vec<Arc<HandOver>>, Error> {
+    let texts = column(database, "hand_over")?;
+    let recorded: Result<_, _> = texts.iter().map(|it| serde_json::from_str(it.text())).collect();
+    recorded.map_err(|why| Error::Damaged(format!("in a hand-over, {why}")))
+}
+
+/// The heights of their bases.
+pub(crate) fn bases(database: &mut dyn Database) -> Result<Vec<Height>, Error> {
+    Ok(column(database, "base")?.iter().map(|base| Height(base.unsigned())).collect())
+}
+
+fn column(database: &mut dyn Database, name: &str) -> Result<Vec<Value>, Error> {
+    if !database.has_table("hand_overs")? {
+        return Ok(Vec::new());
+    }
+    Ok(database.all(&format!("SELECT {name} FROM hand_overs ORDER BY epoch"), &[])?.concat())
+}
+
 /// Has `chain` follow the hand-overs in the books, and the books cross those that they lack.
 pub(crate) fn cross_all(database: &mut dyn Database, chain: &Chain) -> Result<Chain, Error> {
-    if !database.has_table("hand_overs")? {
-        database.run("BEGIN")?;
-        database.create_tables(include_str!("hand_overs.sql"))?;
-        database.run("COMMIT")?;
-    }
-    let rows = database.all("SELECT hand_over FROM hand_overs ORDER BY epoch", &[])?;
-    let recorded = rows.iter().map(|row| serde_json::from_str::<Arc<HandOver>>(row[0].text()));
-    let recorded = recorded.collect::<Result<Vec<_>, _>>();
-    let recorded = recorded.map_err(|why| Error::Damaged(format!("in a hand-over, {why}")))?;
+    let recorded = recorded(database)?;
     chain.follow_all(&recorded).map_err(Error::OtherHistory)?;
 
     let known = chain.hand_overs();
@@ -37,23 +49,24 @@ pub(crate) fn cross_all(database: &mut dyn Database, chain: &Chain) -> Result<Ch
 }
 
 fn cross(database: &mut dyn Database, hand_over: &HandOver, chain: &Chain) -> Result<(), Error> {
-    let (summary, plan) = (Summary::read(database)?, &hand_over.plan);
+    let (mut summary, plan) = (Summary::read(database)?, &hand_over.plan);
     if !can_go_on(database, &summary, hand_over)? {
         // A later hand-over may have gone back further.
         return Err(close(database, &chain.end_of(plan.epoch() - 1).unwrap_or(plan.base)));
     }
-    database.run("BEGIN")?;
+    database.begin()?;
     if summary.height > plan.base.height {
+        let Cut { height, time, position, .. } = summary.after(database, summary.height)?;
         drop_empty_heights(database, &summary, &plan.base)?;
+        let notes = &mut summary.notes;
+        notes.dropped.push(Dropped { epoch: plan.epoch() - 1, height, time: time.0, position });
+        notes.certified = None;
     }
-    if !summary.has_trades {
-        database.create_tables(include_str!("trades.sql"))?;
-    }
-    if database.one("SELECT * FROM books", &[])?.is_some_and(|books| books.len() > VENUES_COLUMN) {
-        database.all("UPDATE books SET venues = $1", &row![plan.charter.venues.len() as u64])?;
-    }
+    database.all("UPDATE books SET venues = $1", &row![plan.charter.venues.len() as u64])?;
     let json = serde_json::to_string(hand_over).expect("it holds only text, numbers and lists");
     database.insert("hand_overs", &[row![plan.epoch().0, plan.base.height.0, json]])?;
+    summary.notes.write(database)?;
+    wholeness::note_last_rows(database)?;
     database.run("COMMIT")
 }
 
@@ -68,7 +81,7 @@ fn can_go_on(
     if summary.height <= base.height {
         return Ok(summary.height < base.height || summary.header == digest);
     }
-    let end = summary.cut(database, Moment::Height(summary.height))?;
+    let end = summary.after(database, summary.height)?;
     let sql = "SELECT header FROM recent_headers WHERE height = $1";
     let has_base = match database.one(sql, &row![base.height.0])? {
         Some(row) => row[0].text() == digest,
@@ -84,7 +97,7 @@ fn drop_empty_heights(
     summary: &Summary,
     base: &Header,
 ) -> Result<(), Error> {
-    let period = summary.cut(database, Moment::Height(base.height + 1))?.period;
+    let period = summary.after(database, base.height + 1)?.period;
     let sql = "SELECT COUNT(*) FROM heights WHERE height > $1 AND period = $2";
     let dropped = database.one(sql, &row![base.height.0, period])?.ok_or(Error::Missing)?;
     let filled = if period == summary.period { summary.filled_rows } else { summary.period_rows };
@@ -94,17 +107,19 @@ fn drop_empty_heights(
     database.all("DELETE FROM recent_headers WHERE height > $1", &row![base.height.0])?;
     database.all("DELETE FROM periods WHERE period > $1", &row![period])?;
     database.all("DELETE FROM brought_forward WHERE period > $1", &row![period])?;
-    if database.has_table("last_certified")? {
-        database.run("DELETE FROM last_certified")?;
-    }
     let sql = "UPDATE books SET height = $1, header = $2, period = $3, filled_rows = $4";
     database.all(sql, &row![base.height.0, base.digest().to_string(), period, filled]).map(drop)
 }
 
 /// Marks the books so that they answer no more, and gives the error that says why.
 pub(crate) fn close(database: &mut dyn Database, base: &Header) -> Error {
-    let marked = database.insert("given_up", &[row![base.height.0]]);
-    marked.err().unwrap_or(Error::GivenUp(base.height))
+    let mut mark = || {
+        database.begin()?;
+        database.insert("given_up", &[row![base.height.0]])?;
+        wholeness::note_last_rows(database)?;
+        database.run("COMMIT")
+    };
+    mark().err().unwrap_or(Error::GivenUp(base.height))
 }
 
 /// Refuses books that have been [closed](close).

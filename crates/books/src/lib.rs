@@ -10,13 +10,16 @@ mod booking;
 mod bookkeeper;
 mod books;
 pub mod camt;
+mod cuts;
 mod database;
 mod error;
 mod hand_overs;
-mod last_certified;
 mod moment;
+mod notes;
 mod rows;
+mod schema;
 mod statement;
+mod wholeness;
 
 pub use booking::{Landing, Leap};
 pub use bookkeeper::{Bookkeeper, Settings, numbered};

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use jiff::fmt::temporal::Pieces;
 use jiff::tz::TimeZone;
 use serde::{Serialize, Serializer};
-use tidewater_types::{Height, Position, Timestamp};
+use tidewater_types::{Epoch, Height, Position, Timestamp};
 
 /// No chain is older, so no earlier year is taken for part of a date.
 const FIRST_YEAR: i16 = 2020;
@@ -16,6 +16,8 @@ const FIRST_YEAR: i16 = 2020;
 pub enum Moment {
     /// Just after this height. Height 0 is the genesis.
     Height(Height),
+    /// The same as it was in this epoch, whatever a later one has made with that number.
+    HeightIn(Height, Epoch),
     /// After every height whose time is earlier than this. So one day ends where the next begins.
     Time(Time),
 }
@@ -33,21 +35,28 @@ pub struct Zone(Option<TimeZone>);
 pub struct Cut {
     /// The last height before it.
     pub height: Height,
+    /// The epoch that made that height.
+    #[serde(skip_serializing_if = "is_first")]
+    pub epoch: Epoch,
     /// The time that was asked for, or else that height's.
     pub time: Time,
     /// The first position after it.
     #[serde(skip)]
-    pub(crate) position: Position,
+    pub position: Position,
     /// That height's period.
     #[serde(skip)]
     pub(crate) period: u64,
+}
+
+fn is_first(epoch: &Epoch) -> bool {
+    *epoch == Epoch(0)
 }
 
 impl Moment {
     /// Whether nothing after this height can come before the moment. Time never falls.
     pub fn is_passed_by(self, height: Height, timestamp: Timestamp) -> bool {
         match self {
-            Self::Height(last) => height >= last,
+            Self::Height(last) | Self::HeightIn(last, _) => height >= last,
             Self::Time(time) => timestamp >= time.0,
         }
     }
@@ -103,6 +112,10 @@ impl FromStr for Moment {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
+        if let Some((height, epoch)) = text.split_once('@') {
+            let epoch = epoch.parse().or(Err("an epoch is a whole number, as in height:4711@1"))?;
+            return Ok(Self::HeightIn(parse_height(height)?, Epoch(epoch)));
+        }
         if text.starts_with("height:") || text.parse::<i64>().is_ok() {
             return parse_height(text).map(Self::Height);
         }
@@ -126,6 +139,7 @@ impl fmt::Display for Moment {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Height(height) => write!(f, "height {height}"),
+            Self::HeightIn(height, epoch) => write!(f, "height:{height}@{epoch}"),
             Self::Time(time) => time.fmt(f),
         }
     }

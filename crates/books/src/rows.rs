@@ -11,7 +11,6 @@ use tidewater_types::{
 
 use crate::Error;
 use crate::balances::Balances;
-use crate::books::Summary;
 use crate::database::{Database, Value, row};
 
 /// How many rows are turned into values at a time, so that a large table is never held twice.
@@ -269,7 +268,7 @@ impl Rows {
     }
 
     /// Writes them within the caller's transaction.
-    pub fn write(mut self, database: &mut dyn Database, summary: &Summary) -> Result<(), Error> {
+    pub fn write(mut self, database: &mut dyn Database, period: u64) -> Result<(), Error> {
         database.insert("assets", &self.assets)?;
         let kinds = self.asset_kinds.iter();
         let kinds =
@@ -282,22 +281,12 @@ impl Rows {
         database.insert("trades", &self.trades)?;
         // In the order of their key, so that the database passes over the period's pages once.
         self.entries.sort_unstable_by_key(|entry| (entry.account, entry.position, entry.line));
-        let (period, width) = (summary.period, if summary.has_trades { 8 } else { 7 });
-        self.entries.chunks(CHUNK_ROWS).try_for_each(|entries| {
-            let mut values = Vec::with_capacity(width * entries.len());
-            for &Entry { account, position, line, trade, amount, balance, cause } in entries {
-                values.extend(row![
-                    period,
-                    account.0,
-                    position,
-                    line,
-                    amount,
-                    balance,
-                    cause.name()
-                ]);
-                values.extend(summary.has_trades.then(|| trade.into()));
-            }
-            database.append("entries", width, &values)
+        let row = |&Entry { account, position, line, trade, amount, balance, cause }: &Entry| {
+            row![period, account.0, position, line, amount, balance, cause.name(), trade]
+        };
+        let mut chunks = self.entries.chunks(CHUNK_ROWS);
+        chunks.try_for_each(|chunk| {
+            database.insert("entries", &Vec::from_iter(chunk.iter().map(row)))
         })
     }
 }

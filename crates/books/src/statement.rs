@@ -4,6 +4,7 @@ use serde::Serialize;
 use tidewater_types::{AccountId, Asset, Height, Nonce, Position, Timestamp, VenueId, amount};
 
 use crate::balances::balance_at;
+use crate::books::read_assets;
 use crate::camt::Names;
 use crate::database::row;
 use crate::{Books, Cut, Error, Moment, Time, Zone};
@@ -79,7 +80,9 @@ impl Books {
         let (venue, asset) = self.account(account)?.ok_or(Error::UnknownAccount(account))?;
         let opening = balance_at(&mut *self.database, account, from)?;
         let closing = balance_at(&mut *self.database, account, to)?;
-        let asset = self.assets()[asset.index()].clone();
+        // A later decree must not change a statement that has been given.
+        let asset =
+            read_assets(&mut *self.database, &self.summary, to.height)?.swap_remove(asset.index());
         let last = Time(Timestamp(to.time.0.0.saturating_sub(ends_before_its_time.into())));
         let mut first = from.time;
         if first == Time::default() {

@@ -1,4 +1,4 @@
--- What protocol 10 adds to schema.sql. Books of protocol 9 gain it as they cross the migration.
+-- What protocol 10 adds to schema.sql. The first release's books gain it with version 3.
 
 -- One row for each trade of a net. The net itself is in `transactions`, with every trade's postings.
 CREATE TABLE trades (

@@ -1,16 +1,20 @@
 //! Finding each height's booking time, which after a [`Leap`] means looking ahead for setbacks.
 
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use tidewater_books::{Landing, Leap, Time};
+use tidewater_books::{Leap, Time};
 use tidewater_client::{Client, Error};
+use tidewater_types::api::Identity;
 use tidewater_types::{Chain, Header, Height, Timestamp};
 
+use crate::epochs::client_of;
 use crate::operator::history::Reader;
 use crate::output::Failure;
+use crate::venue::block_on;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const LOOKS_FOR_EACH_WARNING: u64 = 10;
@@ -32,10 +36,16 @@ pub fn refuse_if_ahead(booked: Timestamp, present: Timestamp) -> Result<(), Fail
     Err(Failure::new("books_ahead", message))
 }
 
+/// A booking time, and the times that it leaps over if no validator could confirm that leap.
+type Dated = (Timestamp, Option<Range<Timestamp>>);
+
 /// Gives booking times to consecutive heights.
+///
+/// Invariant: the next time depends only on the chain and on the last header and its time, which the
+/// books store. So it makes no difference where an indexer stops.
 pub struct Booking {
-    /// The last height whose time is decided.
-    decided: Landing,
+    last: Option<Header>,
+    booked: Timestamp,
     setbacks: Setbacks,
 }
 
@@ -47,19 +57,23 @@ struct Setbacks {
 }
 
 impl Booking {
-    /// Goes on after a height that was booked at `time`.
-    pub fn after(height: Height, time: Timestamp) -> Self {
-        Self { decided: Landing { height, time }, setbacks: Setbacks::default() }
+    /// Goes on after the header `last`, if that is known, which was booked at `booked`.
+    pub fn after(last: Option<Header>, booked: Timestamp) -> Self {
+        Self { last, booked, setbacks: Setbacks::default() }
     }
 
     /// The next height's booking time, or `None` if exported history ends before that is decided.
+    ///
+    /// The export may end before a setback that undoes a leap, so the search goes on through the
+    /// validators' headers. If they cannot be had, this also gives the times that were leapt over.
     pub fn by_history(
         &mut self,
         header: &Header,
         folder: &Path,
         chain: &Arc<Chain>,
-    ) -> Result<Option<Timestamp>, Failure> {
-        let Some(leap) = self.leap(header)? else { return Ok(Some(self.decided.time)) };
+        identity: &Option<Identity>,
+    ) -> Result<Option<Dated>, Failure> {
+        let Some(leap) = self.leap(header)? else { return Ok(Some((self.booked, None))) };
         let open = |first| Reader::open(folder, chain.clone(), first);
         let read = |height| -> Result<Header, Failure> {
             Ok(*open(Some(height))?.next_seen()?.expect("it is not past the last").header())
@@ -67,7 +81,28 @@ impl Booking {
         let (clock, last) = (Time::now().0, read(open(None)?.last())?);
         let search = self.setbacks.search(*header, last, async |height| read(height));
         search.now_or_never().expect("it waits for nothing")?;
-        Ok(self.land(leap, clock))
+        let times = leap.landing(&self.setbacks.found, clock).and_then(|it| leap.times(it));
+        let mut is_confirmed = times.is_none_or(|times| Leap::is_outlasted(&times, &last));
+        if !is_confirmed {
+            let search = block_on(async {
+                let client = client_of(chain, identity.clone())?;
+                // With no network this fails at once, where a read would go on trying.
+                client.ask_for_hand_overs().await?;
+                Ok(self.setbacks.search_validators(last, &client).await?)
+            });
+            is_confirmed = search.is_ok();
+        }
+        let Some(landing) = leap.landing(&self.setbacks.found, clock) else { return Ok(None) };
+        self.booked = landing.time;
+        let unconfirmed = leap.times(landing).filter(|_| !is_confirmed);
+        if unconfirmed.is_some() {
+            tracing::warn!(
+                "the chain's time leaps at height {}, and no validator could say whether it was set \
+                 back after the export's end; if a later height shows that it was, the books close",
+                header.height,
+            );
+        }
+        Ok(Some((self.booked, unconfirmed)))
     }
 
     /// The next height's booking time, however long it takes to be decided.
@@ -76,16 +111,12 @@ impl Booking {
         header: &Header,
         client: &Client,
     ) -> Result<Timestamp, Failure> {
-        let Some(leap) = self.leap(header)? else { return Ok(self.decided.time) };
+        let Some(leap) = self.leap(header)? else { return Ok(self.booked) };
         let mut looks = 0;
         loop {
             let clock = Time::now().0;
-            let search = async {
-                let last = client.header_of_an_honest_validator().await?.header;
-                let read = async |height| Ok(client.header(height).await?.header);
-                self.setbacks.search(*header, last, read).await
-            };
-            match search.await.map(|()| self.land(leap, clock)) {
+            let search = self.setbacks.search_validators(*header, client).await;
+            match search.map(|()| self.land(leap, clock)) {
                 Ok(Some(time)) => return Ok(time),
                 Ok(None) if looks % LOOKS_FOR_EACH_WARNING == 0 => tracing::warn!(
                     "the chain's time leaps to {} at height {}, which is ahead of this machine's \
@@ -104,26 +135,33 @@ impl Booking {
 
     /// Decides the height's time, unless that needs a look ahead.
     fn leap(&mut self, header: &Header) -> Result<Option<Leap>, Failure> {
-        if header.height <= self.decided.height {
+        // A header that was booked before its own time is in a leap, which a setback will end. A
+        // hand-over may have dropped that setback, so a new epoch's time is judged afresh.
+        let is_in_leap = |it: &Header| it.timestamp > self.booked && it.epoch() == header.epoch();
+        if self.last.replace(*header).as_ref().is_some_and(is_in_leap) && is_in_leap(header) {
             return Ok(None);
         }
-        refuse_if_ahead(self.decided.time, header.timestamp.max(Time::now().0))?;
-        let leap = Leap::of(self.decided.time, header);
-        let leap = leap.filter(|leap| !leap.is_plain_start(Time::now().0));
+        refuse_if_ahead(self.booked, header.timestamp.max(Time::now().0))?;
+        let leap = Leap::of(self.booked, header).filter(|leap| !leap.is_plain_start(Time::now().0));
         if leap.is_none() {
-            let time = self.decided.time.max(header.timestamp);
-            self.decided = Landing { height: header.height, time };
+            self.booked = self.booked.max(header.timestamp);
         }
         Ok(leap)
     }
 
     fn land(&mut self, leap: Leap, clock: Timestamp) -> Option<Timestamp> {
-        self.decided = leap.landing(&self.setbacks.found, clock)?;
-        Some(self.decided.time)
+        self.booked = leap.landing(&self.setbacks.found, clock)?.time;
+        Some(self.booked)
     }
 }
 
 impl Setbacks {
+    /// Finds every setback from `first` to the present.
+    async fn search_validators(&mut self, first: Header, client: &Client) -> Result<(), Error> {
+        let last = client.header_of_an_honest_validator().await?.header;
+        self.search(first, last, async |height| Ok(client.header(height).await?.header)).await
+    }
+
     /// Finds every setback between two headers. The count never falls, so each takes one bisection.
     async fn search<E>(
         &mut self,

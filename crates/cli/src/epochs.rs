@@ -90,7 +90,8 @@ pub fn upholds(
     })
 }
 
-fn client_of(chain: &Arc<Chain>, identity: Option<Identity>) -> Result<Client, Error> {
+/// A client that dials only the validators that it asks.
+pub fn client_of(chain: &Arc<Chain>, identity: Option<Identity>) -> Result<Client, Error> {
     Client::unsurveyed(chain.clone(), tidewater_client::Options { identity, ..Default::default() })
 }
 

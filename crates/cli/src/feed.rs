@@ -2,6 +2,7 @@
 //!
 //! They are fetched and verified on a thread of their own, a bounded way ahead of the command.
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
@@ -32,13 +33,16 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// The code of the failure with which a feed ends at a new hand-over. No user sees it.
 const HANDED_OVER: &str = "handed_over";
 
-/// A height with its booking time.
-type Booked = (Seen, Timestamp);
+/// A height with its booking time, and any [unconfirmed leap](Sink::leap_unconfirmed) to it.
+type Booked = (Seen, Timestamp, Option<Range<Timestamp>>);
 
 /// Where heights go.
 pub trait Sink {
     /// Takes the next height.
     fn take(&mut self, record: &Seen, booked: Timestamp) -> Result<(), Failure>;
+
+    /// Hears that the next booking time leaps over these, and that no validator could confirm it.
+    fn leap_unconfirmed(&mut self, _times: Range<Timestamp>) {}
 
     /// The header of the last height that it had from earlier runs, for validators to be shown.
     fn witness(&self) -> Option<Arc<CertifiedHeader>>;
@@ -150,11 +154,13 @@ impl Feed {
             check_epoch(&self.chain, epoch)?;
             *last = Some(record.certified().clone());
             let booked = match &mut self.booking {
-                Some(booking) => booking.by_history(record.header(), folder, &self.chain)?,
-                None => Some(record.header().timestamp),
+                Some(booking) => {
+                    booking.by_history(record.header(), folder, &self.chain, &self.identity)?
+                }
+                None => Some((record.header().timestamp, None)),
             };
-            let Some(booked) = booked else { return Ok(Some(record.height())) };
-            if !hand_over((record, booked), self.until, out) {
+            let Some((booked, unconfirmed)) = booked else { return Ok(Some(record.height())) };
+            if !hand_over((record, booked, unconfirmed), self.until, out) {
                 return Ok(None);
             }
         }
@@ -185,7 +191,7 @@ impl Feed {
                 Some(booking) => booking.by_validators(record.header(), client).await?,
                 None => record.header().timestamp,
             };
-            if !hand_over((record, booked), until, out) {
+            if !hand_over((record, booked, None), until, out) {
                 return Ok(());
             }
             // Heights that have already arrived would otherwise keep a signal from being seen.
@@ -254,7 +260,10 @@ fn drain(
     loop {
         let wake_at = due.map_or(report_at, |due: Instant| due.min(report_at));
         match heights.recv_timeout(wake_at.saturating_duration_since(Instant::now())) {
-            Ok((record, booked)) => {
+            Ok((record, booked, unconfirmed)) => {
+                if let Some(times) = unconfirmed {
+                    sink.leap_unconfirmed(times);
+                }
                 sink.take(&record, booked)?;
                 progress.inc(1);
                 last = Some(*record.header());

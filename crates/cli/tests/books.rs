@@ -333,3 +333,52 @@ async fn a_statement_has_its_own_days_dates_and_writes_no_share_as_a_currency() 
     let found = run(&folder, "books reference T-1 --csv");
     assert!(found.contains("insufficient_funds,,22,") && found.contains("ok,,41,"), "{found}");
 }
+
+#[tokio::test]
+async fn verify_finds_the_accounts_of_a_page_that_the_books_lack() {
+    let folder = TempDir::new().unwrap();
+    let ledger = LEDGER.replace("count = 20,", "count = 1500,");
+    let (_network, _venue) = network_of(&folder, &ledger).await;
+    run(&folder, "index --until now");
+    run(&folder, "books verify 0");
+    let books = folder.path().join("books.db").display().to_string();
+    sql(&books, "DELETE FROM accounts WHERE account BETWEEN 1024 AND 2047");
+    let report = command(&folder, "books verify 0 --json").output().unwrap();
+    let found: Value = serde_json::from_slice(&report.stdout).unwrap();
+    assert_eq!(
+        (report.status.code(), found["differences"].as_array().unwrap().len()),
+        (Some(1), 1024)
+    );
+}
+
+#[tokio::test]
+#[ignore = "needs a PostgreSQL server installed; see CONTRIBUTING.md"]
+async fn a_dump_of_postgresql_beside_the_indexer_catches_up_once_it_is_restored() {
+    let (folder, server, spare) = (TempDir::new().unwrap(), Server::start(), Server::start());
+    let ((_network, venue), live, restored) = (network(&folder).await, server.url(), spare.url());
+    let pay = || settle(&venue, json!([{"settle": [[0, -5], [21, 5]]}]));
+    let tool =
+        |name, words: [&str; 3]| Command::new(name).args(words).current_dir(&folder).status();
+    pay().await;
+    run(&folder, &format!("index --until now --books {live}"));
+    let (before, mut index) = (
+        sql(&live, "SELECT height FROM books"),
+        command(&folder, &format!("index --books {live}")),
+    );
+    let mut indexer = index.stderr(Stdio::null()).spawn().unwrap();
+    while sql(&live, "SELECT height FROM books") == before && indexer.try_wait().unwrap().is_none()
+    {
+        pay().await;
+    }
+    let dumped = tool("pg_dump", ["-Fc", "-fdump", &live]);
+    let last = pay().await;
+    indexer.kill().and_then(|()| indexer.wait()).unwrap();
+    assert!(dumped.unwrap().success());
+    assert!(tool("pg_restore", ["-d", &restored, "dump"]).unwrap().success());
+    for books in [&live, &restored] {
+        run(&folder, &format!("index --until {last} --books {books}"));
+    }
+    run(&folder, &format!("books verify 0 --books {restored}"));
+    let entries = |books| sql(books, "SELECT * FROM entries ORDER BY position, line");
+    assert_eq!(entries(&restored), entries(&live));
+}

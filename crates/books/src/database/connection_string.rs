@@ -1,32 +1,95 @@
-//! A PostgreSQL connection string, with the settings of TLS and the variables that `psql` takes.
+//! A PostgreSQL connection string, and the variables that fill in what it leaves out.
 //!
-//! No error quotes the string, which may hold a password.
+//! Invariant: each setting that `psql` takes is obeyed or refused by name, unless it could change
+//! nothing here. No error quotes the string, which may hold a password.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 use std::time::Duration;
 
-use regex_lite::{Captures, Regex};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::{ClientConfig, RootCertStore};
+use percent_encoding::percent_decode_str;
+use regex_lite::Regex;
 use tokio_postgres::Config;
 use tokio_postgres::config::{Host, SslMode};
-use tokio_postgres_rustls::MakeRustlsConnect;
 
+use self::Use::{Driver, Here, Moot, Only};
+use super::tls::Tls;
 use crate::Error;
 
-/// The settings that the library's parser does not know, or knows only some values of.
-const OURS: [&str; 7] = [
-    "gssencmode",
-    "client_encoding",
-    "sslmode",
-    "sslrootcert",
-    "sslcert",
-    "sslkey",
-    "call_timeout",
+/// What is done with a setting.
+#[derive(Clone, Copy)]
+enum Use {
+    /// The driver reads it as `psql` does.
+    Driver,
+    /// This module or [`Tls`] reads it.
+    Here,
+    /// It is refused, unless it has one of these values, which ask for nothing.
+    Only(&'static [&'static str]),
+    /// It concerns what is never used: Kerberos, OAuth, compression, or another encoding than UTF-8.
+    Moot,
+}
+
+/// Each keyword, with its variable if it has one.
+const KEYWORDS: &[(&str, &str, Use)] = &[
+    ("application_name", "PGAPPNAME", Driver),
+    ("call_timeout", "", Here),
+    ("channel_binding", "PGCHANNELBINDING", Driver),
+    ("client_encoding", "PGCLIENTENCODING", Moot),
+    ("connect_timeout", "PGCONNECT_TIMEOUT", Driver),
+    ("dbname", "PGDATABASE", Driver),
+    ("fallback_application_name", "", Here),
+    ("gssdelegation", "PGGSSDELEGATION", Moot),
+    ("gssencmode", "PGGSSENCMODE", Only(&["disable", "prefer"])),
+    ("gsslib", "PGGSSLIB", Moot),
+    ("host", "PGHOST", Driver),
+    ("hostaddr", "PGHOSTADDR", Driver),
+    ("keepalives", "", Driver),
+    ("keepalives_count", "", Here),
+    ("keepalives_idle", "", Driver),
+    ("keepalives_interval", "", Driver),
+    ("keepalives_retries", "", Driver),
+    ("krbsrvname", "PGKRBSRVNAME", Moot),
+    ("load_balance_hosts", "PGLOADBALANCEHOSTS", Driver),
+    ("max_protocol_version", "PGMAXPROTOCOLVERSION", Only(&["3.0", "3.2", "latest"])),
+    ("min_protocol_version", "PGMINPROTOCOLVERSION", Only(&["3.0"])),
+    ("oauth_client_id", "", Moot),
+    ("oauth_client_secret", "", Moot),
+    ("oauth_issuer", "", Only(&[])),
+    ("oauth_scope", "", Moot),
+    ("options", "PGOPTIONS", Driver),
+    // It is refused only once the server asks for a password that nothing else gives.
+    ("passfile", "PGPASSFILE", Moot),
+    ("password", "PGPASSWORD", Driver),
+    ("port", "PGPORT", Driver),
+    ("replication", "", Only(&["0", "false", "no", "off"])),
+    ("require_auth", "PGREQUIREAUTH", Only(&[])),
+    ("requirepeer", "PGREQUIREPEER", Only(&[])),
+    ("requiressl", "PGREQUIRESSL", Only(&["0"])),
+    ("scram_client_key", "", Only(&[])),
+    ("scram_server_key", "", Only(&[])),
+    ("service", "PGSERVICE", Only(&[])),
+    ("ssl_max_protocol_version", "PGSSLMAXPROTOCOLVERSION", Here),
+    ("ssl_min_protocol_version", "PGSSLMINPROTOCOLVERSION", Here),
+    ("sslcert", "PGSSLCERT", Here),
+    ("sslcertmode", "PGSSLCERTMODE", Only(&["allow"])),
+    ("sslcompression", "PGSSLCOMPRESSION", Moot),
+    ("sslcrl", "PGSSLCRL", Here),
+    ("sslcrldir", "PGSSLCRLDIR", Here),
+    ("sslkey", "PGSSLKEY", Here),
+    ("sslkeylogfile", "", Only(&[])),
+    ("sslmode", "PGSSLMODE", Here),
+    ("sslnegotiation", "PGSSLNEGOTIATION", Driver),
+    ("sslpassword", "", Only(&[])),
+    ("sslrootcert", "PGSSLROOTCERT", Here),
+    ("sslsni", "PGSSLSNI", Here),
+    ("target_session_attrs", "PGTARGETSESSIONATTRS", Driver),
+    ("tcp_user_timeout", "", Here),
+    ("user", "PGUSER", Driver),
 ];
-const DEFAULT_CALL_TIMEOUT_S: u64 = 60;
+const DEFAULT_CALL_TIMEOUT_S: u32 = 60;
+
+/// Values by keyword. Of two for one keyword, the later holds.
+pub(super) type Settings = BTreeMap<String, String>;
 
 pub(super) struct Target {
     pub config: Config,
@@ -35,106 +98,131 @@ pub(super) struct Target {
     pub call_timeout: Duration,
 }
 
-/// The paths of PEM files.
-pub(super) struct Tls {
-    authority: Option<String>,
-    certificate: Option<String>,
-    key: Option<String>,
-}
-
 impl Target {
     /// `variable` gives the environment, which fills in what `text` leaves out.
     pub fn parse(text: &str, variable: impl Fn(&str) -> Option<String>) -> Result<Self, Error> {
-        let (mut config, ours) = split(text)?;
-        let variable = |name: &str| variable(name).filter(|value| !value.is_empty());
-        fill_in(&mut config, &variable)?;
-        let setting = |name: &str| {
-            ours.get(name).cloned().or_else(|| variable(&format!("PG{}", name.to_uppercase())))
-        };
-        // The library has no Kerberos. It always speaks UTF-8, so `client_encoding` is ignored.
-        if ours.get("gssencmode").is_some_and(|mode| mode != "disable" && mode != "prefer") {
-            return Err(invalid("gssencmode"));
+        let url = text.strip_prefix("postgresql://").or(text.strip_prefix("postgres://"));
+        let mut settings =
+            url.map_or_else(|| split_pairs(text), split_url).ok_or(Error::BadLocation)?;
+        if !settings.keys().all(|name| KEYWORDS.iter().any(|known| known.0 == name)) {
+            return Err(Error::BadLocation);
         }
-        let wants_tls = match setting("sslmode").as_deref() {
+        for &(name, its_variable, _) in KEYWORDS.iter().filter(|known| !known.1.is_empty()) {
+            if let Some(value) = variable(its_variable) {
+                settings.entry(name.into()).or_insert(value);
+            }
+        }
+        settings.retain(|_, value| !value.is_empty());
+
+        let mut config = configure(&settings)?;
+        let has_only_sockets = config.get_hostaddrs().is_empty()
+            && config.get_hosts().iter().all(|host| matches!(host, Host::Unix(_)));
+        let wants_tls = match settings.get("sslmode").map(String::as_str) {
             Some("disable") => false,
             // PostgreSQL's own default would let anyone on the path turn TLS off.
             None | Some("allow" | "prefer") => is_remote(&config),
-            Some("require" | "verify-ca" | "verify-full") => true,
+            Some("require" | "verify-ca" | "verify-full") => !has_only_sockets,
             Some(_) => return Err(invalid("sslmode")),
         };
         config.ssl_mode(if wants_tls { SslMode::Require } else { SslMode::Disable });
-        let tls = wants_tls.then(|| Tls {
-            authority: setting("sslrootcert").filter(|path| path != "system"),
-            certificate: setting("sslcert"),
-            key: setting("sslkey"),
-        });
-        let seconds = ours.get("call_timeout").map_or(Ok(DEFAULT_CALL_TIMEOUT_S), |it| it.parse());
-        let seconds = seconds.ok().filter(|&it| it > 0).ok_or_else(|| invalid("call_timeout"))?;
-        Ok(Self { config, tls, call_timeout: Duration::from_secs(seconds) })
+        let call_timeout = match number(&settings, "call_timeout")? {
+            Some(0) => return Err(invalid("call_timeout")),
+            seconds => Duration::from_secs(seconds.unwrap_or(DEFAULT_CALL_TIMEOUT_S).into()),
+        };
+        let tls = wants_tls.then(|| Tls::new(settings, variable("HOME")));
+        Ok(Self { config, tls, call_timeout })
     }
 }
 
-fn invalid(name: &str) -> Error {
+pub(super) fn invalid(name: &str) -> Error {
     Error::Database(format!("invalid value for `{name}`"))
 }
 
-/// Takes out [`OURS`], and has the library parse the rest.
-fn split(text: &str) -> Result<(Config, BTreeMap<String, String>), Error> {
-    static SETTING: LazyLock<Regex> = LazyLock::new(|| {
-        Regex::new(r"(\w+)\s*=\s*(?:'((?:\\.|[^'\\])*)'|((?:\\.|[^\s\\])*))").expect("it is valid")
-    });
-    let mut ours = BTreeMap::new();
-    let mut takes = |name: &str, value: &str| {
-        OURS.contains(&name).then(|| ours.insert(name.to_owned(), value.to_owned())).is_some()
-    };
-    let config = if text.starts_with("postgresql://") || text.starts_with("postgres://") {
-        // A password may have a question mark.
-        let login = text.find('@').filter(|&at| text[..at].matches('/').count() == 2).unwrap_or(0);
-        let (place, query) = text[login..].split_once('?').unwrap_or((&text[login..], ""));
-        let theirs = query.split('&').filter(|pair| {
-            let (name, value) = pair.split_once('=').unwrap_or((pair, ""));
-            !takes(name, &percent_encoding::percent_decode_str(value).decode_utf8_lossy())
-        });
-        // The parser's errors quote what it could not read. Only in a URL is that never a password.
-        format!("{}{place}?{}", &text[..login], Vec::from_iter(theirs).join("&")).parse()?
-    } else {
-        // Settings with semicolons between them would be read as one long value.
-        if text.is_empty() || text.contains(';') && !text.trim().contains(char::is_whitespace) {
-            return Err(Error::BadLocation);
-        }
-        let theirs = SETTING.replace_all(text, |found: &Captures| {
-            let value = found.get(2).or(found.get(3)).map_or("", |value| value.as_str());
-            if takes(&found[1], value) { String::new() } else { found[0].to_owned() }
-        });
-        theirs.parse().or(Err(Error::BadLocation))?
-    };
-    Ok((config, ours))
+fn number(settings: &Settings, name: &str) -> Result<Option<u32>, Error> {
+    settings.get(name).map(|value| value.parse().map_err(|_| invalid(name))).transpose()
 }
 
-fn fill_in(config: &mut Config, variable: &dyn Fn(&str) -> Option<String>) -> Result<(), Error> {
+/// Reads what follows `postgresql://`. The driver's parser would give a port to a host with none.
+fn split_url(url: &str) -> Option<Settings> {
+    let decode = |text: &str| Some(percent_decode_str(text).decode_utf8().ok()?.into_owned());
+    // A password may have a question mark.
+    let (login, rest) = url.split_once('@').filter(|it| !it.0.contains('/')).unwrap_or(("", url));
+    let (user, password) = login.split_once(':').unwrap_or((login, ""));
+    let (rest, query) = rest.split_once('?').unwrap_or((rest, ""));
+    let (places, dbname) = rest.split_once('/').unwrap_or((rest, ""));
+    let (hosts, ports): (Vec<_>, Vec<_>) = (places.split(','))
+        .map(|place| {
+            place.rsplit_once(':').filter(|_| !place.ends_with(']')).unwrap_or((place, ""))
+        })
+        .map(|(host, port)| (host.trim_matches(['[', ']']), port))
+        .unzip();
+    let (host, port) = (&*hosts.join(","), &*ports.join(","));
+    let parts = [
+        ("user", user),
+        ("password", password),
+        ("host", host),
+        ("port", port),
+        ("dbname", dbname),
+    ];
+    let given = parts.into_iter().filter(|part| !part.1.is_empty()).map(Some);
+    let pairs = given.chain(query.split_terminator('&').map(|pair| pair.split_once('=')));
+    pairs.map(|pair| decode(pair?.0).zip(decode(pair?.1))).collect()
+}
+
+/// Reads `host=db password='a b'`.
+fn split_pairs(text: &str) -> Option<Settings> {
+    static PATTERNS: LazyLock<[Regex; 2]> = LazyLock::new(|| {
+        [r"^(\w+)\s*=\s*(?:'((?:\\.|[^'\\])*)'|((?:\\.|[^\s'\\])(?:\\.|[^\s\\])*|$))\s*", r"\\(.)"]
+            .map(|pattern| Regex::new(pattern).expect("it is valid"))
+    });
+    let ([pair, escape], mut rest, mut settings) = (&*PATTERNS, text.trim(), Settings::new());
+    // Settings with semicolons between them would be read as one long value.
+    if rest.is_empty() || rest.contains(';') && !rest.contains(char::is_whitespace) {
+        return None;
+    }
+    while !rest.is_empty() {
+        let found = pair.captures(rest)?;
+        let value = found.get(2).or(found.get(3))?.as_str();
+        settings.insert(found[1].into(), escape.replace_all(value, "$1").into());
+        rest = &rest[found[0].len()..];
+    }
+    Some(settings)
+}
+
+/// Gives the driver all but the settings of TLS.
+fn configure(settings: &Settings) -> Result<Config, Error> {
+    let mut pairs = String::new();
+    for &(name, variable, usage) in KEYWORDS {
+        let Some(value) = settings.get(name) else { continue };
+        match usage {
+            Driver => {
+                pairs += &format!("{name}='{}' ", value.replace('\\', r"\\").replace('\'', r"\'"));
+                pairs.parse::<Config>().map_err(|_| invalid(name))?;
+            }
+            Only(values) if !values.contains(&value.as_str()) => {
+                let or =
+                    if variable.is_empty() { String::new() } else { format!(" or {variable}") };
+                return Err(Error::Database(format!("`{name}`{or} is set, and is not supported")));
+            }
+            Only(_) | Here | Moot => {}
+        }
+    }
+    let mut config: Config = pairs.parse().or(Err(Error::BadLocation))?;
     if config.get_hosts().is_empty() && config.get_hostaddrs().is_empty() {
-        for host in variable("PGHOST").ok_or(Error::BadLocation)?.split(',') {
-            config.host(host);
-        }
+        return Err(Error::BadLocation);
     }
-    if let ([], Some(ports)) = (config.get_ports(), variable("PGPORT")) {
-        for port in ports.split(',') {
-            config.port(port.parse().map_err(|_| invalid("PGPORT"))?);
-        }
+    if let Some(name) =
+        settings.get("application_name").or(settings.get("fallback_application_name"))
+    {
+        config.application_name(name);
     }
-    if let (None, Some(user)) = (config.get_user(), variable("PGUSER")) {
-        config.user(user);
+    if let Some(count) = number(settings, "keepalives_count")? {
+        config.keepalives_retries(count);
     }
-    if let (None, Some(password)) = (config.get_password(), variable("PGPASSWORD")) {
-        config.password(password);
+    if let Some(ms) = number(settings, "tcp_user_timeout")? {
+        config.tcp_user_timeout(Duration::from_millis(ms.into()));
     }
-    if let (None, Some(name)) = (config.get_dbname(), variable("PGDATABASE")) {
-        config.dbname(name);
-    }
-    if let (None, Some(options)) = (config.get_options(), variable("PGOPTIONS")) {
-        config.options(options);
-    }
-    Ok(())
+    Ok(config)
 }
 
 fn is_remote(config: &Config) -> bool {
@@ -144,31 +232,6 @@ fn is_remote(config: &Config) -> bool {
     };
     config.get_hosts().iter().any(is_remote)
         || config.get_hostaddrs().iter().any(|address| !address.is_loopback())
-}
-
-impl Tls {
-    pub fn connector(&self) -> Result<MakeRustlsConnect, Error> {
-        let certificates = |path: &String| {
-            let read = CertificateDer::pem_file_iter(path).and_then(Iterator::collect);
-            read.map_err(|why| Error::Database(format!("cannot read {path}: {why}")))
-        };
-        let native = || Ok(rustls_native_certs::load_native_certs().certs);
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(self.authority.as_ref().map_or_else(native, certificates)?);
-        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let builder = (ClientConfig::builder_with_provider(provider))
-            .with_safe_default_protocol_versions()
-            .expect("the provider has them")
-            .with_root_certificates(roots);
-        let Some(certificate) = &self.certificate else {
-            return Ok(MakeRustlsConnect::new(builder.with_no_client_auth()));
-        };
-        let unfit = || Error::Database("`sslkey` must be the key of `sslcert`, in PEM".into());
-        let key = PrivateKeyDer::from_pem_file(self.key.as_ref().unwrap_or(certificate));
-        let config =
-            builder.with_client_auth_cert(certificates(certificate)?, key.or(Err(unfit()))?);
-        config.map(MakeRustlsConnect::new).or(Err(unfit()))
-    }
 }
 
 #[cfg(test)]
@@ -212,6 +275,31 @@ mod tests {
         let target = Target::parse("postgresql:///books?user=clerk", variable).unwrap();
         assert_eq!(target.config.get_hosts(), [Host::Tcp("db".into())]);
         assert_eq!(target.config.get_user(), Some("clerk"));
-        assert_eq!(target.tls.unwrap().authority.unwrap(), "ca.pem");
+        assert!(target.tls.unwrap().connector().err().unwrap().to_string().contains("ca.pem"));
+    }
+
+    #[test]
+    fn the_server_is_the_one_that_psql_would_reach() {
+        for (text, host, port) in [
+            ("postgresql://clerk@db/books", "db", 6432),
+            ("postgresql://[::1]/books", "::1", 6432),
+            ("postgresql://[::1]:7/books", "::1", 7),
+            ("postgresql://db:7/books?port=8&host=other", "other", 8),
+            ("host=db port=7 port = '8'", "db", 8),
+        ] {
+            let variable = |name: &str| (name == "PGPORT").then(|| "6432".into());
+            let config = Target::parse(text, variable).unwrap().config;
+            assert_eq!(config.get_hosts(), [Host::Tcp(host.into())], "{text}");
+            assert_eq!(config.get_ports(), [port], "{text}");
+        }
+        assert!(parse("host=/run/postgresql sslmode=require").tls.is_none());
+    }
+
+    #[test]
+    fn a_variable_that_cannot_be_obeyed_is_refused_by_name() {
+        for set in ["PGSERVICE", "PGREQUIREAUTH", "PGGSSENCMODE", "PGSSLCERTMODE"] {
+            let parsed = Target::parse("host=db", |name| (name == set).then(|| "require".into()));
+            assert!(parsed.err().unwrap().to_string().contains(set));
+        }
     }
 }

@@ -2,17 +2,22 @@
 //!
 //! Every column is a 64-bit integer or text, and parameters are `$1`, `$2` and so on.
 
+mod certificates;
 mod connection_string;
 mod postgresql;
+mod renamed;
 mod sqlite;
+mod tls;
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
-use crate::Error;
+pub(crate) use self::renamed::Renamed;
+use crate::{Error, schema};
 
 /// How long a writer waits for the lock. One that was just killed may hold it for a moment yet.
 const LOCK_PATIENCE: Duration = Duration::from_secs(10);
@@ -49,7 +54,7 @@ pub(crate) enum Access {
 
 impl Location {
     pub(crate) fn connect(&self, access: Access) -> Result<Box<dyn Database>, Error> {
-        Ok(match self {
+        schema::with_own_names(match self {
             Self::Sqlite(path) => Box::new(sqlite::Sqlite::open(path, access)?),
             Self::Postgresql(url) => Box::new(postgresql::Postgresql::connect(url, access)?),
         })
@@ -58,7 +63,14 @@ impl Location {
 
 /// One connection. A transaction that is open when it is dropped is rolled back.
 pub(crate) trait Database {
-    fn has_table(&mut self, name: &str) -> Result<bool, Error>;
+    /// The columns of those of `names` that are taken. What is not a table has none.
+    fn columns(&mut self, names: &[String]) -> Result<Columns, Error>;
+
+    /// Begins a transaction that writes, once any other writer's has ended. `COMMIT` ends it.
+    fn begin(&mut self) -> Result<(), Error>;
+
+    /// A row as SQLite's main file has it, without the log, if that file can be read alone.
+    fn texts_without_log(&mut self, sql: &str) -> Option<Vec<String>>;
 
     fn create_tables(&mut self, schema: &str) -> Result<(), Error>;
 
@@ -71,7 +83,28 @@ pub(crate) trait Database {
 
 pub(crate) type Visit<'a> = &'a mut dyn FnMut(&[Value]) -> Result<(), Error>;
 
+/// By table, in order.
+pub(crate) type Columns = BTreeMap<String, Vec<String>>;
+
+/// Runs a query for tables and their columns, in which `NAMES` stands for the books' own `names`.
+fn read_columns(
+    database: &mut dyn Database,
+    sql: &str,
+    names: &[String],
+) -> Result<Columns, Error> {
+    let mut found = Columns::new();
+    for row in database.all(&sql.replace("NAMES", &format!("'{}'", names.join("', '"))), &[])? {
+        let column = row[1].present().map(|column| column.text().into());
+        found.entry(row[0].text().into()).or_default().extend(column);
+    }
+    Ok(found)
+}
+
 impl dyn Database + '_ {
+    pub fn has_table(&mut self, name: &str) -> Result<bool, Error> {
+        Ok(!self.columns(&[name.into()])?.is_empty())
+    }
+
     pub fn run(&mut self, sql: &str) -> Result<(), Error> {
         self.each(sql, &[], &mut |_| Ok(()))
     }

@@ -1,11 +1,11 @@
 //! Books in the first schema on a PostgreSQL connection's search path.
 //!
-//! Invariant: the connection is always in a transaction, which between statements is an empty one. So
-//! a pooler gives it one session for as long as it lasts, and discards that session afterwards,
-//! with its lock and its prepared statements.
+//! Invariant: a connection leaves nothing in its session between transactions, so a pooler may give
+//! it any. The writer's lock must outlast them, and has a connection and a transaction of its own.
 
-use std::collections::HashMap;
 use std::pin::pin;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -13,23 +13,33 @@ use futures_util::{SinkExt, StreamExt};
 use tokio::runtime::{Builder, Runtime};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{IsNull, ToSql, Type, to_sql_checked};
-use tokio_postgres::{Client, NoTls, Statement};
+use tokio_postgres::{Client, NoTls};
 
 use super::connection_string::Target;
-use super::{Access, Database, LOCK_PATIENCE, Value, Visit};
+use super::{Access, Columns, Database, LOCK_PATIENCE, Value, Visit, read_columns};
 use crate::Error;
 
 /// What a binary `COPY` begins with: its signature, no flags and no extension.
 const COPY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
-const COMMIT_AND_BEGIN: &str = "COMMIT; BEGIN";
 const ROWS_AT_ONCE: usize = 1024;
+/// The server ends a writer's transactions, and so frees its locks, after 45 s of silence. The first
+/// limit also works through a pooler, and the others also in the middle of a statement.
+const BEGIN: &str = "BEGIN ISOLATION LEVEL READ COMMITTED;
+    SET LOCAL idle_in_transaction_session_timeout = '45s';
+    SET LOCAL tcp_keepalives_idle = 25; SET LOCAL tcp_keepalives_interval = 5;
+    SET LOCAL tcp_keepalives_count = 4; SET LOCAL tcp_user_timeout = '45s'";
+const HEARTBEAT: Duration = Duration::from_secs(5);
 
 pub(super) struct Postgresql {
     client: Client,
-    prepared: HashMap<String, Statement>,
-    /// Whether the books have begun the transaction that is open.
-    has_begun: bool,
     waiter: Waiter,
+    writers_lock: Option<Lock>,
+}
+
+/// A thread that keeps the lock's transaction alive, until this is dropped or the server ends it.
+struct Lock {
+    heartbeat: JoinHandle<()>,
+    _held: mpsc::Sender<()>,
 }
 
 /// Runs calls to the server, each within a limit.
@@ -67,49 +77,82 @@ impl Postgresql {
             waiter.runtime.spawn(connection);
             client
         };
-        let this = Self { client, prepared: HashMap::new(), has_begun: false, waiter };
-        this.execute("BEGIN; SET idle_in_transaction_session_timeout = 0")?;
-        if access == Access::Write {
-            this.lock()?;
-        }
-        this.end_statement()?;
-        Ok(this)
+        let writers_lock = match access {
+            Access::Read => None,
+            Access::Write => Some(Self::connect(text, Access::Read)?.into_lock()?),
+        };
+        Ok(Self { client, waiter, writers_lock })
     }
 
-    /// The lock lasts as long as the session. So the last commit of a writer that was killed has
-    /// either happened or been rolled back by the time that the next reads how far the books have got.
-    fn lock(&self) -> Result<(), Error> {
+    fn into_lock(self) -> Result<Lock, Error> {
         let sql = format!(
-            "SET LOCAL lock_timeout = {};
-             SELECT pg_advisory_lock(hashtext('tidewater'), hashtext(current_schema()))",
+            "{BEGIN}; SET LOCAL lock_timeout = {};
+             SELECT set_config(name, '0', true) FROM pg_settings WHERE name = 'transaction_timeout';
+             SELECT pg_advisory_xact_lock(hashtext('tidewater'), hashtext(current_schema()))",
             LOCK_PATIENCE.as_millis()
         );
         match self.waiter.wait(self.client.batch_execute(&sql))? {
-            Err(error) if error.code() == Some(&SqlState::LOCK_NOT_AVAILABLE) => Err(Error::Locked),
-            other => Ok(other?),
+            Err(why) if why.code() == Some(&SqlState::LOCK_NOT_AVAILABLE) => {
+                return Err(Error::Locked);
+            }
+            other => other?,
         }
+        let (_held, dropped) = mpsc::channel();
+        let beat = move || {
+            while dropped.recv_timeout(HEARTBEAT) == Err(RecvTimeoutError::Timeout)
+                && self.execute("SELECT 1").is_ok()
+            {}
+        };
+        let heartbeat = thread::Builder::new().name("books-lock".into()).spawn(beat);
+        Ok(Lock { heartbeat: heartbeat.map_err(|why| Error::Database(why.to_string()))?, _held })
     }
 
     fn execute(&self, sql: &str) -> Result<(), Error> {
         Ok(self.waiter.wait(self.client.batch_execute(sql))??)
     }
+}
 
-    /// Commits a statement that stands alone.
-    fn end_statement(&self) -> Result<(), Error> {
-        if self.has_begun { Ok(()) } else { self.execute(COMMIT_AND_BEGIN) }
+impl Database for Postgresql {
+    fn columns(&mut self, names: &[String]) -> Result<Columns, Error> {
+        let sql = "SELECT relname::text, attname::text
+            FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+            LEFT JOIN pg_attribute ON attrelid = c.oid AND relkind IN ('r', 'p')
+              AND attnum > 0 AND NOT attisdropped
+            WHERE nspname = current_schema() AND relname IN (NAMES) ORDER BY attnum";
+        read_columns(self, sql, names)
     }
 
-    fn query(&mut self, sql: &str, parameters: &[Value], visit: Visit<'_>) -> Result<(), Error> {
-        if !self.prepared.contains_key(sql) {
-            self.prepared.insert(sql.into(), self.waiter.wait(self.client.prepare(sql))??);
+    /// The second lock makes a new writer wait until a killed one's last commit is decided.
+    fn begin(&mut self) -> Result<(), Error> {
+        if self.writers_lock.as_ref().is_none_or(|lock| lock.heartbeat.is_finished()) {
+            return Err(Error::Database("the connection that held the lock has ended".into()));
         }
-        let statement = &self.prepared[sql];
-        let mut values = vec![Value::Null; statement.columns().len()];
-        let rows = self.waiter.wait(self.client.query_raw(statement, parameters))??;
+        self.execute(&format!(
+            "{BEGIN};
+             SELECT pg_advisory_xact_lock(hashtext('tidewater commit'), hashtext(current_schema()))"
+        ))
+    }
+
+    fn texts_without_log(&mut self, _: &str) -> Option<Vec<String>> {
+        None
+    }
+
+    fn create_tables(&mut self, schema: &str) -> Result<(), Error> {
+        self.execute(&schema.replace("/* POSTGRESQL", "").replace("POSTGRESQL */", ""))
+    }
+
+    fn each(&mut self, sql: &str, parameters: &[Value], visit: Visit<'_>) -> Result<(), Error> {
+        let typed = parameters.iter().map(|value| match value {
+            Value::Text(_) => (value, Type::TEXT),
+            Value::Integer(_) | Value::Null => (value, Type::INT8),
+        });
+        let rows = self.waiter.wait(self.client.query_typed_raw(sql, typed))??;
+        let mut values = Vec::new();
         let mut chunks = pin!(rows.ready_chunks(ROWS_AT_ONCE));
         while let Some(rows) = self.waiter.wait(chunks.next())? {
             for row in rows {
                 let row = row?;
+                values.resize(row.len(), Value::Null);
                 for (at, (value, column)) in values.iter_mut().zip(row.columns()).enumerate() {
                     *value = match *column.type_() {
                         Type::INT8 => row.try_get::<_, Option<i64>>(at)?.into(),
@@ -120,29 +163,6 @@ impl Postgresql {
             }
         }
         Ok(())
-    }
-}
-
-impl Database for Postgresql {
-    fn has_table(&mut self, name: &str) -> Result<bool, Error> {
-        let sql = "SELECT to_regclass(quote_ident(current_schema()) || '.' || $1) IS NOT NULL";
-        let row = self.waiter.wait(self.client.query_one(sql, &[&name]))??;
-        self.end_statement()?;
-        Ok(row.try_get(0)?)
-    }
-
-    fn create_tables(&mut self, schema: &str) -> Result<(), Error> {
-        self.execute(schema)?;
-        self.end_statement()
-    }
-
-    fn each(&mut self, sql: &str, parameters: &[Value], visit: Visit<'_>) -> Result<(), Error> {
-        match sql {
-            "BEGIN" => self.has_begun = true,
-            "COMMIT" => self.has_begun = false,
-            _ => self.query(sql, parameters, visit)?,
-        }
-        self.end_statement()
     }
 
     fn append(&mut self, table: &str, width: usize, values: &[Value]) -> Result<(), Error> {
@@ -155,7 +175,7 @@ impl Database for Postgresql {
             self.waiter.wait(copy.send(Bytes::from(std::mem::take(&mut piece))))??;
         }
         self.waiter.wait(copy.finish())??;
-        self.end_statement()
+        Ok(())
     }
 }
 

@@ -1,15 +1,16 @@
 //! Books in one SQLite file. Its write-ahead log lets others read while heights are entered.
 
 use std::fs::File;
-use std::path::Path;
-use std::thread;
-use std::time::{Duration, Instant};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
+use std::{io, thread};
 
+use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE;
 use rusqlite::types::{Assign, ValueRef};
 use rusqlite::{Connection, OpenFlags, ToSql, params_from_iter};
 
-use super::{Access, Database, LOCK_PATIENCE, Value, Visit};
+use super::{Access, Columns, Database, LOCK_PATIENCE, Value, Visit, read_columns};
 use crate::Error;
 
 /// The cache holds a whole period, so entries that land all over it are never read back from disk.
@@ -25,7 +26,12 @@ const ROWS_AT_ONCE: usize = 64;
 
 pub(super) struct Sqlite {
     connection: Connection,
+    /// With no symbolic link in it.
+    path: PathBuf,
     writers_lock: Option<File>,
+    has_committed: bool,
+    /// When the file was last changed, if it is being read with no log and so with no lock.
+    frozen_at: Option<SystemTime>,
 }
 
 impl Sqlite {
@@ -33,30 +39,91 @@ impl Sqlite {
         if access == Access::Read && !path.exists() {
             return Err(Error::Missing);
         }
-        let writers_lock = (access == Access::Write).then(|| lock(path)).transpose()?;
+        // SQLite gives other meanings to relative names such as `:memory:` and `file:books.db`.
+        let path = std::path::absolute(path).map_err(|why| unusable(path, why))?;
         let connection = match access {
-            Access::Read => Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?,
-            Access::Write => Connection::open(path)?,
+            Access::Read => Connection::open_with_flags(&path, OpenFlags::SQLITE_OPEN_READ_ONLY)?,
+            Access::Write => Connection::open(&path)?,
         };
         connection.busy_timeout(LOCK_PATIENCE)?;
+        let path = path.canonicalize().map_err(|why| unusable(&path, why))?;
+        let mut this =
+            Self { connection, path, writers_lock: None, has_committed: false, frozen_at: None };
         if access == Access::Write {
-            connection.execute_batch(WRITER_SETTINGS)?;
-            // This keeps the log's files, which a user who may only read needs and cannot make.
-            connection.set_db_config(SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+            this.writers_lock = Some(lock(&this.path)?);
+            // This keeps the log's files, which a user who may only read cannot make.
+            this.connection.set_db_config(SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+        } else if !this.has_log() && schema_version(&this.connection).is_err() {
+            this.frozen_at = Some(this.changed_at()?);
+            this.connection = this.without_log()?;
         }
-        Ok(Self { connection, writers_lock })
+        // A copy by `VACUUM INTO` has its rows on other pages, and a higher version of its schema.
+        let alone = this.without_log().and_then(|file| schema_version(&file)).unwrap_or(0);
+        if alone > schema_version(&this.connection)? {
+            return Err(Error::OtherLog);
+        }
+        if access == Access::Write {
+            this.connection.execute_batch(WRITER_SETTINGS)?;
+        }
+        Ok(this)
+    }
+
+    fn has_log(&self) -> bool {
+        let mut log = self.path.clone().into_os_string();
+        log.push("-wal");
+        Path::new(&log).exists()
+    }
+
+    fn changed_at(&self) -> Result<SystemTime, Error> {
+        self.path
+            .metadata()
+            .and_then(|file| file.modified())
+            .map_err(|why| unusable(&self.path, why))
+    }
+
+    /// The main file alone. It takes no lock, and makes no other file.
+    fn without_log(&self) -> rusqlite::Result<Connection> {
+        let path = percent_encode(self.path.as_os_str().as_encoded_bytes(), NON_ALPHANUMERIC);
+        let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
+        Connection::open_with_flags(format!("file:{path}?immutable=1"), flags)
+    }
+
+    fn query(&self, sql: &str, parameters: &[Value], visit: Visit<'_>) -> Result<(), Error> {
+        let mut statement = self.connection.prepare_cached(&sql.replace('$', "?"))?;
+        let mut values = vec![Value::Null; statement.column_count()];
+        let mut rows = statement.query(params_from_iter(parameters))?;
+        while let Some(row) = rows.next()? {
+            for (column, value) in values.iter_mut().enumerate() {
+                *value = match row.get_ref(column)? {
+                    ValueRef::Null => Value::Null,
+                    ValueRef::Integer(number) => number.into(),
+                    _ => row.get::<_, String>(column)?.into(),
+                };
+            }
+            visit(&values)?;
+        }
+        Ok(())
     }
 }
 
 impl Drop for Sqlite {
-    /// A writer empties the log into the main file, unless someone is reading.
+    /// A writer empties the log into the main file, unless someone is reading. One that has refused
+    /// the books leaves both as they are, since the log may be another file's.
     fn drop(&mut self) {
-        if self.writers_lock.is_some() {
+        if self.has_committed {
             _ = self.connection.execute_batch("ROLLBACK");
             _ = self.connection.busy_timeout(Duration::ZERO);
             _ = self.connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)");
         }
     }
+}
+
+fn schema_version(connection: &Connection) -> rusqlite::Result<i64> {
+    connection.query_one("PRAGMA schema_version", [], |row| row.get(0))
+}
+
+fn unusable(path: &Path, why: io::Error) -> Error {
+    Error::Database(format!("cannot use {}: {why}", path.display()))
 }
 
 /// Not on the database itself: closing any other handle to that file would drop SQLite's locks.
@@ -75,8 +142,20 @@ fn lock(path: &Path) -> Result<File, Error> {
 }
 
 impl Database for Sqlite {
-    fn has_table(&mut self, name: &str) -> Result<bool, Error> {
-        Ok(self.connection.table_exists(None::<&str>, name)?)
+    fn columns(&mut self, names: &[String]) -> Result<Columns, Error> {
+        let sql = "SELECT lower(t.name), c.name FROM sqlite_schema t
+            LEFT JOIN pragma_table_info(CASE t.type WHEN 'table' THEN t.name END) c
+            WHERE lower(t.name) IN (NAMES) AND t.type <> 'trigger' ORDER BY c.cid";
+        read_columns(self, sql, names)
+    }
+
+    fn begin(&mut self) -> Result<(), Error> {
+        Ok(self.connection.execute_batch("BEGIN IMMEDIATE")?)
+    }
+
+    fn texts_without_log(&mut self, sql: &str) -> Option<Vec<String>> {
+        let texts = |row: &rusqlite::Row| Ok((0..).map_while(|at| row.get(at).ok()).collect());
+        self.without_log().and_then(|file| file.query_row(sql, [], texts)).ok()
     }
 
     fn create_tables(&mut self, schema: &str) -> Result<(), Error> {
@@ -88,20 +167,15 @@ impl Database for Sqlite {
     }
 
     fn each(&mut self, sql: &str, parameters: &[Value], visit: Visit<'_>) -> Result<(), Error> {
-        let mut statement = self.connection.prepare_cached(&sql.replace('$', "?"))?;
-        let mut values = vec![Value::Null; statement.column_count()];
-        let mut rows = statement.query(params_from_iter(parameters))?;
-        while let Some(row) = rows.next()? {
-            for (column, value) in values.iter_mut().enumerate() {
-                *value = match row.get_ref(column)? {
-                    ValueRef::Null => Value::Null,
-                    ValueRef::Integer(number) => number.into(),
-                    _ => row.get::<_, String>(column)?.into(),
-                };
-            }
-            visit(&values)?;
+        if self.frozen_at.is_some() && self.has_log() {
+            *self = Self::open(&self.path, Access::Read)?;
         }
-        Ok(())
+        let answered = self.query(sql, parameters, visit);
+        if self.frozen_at.is_some() && self.frozen_at != Some(self.changed_at()?) {
+            return Err(Error::Database("it changed while it was read; ask again".into()));
+        }
+        self.has_committed |= sql == "COMMIT";
+        answered
     }
 
     fn append(&mut self, table: &str, width: usize, values: &[Value]) -> Result<(), Error> {

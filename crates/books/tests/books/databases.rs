@@ -90,7 +90,7 @@ impl Server {
         self.resume("-c listen_addresses=");
     }
 
-    fn resume(&self, options: &str) {
+    pub fn resume(&self, options: &str) {
         let options = format!("-k {} -p {} {options}", self.path().display(), self.port);
         self.run(
             &program("pg_ctl"),
@@ -98,11 +98,11 @@ impl Server {
         );
     }
 
-    fn stop(&self) {
+    pub fn stop(&self) {
         self.run(&program("pg_ctl"), ["stop", "-D", "data", "-m", "immediate"]);
     }
 
-    fn run<'a>(&self, program: &Path, arguments: impl IntoIterator<Item = &'a str>) {
+    pub fn run<'a>(&self, program: &Path, arguments: impl IntoIterator<Item = &'a str>) {
         let owner = self.path().metadata().unwrap();
         let mut command = Command::new(program);
         command.args(arguments).current_dir(self.path()).uid(owner.uid()).gid(owner.gid());

@@ -1,7 +1,7 @@
 //! Crossing a hand-over, in both kinds of database.
 
-use tidewater_books::{Books, Error, Settings};
-use tidewater_types::{HandOver, Height, Plan, SecretKey, Timestamp, ValidatorId};
+use tidewater_books::{Books, Error, Moment, Settings};
+use tidewater_types::{AccountId, HandOver, Height, Plan, SecretKey, Timestamp, ValidatorId};
 
 use crate::common::World;
 use crate::databases::{assert_same_rows, sql};
@@ -12,10 +12,11 @@ const SETTINGS: Settings = Settings { venue: None, period_rows: 3 };
 in_both_databases!(
     books_of_the_first_release_drop_empty_heights_and_gain_the_new_tables,
     books_with_a_given_up_transaction_keep_it_and_answer_no_more,
+    a_users_own_tables_are_left_alone_whatever_their_names,
 );
 
 /// An empty height, a busy one, and eight more that are empty.
-fn history() -> History {
+pub fn history() -> History {
     let mut world = World::new(1, 0);
     let mut history = History::new(world.genesis.clone());
     for height in 1..=10 {
@@ -30,15 +31,46 @@ fn hand_over_at(History { chain, records, .. }: &History, base: usize) {
     chain.follow(HandOver { plan, validators, councillors: Vec::new() }.into()).unwrap();
 }
 
+const LATER_TABLES: [&str; 6] =
+    ["trades", "asset_kinds", "hand_overs", "recent_headers", "given_up", "last_certified"];
+
+fn as_first_released(location: &str) {
+    LATER_TABLES.iter().for_each(|table| _ = sql(location, &format!("DROP TABLE {table}")));
+    sql(location, "ALTER TABLE entries DROP COLUMN trade");
+    sql(location, "ALTER TABLE books DROP COLUMN last_rows");
+    sql(location, "UPDATE books SET version = 2");
+}
+
+fn a_users_own_tables_are_left_alone_whatever_their_names(location: &str) {
+    let mut world = World::with_nets(1, 0);
+    let mut history = History::new(world.genesis.clone());
+    history.enter_all(location, SETTINGS);
+    as_first_released(location);
+    let theirs = || LATER_TABLES.into_iter().chain(["first_view"]);
+    for table in theirs() {
+        sql(location, &format!("CREATE TABLE {table} AS SELECT 'ours' AS reference"));
+    }
+    sql(location, "CREATE INDEX trades_by_reference ON trades (reference)");
+    let read = || {
+        let mut books = crate::open(location);
+        let whole = books.statement(AccountId(0), Moment::Height(Height(0)), books.end());
+        books.lines(&whole.unwrap(), |_| Ok(())).unwrap();
+    };
+    read();
+    history.add(Timestamp(1), world.batches(300));
+    history.enter_all(location, SETTINGS);
+    read();
+    assert!(!sql(location, "SELECT * FROM tidewater_trades").is_empty());
+    assert_eq!(sql(location, "SELECT version FROM books"), [[Some("3".into())]]);
+    for table in theirs() {
+        assert_eq!(sql(location, &format!("SELECT * FROM {table}")), [[Some("ours".into())]]);
+    }
+}
+
 fn books_of_the_first_release_drop_empty_heights_and_gain_the_new_tables(location: &str) {
     let mut history = history();
     history.enter_all(location, SETTINGS);
-    for table in
-        ["trades", "asset_kinds", "hand_overs", "recent_headers", "given_up", "last_certified"]
-    {
-        sql(location, &format!("DROP TABLE {table}"));
-    }
-    sql(location, "ALTER TABLE entries DROP COLUMN trade");
+    as_first_released(location);
     hand_over_at(&history, 3);
     assert_eq!(history.keeper(location, SETTINGS).unwrap().height(), Height(3));
 

@@ -1,8 +1,26 @@
-//! PostgreSQL that has gone silent.
+//! PostgreSQL as it is run: with a pooler, a publication or autovacuum, and when either side is silent.
 
+use std::io::{self, Read, Write};
 use std::net::TcpListener;
+use std::os::unix::net::UnixStream;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+use std::time::{Duration, Instant};
 
-use tidewater_books::{Books, Location};
+use tidewater_books::{Books, Location, Settings};
+
+use crate::databases::{Server, sql};
+use crate::hand_overs::history;
+
+const SETTINGS: Settings = Settings { venue: None, period_rows: Settings::PERIOD_ROWS };
+
+fn until(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(180);
+    while !holds() {
+        assert!(Instant::now() < deadline, "it never came about that {what}");
+        thread::sleep(Duration::from_millis(200));
+    }
+}
 
 #[test]
 fn a_server_that_never_answers_is_an_error_that_says_so() {
@@ -10,4 +28,62 @@ fn a_server_that_never_answers_is_an_error_that_says_so() {
     let url = format!("postgresql://books@{}/books?call_timeout=1", silent.local_addr().unwrap());
     let error = Books::open(&url.parse::<Location>().unwrap()).err().unwrap();
     assert!(error.to_string().contains("has not answered for 1 s"), "{error}");
+}
+
+#[test]
+#[ignore = "needs a PostgreSQL server installed; see CONTRIBUTING.md"]
+fn postgresql_counts_a_running_indexers_rows_for_autovacuum_and_may_publish_them() {
+    let (server, mut history) = (Server::start(), history());
+    sql(&server.url(), "CREATE PUBLICATION warehouse FOR ALL TABLES");
+    let mut keeper = history.keeper(&server.url(), SETTINGS).unwrap();
+    until("the rows are counted", || {
+        history.add(keeper.booked(), Vec::new());
+        keeper.enter(&history.records[keeper.height().0 as usize]).unwrap();
+        keeper.commit().unwrap();
+        let counted =
+            "SELECT 1 FROM pg_stat_user_tables WHERE relname = 'entries' AND n_tup_ins > 0";
+        !sql(&server.url(), counted).is_empty()
+    });
+}
+
+#[test]
+#[ignore = "needs a PostgreSQL server installed; see CONTRIBUTING.md"]
+fn more_readers_of_postgresql_than_a_pool_has_sessions_do_not_wait_for_each_other() {
+    let server = Server::start();
+    let pooled = server.pooled_url();
+    let _running = history().keeper(&pooled, SETTINGS).unwrap();
+    let readers = Vec::from_iter((0..25).map(|_| crate::open(&pooled)));
+    assert!(readers.into_iter().all(|mut books| books.refresh().is_ok()));
+    assert_eq!(history().keeper(&pooled, SETTINGS).err().unwrap().code(), "books_locked");
+}
+
+#[test]
+#[ignore = "needs a PostgreSQL server installed; see CONTRIBUTING.md"]
+fn postgresql_frees_the_lock_of_an_indexer_that_has_gone_silent() {
+    static IS_CUT: AtomicBool = AtomicBool::new(false);
+    let (server, history) = (Server::start(), history());
+    let (proxy, socket) =
+        (TcpListener::bind("127.0.0.1:0").unwrap(), server.path().join(".s.PGSQL.5432"));
+    let url = format!("postgresql://books@{}/postgres", proxy.local_addr().unwrap());
+    thread::spawn(move || {
+        for mut near in proxy.incoming().flatten() {
+            let mut far = UnixStream::connect(&socket).unwrap();
+            let mut back = (far.try_clone().unwrap(), near.try_clone().unwrap());
+            thread::spawn(move || io::copy(&mut back.0, &mut back.1));
+            thread::spawn(move || {
+                let mut bytes = [0; 4096];
+                while let (Ok(count @ 1..), false) = (near.read(&mut bytes), IS_CUT.load(Relaxed)) {
+                    far.write_all(&bytes[..count]).unwrap();
+                }
+            });
+        }
+    });
+    sql(&server.url(), "CREATE SCHEMA idle");
+    let other_books = format!("{}&options=-csearch_path%3Didle", server.url());
+    let mut idle = history.keeper(&other_books, SETTINGS).unwrap();
+    let _silent = history.keeper(&url, SETTINGS).unwrap();
+    IS_CUT.store(true, Relaxed);
+    until("the lock is free", || history.keeper(&server.url(), SETTINGS).is_ok());
+    // One that is alive keeps its lock, however long it has nothing to enter.
+    idle.enter(&history.records[0]).and_then(|()| idle.commit()).unwrap();
 }

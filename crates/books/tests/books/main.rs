@@ -22,6 +22,7 @@ macro_rules! in_both_databases {
 
 mod answers;
 mod booking;
+mod certificates;
 #[path = "../../../ledger/tests/common/mod.rs"]
 mod common;
 mod databases;
@@ -29,6 +30,7 @@ mod generated;
 mod hand_overs;
 mod history;
 mod hosted;
+mod restoring;
 
 use tempfile::TempDir;
 use tidewater_books::Books;

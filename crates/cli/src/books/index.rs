@@ -1,5 +1,6 @@
 //! `tidewater index`: keeps the books up to date. It can be killed at any moment.
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -118,7 +119,8 @@ fn index_known_epochs(
     })?;
     tracing::info!(height = %keeper.height(), "opened the books");
     let (first, history) = (keeper.height() + 1, options.history.clone());
-    let booking = Some(Booking::after(keeper.height(), keeper.booked()));
+    let booking =
+        Some(Booking::after(keeper.last_certified().map(|last| last.header), keeper.booked()));
     let feed = Feed {
         chain: chain.clone(),
         identity: identity.clone(),
@@ -157,6 +159,10 @@ fn check_anchor(
 impl Sink for Bookkeeper {
     fn take(&mut self, record: &Seen, booked: Timestamp) -> Result<(), Failure> {
         Ok(self.enter_at(record, booked)?)
+    }
+
+    fn leap_unconfirmed(&mut self, times: Range<Timestamp>) {
+        Bookkeeper::leap_unconfirmed(self, times);
     }
 
     fn witness(&self) -> Option<Arc<CertifiedHeader>> {

@@ -108,7 +108,7 @@ impl Asking {
         let stale = now.max(first);
         while books.cut(books.end())?.time <= stale && Instant::now() < deadline {
             thread::sleep(LOOK_AGAIN_AFTER);
-            *books = Books::open(&self.books.location)?;
+            books.refresh()?;
         }
         let Cut { height, time, .. } = books.cut(books.end())?;
         let age = Duration::from_millis(now.0.since(time.0));

@@ -3,15 +3,17 @@
 //! Validators prove only their latest height, which the books may not have reached. So the books'
 //! last balances are carried forward, through the verified log, to the height of each proof.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::process::ExitCode;
 
 use serde::Serialize;
-use tidewater_books::Books;
+use tidewater_books::{Books, Cut};
 use tidewater_client::{Client, Cursor, pages_of};
+use tidewater_types::protocol::PAGE_ACCOUNTS;
+use tidewater_types::protocol::council::MAX_ASSETS;
 use tidewater_types::state::PagesProof;
-use tidewater_types::{AccountId, Epoch, Height, VenueId, amount};
+use tidewater_types::{AccountId, Chain, Height, Position, VenueId, amount};
 
 use super::Where;
 use crate::anchored::Anchored;
@@ -65,27 +67,29 @@ fn verify(options: &Options) -> Result<Report, Failure> {
     let (chain, venue) = (options.genesis.load()?, VenueId(options.venue));
     let mut books = Books::open(&options.books.location)?;
     books.check_chain(&chain)?;
-    let (end, epoch) = (books.cut(books.end())?, books.epoch()?);
+    let (end, cursor) = (books.cut(books.end())?, books.cursor());
     let balances = books.holdings(venue, end)?.into_iter();
     let balances = balances.map(|one| (one.account, one.balance.into())).collect();
     let identity = options.caller.identity(&chain)?;
     with_client(chain, identity, async |client| {
-        compare(&client, venue, (epoch, end.height), balances).await
+        compare(&client, venue, (end, cursor), balances).await
     })
 }
 
 async fn compare(
     client: &Client,
     venue: VenueId,
-    (epoch, end): (Epoch, Height),
+    (end, cursor): (Cut, Cursor),
     mut balances: BTreeMap<AccountId, i128>,
 ) -> Result<Report, Failure> {
     client.follow_epochs().await?;
     let (accounts, anchored) = (balances.len(), Anchored(client.knows_newest_epoch()));
-    let mut report = Report { height: end, accounts, differences: Vec::new(), anchored };
-    let cursor = client.carry_over(Cursor::bare(epoch, end + 1)).await?;
+    let mut report = Report { height: end.height, accounts, differences: Vec::new(), anchored };
+    let cursor = client.carry_over(cursor).await?;
     let (mut statement, mut height) = (client.statement(venue, cursor), cursor.next - 1);
-    for pages in pages_of(balances.keys()).chunks(client.pages_at_once()) {
+    let mut pages = possible_pages(client.chain(), venue, end.position);
+    pages.extend(pages_of(balances.keys()));
+    for pages in Vec::from_iter(pages).chunks(client.pages_at_once()) {
         let mut proved = client.at_least(height).pages(pages).await?;
         report.anchored = Anchored(client.is_anchored(&proved.certified.header));
         while height < proved.height() {
@@ -108,6 +112,26 @@ async fn compare(
         }
     }
     Ok(report)
+}
+
+/// Every page in which `venue` can have had an account before `position`, whatever the books say.
+///
+/// A private chain proves no count of accounts. But a transaction opens one at most, within its
+/// venue's quota, and a council one for each asset.
+fn possible_pages(chain: &Chain, venue: VenueId, position: Position) -> BTreeSet<u32> {
+    let (genesis, mut spans, mut next) = (chain.genesis(), Vec::new(), 0);
+    for range in &genesis.accounts {
+        let span = next..next + u64::from(range.count);
+        next = span.end;
+        spans.extend((range.venue == venue).then_some(span));
+    }
+    let quotas = genesis.open_quota.saturating_mul(chain.latest().charter().venues.len() as u64);
+    let listed = if chain.has_council() { MAX_ASSETS as u64 } else { 0 };
+    let most = genesis.account_count() + quotas.min(position.0) + listed;
+    spans.push(next..most.min(u32::MAX.into()));
+    let page = PAGE_ACCOUNTS as u64;
+    let pages = spans.into_iter().flat_map(|span| span.start / page..span.end.div_ceil(page));
+    pages.map(|page| page as u32).collect()
 }
 
 impl fmt::Display for Report {

@@ -17,7 +17,7 @@ fn placement(report: &Value) -> Value {
     json!([report["epoch"], report["epoch_ended"], report["anchored"]])
 }
 
-fn rows(stage: &Stage, books: &str, sql: &str) -> rusqlite::Result<Vec<String>> {
+pub fn rows(stage: &Stage, books: &str, sql: &str) -> rusqlite::Result<Vec<String>> {
     let connection = rusqlite::Connection::open(stage.path(books))?;
     let mut statement = connection.prepare(sql)?;
     statement.query_map([], |row| Ok(format!("{row:?}")))?.collect()

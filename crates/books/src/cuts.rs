@@ -1,0 +1,80 @@
+//! Finding a moment among the books' heights.
+//!
+//! Invariant: a moment that these books have answered for means the same transactions for ever, or
+//! is refused. That takes care, since a hand-over may drop empty heights and use their numbers again.
+
+use tidewater_types::{Epoch, Height, Position, Timestamp};
+
+use crate::books::Summary;
+use crate::database::{Database, row};
+use crate::notes::Dropped;
+use crate::{Cut, Error, Moment, Time, hand_overs};
+
+impl Summary {
+    pub fn cut(&self, database: &mut dyn Database, moment: Moment) -> Result<Cut, Error> {
+        const BEFORE: &str = "SELECT height FROM heights WHERE timestamp < $1
+            ORDER BY timestamp DESC, height DESC LIMIT 1";
+        let end = self.after(database, self.height)?;
+        let behind = Error::Behind { height: end.height, time: end.time, asked: moment };
+        let cut = match moment {
+            Moment::HeightIn(height, epoch) => {
+                let left = self.left_of(database, height, epoch)?;
+                return self
+                    .after(database, left.filter(|&left| left <= end.height).ok_or(behind)?);
+            }
+            _ if !moment.is_passed_by(end.height, end.time.0) => return Err(behind),
+            Moment::Height(height) => self.after(database, height)?,
+            Moment::Time(time) => {
+                let before = database.one(BEFORE, &row![time.0.0])?;
+                let height = Height(before.map_or(0, |row| row[0].unsigned()));
+                Cut { time, ..self.after(database, height)? }
+            }
+        };
+        let meant_less = |old: &&Dropped| {
+            moment.is_passed_by(old.height, old.time) && old.position < cut.position
+        };
+        match self.notes.dropped.iter().find(meant_less) {
+            None => Ok(cut),
+            Some(old) => Err(Error::Ambiguous {
+                asked: moment,
+                before: Moment::HeightIn(cut.height.min(old.height), old.epoch),
+                now: Moment::HeightIn(cut.height, cut.epoch),
+            }),
+        }
+    }
+
+    /// The last height that is left of those up to `height` in `epoch`, if the books have that epoch.
+    fn left_of(
+        &self,
+        database: &mut dyn Database,
+        mut height: Height,
+        epoch: Epoch,
+    ) -> Result<Option<Height>, Error> {
+        let recorded = hand_overs::recorded(database)?;
+        let Some(later) = recorded.get(epoch.0 as usize..) else { return Ok(None) };
+        for plan in later.iter().map(|hand_over| &hand_over.plan) {
+            let was_empty = |old: &Dropped| old.epoch + 1 == plan.epoch() && height <= old.height;
+            if plan.gives_up
+                && plan.base.height < height
+                && !self.notes.dropped.iter().any(was_empty)
+            {
+                return Err(Error::HeightGivenUp { height, base: plan.base.height });
+            }
+            height = height.min(plan.base.height);
+        }
+        Ok(Some(height))
+    }
+
+    /// The cut after a height that the books have.
+    pub fn after(&self, database: &mut dyn Database, height: Height) -> Result<Cut, Error> {
+        let sql = "SELECT timestamp, next_position, period FROM heights WHERE height = $1";
+        let row = database.one(sql, &row![height.0])?;
+        let row = row.ok_or_else(|| Error::Damaged(format!("height {height} is missing")))?;
+        let (time, position) = (Time(Timestamp(row[0].unsigned())), Position(row[1].unsigned()));
+        Ok(Cut { height, epoch: self.epoch_at(height), time, position, period: row[2].unsigned() })
+    }
+
+    pub fn epoch_at(&self, height: Height) -> Epoch {
+        Epoch(self.bases.iter().rposition(|&base| base < height).map_or(0, |at| at as u64 + 1))
+    }
+}

@@ -1,0 +1,63 @@
+//! Which tables the books have, under which names, and bringing earlier versions up to this one.
+//!
+//! Users may add tables. So a table that came after the first release is known by its columns, and
+//! takes the prefix `tidewater_` if its name is the user's.
+
+use tidewater_types::Chain;
+
+use crate::database::{Database, Renamed, row};
+use crate::{Error, wholeness};
+
+pub(crate) const VERSION: u64 = 3;
+/// Both earlier releases wrote this version. Only the second's books have [`LATER_TABLES`].
+pub(crate) const OLDEST_VERSION: u64 = 2;
+
+const LATER_TABLES: [(&str, &str); 7] = [
+    ("trades", "position trade period reference outcome"),
+    ("asset_kinds", "asset height kind"),
+    ("hand_overs", "epoch base hand_over"),
+    ("recent_headers", "height header"),
+    ("given_up", "base"),
+    ("last_certified", "certified"),
+    ("first_view", "height"),
+];
+
+/// The same connection, on which each table's usual name means the books' own.
+pub(crate) fn with_own_names(mut database: Box<dyn Database>) -> Result<Box<dyn Database>, Error> {
+    let names = LATER_TABLES.map(|(name, _)| [name.to_owned(), Renamed::prefixed(name)]);
+    let found = database.columns(names.as_flattened())?;
+    let is_taken = |&(name, ours): &(&str, &str)| {
+        let is_ours = |columns: &Vec<String>| match columns.join(" ") {
+            columns if name == "last_certified" => columns.trim_end_matches(" notes") == ours,
+            columns => columns == ours,
+        };
+        found.contains_key(&Renamed::prefixed(name)) || !found.get(name).is_none_or(is_ours)
+    };
+    let taken = Vec::from_iter(LATER_TABLES.into_iter().filter(is_taken).map(|(name, _)| name));
+    Ok(if taken.is_empty() { database } else { Box::new(Renamed::new(database, &taken)) })
+}
+
+/// Adds whatever books of version 2 lack, within the caller's transaction.
+pub(crate) fn upgrade(database: &mut dyn Database, chain: &Chain) -> Result<(), Error> {
+    for (table, schema) in [
+        ("trades", include_str!("trades.sql")),
+        ("hand_overs", include_str!("hand_overs.sql")),
+        ("last_certified", "CREATE TABLE last_certified (certified TEXT NOT NULL)"),
+    ] {
+        if !database.has_table(table)? {
+            database.create_tables(schema)?;
+        }
+    }
+    if !counts_venues(database)? {
+        database.create_tables("ALTER TABLE books ADD COLUMN venues BIGINT")?;
+        let venues = chain.latest().charter().venues.len() as u64;
+        database.all("UPDATE books SET venues = $1", &row![venues])?;
+    }
+    database.create_tables(include_str!("version_3.sql"))?;
+    wholeness::note_last_rows(database)
+}
+
+/// The first books of version 2 lack `books.venues`.
+pub(crate) fn counts_venues(database: &mut dyn Database) -> Result<bool, Error> {
+    Ok(database.columns(&["books".into()])?.values().flatten().any(|column| column == "venues"))
+}

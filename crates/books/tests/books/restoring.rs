@@ -1,0 +1,107 @@
+//! Books that a restore has left short catch up, or fail as damaged. And a SQLite file's neighbours.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+
+use tempfile::TempDir;
+use tidewater_books::{Bookkeeper, Books, Moment, Settings};
+use tidewater_types::{Height, HeightRecord, Timestamp};
+
+use crate::common::World;
+use crate::databases::{assert_same_rows, sql};
+use crate::file;
+use crate::history::History;
+
+const SETTINGS: Settings = Settings { venue: None, period_rows: Settings::PERIOD_ROWS };
+
+in_both_databases!(books_that_lack_one_tables_rows_are_damaged);
+
+fn history() -> History {
+    let mut world = World::with_nets(1, 0);
+    let mut history = History::new(world.genesis.clone());
+    (1..=9).for_each(|height| history.add(Timestamp(height), world.batches(300)));
+    history
+}
+
+fn enter(mut keeper: Bookkeeper, records: &[HeightRecord]) -> Bookkeeper {
+    records.iter().for_each(|record| keeper.enter(record).unwrap());
+    keeper.commit().unwrap();
+    keeper
+}
+
+#[track_caller]
+fn assert_damaged(history: &History, location: &str, case: &str) {
+    let errors =
+        [Books::open(&location.parse().unwrap()).err(), history.keeper(location, SETTINGS).err()];
+    assert_eq!(errors.map(|it| it.map(|it| it.code())), [Some("books_damaged"); 2], "{case}");
+}
+
+/// `pg_restore` fills one table at a time.
+fn books_that_lack_one_tables_rows_are_damaged(location: &str) {
+    let history = history();
+    history.enter_all(location, SETTINGS);
+    let tables = "books assets accounts periods heights transactions entries brought_forward \
+                  trades last_certified";
+    for table in tables.split(' ') {
+        sql(location, &format!("CREATE TABLE kept AS SELECT * FROM {table}"));
+        sql(location, &format!("DELETE FROM {table}"));
+        assert_damaged(&history, location, table);
+        sql(location, &format!("INSERT INTO {table} SELECT * FROM kept"));
+        sql(location, "DROP TABLE kept");
+    }
+    assert_eq!(history.keeper(location, SETTINGS).unwrap().height(), Height(9));
+    sql(location, "DELETE FROM transactions WHERE height = 4");
+    assert_eq!(history.keeper(location, SETTINGS).err().unwrap().code(), "books_damaged");
+}
+
+#[test]
+fn a_backup_beside_a_killed_indexers_log_is_refused_and_without_it_catches_up() {
+    // With `VACUUM INTO` even a backup that is newer than the log's start does not fit it.
+    for (is_vacuumed, restart_at) in [(false, 6), (true, 6), (true, 3)] {
+        let (history, folder) = (history(), TempDir::new().unwrap());
+        let [books, backup, restored] = ["books", "backup", "restored"].map(|it| file(&folder, it));
+        let keeper = |location: &str| history.keeper(location, SETTINGS).unwrap();
+        drop(enter(keeper(&books), &history.records[..3]));
+        match is_vacuumed {
+            true => _ = sql(&books, &format!("VACUUM INTO '{backup}'")),
+            false => _ = fs::copy(&books, &backup).unwrap(),
+        }
+        if restart_at > 3 {
+            drop(enter(keeper(&books), &history.records[3..restart_at]));
+        }
+        let _running = enter(keeper(&books), &history.records[restart_at..]);
+
+        fs::copy(format!("{books}-wal"), format!("{restored}-wal")).unwrap();
+        fs::copy(&backup, &restored).unwrap();
+        assert_damaged(&history, &restored, &format!("{is_vacuumed} {restart_at}"));
+        fs::remove_file(format!("{restored}-wal")).unwrap();
+        drop(enter(keeper(&restored), &history.records[3..]));
+        assert_same_rows(&restored, &books);
+    }
+}
+
+#[test]
+fn a_symbolic_link_does_not_get_round_the_lock() {
+    let (history, folder) = (history(), TempDir::new().unwrap());
+    symlink("books.db", file(&folder, "link.db")).unwrap();
+    let _first = history.keeper(&file(&folder, "link.db"), SETTINGS).unwrap();
+    let second = history.keeper(&file(&folder, "books.db"), SETTINGS);
+    assert_eq!(second.err().unwrap().code(), "books_locked");
+}
+
+#[test]
+fn a_reader_that_cannot_make_the_log_reads_without_it_until_there_is_one() {
+    let (history, folder) = (history(), TempDir::new().unwrap());
+    let [books, log] = ["books.db", "books.db-wal"].map(|name| file(&folder, name));
+    drop(enter(history.keeper(&books, SETTINGS).unwrap(), &history.records[..3]));
+    // Any other program deletes the log as it closes. Not even root can make it through this link.
+    sql(&books, "SELECT * FROM books");
+    symlink("no/such/folder", &log).unwrap();
+    let mut reader = crate::open(&books);
+    assert_eq!(reader.end(), Moment::Height(Height(3)));
+
+    fs::remove_file(&log).unwrap();
+    let _running = enter(history.keeper(&books, SETTINGS).unwrap(), &history.records[3..]);
+    reader.refresh().unwrap();
+    assert_eq!(reader.end(), Moment::Height(Height(9)));
+}

@@ -1,0 +1,98 @@
+//! The books' answers are final, and the same however the books were made.
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use serde_json::json;
+use tidewater_node::wall_clock;
+use tidewater_types::{Time, Timestamp};
+
+use crate::commands::rows;
+use crate::stage::{Branch, Role, Stage};
+
+const MINUTE_MS: u64 = 60_000;
+
+fn times(stage: &Stage, books: &str) -> Vec<String> {
+    rows(stage, books, "SELECT timestamp FROM heights ORDER BY height").unwrap()
+}
+
+/// A history of 60 heights, 10 s apart, in which the clocks are each height's `error_ms` fast.
+fn history(first: &Branch, mut error_ms: impl FnMut(u64) -> u64) -> Branch {
+    let (branch, start) = (first.fork_at(0), wall_clock().0 - 600 * MINUTE_MS);
+    let mut last = Time::default();
+    for height in 1..=60 {
+        let ms = Timestamp(start + 10_000 * height + error_ms(height));
+        last = Time { setbacks: last.setbacks + u64::from(ms < last.ms), ms };
+        branch.idle_from(last, 1);
+    }
+    branch
+}
+
+async fn build_with_random_stops(seed: u64) {
+    let ((stage, first), mut rng, mut error) =
+        (Stage::start().await, StdRng::seed_from_u64(seed), 0);
+    stage.serve(&history(&first, |height| {
+        if height % 5 == 0 {
+            error =
+                [0, 0, 0, 55_000, 70_000, 3 * MINUTE_MS, 90 * MINUTE_MS][rng.random_range(0..7)];
+        }
+        error
+    }));
+    stage.succeeds("index --books straight.db --until 60").await;
+    let mut stop = 0;
+    while stop < 60 {
+        stop = (stop + rng.random_range(1..12)).min(60);
+        let index = format!("index --books stopped.db --until {stop}");
+        if rng.random() {
+            stage.succeeds(&format!("history export log --until {stop}")).await;
+            stage.succeeds(&format!("{index} --history log")).await;
+        } else {
+            stage.succeeds(&index).await;
+        }
+    }
+    assert_eq!(times(&stage, "stopped.db"), times(&stage, "straight.db"), "seed {seed}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn booking_times_do_not_depend_on_where_the_indexer_or_an_export_stopped() {
+    futures_util::future::join_all((0..6).map(build_with_random_stops)).await;
+}
+
+#[tokio::test]
+async fn books_that_leapt_offline_close_if_the_leap_proves_false_and_go_on_if_not() {
+    for set_back_at in [20, 99] {
+        let (stage, first) = Stage::start().await;
+        let fast = |height| u64::from((10..set_back_at).contains(&height)) * 90 * MINUTE_MS;
+        let branch = history(&first, fast);
+        stage.serve(&branch);
+        stage.succeeds("history export log --until 15").await;
+        (0..4).for_each(|validator| stage.cast(validator, Role::Replays(branch.clone())));
+        stage.succeeds("index --history log --until 15").await;
+        stage.serve(&branch);
+        for line in ["index --until 60", "books statement 0"] {
+            let code = stage.run(line).await["error"]["code"].take();
+            assert_eq!(code.as_str(), (set_back_at == 20).then_some("books_ahead"), "{line}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn no_payment_falls_between_two_statements_at_a_height_that_was_used_again() {
+    for gives_up in [false, true] {
+        let (stage, old) = Stage::start().await;
+        old.pay(1).idle(5);
+        stage.succeeds("index --until 8").await;
+        stage.serve(&old.hand_over_at(5, gives_up).idle(1).pay(2).idle(2));
+        stage.succeeds("index --until 8").await;
+        let lines = async |span: &str| {
+            let statement = stage.succeeds(&format!("books statement 0 {span}")).await;
+            statement["lines"].as_array().unwrap().len()
+        };
+        stage.fails("books statement 0 --from height:8", "bad_cursor").await;
+        stage.fails("books balances 0 --at height:8", "bad_cursor").await;
+        assert_eq!([lines("--to height:8@0").await, lines("--from height:8@0").await], [1, 1]);
+        assert_eq!([lines("--to height:8@1").await, lines("--from height:6").await], [2, 1]);
+        let end = stage.succeeds("books statement 0").await["to"].take();
+        assert_eq!(json!([end["height"], end["epoch"]]), json!([8, 1]));
+        stage.fails("books statement 0 --to height:8@2", "books_behind").await;
+    }
+}
