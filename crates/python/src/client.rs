@@ -7,7 +7,7 @@ use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
 use pyo3::prelude::*;
 use tidewater_client::{Cursor, Error, LogStart, Options, Reads};
-use tidewater_types::{AccountId, AssetId, Batch, Epoch, Height, Nonce, VenueId};
+use tidewater_types::{AccountId, AssetId, Batch, Height, Nonce, VenueId};
 use tokio::time::{Instant, timeout};
 
 use crate::arguments::{Decoded, Number, Seconds, all_decoded};
@@ -199,18 +199,30 @@ impl Client {
         epoch: Option<Number<u64>>,
         trail: &str,
     ) -> PyResult<History> {
-        let (client, next) = (self.scope.get()?.client, Height(after.0) + 1);
+        let client = self.scope.get()?.client;
         let start = match epoch {
-            Some(Number(epoch)) if trail.is_empty() => Cursor::bare(Epoch(epoch), next).into(),
-            Some(Number(epoch)) => LogStart::Cursor(
-                format!("{epoch}-{}-{trail}", after.0).parse().map_err(Problem::from)?,
-            ),
-            None => LogStart::Height(next),
+            Some(Number(epoch)) => cursor(after.0, epoch, trail)?.into(),
+            None => LogStart::Height(Height(after.0) + 1),
         };
         Ok(History::new(match venue {
             Some(venue) => Source::Statement(Box::new(client.statement(self.known(venue)?, start))),
             None => Source::Log(Box::new(client.log(start))),
         }))
+    }
+
+    /// The last height that is left of those up to a cursor, after every hand-over.
+    fn carry_over(
+        &self,
+        py: Python<'_>,
+        after: Number<u64>,
+        epoch: Number<u64>,
+        trail: &str,
+    ) -> PyResult<Call> {
+        let cursor = cursor(after.0, epoch.0, trail)?;
+        self.scope.call(py, |it| async move {
+            it.ready().await.follow_epochs().await?;
+            Ok(it.client.carry_over(cursor).await?.next.0 - 1)
+        })
     }
 
     /// Fetches at least one more height into `history`.
@@ -222,6 +234,10 @@ impl Client {
             Ok(fetched.map_err(|_| Problem::OutOfPatience(it.patience))??)
         })
     }
+}
+
+fn cursor(after: u64, epoch: u64, trail: &str) -> Result<Cursor, Problem> {
+    Ok(format!("{epoch}-{after}-{trail}").trim_end_matches('-').parse()?)
 }
 
 impl Client {

@@ -131,7 +131,7 @@ async def test_records_and_cursors_of_a_lost_history_are_refused(tmp_path: Path)
         assert (again, await read(network, again[2].header.cursor)) == (kept, kept[3:])
         # The lost side had no transaction, which only a cursor with a trail can show.
         assert await read(network, lost[2].header.cursor) == kept
-        for after, code in (Cursor(0, 3), "given_up"), (3, "bad_cursor"):
+        for after, code in (Cursor(0, 3), "given_up"), (Cursor(0, 9999), "given_up"), (3, "bad_cursor"):
             with pytest.raises(TidewaterError) as raised:
                 await read(network, after)
             assert raised.value.code == code

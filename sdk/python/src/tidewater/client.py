@@ -119,7 +119,11 @@ class Client:
             stopped_at = self._interrupted[venue][0]
             if after in (stopped_at, _place(stopped_at)[0]):
                 history = self._interrupted.pop(venue)[1]
-        while until is None or _place(after)[0] < until:
+        height, epoch, trail = _place(after)
+        if until is not None and height >= until and epoch is not None:
+            # The two may be of different epochs, and so not comparable.
+            height = await wait(self._native.carry_over(height, epoch, trail))
+        while until is None or height < until:
             try:
                 while (fetched := history.pop()) is None:
                     await wait(self._native.fetch(history))
