@@ -37,7 +37,8 @@ def test_the_second_releases_books_and_cursor_go_on(programs: Consortium) -> Non
     printed = chain.spawn(*STATEMENT).communicate()[0]
     assert (printed.count(b"cycle-0"), printed.count(b"cycle-1")) == (0, 2)
     assert_equal_to_rebuilt(chain, "trades")
-    for chain.program in chain.released, SECOND_RELEASE:
+    for earlier in chain.released, SECOND_RELEASE:
+        chain.program = earlier
         assert chain.refusal("books", "statement", 0) == "other_books"
 
 

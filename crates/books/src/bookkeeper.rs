@@ -272,6 +272,7 @@ fn start(
 ) -> Result<(), Error> {
     const ZERO: Value = Value::Integer(0);
     database.create_tables(include_str!("schema.sql"))?;
+    database.create_tables(include_str!("trades.sql"))?;
     let (id, keeper) = (chain.id().to_string(), venue.map(|venue| venue.0));
     let venues = chain.genesis().venues.len() as u64;
     let books =
