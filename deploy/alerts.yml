@@ -102,6 +102,12 @@ groups:
         labels: { severity: warning }
         annotations: { summary: Heights take over 2 s or its clock is wrong., runbook: running.md#monitoring }
 
+      - alert: HistoryLacking
+        expr: tidewater_heights_lacking > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} heights are damaged or missing.", runbook: recovering.md#an-archives-history }
+
       - alert: SlowDisk
         expr: histogram_quantile(0.99, rate(tidewater_fsync_seconds_bucket[5m])) > 0.05
         for: 10m

@@ -51,6 +51,7 @@ use self::admit::Caller;
 pub use self::handle::{Backend, Handle, Reply, Stopped};
 pub use self::ledger_news::LedgerNews;
 pub use self::openapi::schemas;
+pub use self::operator::retention;
 use self::party::{Party, Policy};
 use self::quota::{Class, Quota};
 pub use self::recent::{Certified, Recent};
@@ -84,7 +85,7 @@ pub fn routes(node: Handle, config: &NodeConfig, interface: Interface) -> Router
         |handlers| if interface == Interface::Public { unforked(handlers) } else { handlers };
 
     let mut routes = Routes::new(shared.clone());
-    let health = get(operator::health).layer(Extension(operator::Archive::of(config)));
+    let health = get(operator::health).layer(Extension(retention(config)));
     routes.add("/health", Anyone, unforked(health));
     routes.add("/openapi.json", Anyone, get(openapi::description));
     routes.add("/v1/accounts/{account}", BySight, unforked(get(reads::account)));

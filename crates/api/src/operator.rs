@@ -9,7 +9,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Json, Response};
 use serde::Serialize;
 use tidewater_settings::NodeConfig;
-use tidewater_store::StoreReader;
+use tidewater_store::{Retention, StoreReader};
 use tidewater_types::{Digest, Height, IncompatiblePeer, Round, ValidatorId, Versions};
 use tidewater_validator::{Phase, Status};
 use tokio::time::timeout;
@@ -24,25 +24,23 @@ const BEHIND_BY: u64 = 64;
 const STATUS_TIME: Duration = Duration::from_secs(3);
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-/// The height from which this validator must hold all history, if it is an archive.
-#[derive(Clone, Copy)]
-pub(super) struct Archive(Option<Height>);
-
-impl Archive {
-    pub fn of(config: &NodeConfig) -> Self {
-        Self(config.archive.then_some(Height(config.archive_from_height.max(1))))
+/// How much history a validator with this config keeps.
+pub fn retention(config: &NodeConfig) -> Retention {
+    match config.archive {
+        true => Retention::ArchiveFrom(Height(config.archive_from_height)),
+        false => Retention::Bytes(config.retention_mb << 20),
     }
+}
 
-    /// An operator who took it for whole might empty the only other archive.
-    fn ailment(self, store: &StoreReader) -> Option<String> {
-        let (wanted, held) = (self.0?, store.retained().map(|held| *held.start()));
-        let lacked = held.filter(|held| *held > wanted)? - 1;
-        Some(format!(
-            "is an archive, and lacks some of heights {wanted} to {lacked}, which it is asking its \
-             peers for. If none has them, run `tidewater history restore`, or else set \
-             `archive_from_height`"
-        ))
-    }
+/// An operator who took an archive for whole might empty the only other one.
+fn archive_ailment(store: &StoreReader, retention: Retention) -> Option<String> {
+    retention.archive_from()?;
+    let lacking = store.lacking(retention);
+    let (first, last) = (lacking.first()?.start(), lacking.last()?.end());
+    Some(format!(
+        "is an archive, and lacks some of heights {first} to {last}, which it is asking its peers \
+         for. If none has them, run `tidewater history restore`, or else set `archive_from_height`"
+    ))
 }
 
 #[derive(Serialize)]
@@ -129,12 +127,12 @@ pub(super) async fn evidence(api: Api) -> Result<Response, Refusal> {
 )]
 pub(super) async fn health(
     api: Api,
-    Extension(archive): Extension<Archive>,
+    Extension(retention): Extension<Retention>,
 ) -> Result<Response, Refusal> {
     let status = ask_status(&api).await?;
     let quiet_for = api.node.recent().grew_at().map(|grew_at| grew_at.elapsed());
     let ailment = ailment(&status, quiet_for, api.timers.unhealthy_after);
-    match ailment.or_else(|| archive.ailment(api.node.store())) {
+    match ailment.or_else(|| archive_ailment(api.node.store(), retention)) {
         Some(ailment) => Err(Refusal::not_ready(ailment)),
         None => Ok(Json(Health {
             height: status.certified_height,

@@ -549,3 +549,27 @@ async fn validators_confirm_their_epoch_and_give_the_path_of_a_receipt_from_the_
     assert!(serde_json::from_slice::<Value>(&saved).unwrap()["anchor"]["path"].is_object());
     assert_eq!(network.json("verify old.json")["anchored"], true);
 }
+
+/// It would replay the later epoch's heights under the earlier one's rules, and stop as diverged.
+#[tokio::test]
+async fn history_is_restored_only_once_its_hand_overs_have_been_applied() {
+    let mut network = Network::keeping(1000).await;
+    network.pay().await;
+    for _ in 0..3 {
+        network.venue.client().latest_header().await.unwrap();
+    }
+    network.fleet.kill(&[ARCHIVE]);
+    network.hand_over();
+    OTHERS.into_iter().for_each(|id| network.restart(id, None));
+    network.pay().await;
+    network.json("history export history --until now");
+
+    network.lose_archive();
+    fs::remove_file(network.testnet.home(ARCHIVE).join("epochs.json")).unwrap();
+    assert_eq!(network.code(RESTORE), "epoch_ended");
+    let apply = "migrate apply history/epochs.json --config validator-0/config.toml";
+    assert_eq!([apply, RESTORE].map(|step| network.code(step)), [Value::Null, Value::Null]);
+    network.restart(ARCHIVE, None);
+    network.until_ready().await;
+    network.assert_archive_is_whole().await;
+}

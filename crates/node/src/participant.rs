@@ -1,10 +1,11 @@
 //! The trait through which a node drives its validator, so that the lab can wrap one in a liar.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_types::{Batch, Height, Question, ValidatorId, VenueId, Verified};
+use tidewater_types::{Batch, Height, HeightRecord, Question, ValidatorId, VenueId, Verified};
 use tidewater_validator::{
     Effect, Now, QueueFull, Refusal, Report, Status, Synced, Validator, Witness,
 };
@@ -33,6 +34,8 @@ pub trait Participant {
     fn hasten(&mut self, _height: Height) {}
     /// See [`Validator::mend`].
     fn mend(&mut self, heights: RangeInclusive<Height>);
+    /// See [`Validator::recalled`]. A liar can do without.
+    fn recalled(&mut self, _record: Arc<HeightRecord>) {}
     /// See [`Validator::step`].
     fn step(&mut self, now: Now) -> Vec<Effect>;
     /// See [`Validator::deadline`].
@@ -84,6 +87,10 @@ impl Participant for Validator {
 
     fn mend(&mut self, heights: RangeInclusive<Height>) {
         self.mend(heights);
+    }
+
+    fn recalled(&mut self, record: Arc<HeightRecord>) {
+        self.recalled(record);
     }
 
     fn step(&mut self, now: Now) -> Vec<Effect> {

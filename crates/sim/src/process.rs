@@ -203,6 +203,13 @@ impl Process {
         })
     }
 
+    /// Gives the validator a height from its own log, and says whether that has it.
+    pub(super) fn recall(&mut self, height: Height) -> bool {
+        self.counted(|Self { reader, validator, .. }| {
+            reader.height(height).map(|record| validator.recalled(record)).is_some()
+        })
+    }
+
     /// Asks for an account, as the API would.
     pub(super) fn read(&mut self, account: AccountId) {
         self.counted(|Self { execution, queues, .. }| {

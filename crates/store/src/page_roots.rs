@@ -26,19 +26,30 @@ pub struct PageRoots {
 impl PageRoots {
     /// Goes on from the first slot that is missing or damaged.
     pub fn new(reader: StoreReader) -> Self {
-        let next = reader.page_roots().iter().take_while(|root| root.is_some()).count() as u64;
-        Self { reader, next }
+        let roots = Vec::from_iter(reader.page_roots().into_iter().map_while(|root| root));
+        let mut page_roots = Self { reader, next: roots.len() as u64 };
+        // A backup's file may be of heights that were since given up. Its last page then differs.
+        if let Some(stored) = roots.last()
+            && page_roots.compute(page_roots.next - 1).is_some_and(|root| root != *stored)
+        {
+            // If that fails, each slot is still written over in turn.
+            let _ = page_roots.reader.0.disk.remove(PAGE_ROOTS);
+            page_roots.next = 0;
+        }
+        page_roots
+    }
+
+    fn compute(&self, page: u64) -> Option<Digest> {
+        let first = self.reader.0.chain.latest().history_from().0 + page * HistoryPage::HEIGHTS;
+        Some(MerkleTree::new(self.reader.digests(first..first + HistoryPage::HEIGHTS)?).root())
     }
 
     /// Adds the next page's root, if the log holds all of its heights.
     pub fn step(&mut self) -> io::Result<()> {
-        let (chain, disk) = (self.reader.0.chain.latest(), &self.reader.0.disk);
-        let first = chain.history_from().0 + self.next * HistoryPage::HEIGHTS;
-        let Some(digests) = self.reader.digests(first..first + HistoryPage::HEIGHTS) else {
-            return Ok(());
-        };
+        let Some(root) = self.compute(self.next) else { return Ok(()) };
+        let disk = &self.reader.0.disk;
         let create = |_| disk.create(PAGE_ROOTS).and_then(|_| disk.open(PAGE_ROOTS));
-        let slot = slot(self.next, MerkleTree::new(digests).root());
+        let slot = slot(self.next, root);
         disk.open(PAGE_ROOTS).or_else(create)?.write_at(self.next * SLOT_BYTES as u64, &slot)?;
         self.next += 1;
         Ok(())

@@ -6,6 +6,8 @@
 
 use std::io;
 
+use tidewater_types::Height;
+
 use crate::catalogue::{Catalogue, Shared};
 use crate::name::Name;
 
@@ -14,6 +16,8 @@ use crate::name::Name;
 pub enum Retention {
     /// All of it.
     Archive,
+    /// The same, but the heights below this one are given up if they are missing.
+    ArchiveFrom(Height),
     /// As much as fits in a folder of this size. The folder is larger only if it must be to hold
     /// two checkpoints, one of them unfinished, the heights since the newest ripe one, and whatever
     /// is not yet collected.
@@ -21,11 +25,20 @@ pub enum Retention {
 }
 
 impl Retention {
+    /// The height from which an archive must hold every one, or `None` if this is no archive.
+    pub fn archive_from(self) -> Option<Height> {
+        match self {
+            Self::Archive => Some(Height(1)),
+            Self::ArchiveFrom(first) => Some(first.max(Height(1))),
+            Self::Bytes(_) => None,
+        }
+    }
+
     /// A size for segments: small enough to prune finely and to scan quickly at start.
     pub fn segment_bytes(self) -> u64 {
         const LARGEST: u64 = 64 << 20;
         match self {
-            Self::Archive => LARGEST,
+            Self::Archive | Self::ArchiveFrom(_) => LARGEST,
             Self::Bytes(limit) => (limit / 16).clamp(64 << 10, LARGEST),
         }
     }
@@ -33,7 +46,7 @@ impl Retention {
     /// What the full segments and the checkpoints may take, which leaves two segments to spare.
     pub(crate) fn room(self) -> u64 {
         match self {
-            Self::Archive => u64::MAX,
+            Self::Archive | Self::ArchiveFrom(_) => u64::MAX,
             Self::Bytes(limit) => limit.saturating_sub(2 * self.segment_bytes()),
         }
     }
@@ -41,7 +54,7 @@ impl Retention {
     /// Segments are compacted while they take more than this. An archive compacts all that are worth it, or
     /// liars could fill its disk with what is never ordered.
     pub(crate) fn compacted_above(self) -> u64 {
-        if self == Self::Archive { 0 } else { self.room() }
+        if self.archive_from().is_some() { 0 } else { self.room() }
     }
 
     /// How large the open segment may grow before the last one, of `sealed_bytes`, has been dealt

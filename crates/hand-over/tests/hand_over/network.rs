@@ -402,6 +402,9 @@ impl Network {
                     validator.witness(witness);
                 }
             }
+            Effect::Recall(height) => {
+                store.reader.height(height).into_iter().for_each(|it| validator.recalled(it));
+            }
             Effect::Certified { record, .. } => self.certified.push(record),
             Effect::Roster(_) | Effect::LetGo | Effect::UpgradeNeeded(_) => {
                 panic!("no decree needs {effect:?}")

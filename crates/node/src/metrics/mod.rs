@@ -14,7 +14,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tidewater_executor::Stats;
-use tidewater_store::StoreReader;
+use tidewater_store::{Retention, StoreReader};
 use tidewater_transport::Greeter;
 use tidewater_transport::Traffic;
 use tidewater_types::{Chain, Committee, HeightRecord, VenueId, Versions};
@@ -40,6 +40,7 @@ pub(crate) struct Metrics {
     venues: Mutex<Vec<VenueTotals>>,
     wait_seconds: Histogram,
     data_dir: PathBuf,
+    retention: Retention,
 }
 
 impl Metrics {
@@ -60,6 +61,7 @@ impl Metrics {
             ),
             wait_seconds: Histogram::new(exponential_buckets(0.062_5, SQRT_2, 16)),
             data_dir: config.data_dir.clone(),
+            retention: tidewater_api::retention(config),
         }
     }
 
@@ -169,6 +171,8 @@ impl Metrics {
         let own = status.peers.iter().find(|peer| peer.validator == status.validator);
         let strikes = own.map_or(0, |own| own.strikes);
         let (ours, incompatible) = (Versions::OURS, self.greeter.incompatible().len());
+        let lacking = store.lacking(self.retention);
+        let lacking: u64 = lacking.iter().map(|run| run.end().since(*run.start()) + 1).sum();
         vec![
             ("protocol_version", "Version of the protocol", f64::from(ours.protocol)),
             ("links_version", "Version of the links", f64::from(ours.links)),
@@ -204,6 +208,7 @@ impl Metrics {
             ("parked_bytes", "Vertices waiting for parents", status.parked_bytes as f64),
             ("parcel_bytes", "Parcels held or waiting for a check", status.parcel_bytes as f64),
             ("store_bytes", "Full segments and checkpoints on disk", store.disk_bytes() as f64),
+            ("heights_lacking", "Heights that the log should hold and has lost", lacking as f64),
             ("peers_connected", "Peers with a link", peers(|peer| peer.connected) as f64),
             ("peers_incompatible", "Peers refused for another version", incompatible as f64),
             ("peers_accused", "Peers that let this one down", peers(|peer| peer.accused) as f64),

@@ -9,7 +9,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant};
 
 use tidewater_store::{PageRoots, Scrubber, StoreReader};
-use tidewater_types::{CertifiedHeader, Chain, ValidatorId};
+use tidewater_types::{CertifiedHeader, Chain, Height, ValidatorId};
 use tidewater_validator::{Request, Witness, serve};
 
 use super::{Inbox, Input};
@@ -23,6 +23,8 @@ pub(crate) enum Errand {
     Serve(Request),
     /// Compare a header that the peer has shown with the one in the log.
     Compare(Arc<CertifiedHeader>),
+    /// Read a height for this validator itself.
+    Recall(Height),
 }
 
 /// An honest peer has no more than one errand of each kind under way.
@@ -31,6 +33,7 @@ enum Kind {
     #[default]
     Request,
     Witness,
+    Recall,
 }
 
 impl Errand {
@@ -38,6 +41,7 @@ impl Errand {
         match self {
             Self::Serve(_) => Kind::Request,
             Self::Compare(_) => Kind::Witness,
+            Self::Recall(_) => Kind::Recall,
         }
     }
 }
@@ -99,6 +103,11 @@ pub(crate) fn run(
                     ordering.send(Input::Witness(witness, None));
                 }
             }
+            Some((_, Errand::Recall(height))) => {
+                if let Some(record) = store.height(height) {
+                    ordering.send(Input::Recalled(record));
+                }
+            }
             None => {}
         }
         if Instant::now() >= scrub_at {
@@ -114,7 +123,6 @@ pub(crate) fn run(
 
 #[cfg(test)]
 mod tests {
-    use tidewater_types::Height;
     use tidewater_validator::Item;
 
     use super::*;

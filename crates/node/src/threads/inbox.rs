@@ -12,7 +12,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use mio::Waker;
 use tidewater_api::Reply;
-use tidewater_types::{Batch, Chain, HandOver, Height, Question, ValidatorId, VenueId, Verified};
+use tidewater_types::{
+    Batch, Chain, HandOver, Height, HeightRecord, Question, ValidatorId, VenueId, Verified,
+};
 use tidewater_validator::{QueueFull, Refusal, Report, Status, Synced, Witness};
 
 pub(crate) enum Input {
@@ -26,6 +28,8 @@ pub(crate) enum Input {
     Hasten(Height, Reply<()>),
     /// Heights that the disk has lost.
     Lacking(RangeInclusive<Height>),
+    /// A height that the validator has asked its own log for.
+    Recalled(Arc<HeightRecord>),
     Submit {
         batches: Vec<Verified<Batch>>,
         hold: Duration,

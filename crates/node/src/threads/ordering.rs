@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use tidewater_api::{Certified, Recent, Reply};
 use tidewater_settings::NodeTimers;
 use tidewater_transport::{Event, Mesh};
-use tidewater_types::{Batch, Verified};
+use tidewater_types::{Batch, ValidatorId, Verified};
 use tidewater_validator::{Effect, Lane, Message, Status};
 
 use super::coalescing::Coalescing;
@@ -29,6 +29,7 @@ const STATUS_LIFETIME: Duration = Duration::from_millis(50);
 
 /// Where the validator's effects go.
 pub(crate) struct Outlets {
+    pub id: ValidatorId,
     pub mesh: Mesh,
     pub log: LogQueue,
     pub execution: Sender<Task>,
@@ -212,6 +213,7 @@ impl<P: Participant> Driver<P> {
                 reply.send(());
             }
             Input::Lacking(heights) => self.validator.mend(heights),
+            Input::Recalled(record) => self.validator.recalled(record),
             Input::Status(reply) => reply.send(self.status(now)),
             Input::Readdress(chain) => self.outlets.mesh.readdress(&chain, now),
             Input::Rival(rival) => return ControlFlow::Break(Err(NodeError::Rival(rival))),
@@ -259,6 +261,7 @@ impl Outlets {
             Effect::Compare(peer, shown) => {
                 _ = self.history.try_send((peer, Errand::Compare(shown)))
             }
+            Effect::Recall(height) => _ = self.history.try_send((self.id, Errand::Recall(height))),
             Effect::Forked(fork) => {
                 tracing::error!("error[forked]: {fork}");
                 self.recent.halt(fork);

@@ -118,10 +118,10 @@ impl World<'_> {
         self.act = Act::Watch(end.unwrap_or(now));
     }
 
-    /// An honest archive whose disk was damaged, and whose scrubber has yet to find all of it sound.
+    /// An honest archive that may lack heights, and whose scrubber has yet to find it whole.
     fn mending_archive(&self) -> Option<ValidatorId> {
         let is_clean = |process: &Process| process.queues.clean_scrubs >= SCRUBS_FOR_A_DISK;
-        let mut damaged = self.honest().filter(|host| host.was_damaged);
+        let mut damaged = self.honest().filter(|host| host.may_lack_heights(self.plan.retention));
         let mending = damaged.find(|host| !host.process.as_ref().is_some_and(is_clean));
         mending.filter(|_| self.plan.retention == Retention::Archive).map(|host| host.id)
     }

@@ -272,3 +272,22 @@ fn goes_on_beside_liars_that_drop_their_links(period: u64, apart: u64) {
     });
     assert!(goes_on);
 }
+
+/// One archive was away while the others pruned, and the other has lost its disk.
+#[test]
+fn archives_vote_although_nobody_holds_the_heights_that_they_lack() {
+    let protocol = Protocol { checkpoint_heights: CHECKPOINT, ..Protocol::default() };
+    let mut network = Network::with_protocol(4, protocol);
+    (network.pruning, network.archive) = (true, true);
+    (0..4).for_each(|id| network.start(id));
+    network.run_ms(1000);
+    network.link(0, false);
+    while network.height(2) < 4 * CHECKPOINT {
+        network.run_ms(100);
+    }
+    network.salts.insert(1, [99; 8]);
+    network.start_holding(1, &[]);
+    network.link(0, true);
+    network.run_ms(30_000);
+    assert!((0..4).all(|id| network.height(id) > 5 * CHECKPOINT));
+}

@@ -25,7 +25,7 @@ use crate::operator::cannot_write;
 use crate::output::Failure;
 
 const EXTENSION: &str = ".log.zst";
-const EPOCHS: &str = "epochs.json";
+pub const EPOCHS: &str = "epochs.json";
 /// Comes before the epoch in the name of a file of any epoch but the first.
 const OF_EPOCH: &str = ".epoch-";
 const UNFINISHED: &str = "unfinished";

@@ -148,6 +148,15 @@ fn restore(options: &Restore) -> Result<Restored, Failure> {
     // It is opened first, so that it has no file which a running export adds after the check.
     let mut reader = Reader::open(&options.folder, chain.clone(), None)?;
     let ahead = Reader::open(&options.folder, chain.clone(), None)?;
+    if chain.latest().epoch() != chain.epoch() {
+        let message = format!(
+            "the history has a hand-over that this validator has not applied, and nothing was \
+             added; run `tidewater migrate apply {} --config {}` first",
+            options.folder.join(files::EPOCHS).display(),
+            options.config.display(),
+        );
+        return Err(Failure::new("epoch_ended", message));
+    }
     let mut import = Import::open(Arc::new(Folder::lock(&config.data_dir)?), chain, id)?;
     let first = reader.next_height();
     let (last, damage) =
