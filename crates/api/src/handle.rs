@@ -97,6 +97,7 @@ struct Inner {
     /// Reads have their own permits, so that slow execution does not hold up submissions.
     ordering_calls: Arc<Semaphore>,
     execution_calls: Arc<Semaphore>,
+    earlier_reads: Arc<Semaphore>,
 }
 
 impl Handle {
@@ -119,6 +120,7 @@ impl Handle {
             backend: Box::new(backend),
             ordering_calls: permits(),
             execution_calls: permits(),
+            earlier_reads: Arc::new(Semaphore::new(1)),
         }))
     }
 
@@ -211,6 +213,20 @@ impl Handle {
             self.0.backend.read(Box::new(read));
         };
         call(&self.0.execution_calls, send).await
+    }
+
+    /// The same at the last certified `height`, while later ones are executed.
+    pub(crate) async fn read_at<T: Send + 'static>(
+        &self,
+        height: Height,
+        read: impl FnOnce(&State) -> T + Send + 'static,
+    ) -> Result<Option<T>, Stopped> {
+        // Each may take as long as a few heights, so they do not queue up before the next one.
+        let send = |reply: Reply<_>| {
+            let read = move |execution: &mut Execution| reply.send(execution.read_at(height, read));
+            self.0.backend.read(Box::new(read));
+        };
+        call(&self.0.earlier_reads, send).await
     }
 
     /// The peers that have no link because they have another version.

@@ -26,33 +26,52 @@ impl Client {
     ///
     /// With up to `f` liars, it gives two guarantees:
     ///
-    /// 1. Its timestamp is later than this machine's clock was at the call. A timestamp is never
-    ///    ahead of every honest validator's clock, so the height committed after the call, and
-    ///    follows every receipt that anyone held then. If this machine's clock is behind an honest
-    ///    validator's, it may miss what committed within that difference.
-    /// 2. It is no lower than the latest headers of `f + 1` validators. So whatever the clocks say,
-    ///    it is as recent as some honest validator was. No header from before the newest setback
-    ///    that those show counts for the first.
+    /// 1. It is no lower than the headers of `f + 1` validators, each of which has seen its height
+    ///    decided after it was asked. One of them is honest, so the header follows every receipt
+    ///    that anyone held at the call, whatever the clocks say.
+    /// 2. Its timestamp is later than this machine's clock was at the call. That shows the same if
+    ///    this clock is behind no honest validator's. It is all there is on the next core, and
+    ///    among validators of an earlier release, which answer the first with their latest header.
     ///
-    /// The first takes about as long as a commit. If the chain is stalled it cannot be met, and the
-    /// error is [`Error::NotCurrent`], with the height that meets the second.
+    /// Both take about as long as a commit. If the chain is stalled the error is
+    /// [`Error::NotCurrent`], with the highest of the latest heights of `f + 1` validators.
     ///
     /// The client's later reads are of this height or above.
     pub async fn latest_header(&self) -> Result<Arc<CertifiedHeader>, Error> {
         let called_at = sender::now();
         let ask = || self.ask(Height(0), |remote| self.header_stamped_after(called_at, remote));
         let fresh = async { Ok(ask().await) };
-        let (vouched, mut fresh) = tokio::try_join!(self.header_of_an_honest_validator(), fresh)?;
+        let decided = async { Ok(self.header_decided_from_now().await) };
+        let (vouched, mut fresh, decided) =
+            tokio::try_join!(self.header_of_an_honest_validator(), fresh, decided)?;
         // Before a setback the clocks were fast, so a header from then shows nothing by its stamp.
         let setbacks = vouched.header.time().setbacks;
         if fresh.as_ref().is_ok_and(|fresh| fresh.header.time().setbacks < setbacks) {
             fresh = ask().await; // This starts above `vouched`.
         }
-        let Ok(fresh) = fresh else {
+        let (Ok(fresh), Ok(decided)) = (fresh, decided) else {
             let (height, timestamp) = (vouched.header.height, vouched.header.timestamp);
             return Err(Error::NotCurrent { height, age_ms: sender::now().since(timestamp) });
         };
-        Ok(std::cmp::max_by_key(vouched, fresh, |certified| place(certified)))
+        Ok(highest(vec![vouched, fresh, decided]))
+    }
+
+    async fn header_decided_from_now(&self) -> Result<Arc<CertifiedHeader>, Error> {
+        let fresh = |remote: Remote| async move {
+            loop {
+                match remote.fresh_header().await {
+                    Err(fault) if fault.code() == Some(Code::NotHeld) => {
+                        sleep(PAUSE_AFTER_NOT_HELD).await;
+                    }
+                    // An earlier release does not know the question.
+                    Err(fault) if fault.code() == Some(Code::BadRequest) => {
+                        return remote.latest_header().await;
+                    }
+                    answer => return answer,
+                }
+            }
+        };
+        self.ask_several(self.committee().one_honest(), Height(0), fresh).map_ok(highest).await
     }
 
     /// The time by this machine's clock.
@@ -64,9 +83,6 @@ impl Client {
     pub async fn header_of_an_honest_validator(&self) -> Result<Arc<CertifiedHeader>, Error> {
         let among = self.committee().one_honest();
         let latest = |remote: Remote| async move { remote.latest_header().await };
-        let highest = |headers: Vec<Arc<CertifiedHeader>>| {
-            headers.into_iter().max_by_key(|one| place(one)).expect("one at least")
-        };
         self.ask_several(among, Height(0), latest).map_ok(highest).await
     }
 
@@ -87,4 +103,8 @@ impl Client {
             }
         }
     }
+}
+
+fn highest(headers: Vec<Arc<CertifiedHeader>>) -> Arc<CertifiedHeader> {
+    headers.into_iter().max_by_key(|one| place(one)).expect("one at least")
 }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use tidewater_types::Genesis;
 
+#[derive(Clone)]
 pub(crate) struct Opening {
     pub assets: usize,
     pub venues: usize,

@@ -33,6 +33,14 @@ impl Tree {
         tree.root()
     }
 
+    /// A tree of the first `count` leaves.
+    pub fn prefix(&self, count: usize) -> Self {
+        let mut tree = Self::new(self.levels.len() - 1);
+        (0..count).for_each(|index| tree.set(index, self.node(0, index)));
+        tree.root();
+        tree
+    }
+
     #[inline]
     pub fn set(&mut self, index: usize, leaf: Digest) {
         store(&mut self.levels[0], index, leaf.0);

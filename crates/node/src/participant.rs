@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_types::{Batch, Height, HeightRecord, Question, ValidatorId, VenueId, Verified};
 use tidewater_validator::{
-    Effect, Now, QueueFull, Refusal, Report, Status, Synced, Validator, Witness,
+    Effect, Now, QueueFull, ReadIndex, Refusal, Report, Status, Synced, Validator, Witness,
 };
 
 /// What the ordering thread drives: a [`Validator`], or something wrapped around one.
@@ -40,6 +40,10 @@ pub trait Participant {
     fn step(&mut self, now: Now) -> Vec<Effect>;
     /// See [`Validator::deadline`].
     fn deadline(&self) -> Duration;
+    /// See [`Validator::read_index`]. A liar can do without.
+    fn read_index(&self) -> Option<ReadIndex> {
+        None
+    }
     /// See [`Validator::status`].
     fn status(&self) -> Status;
 }
@@ -99,6 +103,10 @@ impl Participant for Validator {
 
     fn deadline(&self) -> Duration {
         self.deadline()
+    }
+
+    fn read_index(&self) -> Option<ReadIndex> {
+        self.read_index()
     }
 
     fn status(&self) -> Status {

@@ -82,7 +82,9 @@ impl DiskBound {
         let junk = self.junk_bytes_per_s * elapsed.as_millis() as u64 / 1000;
         let written = self.fixed_bytes + self.copies * history_bytes + junk;
         match self.retention {
-            Retention::Archive => written.min(self.fixed_bytes + self.copies * history_bytes),
+            Retention::Archive | Retention::ArchiveFrom(_) => {
+                written.min(self.fixed_bytes + self.copies * history_bytes)
+            }
             Retention::Bytes(limit) => {
                 written.min(limit.max(self.fixed_bytes + self.copies * unprunable_bytes))
             }

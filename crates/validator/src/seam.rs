@@ -23,7 +23,7 @@ use crate::host::Host;
 use crate::ordering::Ordering;
 use crate::parcels::Parcels;
 use crate::peers::Peers;
-use crate::{Config, Halt, Memory, Message, Now, Status};
+use crate::{Config, Halt, Memory, Message, Now, ReadIndex, Status};
 
 /// Missing parcels are fetched at once for this many of the ordered heights that wait to be
 /// executed, oldest first.
@@ -104,6 +104,11 @@ pub(crate) trait Core: Send {
     fn leaders_of(&self, round: Round) -> Vec<ValidatorId>;
 
     fn describe(&self, peers: &Peers, status: &mut Status);
+
+    /// `None` if this core keeps none.
+    fn read_index(&self) -> Option<ReadIndex> {
+        None
+    }
 
     /// The ledger has ended the epoch.
     fn close(&mut self) {}

@@ -22,7 +22,7 @@ pub use self::shard::SHARD_ACCOUNTS;
 use self::shard::{Changes, Frozen, Shard};
 use crate::hashing::Cell;
 use crate::tree::{self, Span, Tree};
-use crate::{Hasher, Threads, each_line, prefetch, prefetch_to_write};
+use crate::{Hasher, OneThread, Threads, each_line, prefetch, prefetch_to_write};
 
 /// With fewer accounts than this, huge pages would mostly be waste.
 const WORTH_HUGE_PAGES: usize = 1 << 18;
@@ -37,6 +37,13 @@ pub struct Balances {
     top: Tree,
     /// One for each partition.
     work: Vec<Worklist>,
+}
+
+/// What [`Balances::split_off`] has set aside.
+pub(crate) struct SplitOff {
+    count: usize,
+    shards: Vec<Shard>,
+    top: Tree,
 }
 
 struct Memory(MmapMut);
@@ -115,6 +122,7 @@ impl Balances {
     pub fn add(&mut self, account: AccountId, delta: i64) -> u64 {
         let number = shard::number(account);
         let shard = &mut self.memory.shards_mut()[number];
+        self.work[0].note(account, delta);
         self.changes[number].add(shard, account, delta, &mut self.work[0].listed)
     }
 
@@ -124,6 +132,9 @@ impl Balances {
         let rows = self.count.div_ceil(SHARD_ACCOUNTS).div_ceil(count);
         grow(&mut self.changes, rows * count);
         grow(&mut self.work, count);
+        if self.work[0].undo.is_some() {
+            self.begin_undo();
+        }
         let shards = columns(self.memory.shards_mut(), rows, count);
         let parts = shards.zip(columns(&mut self.changes, rows, count)).zip(&mut self.work);
         let partition = |(index, ((shards, changes), work))| Partition {
@@ -224,6 +235,42 @@ impl Balances {
         }
         self.count = count;
         grow(&mut self.changes, shards);
+    }
+
+    /// Notes every delta from now on, in whichever partition adds it.
+    pub(crate) fn begin_undo(&mut self) {
+        self.work.iter_mut().for_each(|work| _ = work.undo.get_or_insert_default());
+    }
+
+    pub(crate) fn end_undo(&mut self) -> Vec<Vec<(AccountId, i64)>> {
+        self.work.iter_mut().filter_map(|work| work.undo.take()).collect()
+    }
+
+    pub(crate) fn rehash(&mut self) {
+        self.root(&mut OneThread, Partitioning::new(1), Hasher::fastest());
+    }
+
+    /// Keeps only the first `count` accounts. None may be written until [`Self::append`].
+    pub(crate) fn split_off(&mut self, count: usize) -> SplitOff {
+        self.rehash();
+        let (kept, used) = (count / SHARD_ACCOUNTS, self.count.div_ceil(SHARD_ACCOUNTS));
+        let first = kept * SHARD_ACCOUNTS;
+        let rest = Vec::from_iter((first..count).map(|index| self.get(AccountId(index as u32))));
+        let shards = self.memory.shards()[kept..used].to_vec();
+        // An empty account has another digest than none, so these shards are hashed from nothing.
+        self.memory.shards_mut()[kept..used].as_flattened_mut().fill([0; _]);
+        let top = self.top.prefix(kept);
+        let top = std::mem::replace(&mut self.top, top);
+        let split_off = SplitOff { count: std::mem::replace(&mut self.count, first), shards, top };
+        self.load(first, &rest);
+        self.rehash();
+        split_off
+    }
+
+    pub(crate) fn append(&mut self, SplitOff { count, shards, top }: SplitOff) {
+        let kept = self.count / SHARD_ACCOUNTS;
+        self.memory.shards_mut()[kept..][..shards.len()].copy_from_slice(&shards);
+        (self.count, self.top) = (count, top);
     }
 
     /// From now on, remembers what each account held before its first write, or forgets all of that.

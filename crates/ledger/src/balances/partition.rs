@@ -55,6 +55,17 @@ pub(super) struct Worklist {
     /// The new root of each shard that this partition's thread last hashed, by span of the tree above.
     pub roots: Vec<Vec<(u32, Digest)>>,
     pub pending: Vec<Pending>,
+    /// While an [`crate::Undo`] is made, what has been added to each balance.
+    pub undo: Option<Vec<(AccountId, i64)>>,
+}
+
+impl Worklist {
+    #[inline(always)]
+    pub fn note(&mut self, account: AccountId, delta: i64) {
+        if let Some(undo) = &mut self.undo {
+            undo.push((account, delta));
+        }
+    }
 }
 
 /// Some of the balances. Every account that it is given must be one of its own.
@@ -79,6 +90,7 @@ impl Partition<'_> {
     #[inline(always)]
     pub fn add(&mut self, account: AccountId, delta: i64) -> u64 {
         let row = self.row(shard::number(account));
+        self.work.note(account, delta);
         self.changes[row].add(&mut self.shards[row], account, delta, &mut self.work.listed)
     }
 

@@ -8,7 +8,7 @@ use tidewater_types::state::{CouncilState, Profile, Restriction, VenueSet};
 use tidewater_types::{AccountId, Administration, Failure, Signers, Timestamp, VenueId};
 
 /// What the rules need of a height's time and of the council's state.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Standing {
     pub(crate) now: Timestamp,
     suspended: VenueSet,

@@ -164,3 +164,37 @@ fn decrees_notes_and_epochs_follow_the_rules_and_a_snapshot_keeps_them() {
     assert_eq!(orders.len(), 13, "not every kind of order passed: {orders:?}");
     assert!(series > 10, "ids were freed only {series} times");
 }
+
+#[test]
+fn an_earlier_state_is_read_with_its_root_and_the_present_one_is_left_as_it_was() {
+    for seed in 0..30 {
+        let mut world = World::with_nets(seed, [0, 10, 400][seed as usize % 3]);
+        let (genesis, mut politics) = (with_council(world.genesis.clone()), Politics::new(seed));
+        let (mut state, mut model) = (State::genesis(&genesis), Model::new(&genesis));
+        let mut past = Vec::new();
+        for height in 0..12 {
+            let (mut batches, council) = (world.batches(100), state.council().unwrap().clone());
+            politics.meddle(&council, &mut batches);
+            let ((notes, now), root) = (politics.notes(&council), state.root());
+            let ((), undo) = state.with_undo(|state| {
+                if model.has_ended() {
+                    state.begin_epoch(Digest([height; 32]));
+                    model.begin_epoch(Digest([height; 32]));
+                }
+                assert_eq!(reference::execute(state, block(&batches)), model.execute(&batches));
+                state.take_notes(&notes, now);
+                model.take_notes(&notes, now);
+            });
+            past.push((root, undo));
+
+            let undone = &past[world.rng.random_range(0..past.len())..];
+            let undos = Vec::from_iter(undone.iter().map(|(_, undo)| undo));
+            let (root, (last, proof)) = state.before(&undos, |state| {
+                let last = AccountId(state.account_count() - 1);
+                (last, state.prove_account(last))
+            });
+            assert!(root == undone[0].0 && proof.verify(root, last).is_ok(), "seed {seed}");
+            assert!(state.prove_account(last).verify(model.root(), last).is_ok(), "seed {seed}");
+        }
+    }
+}

@@ -167,6 +167,8 @@ impl<P: Participant> Driver<P> {
             self.deadline = self.clock.instant(self.validator.deadline());
             self.outlets.metrics.steps.fetch_add(1, Relaxed);
             let now = Instant::now();
+            // Before any vertex leaves, so that no request takes it for unsent afterwards.
+            self.outlets.recent.set_read_index(self.validator.read_index());
             effects.into_iter().try_for_each(|effect| self.outlets.apply(effect, now))?;
             for reply in self.shown_by.drain(..) {
                 self.status = None;

@@ -158,3 +158,21 @@ async fn an_archive_mends_a_damaged_height_from_its_peers() {
     let is_whole = || (1..=32).all(|height| store.height(Height(height)).is_some());
     eventually(async || is_whole()).await;
 }
+
+/// The header stands for one of a chain whose clocks are an hour fast, and which has then stalled.
+#[tokio::test]
+async fn a_stamp_from_the_future_does_not_make_a_stalled_chains_header_current() {
+    let mut network = Network::start().await;
+    let options = Options { read_timeout: Duration::from_secs(4), ..Options::default() };
+    let client = network.client_with(options).await;
+    let mut header = client.header_of_an_honest_validator().await.unwrap().header;
+    (header.height, header.timestamp) = (header.height + 100_000, header.timestamp + 3_600_000);
+    let key = |id: u16| SecretKey::from_seed([id as u8; 32]);
+    let sign = |id| (ValidatorId(id), key(id).sign(Kind::Header, &network.chain, header.digest()));
+    let certificate = Certificate { descendants: Vec::new(), signatures: vec![sign(0), sign(1)] };
+    let shown = CertifiedHeader { header, certificate }.encode().to_vec();
+    network.stop(2);
+    network.stop(3);
+    network.set_manner(0, Manner::Shows(shown.leak()));
+    assert!(client.latest_header().await.is_err());
+}

@@ -39,5 +39,7 @@ pub const MAX_REQUEST_BATCHES: usize = 8192;
 pub const MAX_JSON_BATCHES: usize = 1024;
 /// The longest that a request may ask a validator to wait.
 pub const MAX_WAIT_MS: u64 = 30_000;
+/// The longest that a validator waits for a height that was decided after a request.
+pub const FRESH_WITHIN: std::time::Duration = std::time::Duration::from_secs(10);
 /// The longest that a request may ask a validator to stand by.
 pub const MAX_HOLD_MS: u64 = 10_000;

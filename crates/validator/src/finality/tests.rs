@@ -112,11 +112,13 @@ fn reads_open_with_the_first_height_that_says_so_and_stay_open() {
     let chain = config(4).chain;
     let mut execution = Execution::new(chain.clone(), 1, State::genesis(chain.genesis()), None);
     let read_at = [false, true, false].map(|opens_reads| {
-        let (time, batches, resume) = Default::default();
-        execution.run(Job(Task::Execute { time, batches, resume, opens_reads }));
+        let (time, batches, resume, certified) = Default::default();
+        execution.run(Job(Task::Execute { time, batches, resume, opens_reads, certified }));
         execution.read(|_| ()).map(|(height, ())| height.0)
     });
     assert_eq!(read_at, [None, Some(2), Some(3)]);
+    let earlier = [1, 2, 3].map(|height| execution.read_at(Height(height), |_| ()).is_some());
+    assert_eq!(earlier, [false, true, true]);
 }
 
 #[test]

@@ -13,7 +13,7 @@ use crate::finality::{Doubt, Extent};
 use crate::parcels::Progress;
 use crate::peers::Peers;
 use crate::seam::{Core, Decided, Parts};
-use crate::{Config, Halt, Memory, Message, Now, Status, Urgency};
+use crate::{Config, Halt, Memory, Message, Now, ReadIndex, Status, Urgency};
 
 impl Ordering {
     pub(crate) fn start(
@@ -112,7 +112,11 @@ impl Core for Ordering {
         }
     }
 
-    fn certified(&mut self, record: &HeightRecord, after: &Resume, _: &mut Parts) {
+    fn certified(&mut self, record: &HeightRecord, after: &Resume, parts: &mut Parts) {
+        // A validator with a slow disk may take every height from its peers, and order none.
+        if after.height > self.orderer.height() && self.began_after_this_start(after.round) {
+            parts.finality.open_reads_from(after.height);
+        }
         self.certified(after, &record.resume);
     }
 
@@ -168,6 +172,11 @@ impl Core for Ordering {
 
     fn leaders_of(&self, round: Round) -> Vec<ValidatorId> {
         self.orderer.leaders_of(round)
+    }
+
+    fn read_index(&self) -> Option<ReadIndex> {
+        let (ordered, height) = self.own_ordered;
+        Some(ReadIndex { sent: self.proposed(), ordered, height })
     }
 
     fn describe(&self, peers: &Peers, status: &mut Status) {
