@@ -243,7 +243,7 @@ impl Balances {
     }
 
     pub(crate) fn end_undo(&mut self) -> Vec<Vec<(AccountId, i64)>> {
-        self.work.iter_mut().filter_map(|work| work.undo.take()).collect()
+        self.work.iter_mut().filter_map(Worklist::take_undo).collect()
     }
 
     pub(crate) fn rehash(&mut self) {

@@ -63,9 +63,35 @@ impl Worklist {
     #[inline(always)]
     pub fn note(&mut self, account: AccountId, delta: i64) {
         if let Some(undo) = &mut self.undo {
+            if undo.len() == undo.capacity() {
+                merge(undo);
+                undo.reserve_exact(undo.len().max(LEAST_UNDO_ROOM));
+            }
             undo.push((account, delta));
         }
     }
+
+    pub fn take_undo(&mut self) -> Option<Vec<(AccountId, i64)>> {
+        let mut undo = self.undo.take()?;
+        if undo.len() > LEAST_UNDO_ROOM {
+            merge(&mut undo);
+        }
+        undo.shrink_to_fit();
+        Some(undo)
+    }
+}
+
+const LEAST_UNDO_ROOM: usize = 4096;
+
+/// Sums each account's deltas, so that a heavy height takes no more than the accounts it touches.
+#[cold]
+fn merge(deltas: &mut Vec<(AccountId, i64)>) {
+    deltas.sort_unstable_by_key(|(account, _)| *account);
+    deltas.dedup_by(|next, kept| {
+        let is_same = next.0 == kept.0;
+        kept.1 = kept.1.wrapping_add(if is_same { next.1 } else { 0 });
+        is_same
+    });
 }
 
 /// Some of the balances. Every account that it is given must be one of its own.
