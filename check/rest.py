@@ -4,6 +4,7 @@
 
 The part `books` holds statements against ISO's schema if CAMT_SCHEMA names it: see .ci/books.
 The part `reads` needs the program of reads.rs in PROGRAMS, where all.sh builds it.
+The part `images` needs neither root nor a namespace, if FIRST_PORT names twelve free ports.
 """
 
 import asyncio
@@ -39,6 +40,7 @@ from tidewater import Client, Draft, Genesis, IdInUseError, IdReusedError, Journ
 from attacks import codec as wire
 from attacks.codec import signed_message, signing_key
 
+PORT = int(os.environ.get("FIRST_PORT", 7400))
 PATIENCE_S, MARK, HUGE = 120, "A-SECRET-TRADE", 4 * 10**18
 LEDGER = f"""venues = 3
 assets = [{{ name = "USD", decimals = 2 }}, {{ name = "BTC", decimals = 8 }}]
@@ -98,12 +100,12 @@ def flipped(data, at):
 
 
 class Chain:
-    """Validator v listens to peers on port 7400 + 3v, to venues on the next, and to its operator on the third."""
+    """Validator v listens to peers on PORT + 3v, to venues on the next, and to its operator on the third."""
 
     def __init__(self, size=4, test=False, config="", checkpoint_heights=4096):
         self.size, self.nodes, self.over, self.threads, self.environments = size, {}, threading.Event(), [], {}
         for v in range(size):
-            must("keygen", "validator", f"v{v}", "--address", f"127.0.0.1:{7400 + 3 * v}", "--api", f"127.0.0.1:{7401 + 3 * v}")
+            must("keygen", "validator", f"v{v}", "--address", f"127.0.0.1:{PORT + 3 * v}", "--api", f"127.0.0.1:{PORT + 1 + 3 * v}")
         for venue in range(3):
             must("keygen", "venue", f"w{venue}")
         Path("ledger.toml").write_text(LEDGER)
@@ -115,7 +117,7 @@ class Chain:
         for v in range(size):
             must("setup", f"v{v}", "--genesis", file, "--chain-id", self.genesis.chain.hex(), "--no-archive" if v else "--archive")
             with open(f"v{v}/config.toml", "a") as settings:
-                settings.write(f"operator_listen = '127.0.0.1:{7402 + 3 * v}'\nexecution_threads = 1\n{config}\n")
+                settings.write(f"operator_listen = '127.0.0.1:{PORT + 2 + 3 * v}'\nexecution_threads = 1\n{config}\n")
 
     def __enter__(self):
         self.start(*range(self.size))
@@ -159,7 +161,7 @@ class Chain:
         self.start(self.size - 1)
 
     def get(self, v, path, **headers):
-        connection = http.client.HTTPConnection("127.0.0.1", 7402 + 3 * v, timeout=20)
+        connection = http.client.HTTPConnection("127.0.0.1", PORT + 2 + 3 * v, timeout=20)
         with suppress(OSError, http.client.HTTPException):
             connection.request("GET", path, headers=headers)
             if (response := connection.getresponse()).status == 200:
@@ -216,7 +218,7 @@ def traffic():
                 how = rng.choice(["altered", "replayed"])
                 raw.sendto(flipped(again, rng.randrange(28, len(again))) if how == "altered" else again, ("127.0.0.1", 0))
                 counts[f"P48 packets {how}"] += 1
-            if not any(7400 <= port < 7412 and port % 3 == 7402 % 3 for port in ports):
+            if not any(PORT <= port < PORT + 12 and port % 3 == (PORT + 2) % 3 for port in ports):
                 packets.append(packet)
         frames, capture = chain.log(first), b"".join(packets)
         while select.select([tap], [], [], 0)[0] and not shown:
@@ -237,13 +239,13 @@ def traffic():
             with_key and dialler.load_cert_chain("false.pem", "false.key")
             for v in range(4):
                 greeting = b""
-                with suppress(OSError), dialler.wrap_socket(socket.create_connection(("127.0.0.1", 7400 + 3 * v), 5)) as link:
+                with suppress(OSError), dialler.wrap_socket(socket.create_connection(("127.0.0.1", PORT + 3 * v), 5)) as link:
                     greeting = link.recv(8)
                 hold("P48 a dial without a validator's key is not greeted", not greeting, greeting)
 
         def relay(caller):
             counts["P48 dials relayed"] += 1
-            with suppress(OSError), caller, socket.create_connection(("127.0.0.1", rng.choice([7403, 7406]))) as callee:
+            with suppress(OSError), caller, socket.create_connection(("127.0.0.1", rng.choice([PORT + 3, PORT + 6]))) as callee:
                 while ready := select.select([caller, callee], [], [], 2)[0]:
                     if not (data := ready[0].recv(65536)):
                         return
@@ -260,7 +262,7 @@ def traffic():
         chain.kill(3)
         until(lambda: not any(chain.status(v)["peers"][3]["connected"] for v in range(3)))
         before, first = lost(), chain.status(0)["certified_height"]
-        with listening(7409, relay), listening(7410, impostor):
+        with listening(PORT + 9, relay), listening(PORT + 10, impostor):
             asyncio.run(by_library(0, 1, 1, "journal-0"))
             time.sleep(15)
         hold("P48 the impostor was called", counts["P48 dials relayed"] and counts["P48 a venue tells an impostor nothing"])
@@ -276,7 +278,7 @@ def credentials():
         tls = wire.mutual_tls(reader, wire.delegation(chain.genesis.chain, 0, venue, reader, expiry))
 
         def show(v, link=None):
-            link = link or http.client.HTTPSConnection("127.0.0.1", 7401 + 3 * v, timeout=20, context=tls)
+            link = link or http.client.HTTPSConnection("127.0.0.1", PORT + 1 + 3 * v, timeout=20, context=tls)
             link.request("GET", "/v1/accounts/0")
             return (response := link.getresponse()).status, json.loads(response.read()), link
 
@@ -667,7 +669,7 @@ def drafts():
     def post(batch):
         for v in everyone:
             with suppress(OSError, http.client.HTTPException):
-                link = http.client.HTTPConnection("127.0.0.1", 7401 + 3 * v, timeout=2)
+                link = http.client.HTTPConnection("127.0.0.1", PORT + 1 + 3 * v, timeout=2)
                 link.request("POST", "/v1/batches", wire.listed([wire.sized(batch)]), {"Content-Type": "application/octet-stream"})
                 counts[f"P27 posts answered with {link.getresponse().status}"] += 1
 
@@ -777,7 +779,7 @@ def starts():
             chain.start(*range(count))
             chain.healthy(*range(4))
             time.sleep(3)
-            link = http.client.HTTPConnection("127.0.0.1", 7410, timeout=20)
+            link = http.client.HTTPConnection("127.0.0.1", PORT + 10, timeout=20)
             link.request("POST", "/v1/batches", wire.listed([wire.sized(batch.encoded)]), {"Content-Type": "application/octet-stream"})
             response = link.getresponse()
             seen = f"{count} of 4 started. After {time.time() - at:.0f} s it was answered {response.status} {response.read()[:200]}"
@@ -834,7 +836,7 @@ def backups():
 
 def show(v, certified):
     """Posts a witness. Returns its standing, or the refusal's code."""
-    connection = http.client.HTTPConnection("127.0.0.1", 7402 + 3 * v, timeout=20)
+    connection = http.client.HTTPConnection("127.0.0.1", PORT + 2 + 3 * v, timeout=20)
     with suppress(OSError, http.client.HTTPException):
         connection.request("POST", "/v1/witness", json.dumps(certified), {"Content-Type": "application/json"})
         answer = json.loads(connection.getresponse().read())

@@ -151,6 +151,12 @@ fn ailment(
     let behind = status.network_height.since(status.certified_height);
     let stalled = Duration::from_millis(status.queue_stalled_ms);
     Some(match (status.phase, quiet_for) {
+        _ if let Some(warning) = status.start_warning() => warning,
+        (Phase::Starting, _) if let Some(witness) = status.witness_height => {
+            format!(
+                "is waiting for a quorum, and for height {witness}, whose certificate it was shown"
+            )
+        }
         (Phase::Starting, _) => "is waiting for a quorum to say what it last signed".into(),
         (Phase::Forgotten, _) => "has forgotten what it signed, and may not sign yet".into(),
         (Phase::Unseated, _) => format!("has no seat in epoch {}", status.epoch),

@@ -32,6 +32,8 @@ pub trait Participant {
     fn ask(&mut self, question: Question) -> bool;
     /// See [`Validator::hasten`]. It is only a hint.
     fn hasten(&mut self, _height: Height) {}
+    /// See [`Validator::stop_waiting`]. A liar can do without.
+    fn stop_waiting(&mut self) {}
     /// See [`Validator::mend`].
     fn mend(&mut self, heights: RangeInclusive<Height>);
     /// See [`Validator::recalled`]. A liar can do without.
@@ -87,6 +89,10 @@ impl Participant for Validator {
 
     fn hasten(&mut self, height: Height) {
         self.hasten(height);
+    }
+
+    fn stop_waiting(&mut self) {
+        self.stop_waiting();
     }
 
     fn mend(&mut self, heights: RangeInclusive<Height>) {

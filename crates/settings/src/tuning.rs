@@ -25,6 +25,8 @@ pub struct Tuning {
     /// them may be the only one that knows this disk to be an old one. It is also the longest wait for most
     /// clocks to agree, after a start or a step of the wall clock.
     pub hear_all_within: Duration,
+    /// The most that they are given instead, after nearly all were down for over a minute.
+    pub hear_all_after_outage: Duration,
     /// Keeps the chain at full pace while nothing waits, so that its newest height is always fresh.
     /// It is off because an idle chain would write thirty times as much. Turn it on in a test that
     /// needs heights and no load. See `journal/reviews/moving-the-tests-to-the-new-core.md`.
@@ -152,6 +154,7 @@ impl Default for Tuning {
             tick: ms(100),
             stall: ms(600),
             hear_all_within: ms(2000),
+            hear_all_after_outage: ms(600_000),
             never_rests: false,
             check_within: ms(90),
             fetch_after: ms(20),

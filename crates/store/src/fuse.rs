@@ -56,7 +56,7 @@ impl Fuse {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
             opened => opened?,
         };
-        let is_copy = heeds_birth && is_another_birth(file.born()?, self.born);
+        let is_copy = heeds_birth && is_another_birth(&*file, self.born)?;
         Ok(!is_copy && file.size()? == self.length())
     }
 }

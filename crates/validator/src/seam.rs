@@ -105,6 +105,9 @@ pub(crate) trait Core: Send {
 
     fn describe(&self, peers: &Peers, status: &mut Status);
 
+    /// The operator has ended the wait for silent peers after an outage.
+    fn stop_waiting(&mut self) {}
+
     /// `None` if this core keeps none.
     fn read_index(&self) -> Option<ReadIndex> {
         None

@@ -40,6 +40,9 @@ pub struct Status {
     pub network_height: Height,
     /// A higher height whose certificate it has been shown. It signs no header below that.
     pub witness_height: Option<Height>,
+    /// The silent peers that its start waits for, after a long outage.
+    #[serde(skip)]
+    pub awaited_peers: ValidatorSet,
     /// Why it has halted, if the chain has forked.
     pub fork: Option<Fork>,
     /// Whether it serves reads: it has reached a height that is known to have been decided since it started.
@@ -90,6 +93,17 @@ pub struct Status {
 }
 
 impl Status {
+    /// What to tell the operator, if the start waits for silent peers.
+    pub fn start_warning(&self) -> Option<String> {
+        let awaited = Vec::from_iter(self.awaited_peers.iter().map(|peer| peer.0));
+        (!awaited.is_empty()).then(|| {
+            format!(
+                "is starting after a long outage, and waits for validators {awaited:?}, which may \
+                 hold later heights; see \"After a long outage\" in docs/operators/recovering.md"
+            )
+        })
+    }
+
     /// What to tell the operator, if this machine's clock is wrong.
     pub fn clock_warning(&self) -> Option<String> {
         let side = if self.clock_error_ms > 0 { "ahead of" } else { "behind" };

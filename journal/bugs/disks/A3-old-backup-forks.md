@@ -1,7 +1,7 @@
 # A3: Two restored backups of four undid a receipt
 
-**State:** mended, as far as any rule can
-**Cost:** availability: a folder that is moved to another file system counts as a lost disk, as does one with a damaged watermark, and a start takes 2 s more while any peer is silent. A receipt of a history that was given up halts the chain until its operators say so
+**State:** partly mended, as far as any rule can
+**Cost:** availability: a folder that is moved to another file system counts as a lost disk, as does one with a damaged watermark, and a start takes 2 s more while any peer is silent, or up to ten minutes after a long outage. A receipt of a history that was given up halts the chain until its operators say so
 
 ## How it showed
 Two validators of four were restored with `cp -a`, and started beside a third that had been down. Nobody lied. One nonce got two receipts that both
@@ -20,6 +20,7 @@ The store believed any intact folder, and a validator believed the first quorum 
   Such a file was synced before it got its name, and its mark is never written again, so no crash or loss of power leaves it so. One with no such note [already counted](copies-without-a-birth-pass.md) on a real chain.
   On a test chain it still does not: where files have no time of birth it is written over, and a loss of power may tear everybody's.
 - Peers and clients show their highest certified header on connecting, and the validator [signs no header below it](../../decisions/085-witnesses-and-ripe-checkpoints.md). If it has another of that height it halts, and so do its peers.
+- A review of the design found that safety then rested on those 2 s: a current validator that booted a minute later was too late. So [after a long outage the wait is up to ten minutes](../../decisions/157-waiting-after-an-outage.md).
 - The guide now says to empty a restored folder whatever `/health` says.
 
 A real chain's set-up [notes a time of birth too](copies-pass-for-images.md), and its validators refuse a file system that has none.
@@ -31,8 +32,8 @@ A real chain's set-up [notes a time of birth too](copies-pass-for-images.md), an
 
 ## What is left
 Three things still pass for an image. One is [hard links made at one unlucky moment](copies-without-a-birth-pass.md#what-is-left). The original folder, after a copy has run in its place, is another: nothing has touched it, so the argument below holds for it too.
-A copy whose [time of birth is ten years out](lost-time-of-birth.md) looks just like what a power cut can leave on every validator at once.
-Each of the three has a test in `crates/store/tests/store/folder.rs` which shows that. Witnesses guard them as they do any image.
+On Btrfs, a copy whose [time of birth is absurd](lost-time-of-birth.md) looks just like what a power cut can leave on every validator at once.
+The second has a test in `crates/store/tests/store/folder.rs`, which is expected to fail. Witnesses guard them as they do any image.
 
 Old images of whole disks, together with liars more than `f`, fork the chain if no validator or venue that knows better reaches them in time. No rule can mend that.
 Take validators A, B, C and D, and two runs:
@@ -44,4 +45,4 @@ A, B and C have the same bytes on their disks, read the same clocks and get the 
 the receipt. Waiting longer only asks D to be away for longer, and waiting for ever lets one dead validator stop the first run. It takes something that
 an image does not roll back, such as a counter in hardware.
 
-`a_receipt_that_is_shown_too_late_halts_the_fork_for_good` is the second run.
+`old_images_that_nobody_corrects_contradict_no_receipt` is the second run, and is expected to fail.

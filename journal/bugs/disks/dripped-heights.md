@@ -1,6 +1,6 @@
 # A liar that alone holds certified heights can stretch a start by 30 s for each
 
-**State:** open
+**State:** no bug: to wait for a certified height is the only safe course
 **Cost:** none
 
 ## How it showed
@@ -14,8 +14,8 @@ An honest peer on a bad link sends the same messages at the same times. A rule t
 A limit on the whole wait, or on the last heights, would do just that.
 
 The liar must hold heights that the honest can neither fetch nor order from their own disks. By reading that takes more than `f` faults, or is one of the last 64 heights before a crash, whose deciding vertices were never synced.
-Operators can end it by blocking that peer, and so give up those heights. That was not tried.
+Operators can end it by a hand-over that gives up those heights.
 
 ## The test
-In `crates/validator/tests/validator/images.rs`, `a_liar_that_serves_heights_one_by_one…` is expected to fail. `a_start_waits_for_as_long_as_a_lone_peers_heights_come` is the same run, and demands the opposite.
+In `crates/validator/tests/validator/images.rs`, `a_start_waits_for_as_long_as_a_lone_peers_heights_come` demands the wait. An expected failure once demanded the opposite of the same run. A review of the design had it removed: the heights are certified, whoever holds them, so to sign would [contradict receipts](images-halt.md).
 `heights_that_the_honest_can_order…` shows that a liar which merely holds far certificates alone delays a restart by under 3 s.

@@ -46,6 +46,8 @@ pub(crate) enum Input {
     Readdress(Box<Chain>),
     /// A true rival of the hand-over that began this epoch.
     Rival(Arc<HandOver>),
+    /// The operator ends the start's wait for silent peers.
+    StopWaiting,
     Stop,
 }
 

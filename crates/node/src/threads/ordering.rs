@@ -219,6 +219,7 @@ impl<P: Participant> Driver<P> {
             Input::Status(reply) => reply.send(self.status(now)),
             Input::Readdress(chain) => self.outlets.mesh.readdress(&chain, now),
             Input::Rival(rival) => return ControlFlow::Break(Err(NodeError::Rival(rival))),
+            Input::StopWaiting => self.validator.stop_waiting(),
             Input::Stop => return ControlFlow::Break(Ok(())),
         }
         ControlFlow::Continue(())

@@ -118,6 +118,9 @@ impl Watch {
             if let Some(fork) = status.fork {
                 return tracing::error!("error[forked]: {fork}");
             }
+            if let Some(warning) = status.start_warning() {
+                return tracing::warn!("this validator {warning}");
+            }
             let witness = status.witness_height.map(|height| height.0);
             let Status { phase, round, ordered_height: ordered, network_height: network, .. } =
                 status;

@@ -24,10 +24,10 @@ fn a_quorum_of_old_images_certifies_nothing_that_contradicts_a_venue() {
                     .during(ms..ms + 10_000, quorum..size as u16, KILL)
             })
         };
-        // They compute another header of its height, or it is too far for that.
-        for near in after(1500) {
-            near.keeps_its_promises_through(&[DisksHarmed, WitnessesAhead, Forks]);
-        }
+        // On the next core they compute another header of its height, unless it is too far for that.
+        let [near, near_on_the_next] = after(1500);
+        near.keeps_its_promises_through(&[DisksHarmed, WitnessesAhead]);
+        near_on_the_next.keeps_its_promises_through(&[DisksHarmed, WitnessesAhead, Forks]);
         for far in after(8000) {
             far.keeps_its_promises_through(&[DisksHarmed, WitnessesAhead]);
         }

@@ -35,6 +35,7 @@ struct Platter {
 struct Contents {
     bytes: Vec<u8>,
     born: Option<u64>,
+    is_birth_garbled: bool,
     synced_size: usize,
     /// A page that can never be read.
     bad_sector: Option<u64>,
@@ -61,9 +62,11 @@ impl SimulatedDisk {
         self.0.lock().next_birth = Some(nanos);
     }
 
-    /// Gives every file this time of birth.
+    /// Gives every file this time of birth, as a power cut on Btrfs may.
     pub fn garble_births(&self, nanos: u64) {
-        self.0.lock().names.values().for_each(|inode| inode.lock().born = Some(nanos));
+        for mut contents in self.0.lock().names.values().map(|inode| inode.lock()) {
+            (contents.born, contents.is_birth_garbled) = (Some(nanos), true);
+        }
     }
 
     /// Makes every change and sync fail, once this many more have succeeded.
@@ -294,5 +297,9 @@ impl File for SimulatedFile {
 
     fn born(&self) -> io::Result<Option<u64>> {
         Ok(self.inode.lock().born)
+    }
+
+    fn may_lose_birth(&self) -> io::Result<bool> {
+        Ok(self.inode.lock().is_birth_garbled)
     }
 }

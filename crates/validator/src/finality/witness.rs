@@ -11,8 +11,8 @@
 //!                      does nothing but show both headers to its peers, also after a restart
 //! ```
 //!
-//! Invariant: no header is signed that could contradict a witness. Vertices are still signed below
-//! one, since after a loss of power the way back to it may take new rounds.
+//! Invariant: no header is signed that could contradict a witness. After a loss of power the way
+//! back to one may take new rounds, so a start signs vertices below it once its graph leads there.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -234,8 +234,17 @@ impl Witnesses {
     }
 
     /// Takes the new last height, while the log is `synced` to that one.
-    pub(super) fn certified(&mut self, tip: &Arc<CertifiedHeader>, synced: Height) {
+    pub(super) fn certified(
+        &mut self,
+        tip: &Arc<CertifiedHeader>,
+        synced: Height,
+        cx: &mut Context,
+    ) {
         self.has_certified = true;
+        // A checkpoint has passed it, so only peers that hold its height can still compare it.
+        if let Some((_, passed)) = self.ahead.range(..tip.header.height).next_back() {
+            cx.outbox.broadcast(&Message::Witness(passed.clone()), Urgency::Now);
+        }
         self.ahead = self.ahead.split_off(&(tip.header.height + 1));
         self.recent.push_back(tip.clone());
         // A client's witness may have been looked up in the log a moment before its height came.

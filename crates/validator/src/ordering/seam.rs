@@ -9,7 +9,7 @@ use tidewater_types::{HeightRecord, Round, ValidatorId, ValidatorSet};
 use super::Ordering;
 use crate::context::Context;
 use crate::disk::Withheld;
-use crate::finality::{Doubt, Extent};
+use crate::finality::Extent;
 use crate::parcels::Progress;
 use crate::peers::Peers;
 use crate::seam::{Core, Decided, Parts};
@@ -63,9 +63,13 @@ impl Ordering {
 
     fn sign(&mut self, now: Now, parts: &mut Parts) {
         let Parts { cx, clock, parcels, finality, .. } = parts;
-        let now = clock.step(now, cx).map(|timestamp| Now { timestamp, ..now });
-        let doubt = if self.may_clear() { finality.doubt(cx) } else { Doubt::None };
-        self.try_clear(doubt, cx);
+        let stamp = clock.step(now, cx);
+        self.rejoin.read_answers_in(&self.intake.graph, self.config.id);
+        if self.may_clear() {
+            let doubt = finality.doubt(cx);
+            self.try_clear(doubt, finality.witness_ahead(), stamp.unwrap_or(now.timestamp), cx);
+        }
+        let now = stamp.map(|timestamp| Now { timestamp, ..now });
         let most = self.config.chain.committee().size();
         self.propose(|round, resume| parcels.acknowledge(round, most, resume), now, cx);
     }
@@ -172,6 +176,10 @@ impl Core for Ordering {
 
     fn leaders_of(&self, round: Round) -> Vec<ValidatorId> {
         self.orderer.leaders_of(round)
+    }
+
+    fn stop_waiting(&mut self) {
+        self.start.is_excused = true;
     }
 
     fn read_index(&self) -> Option<ReadIndex> {

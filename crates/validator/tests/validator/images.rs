@@ -230,22 +230,11 @@ fn beside_dripped_heights() -> Network {
     network
 }
 
-/// It is honest and on a bad link, and the others are on old images.
+/// The heights are certified, so a venue may hold a receipt of the last, even if that peer lies.
 #[test]
 fn a_start_waits_for_as_long_as_a_lone_peers_heights_come() {
     let network = beside_dripped_heights();
     assert!((0..3).all(|id| network.status(id).proposals == 0));
-}
-
-/// It is a liar. To the others that is the same run.
-#[test]
-#[should_panic(expected = "known issue dripped-heights")]
-fn a_liar_that_serves_heights_one_by_one_does_not_stretch_a_start() {
-    assert_eq!(
-        beside_dripped_heights().status(0).phase,
-        Phase::Running,
-        "known issue dripped-heights"
-    );
 }
 
 /// Validator 3 is a liar. It has kept its own signatures back, while only 2 executed, so it alone has the certificates.
@@ -270,4 +259,74 @@ fn heights_that_the_honest_can_order_from_their_own_disks_do_not_stretch_a_start
         network.tell(3, 0..3, Message::Certificate(certified.clone()));
     });
     assert!((0..3).all(|id| network.status(id).proposals > 0));
+}
+
+/// Images of 0 and 1 are taken as 2 stops, and those two then commit a payment with 3. An hour later
+/// 0 and 1 start on the images, beside 2. Returns the last header that 3 holds.
+fn after_an_outage() -> (Network, Header) {
+    let mut network = patient(4);
+    (0..4).for_each(|id| network.start(id));
+    network.run_ms(2000);
+    network.link(2, false);
+    let imaged = network.status(2).round;
+    network.submit(0, &payment(&network, 1), 0);
+    network.run_ms(5000);
+    network.link(3, false);
+    network.run_ms(1000);
+    network.drop_in_flight();
+    network.freeze_ms(3_600_000);
+    for id in 0..3 {
+        let is_later =
+            |it: &Record| matches!(it, Record::Signed(it) if it.vertex.round() > imaged + 1);
+        network.salts.insert(id, [99 + id as u8; 8]);
+        network.start_on_image(id, is_later);
+    }
+    network.link(3, false);
+    let last = *network.records(3).next_back().unwrap().header();
+    (network, last)
+}
+
+#[test]
+fn old_images_wait_for_a_current_validator_that_starts_nine_minutes_late() {
+    let (mut network, last) = after_an_outage();
+    network.run_ms(9 * 60_000);
+    for status in (0..3).map(|id| network.status(id)) {
+        assert_eq!(status.proposals, 0);
+        assert!(status.start_warning().unwrap().contains("validators [3]"));
+    }
+    network.link(3, true);
+    network.run_ms(10_000);
+    assert!((0..3).all(|id| *network.record(id, last.height).header() == last));
+}
+
+/// All have run, and after an hour in which nothing moves `restarted` start again. Validator 3 is dead.
+fn beside_a_dead_validator(restarted: std::ops::Range<u16>) -> Network {
+    let mut network = patient(4);
+    (0..4).for_each(|id| network.start(id));
+    network.run_ms(2000);
+    network.freeze_ms(3_600_000);
+    restarted.for_each(|id| network.cut_power(id));
+    network.link(3, false);
+    network
+}
+
+fn resumes_within(network: &mut Network, ms: u64) -> bool {
+    let before = network.height(0);
+    network.run_ms(ms);
+    network.height(0) > before + 10
+}
+
+#[test]
+fn after_an_outage_the_chain_resumes_beside_a_dead_validator_by_itself_or_when_told_to() {
+    assert!(resumes_within(&mut beside_a_dead_validator(0..3), 610_000));
+
+    let mut network = beside_a_dead_validator(0..3);
+    assert!(!resumes_within(&mut network, 20_000));
+    (0..2).for_each(|id| network.stop_waiting(id));
+    assert!(resumes_within(&mut network, 10_000));
+}
+
+#[test]
+fn one_that_returns_late_to_running_peers_does_not_wait_for_a_dead_one() {
+    assert!(resumes_within(&mut beside_a_dead_validator(0..1), 10_000));
 }

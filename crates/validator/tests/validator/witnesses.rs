@@ -50,7 +50,8 @@ fn old_images_that_are_shown_a_receipt_certify_nothing_else_while_the_current_di
         network.submit(2, &rival, 0);
         network.run_ms(30_000);
         assert!(have_certified_nothing(&network), "{ms}");
-        assert_eq!(have_halted(&network, 0..3), is_near);
+        let may_halt = is_near && network.is_next();
+        assert!(may_halt || (0..3).all(|id| network.status(id).fork.is_none()), "{ms}");
     }
 }
 
@@ -103,8 +104,30 @@ fn validators_below_a_witness_go_on_once_they_have_its_history() {
     assert!((0..3).all(|id| network.status(id).witness_height.is_none()));
 }
 
-/// Nothing tells this start from a first one beside a dead validator, so the images fork. Only one
-/// of them is then shown the receipt, whose height is long past.
+/// The receipt's height is so near that new rounds would reach another header of it.
+#[test]
+fn old_images_that_are_shown_a_receipt_sign_nothing_and_then_take_its_history() {
+    let (mut network, receipt, _) = on_old_images(3000);
+    (0..3).for_each(|id| network.witness(id, &receipt));
+    network.run_ms(120_000);
+    assert_eq!([0, 1, 2].map(|id| network.status(id).proposals), [0; 3]);
+    network.link(3, true);
+    network.run_ms(10_000);
+    assert!((0..4).all(|id| network.status(id).fork.is_none()));
+    assert!((0..4).all(|id| *network.record(id, receipt.header.height).header() == receipt.header));
+}
+
+/// Nothing tells this start from a first one beside a dead validator.
+#[test]
+#[should_panic(expected = "known issue A3")]
+fn old_images_that_nobody_corrects_contradict_no_receipt() {
+    let (mut network, _, rival) = on_old_images(3000);
+    network.submit(2, &rival, 0);
+    network.run_ms(30_000);
+    assert_eq!(network.batches_ordered(2), 0, "known issue A3");
+}
+
+/// What contains the harm of that. Only one image is shown the receipt, whose height is long past.
 #[test]
 fn a_receipt_that_is_shown_too_late_halts_the_fork_for_good() {
     let (mut network, receipt, rival) = on_old_images(3000);

@@ -1,0 +1,25 @@
+# After a long outage a start waits up to ten minutes for the silent
+
+**State:** in force
+**Area:** disks
+**Decision:** If a validator's last vertex is over a minute old, and at most `f` peers answer that they are signing, it waits for every silent peer. It waits as long as that vertex is old, and at most ten minutes. SIGUSR1 ends the wait.
+**Cost:** Beside a dead validator, an outage of nearly all lasts up to twice as long, and at most ten minutes longer, unless `f + 1` operators act.
+
+## The problem
+[Old images cannot be told from an honest restart](../bugs/disks/A3-old-backup-forks.md). One current validator stops the fork, but it was given only 2 s to answer.
+
+## The options
+| Option | Verdict |
+| --- | --- |
+| Wait until all answer or an operator acts | One dead validator would then keep the chain from resuming by itself. |
+| Ten minutes, if the outage was over ten minutes | An image of nine minutes would still get 2 s. |
+| As long as the outage, from one minute to ten | Chosen. A quick restart stays quick. |
+| End the wait by a setting or a flag | It would stay in the config or the unit, and disarm the next start. A signal acts once. |
+
+A peer answers that it is signing only once its own start is over. Any `f + 1` such peers include one of each quorum, so a validator that returns to a running chain does not wait.
+
+## What it does not cover
+An image that is under a minute old by the validators' clocks, or that has signed nothing in its epoch, gets the 2 s. A machine that is resumed with its memory makes no start at all.
+
+## The tests
+`old_images_wait_for_a_current_validator_that_starts_nine_minutes_late` and the two after it, in `crates/validator/tests/validator/images.rs`.
