@@ -12,6 +12,8 @@ A start replays the log up to its first gap, and nothing read the rest again. A 
 ## The fix
 In a stall a validator asks its own log for the next height, and goes on for as long as that has one. That suffices: whoever holds the height after the highest claim first fetches up to that claim, then finds the height, and then claims it. A start now warns of each gap.
 
+That passed the first test, and the real processes then reached their last height and stalled there. The logged vertices after each gap lacked parents, and all but 128 rounds of them had been dropped at the start. They are now kept until the graph comes up to them.
+
 Two other ways were put aside. Asking every peer whatever it claims would spend the budgets for history in every stall. Taking the log's highest header as a witness would stop all signing below it, so a height that every log had lost could not be certified again.
 
 ## The test

@@ -5,8 +5,8 @@ use tidewater_validator::Record;
 
 use crate::network::Network;
 
-/// Each running validator loses one height, and the part of the graph that was logged after it.
-fn resumes_after_losing(lost: &[u64]) {
+/// Each running validator loses one height, and so many `records` in all from there on.
+fn resumes_after_losing(lost: &[u64], records: usize) {
     let mut network = Network::of(4);
     network.keeps_logs = true;
     let ids = 0..lost.len() as u16;
@@ -21,7 +21,7 @@ fn resumes_after_losing(lost: &[u64]) {
         network.start_damaged(id, |log| {
             let is_lost = |it: &Record| matches!(it, Record::Height { record, .. } if record.height() == lost);
             let at = log.iter().position(is_lost).unwrap();
-            log.drain(at..log.len() * 3 / 4);
+            log.drain(at..at + records);
         });
         network.add_heights(id, later.into_iter());
     }
@@ -34,10 +34,16 @@ fn resumes_after_losing(lost: &[u64]) {
 
 #[test]
 fn the_chain_resumes_although_every_log_has_a_gap() {
-    resumes_after_losing(&[40, 60, 80, 100]);
+    resumes_after_losing(&[40, 60, 80, 100], 400);
+}
+
+/// The vertices after each gap are far more than can be parked.
+#[test]
+fn the_chain_resumes_although_every_graph_has_an_early_gap() {
+    resumes_after_losing(&[10, 20, 30, 40], 5);
 }
 
 #[test]
 fn the_chain_resumes_although_a_height_is_only_beyond_the_gap_of_one_log() {
-    resumes_after_losing(&[40, 100, 100]);
+    resumes_after_losing(&[40, 100, 100], 400);
 }
