@@ -156,7 +156,8 @@ async fn old_images_do_not_contradict_what_a_venue_an_indexer_or_an_exporter_hol
     let rival = network.json(&format!("{} --timeout 8", network.payment(1, 3, "other-journal")));
     assert!(rival["error"].is_object(), "id 1 has two receipts: {rival}");
     for id in IMAGES {
-        let status = network.until_status(id, |status| status["phase"] == "forked").await;
+        let status = network.until_status(id, |status| status["witness_height"].is_u64()).await;
+        assert!(status["proposals"] == 0 && status["fork"].is_null(), "{status}");
         assert!(status["certified_height"].as_u64() < Some(receipt), "{status}");
     }
 
