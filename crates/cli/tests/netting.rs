@@ -7,7 +7,7 @@ use std::process::Command;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tidewater_cli::testnet::LocalNetwork;
-use tidewater_client::{Options, Venue};
+use tidewater_client::{Cycle, Netting, Options, Venue};
 use tidewater_node::{DelayProfile, NodeConfig};
 use tidewater_types::{Instruction, Protocol, VenueId};
 
@@ -134,12 +134,17 @@ async fn a_cycle_of_100_000_trades_nets_once_through_the_library_or_the_command(
     let client =
         testnet.connect_venue(id, &delays, Options::default()).await.unwrap().client().clone();
     let venue = Venue::open(client, id, testnet.venue_key(id), &desk.folder.path().join("other"));
-    let outcomes = venue.unwrap().net(7, &trades).await.unwrap().outcomes();
+    let venue = venue.unwrap();
+    assert_has(&venue.net(7, &trades).await.unwrap_err().to_string(), &["8,192 trades"]);
+    assert_has(&desk.run(&format!("{SUBMIT} --net --id 7")), &["error[bad_cycle]", "--in-parts"]);
+    assert!(venue.unfinished().await.is_empty());
+    let cycle = Cycle { in_parts: true, ..Cycle::netting(&trades).unwrap() };
+    let outcomes = Netting { slices: venue.settle(7, cycle).await.unwrap() }.outcomes();
     assert_eq!(outcomes.len(), TRADES);
     let outcomes = Vec::from_iter(outcomes.iter().map(|outcome| json!(outcome)));
 
     for (id, run) in [(7, "repeated"), (8, "new")] {
-        let report = desk.json(&format!("{SUBMIT} --net --id {id}"));
+        let report = desk.json(&format!("{SUBMIT} --net --in-parts --id {id}"));
         assert_eq!(report["run"], run);
         let trades = report["trades"].as_array().unwrap();
         assert_eq!(trades.len(), TRADES);

@@ -95,11 +95,12 @@ impl Venue {
         py: Python<'_>,
         id: Id,
         trades: &mut Transactions,
+        in_parts: bool,
         not_after_ms: Option<Number<u64>>,
     ) -> PyResult<Call> {
         let (trades, not_after) = (trades.take(), not_after_ms.map(|ms| Timestamp(ms.0)));
         self.call_for_receipts(py, |venue| async move {
-            venue.settle(id.0, Cycle { not_after, ..Cycle::netting(&trades)? }).await
+            venue.settle(id.0, Cycle { in_parts, not_after, ..Cycle::netting(&trades)? }).await
         })
     }
 

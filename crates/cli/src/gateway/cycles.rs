@@ -20,6 +20,7 @@ use crate::venue::submit::{self, Telling, parse_cut_off};
 #[serde(default, deny_unknown_fields)]
 pub struct Manner {
     net: bool,
+    in_parts: bool,
     unordered: bool,
     not_after: Option<String>,
 }
@@ -37,7 +38,7 @@ pub async fn settle(
         let file = gateway.read_cycle(&body)?;
         Ok::<_, Failure>((file.item_lines(), file.into_cycle(manner.net)?))
     })?;
-    let cycle = Cycle { ordered: !manner.unordered, not_after, ..cycle };
+    let cycle = Cycle { ordered: !manner.unordered, in_parts: manner.in_parts, not_after, ..cycle };
     let telling = Telling { receipts: None, format: Format { json: true }, is_netted: manner.net };
     to_the_end(async move {
         let report = submit::settle(&telling, &open, cycle, lines).await?;

@@ -47,6 +47,10 @@ pub struct Options {
     /// outcome.
     #[arg(long)]
     net: bool,
+    /// Lets a cycle that is too large for one net be netted in parts. A trade that the whole net
+    /// would cover may then fail.
+    #[arg(long)]
+    in_parts: bool,
     /// Gives this run's batches a deadline. Without one they stay payable until the id is withdrawn,
     /// even after the command has stopped waiting.
     #[arg(long, value_name = "SECONDS")]
@@ -129,7 +133,8 @@ fn submit(options: &Options) -> Result<Report, Failure> {
     signer.valid_for = options.valid_for.map(Duration::from_secs);
     let file = CycleFile::read(&options.cycle, options.directory.as_deref(), &signer)?;
     let (lines, cycle) = (file.item_lines(), file.into_cycle(options.net)?);
-    let cycle = Cycle { ordered: !options.unordered, not_after: options.not_after, ..cycle };
+    let Options { unordered, in_parts, not_after, .. } = *options;
+    let cycle = Cycle { ordered: !unordered, in_parts, not_after, ..cycle };
     if let Some(folder) = &options.receipts {
         create_folder(folder, 0o777).map_err(|why| unwritable(folder, why))?;
     }

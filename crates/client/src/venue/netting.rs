@@ -43,6 +43,19 @@ impl Cycle {
         }
         Ok(Self::new(slices.into_iter().map(Transaction::from).collect()))
     }
+
+    /// Refuses a net that might not be ordered whole, unless parts are allowed.
+    pub(crate) fn check_whole(&self) -> Result<(), Error> {
+        let is_net = |one: &Instruction| matches!(one.transaction, Transaction::Net(_));
+        if self.in_parts || !self.transactions.windows(2).any(|pair| pair.iter().all(is_net)) {
+            return Ok(());
+        }
+        Err(Error::BadCycle(
+            "one net holds at most 8,192 trades, 32,768 postings and 256 KiB, and nothing was \
+             signed. Net fewer trades, or allow parts (`--in-parts`, or `in_parts`), in which a \
+             trade that the whole net covers may fail",
+        ))
+    }
 }
 
 impl Venue {

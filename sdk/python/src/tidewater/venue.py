@@ -85,15 +85,22 @@ class Venue:
         return receipts_of(await wait(self._native.settle(cycle_id, cycle, bool(ordered), _ms(not_after))))
 
     async def net(
-        self, cycle_id: int | str, trades: Iterable[Given], *, not_after: datetime | None = None
+        self,
+        cycle_id: int | str,
+        trades: Iterable[Given],
+        *,
+        in_parts: bool = False,
+        not_after: datetime | None = None,
     ) -> Netting:
         """Nets trades, each of which is a `Settle`, at most once for `cycle_id`, with the errors of `settle`.
 
-        Trades that do not fit one `Net` go as slices, which run in order, and are netted together if they
-        commit together. A trade that fails has moved nothing: to try it again, use a new id.
+        A cycle that is too large for one net raises `InvalidError`, and nothing is signed. `in_parts` lets it
+        be netted in parts, in which a trade that the whole net covers may fail. A trade that fails has moved
+        nothing: to try it again, use a new id.
         """
         cycle = await gathered_in_turns(trades)
-        return Netting(receipts_of(await wait(self._native.net(cycle_id, cycle, _ms(not_after)))))
+        answers = await wait(self._native.net(cycle_id, cycle, bool(in_parts), _ms(not_after)))
+        return Netting(receipts_of(answers))
 
     async def resume(self, cycle_id: int | str) -> list[Receipt]:
         """The same for a cycle that is in the journal, for a caller who no longer has its transactions.
