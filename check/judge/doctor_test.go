@@ -145,7 +145,7 @@ func (d doctor) wiped() int {
 // handOver ends the epoch at height 20, in the last episode, whose operators asked for that kind.
 func (d doctor) handOver(asked record.HandOver, givesUp bool) *wire.HandOver {
 	h := &wire.HandOver{Previous: d.Genesis.ChainID(), Charter: d.Genesis.FirstCharter(), GivesUp: givesUp}
-	h.Charter.Epoch, h.Charter.Version = 1, 10
+	h.Charter.Epoch, h.Charter.Version = 1, wire.NewestVersion
 	d.last(func(s *Seen) bool {
 		return slices.ContainsFunc(s.Entries, func(e *wire.Entry) bool {
 			h.Base = e.Header

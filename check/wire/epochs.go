@@ -196,7 +196,8 @@ func (v *Verifier) checkHandOver(h *HandOver) error {
 		return errors.New("changes the venues in a way that it may not")
 	case !keepsCouncil && !isMajority:
 		return errors.New("has a threshold that is no majority")
-	case next.Version != 10 || len(h.Preview) > 0 && !v.Genesis.Test:
+	case next.Version < max(10, min(old.Version, NewestVersion)) || next.Version > NewestVersion ||
+		len(h.Preview) > 0 && !v.Genesis.Test:
 		return errors.New("is for another version of the protocol")
 	case !areSigned(message, h.Councillors, old.councillors(), int(old.Threshold)):
 		return errors.New("is not signed by enough councillors")

@@ -5,6 +5,9 @@ import (
 	"slices"
 )
 
+// NewestVersion is the last protocol that this check knows.
+const NewestVersion = 11
+
 // The limits of a net.
 const MaxNetTrades, MaxNetPostings = 8192, 32768
 
@@ -17,8 +20,8 @@ func (g *Genesis) checkVersion() error {
 	isDescribed := func(a Asset) bool { return a.Kind.Set || a.Issuer.Set }
 	hasStrangeIssuer := func(a Asset) bool { return a.Issuer.Set && a.Issuer.Value >= uint64(len(g.Venues)) }
 	switch {
-	case g.Version != 9 && g.Version != 10:
-		return errors.New("this check knows only protocols 9 and 10")
+	case g.Version < 9 || g.Version > NewestVersion:
+		return errors.New("this check knows only protocols 9 to 11")
 	case len(g.Protocol.Preview) > 0 && !g.Test:
 		return errors.New("only a test chain may have a preview")
 	case g.IsProtocol9() && (g.Council != nil || slices.ContainsFunc(g.FirstCharter().Members(), isNamed)):

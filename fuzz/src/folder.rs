@@ -15,7 +15,7 @@ const HEADER_BYTES: usize = 12;
 const DAMAGED: u8 = 0x80;
 
 fn names() -> [String; 6] {
-    let Versions { data_folder, protocol, .. } = Versions::OURS;
+    let (data_folder, protocol) = (Versions::OURS.data_folder, Versions::PROTOCOL_IN_NAMES);
     [
         "log-000000000001".into(),
         "index-000000000001".into(),

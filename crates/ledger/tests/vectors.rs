@@ -70,6 +70,7 @@ fn council_vectors() -> Value {
     let open_to_all = AccountRange { mandates: Some(Mandates::All), ..range(1, 0, 0, 100) };
     let funded = AccountRange { funder: Some(AccountId(0)), ..range(1, 0, 1, 0) };
     let mut genesis = with_council(genesis(2, 1, 5, vec![open_to_all, funded]));
+    genesis.protocol_version = 10;
     genesis.names.venues = vec![String::new(), "South".into()];
     let mut state = State::genesis(&genesis);
     let (genesis_root, mut nonces) = (state.root(), (0..).step_by(10));
@@ -139,9 +140,6 @@ fn council_vectors() -> Value {
 
 fn pin(name: &str, vectors: Value) {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../vectors/{name}.json"));
-    if std::env::var_os("WRITE_VECTORS").is_some() {
-        std::fs::write(&path, format!("{vectors:#}\n")).unwrap();
-    }
     let published: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
     assert_eq!(vectors, published);
 }

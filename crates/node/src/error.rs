@@ -19,7 +19,7 @@ pub enum NodeError {
     File(#[from] FileError),
     /// The chain's latest epoch has protocol 9, which this program verifies but does not run.
     #[error(
-        "this chain is in protocol 9, and this program runs only protocol 10; nothing has been \
+        "this chain is in protocol 9, which this program does not run; nothing has been \
          changed. Stop the venues and then every validator, and run `tidewater migrate`; or start \
          the earlier program again"
     )]

@@ -16,8 +16,7 @@ pub(crate) const RELEASED_ENDING: &str = ".f4.p9";
 
 /// Ends the names that this program writes.
 pub(crate) fn ending() -> String {
-    let Versions { data_folder, protocol, .. } = Versions::OURS;
-    format!(".f{data_folder}.p{protocol}")
+    format!(".f{}.p{}", Versions::OURS.data_folder, Versions::PROTOCOL_IN_NAMES)
 }
 
 /// A file of blocks.
@@ -36,7 +35,9 @@ impl Name {
         // The first format had no ending.
         let first = (name.is_some() && ending.is_empty()).then_some((1, 1));
         let Some((data_folder, protocol)) = parse_ending(ending).or(first) else { return Ok(None) };
-        Versioned::Protocol.require(Versions::OURS.protocol, protocol)?;
+        if protocol != Versions::PROTOCOL_IN_NAMES {
+            Versioned::Protocol.require(Versions::OURS.protocol, protocol)?;
+        }
         Versioned::DataFolder.require(Versions::OURS.data_folder, data_folder)?;
         Ok(name.filter(|name| name.to_string() == text))
     }

@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::contribution::check_name;
-use crate::protocol::VERSION;
 use crate::protocol::council::{MAX_ASSETS, MAX_COUNCILLORS, MAX_NOTICE_S};
+use crate::protocol::{OLDEST_RUNNING_VERSION, VERSION};
 use crate::state::VenueSet;
 use crate::{
     Chain, Charter, Claim, DecodeError, Digest, Domain, Epoch, Header, Kind, MAX_VALIDATORS,
@@ -164,7 +164,9 @@ impl Plan {
         let has_order = self.tokens.is_sorted_by(|(lower, _), (higher, _)| lower < higher);
         require(has_order, "has its tokens out of order")?;
 
-        require(new.version == VERSION, "is for a version that this program does not have")?;
+        let is_known = (OLDEST_RUNNING_VERSION..=VERSION).contains(&new.version);
+        require(is_known, "is for a version that this program does not have")?;
+        require(new.version >= old.version.min(VERSION), "goes back to an older protocol")?;
         let may_run = ending.genesis().test || self.preview.is_none();
         require(may_run, "turns on a preview, which only a test chain may run")?;
         require(

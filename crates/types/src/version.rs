@@ -17,8 +17,8 @@ const DATA_FOLDER: u32 = 5;
 /// What a program speaks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Versions {
-    /// Everything that decides a header: see [`protocol`]. A program that runs several versions names
-    /// the oldest, so that it links to its predecessors until a decree has raised the chain's.
+    /// Everything that decides a header: see [`protocol`]. A program that runs several versions
+    /// names the newest.
     pub protocol: u32,
     /// What validators send each other.
     pub links: u32,
@@ -30,6 +30,10 @@ impl Versions {
     /// This program's.
     pub const OURS: Self =
         Self { protocol: protocol::VERSION, links: LINKS, data_folder: DATA_FOLDER };
+
+    /// The protocol in the names of a data folder's files. It is the oldest that this program runs,
+    /// since the log itself says which epoch it is of.
+    pub const PROTOCOL_IN_NAMES: u32 = protocol::OLDEST_RUNNING_VERSION;
 }
 
 /// Something that has a version.

@@ -84,7 +84,7 @@ fn a_migration_keeps_every_header_up_to_its_base_and_gives_up_the_rest() {
     }
 
     let new = kept.grow(&chain, 2, 0);
-    assert_eq!((new.at(6).version(), new.at(6).epoch()), (10, Epoch(1)));
+    assert_eq!((new.at(6).version(), new.at(6).epoch()), (11, Epoch(1)));
     assert_eq!([6, 7].map(|at| verify(&elsewhere, new.at(at), 1)), [Ok(()), Ok(())]);
     let unaware = chain_of_version(9, "migrated", 4);
     let certified = certify(&chain.latest(), new.at(6), &[1, 2]);
@@ -170,7 +170,7 @@ fn only_a_quorum_can_hand_over_and_a_false_hand_over_changes_nothing() {
         changed(|plan| plan.previous = Digest::default()),
         changed(|plan| plan.charter.epoch = Epoch(0)),
         changed(|plan| plan.charter.epoch = Epoch(2)),
-        changed(|plan| plan.charter.version = 11),
+        changed(|plan| plan.charter.version = 12),
         changed(|plan| plan.charter.validators[0].1.key = key(9).public()),
         changed(|plan| plan.charter.venues[0].key = key(9).public()),
         changed(|plan| plan.charter.threshold = 1),
@@ -304,12 +304,12 @@ fn a_real_chain_can_be_handed_over_to_protocol_10_but_not_to_a_preview() {
     let refusal = chain.follow(signed(&chain, previewing, &[0], &[])).unwrap_err().to_string();
     assert!(refusal.contains("only a test chain"), "{refusal}");
     assert_eq!(chain.follow(signed(&chain, plan, &[0], &[])), Ok(true));
-    assert_eq!([chain.version(), chain.latest().version()], [9, 10]);
+    assert_eq!([chain.version(), chain.latest().version()], [9, 11]);
 }
 
 #[test]
 fn after_a_fork_only_the_ancestors_of_the_base_can_be_anchored() {
-    for version in [9, 10] {
+    for version in [9, 10, 11] {
         let chain = chain_of_version(version, "forked", 4);
         let trunk = Branch::default().grow(&chain, 2, 0);
         let (kept, lost) = (trunk.clone().grow(&chain, 4, 0), trunk.grow(&chain, 2, 1));
@@ -476,4 +476,14 @@ fn a_hand_over_needs_an_honest_signer_who_stays() {
         .unwrap();
     assert!(chain.follow(signed(&chain, plan.clone(), &[0, 1, 2, 3, 4, 5, 6], &[])).is_err());
     assert_eq!(chain.follow(signed(&chain, plan, &[1, 2, 3, 4, 5, 6, 7], &[])), Ok(true));
+}
+
+#[test]
+fn a_hand_over_may_have_begun_protocol_10_and_none_lowers_the_version() {
+    for (founded, is_followed) in [(9, true), (10, true), (11, false)] {
+        let chain = chain_of_version(founded, "versions", 4);
+        let mut plan = Plan::after(&chain, Branch::default().grow(&chain, 1, 0).at(1));
+        plan.charter.version = 10;
+        assert_eq!(chain.follow(signed(&chain, plan, &QUORUM, &[])).is_ok(), is_followed);
+    }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tidewater_consensus::{Commit, Graph, Orderer, ParcelId, Reputation, Slot, Verdict, Vertex};
 use tidewater_types::protocol::MAX_HEIGHT_WEIGHT;
-use tidewater_types::{Chain, Protocol, Round, ValidatorId, ValidatorSet};
+use tidewater_types::{Chain, Genesis, Protocol, Round, ValidatorId, ValidatorSet};
 
 use crate::carriers::Carriers;
 use crate::history::UNHEARD;
@@ -26,7 +26,8 @@ pub struct Cases {
 impl Cases {
     pub fn new(chain: &Chain) -> Self {
         let protocol = Protocol { height_weight: MAX_HEIGHT_WEIGHT, ..*chain.protocol() };
-        let roomy = Orderer::genesis(chain.committee(), protocol);
+        let roomy =
+            Orderer::first(&Chain::new(Genesis { protocol, ..chain.genesis().clone() }).unwrap());
         let (seen, waiting, ordered, leader_set, collected) = Default::default();
         let (committee, reputations) = (chain.committee(), roomy.reputations().to_vec());
         let (prompt_acks, least_acks) =

@@ -1,6 +1,7 @@
 //! Pins the formats to the files in `/vectors`, which other implementations test against.
 //!
-//! A format changes only on purpose. This rewrites them all, and the difference is then reviewed:
+//! Those at the top are protocol 10's, as it was released. `protocol-11/` has what that version
+//! adds. This rewrites the unreleased ones, and the difference is then reviewed:
 //!
 //! ```sh
 //! WRITE_VECTORS=1 cargo test -p tidewater-validator --test vectors
@@ -30,45 +31,49 @@ use tidewater_types::*;
 const REWRITE: &str = "WRITE_VECTORS=1 cargo test -p tidewater-validator --test vectors";
 
 /// The newest protocol that has been released. Raise it with each release, which freezes its vectors.
-const RELEASED_PROTOCOL: u32 = 9;
+const RELEASED_PROTOCOL: u32 = 10;
 
 fn path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../vectors/{name}.json"))
 }
 
+/// The protocol that a file of vectors is of.
+fn protocol_of(name: &str) -> u32 {
+    let folder = name.strip_prefix("protocol-").and_then(|rest| rest.split_once('/'));
+    folder.map_or(10, |(version, _)| version.parse().unwrap())
+}
+
 #[track_caller]
-fn pin(name: &str, vectors: Value) {
+fn compare(name: &str, vectors: Value, may_change: bool) {
     let text = serde_json::to_string_pretty(&vectors).unwrap() + "\n";
-    if std::env::var_os("WRITE_VECTORS").is_some() {
+    if may_change && std::env::var_os("WRITE_VECTORS").is_some() {
         std::fs::write(path(name), &text).unwrap();
     }
     let pinned = std::fs::read_to_string(path(name)).unwrap();
-    assert!(pinned == text, "vectors/{name}.json differs; if that is meant, run `{REWRITE}`");
+    let advice =
+        if may_change { "if that is meant" } else { "it is released, so raise its version" };
+    assert!(pinned == text, "vectors/{name}.json differs; {advice}, then run `{REWRITE}`");
 }
 
-/// Like [`pin`], but a released version's vectors cannot be rewritten.
-///
-/// Links and data folders are refused on the protocol's version too, so a new one covers them.
+/// A released protocol's vectors cannot be rewritten.
+#[track_caller]
+fn pin(name: &str, vectors: Value) {
+    compare(name, vectors, protocol_of(name) > RELEASED_PROTOCOL);
+}
+
+/// Like [`pin`], but they may also change with the version of the links or of the data folder.
 #[track_caller]
 fn pin_to_version(name: &str, of: Versioned, vectors: Value) {
-    let Versions { protocol, links, data_folder } = Versions::OURS;
-    let (versions, home) = match of {
-        Versioned::Protocol => (json!({"protocol": protocol}), "protocol.rs"),
-        Versioned::Links => (json!({"protocol": protocol, "links": links}), "version.rs"),
-        Versioned::DataFolder => {
-            (json!({"protocol": protocol, "data_folder": data_folder}), "version.rs")
-        }
+    let (Versions { links, data_folder, .. }, protocol) = (Versions::OURS, protocol_of(name));
+    let versions = match of {
+        Versioned::Protocol => json!({"protocol": protocol}),
+        Versioned::Links => json!({"protocol": protocol, "links": links}),
+        Versioned::DataFolder => json!({"protocol": protocol, "data_folder": data_folder}),
     };
     let pinned = std::fs::read(path(name)).unwrap_or_default();
     let pinned: Value = serde_json::from_slice(&pinned).unwrap_or_default();
-    assert!(
-        protocol > RELEASED_PROTOCOL
-            || pinned.get("versions") != Some(&versions)
-            || pinned["vectors"] == vectors,
-        "vectors/{name}.json no longer holds, so this program would misread the last one: \
-         bump the version of {of} in crates/types/src/{home}, and then run `{REWRITE}`"
-    );
-    pin(name, json!({"versions": versions, "vectors": vectors}));
+    let may_change = protocol > RELEASED_PROTOCOL || pinned.get("versions") != Some(&versions);
+    compare(name, json!({"versions": versions, "vectors": vectors}), may_change);
 }
 
 #[test]
@@ -114,6 +119,7 @@ fn genesis(size: u16) -> Genesis {
         AccountRange { count, asset, venue, balance, mandates, funder }
     };
     Genesis {
+        protocol_version: 10,
         name: "vectors".into(),
         test: true,
         open_quota: 1000,

@@ -6,16 +6,25 @@ use std::sync::Arc;
 use serde_json::json;
 use tidewater_types::{Committee, Genesis, HeightRecord, Protocol, Versioned, protocol};
 
-use crate::history::HISTORY;
+use crate::history::{HISTORY, History};
 use crate::pin_to_version;
+
+fn line(record: &Arc<HeightRecord>) -> String {
+    let (header, batches) = (record.header(), record.batches.len());
+    let (height, time, digest) = (header.height, header.timestamp, header.digest());
+    format!("height {height} at {time} orders {batches} batches: {digest}")
+}
+
+#[test]
+fn transcript_of_protocol_11() {
+    let transcript = json!({
+        "headers": History::play(11).heights().map(line).collect::<Vec<_>>(),
+    });
+    pin_to_version("protocol-11/transcript", Versioned::Protocol, transcript);
+}
 
 #[test]
 fn transcript() {
-    let line = |record: &Arc<HeightRecord>| {
-        let (header, batches) = (record.header(), record.batches.len());
-        let (height, time, digest) = (header.height, header.timestamp, header.digest());
-        format!("height {height} at {time} orders {batches} batches: {digest}")
-    };
     let prompt_acks = [4, 6, 7, 31, 150].map(|size| {
         let with = |extra_acks_percent| Protocol { extra_acks_percent, ..Protocol::default() };
         let needed = [0, 10, 34].map(|extra| with(extra).prompt_acks(Committee::of(size)));
