@@ -150,16 +150,17 @@ impl Order {
     }
 
     /// Makes the height of the anchor of `round`, with stripes of up to `room` in weight. They come
-    /// in the order in which their batches run.
+    /// in the order in which their batches run. One with a deadline needs `least_timely` timely votes.
     pub fn next(
         &mut self,
         round: Round,
         votes: &[Vote],
         committee: Committee,
+        least_timely: usize,
         room: u64,
     ) -> Vec<Ordered> {
         assert!(round > self.round, "anchors rise");
-        self.count(votes, committee);
+        self.count(votes, committee, least_timely);
         let passed = u8::try_from(round.since(self.round)).unwrap_or(u8::MAX);
         self.marks.retain(|_, mark| {
             mark.age = mark.age.saturating_add(passed);
@@ -167,14 +168,14 @@ impl Order {
         });
         self.round = round;
         self.scarce_weight = self.scarce_weight.saturating_sub(SCARCE_WEIGHT_OF_A_HEIGHT);
-        let mut ordered = self.take_ready(committee, room);
+        let mut ordered = self.take_ready(committee, least_timely, room);
         self.trim(committee);
         // A draft that was held in time runs before a withdrawal that came after it.
         ordered.sort_by_key(|stripe| !stripe.id.name.has_deadline);
         ordered
     }
 
-    fn count(&mut self, votes: &[Vote], committee: Committee) {
+    fn count(&mut self, votes: &[Vote], committee: Committee, least_timely: usize) {
         let mut by_parcel = BTreeMap::<Name, Vec<(&Vote, &Ack)>>::new();
         for vote in votes.iter().filter(|vote| self.round <= vote.acks.seen + Self::FRESH) {
             for ack in &vote.acks.ranges {
@@ -191,23 +192,28 @@ impl Order {
             tally.advance(nth_highest(starts.values(), committee.one_honest()).unwrap_or(0));
 
             // A height may have a time from before a stall, and must not order a draft that came
-            // during it. So a late vertex counts only for what `f + 1` held in time.
+            // during it. So a late vertex counts only for what enough held in time.
             let (timely, late): (Vec<_>, Vec<_>) =
                 acks.into_iter().partition(|(vote, _)| vote.is_timely || !name.has_deadline);
             timely.iter().for_each(|(vote, ack)| tally.add(vote.author, ack.start, ack.end));
-            let attested = tally.held_by(committee.one_honest());
+            let attested = tally.held_by(least_timely);
             for (vote, ack) in late {
                 tally.add(vote.author, ack.start, ack.end.min(attested));
             }
         }
     }
 
-    fn take_ready(&mut self, committee: Committee, mut room: u64) -> Vec<Ordered> {
+    fn take_ready(
+        &mut self,
+        committee: Committee,
+        least_timely: usize,
+        mut room: u64,
+    ) -> Vec<Ordered> {
         let least = [Supply::Common, Supply::Scarce].map(|it| it.holders(committee));
-        let ends = self
-            .tallies
-            .iter_mut()
-            .map(|(name, tally)| (*name, least.map(|it| tally.held_by(it)), tally));
+        let ends = self.tallies.iter_mut().map(|(name, tally)| {
+            let timely = if name.has_deadline { least_timely } else { 0 };
+            (*name, least.map(|it| tally.held_by(it.max(timely))), tally)
+        });
         let (mut ready, mut ordered) = (Vec::from_iter(ends), Vec::new());
         // Nothing passes the next in fair order, so one that fits no height would stop them all.
         ready.retain(|(name, _, tally)| name.weight_at_once(tally.next) <= room);

@@ -332,7 +332,9 @@ impl Plane {
     /// Makes `height` of the anchor of `round`, and gives its stripes.
     pub fn decide(&mut self, height: Height, round: Round, votes: &[Vote]) -> Vec<Ordered> {
         let chain = &self.config.chain;
-        let list = self.order.next(round, votes, chain.committee(), chain.protocol().height_weight);
+        let (committee, room) = (chain.committee(), chain.protocol().height_weight);
+        let least_timely = committee.timely_acks(chain.version());
+        let list = self.order.next(round, votes, committee, least_timely, room);
         self.heights.push(height, list.clone());
         for Ordered { id, .. } in &list {
             if let Some(held) = self.pool.take(*id) {

@@ -36,7 +36,7 @@ impl Heights {
         let decoded = Order::decode(&self.order.encode()).unwrap();
         assert_eq!(decoded, self.order);
         let (round, votes) = (decoded.round() + 1, std::mem::take(&mut self.votes));
-        let ordered = self.order.next(round, &votes, Committee::of(7), u64::from(6 * WEIGHT));
+        let ordered = self.order.next(round, &votes, Committee::of(7), 4, u64::from(6 * WEIGHT));
         assert!(ordered.iter().all(|stripe| stripe.holders.len() >= 5));
         let venue =
             |name: Name| (0..u16::MAX).find(|it| name.source == VenueId(*it).into()).unwrap();
@@ -175,7 +175,7 @@ fn scarce_stripes_are_ordered_at_once_until_they_are_many() {
         heights.ack(authors, parcel, 0..99);
         let (round, votes) = (heights.order.round() + 1, std::mem::take(&mut heights.votes));
         heights.order = Order::decode(&heights.order.encode()).unwrap();
-        heights.order.next(round, &votes, Committee::of(150), u64::MAX).len()
+        heights.order.next(round, &votes, Committee::of(150), 76, u64::MAX).len()
     };
     assert_eq!(next(0..66), 0);
     let first = next(66..67);
