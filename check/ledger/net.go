@@ -9,7 +9,7 @@ import (
 	"tidewater/check/wire"
 )
 
-// net follows the five steps of docs/reference/ledger.md. It looks at every account again
+// net follows the six steps of docs/reference/ledger.md. It looks at every account again
 // after each trade that it takes out, so it is quadratic.
 func (s *State) net(signers []uint64, trades []wire.Tx) wire.Outcome {
 	netted := wire.Outcome{Tag: wire.Netted, Trades: make([]wire.Outcome, len(trades))}
@@ -58,7 +58,49 @@ func (s *State) net(signers []uint64, trades []wire.Tx) wire.Outcome {
 	for _, i := range takenOut {
 		netted.Trades[i] = s.settle(signers, trades[i].Postings)
 	}
+	if s.charter.Version >= 11 {
+		s.repay(signers, &netted)
+	}
 	return netted
+}
+
+// repay is step 6.
+func (s *State) repay(signers []uint64, netted *wire.Outcome) {
+	n, outcomes := netting{tentative{s, map[uint64]*big.Int{}}, signers, nil}, []*wire.Outcome{netted}
+	for i := range netted.Trades {
+		outcomes = append(outcomes, &netted.Trades[i])
+	}
+	owed := map[uint64][]*wire.Draw{}
+	for _, outcome := range outcomes {
+		for i, draw := range outcome.Draws {
+			owed[draw.Account] = append(owed[draw.Account], &outcome.Draws[i])
+		}
+	}
+	for len(owed) > 0 {
+		ids, isFunder := slices.Sorted(maps.Keys(owed)), map[uint64]bool{}
+		for _, draws := range owed {
+			isFunder[draws[0].Funder] = true
+		}
+		id := ids[max(0, slices.IndexFunc(ids, func(id uint64) bool { return !isFunder[id] }))]
+		for _, draw := range slices.Backward(owed[id]) {
+			amount := min(draw.Amount, n.held(id).Uint64())
+			draw.Amount -= amount
+			n.move(id, big.NewInt(-int64(amount)))
+			for _, source := range n.sources(id) {
+				n.move(source, big.NewInt(min(int64(amount), math.MaxInt64-n.held(source).Int64())))
+			}
+		}
+		delete(owed, id)
+	}
+	n.commit()
+	for _, outcome := range outcomes {
+		outcome.Draws = slices.DeleteFunc(outcome.Draws, func(d wire.Draw) bool { return d.Amount == 0 })
+		if len(outcome.Draws) == 0 {
+			if outcome.Draws = nil; outcome.Tag == wire.Drew {
+				outcome.Tag = wire.OK
+			}
+		}
+	}
 }
 
 // netting is the tentative state of one net.

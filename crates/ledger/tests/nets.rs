@@ -86,6 +86,16 @@ fn one_members_huge_trade_does_not_unwind_the_others_who_share_its_funder() {
 }
 
 #[test]
+fn only_the_net_shortfall_is_drawn_although_the_trade_that_pays_a_member_is_taken_out() {
+    for (paid, drawn) in [(100, 0), (70, 30)] {
+        let state = &mut ledger(vec![range(2, 0, 0, 100), funded(1, 0, 0), range(1, 0, 0, 0)]);
+        let outcomes = pay(state, &[0], [(2, 3, 100), (1, 3, 5000), (1, 2, paid)]);
+        assert_eq!(outcomes, ["ok", "insufficient_funds", "ok"]);
+        assert_eq!(balances(state), [100 - drawn, drawn, 0, 100]);
+    }
+}
+
+#[test]
 fn a_need_that_passes_64_bits_is_never_drawn_at_once() {
     let state = &mut ledger(vec![range(1, 0, 0, 7), funded(1, 0, 0)]);
     assert_eq!(pay(state, &[0], [(1, 0, i64::MAX); 5]), ["ok"; 5]);

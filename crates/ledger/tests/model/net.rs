@@ -43,6 +43,9 @@ impl Model {
             None => self.settle(signers, trades[n]).unwrap_or_else(Outcome::Failed),
         };
         let mut all = Vec::from_iter(refusals.into_iter().enumerate().map(outcome));
+        if self.council.as_ref().is_some_and(|council| council.charter.version >= 11) {
+            self.repay(&mut draws, &mut all);
+        }
         let share = |net: &&Net| {
             let trades = all.drain(..net.trade_count()).collect();
             let is_named = |it: &mut Draw| net.postings().iter().any(|p| p.account == it.account);
@@ -50,6 +53,36 @@ impl Model {
             Outcome::Netted(Box::new(Netted { trades, draws }))
         };
         nets.iter().map(share).collect()
+    }
+
+    fn repay(&mut self, covering: &mut Vec<Draw>, outcomes: &mut [Outcome]) {
+        let alone = outcomes.iter_mut().flat_map(|outcome| match outcome {
+            Outcome::Drew(draws) => &mut draws[..],
+            _ => &mut [],
+        });
+        let mut left = Vec::from_iter(covering.iter_mut().chain(alone));
+        let turn = |left: &[&mut Draw], id| (left.iter().any(|it| it.funder == id), id);
+        while let Some((_, id)) = left.iter().map(|it| turn(&left, it.account)).min() {
+            let own = Vec::from_iter(left.extract_if(.., |it| it.account == id));
+            for draw in own.into_iter().rev() {
+                let amount = draw.amount.min(self.accounts[id.index()].balance);
+                draw.amount -= amount;
+                self.accounts[id.index()].balance -= amount;
+                for source in self.sources(id).unwrap() {
+                    let held = &mut self.accounts[source.index()].balance;
+                    *held = (*held + amount).min(MOST as u64);
+                }
+            }
+        }
+        covering.retain(|draw| draw.amount > 0);
+        for outcome in outcomes {
+            if let Outcome::Drew(draws) = outcome {
+                draws.retain(|draw| draw.amount > 0);
+                if draws.is_empty() {
+                    *outcome = Outcome::Ok;
+                }
+            }
+        }
     }
 
     fn apply<'a>(

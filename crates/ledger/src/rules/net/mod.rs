@@ -8,11 +8,13 @@
 //! Invariant: no trade is taken out twice, so `p` postings take `O(p log p)`.
 
 mod cells;
+mod repaying;
 mod unwinding;
 
 use tidewater_types::{Draw, Failure, Net, Netted, Outcome, Shortfall, Shortfalls, Signers};
 
 use self::cells::{Cells, Leg, MOST};
+use self::repaying::repay;
 use self::unwinding::take_out_until_covered;
 use super::require;
 use super::standing::Bar;
@@ -31,7 +33,7 @@ pub fn net(state: &mut State, signers: &Signers, net: &Net) -> Outcome {
     joined_nets(state, signers, &[net]).pop().expect("each net has an outcome")
 }
 
-/// Carries out the trades of `nets` as one list, in the five steps of `docs/reference/ledger.md`.
+/// Carries out the trades of `nets` as one list, in the six steps of `docs/reference/ledger.md`.
 pub(crate) fn joined_nets(state: &mut State, signers: &Signers, nets: &[&Net]) -> Vec<Outcome> {
     let (mut cells, legs) = Cells::read(state, signers, nets);
     let mut rest = &legs[..];
@@ -42,13 +44,18 @@ pub(crate) fn joined_nets(state: &mut State, signers: &Signers, nets: &[&Net]) -
     let fate = |legs: &&[Leg]| admit(&cells, legs).map_or_else(Fate::Refused, |()| Fate::Remains);
     let mut fates = Vec::from_iter(trades.iter().map(fate));
     take_out_until_covered(&mut cells, &trades, &mut fates);
-    let draws = cover_needs(&mut cells);
+    let mut draws = cover_needs(&mut cells);
 
-    let mut outcomes = fates.into_iter().zip(trades).map(|(fate, legs)| match fate {
-        Fate::Refused(failure) => Outcome::Failed(failure),
-        Fate::Remains => Outcome::Ok,
-        Fate::TakenOut => settle_alone(&mut cells, legs).unwrap_or_else(Outcome::Failed),
-    });
+    let mut outcomes =
+        Vec::from_iter(fates.into_iter().zip(trades).map(|(fate, legs)| match fate {
+            Fate::Refused(failure) => Outcome::Failed(failure),
+            Fate::Remains => Outcome::Ok,
+            Fate::TakenOut => settle_alone(&mut cells, legs).unwrap_or_else(Outcome::Failed),
+        }));
+    if state.council().is_some_and(|council| council.charter.version >= 11) {
+        repay(&mut cells, &mut draws, &mut outcomes);
+    }
+    let mut outcomes = outcomes.into_iter();
     let netted = Vec::from_iter(nets.iter().zip(draws).map(|(net, draws)| {
         let trades = outcomes.by_ref().take(net.trade_count()).collect();
         Outcome::Netted(Box::new(Netted { trades, draws }))
