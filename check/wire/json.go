@@ -26,6 +26,9 @@ func JSONRequest(batches ...*Batch) []byte {
 		} else if all[len(all)-1]["signing"] = b.Signing; b.Deadline.Set {
 			all[len(all)-1]["deadline"] = []uint64{b.Deadline.Setbacks, b.Deadline.Ms}
 		}
+		if s := b.Slice; s != nil {
+			all[len(all)-1]["slice"] = object{"index": s.Index, "count": s.Count}
+		}
 		if p := b.Part; p != nil {
 			all[len(all)-1]["part"] = object{"cycle": p.Cycle.String(), "spare": p.Spare, "numbers": append([]uint64{}, p.Numbers...)}
 		}

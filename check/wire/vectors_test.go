@@ -46,6 +46,8 @@ func verifier(t *testing.T, folder string) *Verifier {
 
 func TestBatches(t *testing.T) { inEachProtocol(t, testBatches) }
 
+func TestSlices(t *testing.T) { testBatches(t, "protocol-11/") }
+
 func testBatches(t *testing.T, folder string) {
 	var file struct {
 		Valid, Invalid []struct {

@@ -7,7 +7,7 @@ use std::process::Command;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tidewater_cli::testnet::LocalNetwork;
-use tidewater_client::{Cycle, Netting, Options, Venue};
+use tidewater_client::{Options, Venue};
 use tidewater_node::{DelayProfile, NodeConfig};
 use tidewater_types::{Instruction, Protocol, VenueId};
 
@@ -134,28 +134,21 @@ async fn a_cycle_of_100_000_trades_nets_once_through_the_library_or_the_command(
     let client =
         testnet.connect_venue(id, &delays, Options::default()).await.unwrap().client().clone();
     let venue = Venue::open(client, id, testnet.venue_key(id), &desk.folder.path().join("other"));
-    let venue = venue.unwrap();
-    assert_has(&venue.net(7, &trades).await.unwrap_err().to_string(), &["8,192 trades"]);
-    assert_has(&desk.run(&format!("{SUBMIT} --net --id 7")), &["error[bad_cycle]", "--in-parts"]);
-    assert!(venue.unfinished().await.is_empty());
-    let cycle = Cycle { in_parts: true, ..Cycle::netting(&trades).unwrap() };
-    let outcomes = Netting { slices: venue.settle(7, cycle).await.unwrap() }.outcomes();
+    let outcomes = venue.unwrap().net(7, &trades).await.unwrap().outcomes();
     assert_eq!(outcomes.len(), TRADES);
     let outcomes = Vec::from_iter(outcomes.iter().map(|outcome| json!(outcome)));
 
     for (id, run) in [(7, "repeated"), (8, "new")] {
-        let report = desk.json(&format!("{SUBMIT} --net --in-parts --id {id}"));
+        let report = desk.json(&format!("{SUBMIT} --net --id {id}"));
         assert_eq!(report["run"], run);
         let trades = report["trades"].as_array().unwrap();
         assert_eq!(trades.len(), TRADES);
         for (n, (trade, outcome)) in trades.iter().zip(&outcomes).enumerate() {
             assert_eq!((&trade["line"], &trade["ref"]), (&json!(n + 1), &json!(format!("T-{n}"))));
-            // In a new run, other slices may be joined.
-            assert!(trade["outcome"] == *outcome || run == "new", "{trade}");
+            assert_eq!(trade["outcome"], *outcome);
         }
-        // A slice may end between the two trades of a pair, and then neither is covered.
         let settled = Vec::from_iter((0..TRADES).filter(|&n| trades[n]["outcome"] == "ok"));
-        assert!(settled.iter().all(|n| n % 5 < 4) && settled.len() >= TRADES * 4 / 5 - 4 * 12);
+        assert!(settled.iter().all(|n| n % 5 < 4) && settled.len() == TRADES * 4 / 5);
     }
 }
 
@@ -203,14 +196,36 @@ async fn a_file_with_names_is_the_same_cycle_as_one_with_numbers_even_for_a_new_
 
 #[tokio::test]
 async fn with_coded_parcels_the_last_of_100_000_trades_pays_for_the_first() {
+    the_last_trade_pays_for_the_first("preview = ['core', 'parcels']", "--net").await;
+}
+
+#[tokio::test]
+async fn with_carriers_the_last_of_100_000_trades_pays_for_the_first() {
+    the_last_trade_pays_for_the_first("", "--net").await;
+    the_last_trade_pays_for_the_first("height_weight = 1048576", "--net --unordered").await;
+}
+
+#[tokio::test]
+async fn a_cycle_that_is_too_large_for_one_net_is_refused_unless_it_may_go_in_parts() {
+    let desk = Desk::open().await;
+    let postings = |side| Value::from_iter((2..1002).map(|n| json!([n, (n + side) % 2 * 2 - 1])));
+    let [there, back] = [0, 1].map(|side| json!({"settle": postings(side)}));
+    desk.write(&format!("{there}\n{back}\n").repeat(575));
+    let refusal = desk.run(&format!("{SUBMIT} --net --id 1"));
+    assert_has(&refusal, &["error[bad_cycle]", "100,000 trades", "--in-parts"]);
+    let report = desk.run(&format!("{SUBMIT} --net --in-parts --id 1 --timeout 600"));
+    assert!(report.contains("1150 trades answered") && !report.contains("interrupted"));
+}
+
+async fn the_last_trade_pays_for_the_first(protocol: &str, flags: &str) {
     const HALF: usize = 50_000;
-    let desk = Desk::open_with(toml::from_str("preview = ['core', 'parcels']").unwrap()).await;
+    let desk = Desk::open_with(toml::from_str(protocol).unwrap()).await;
     // Nobody has any money, and the second half undoes the first.
     let trade = |n: usize| {
         let (member, amount) = (2 + n % 500, if n < HALF { 900 } else { -900 });
         format!("{}\n", json!({"settle": [[member, -amount], [member + 500, amount]]}))
     };
     desk.write(&String::from_iter((0..2 * HALF).map(trade)));
-    let report = desk.run(&format!("{SUBMIT} --net --id 1"));
+    let report = desk.run(&format!("{SUBMIT} {flags} --id 1 --timeout 600"));
     assert_has(report.lines().last().unwrap(), &["100000 trades answered", ": 100000 ok"]);
 }

@@ -23,6 +23,8 @@ use crate::{Client, Error, Fault, Observation, Replies, Settled};
 
 /// How long each validator is asked to wait for the answers.
 const WAIT: Duration = Duration::from_secs(10);
+/// A slice's answer waits for its whole net, and a copy that is sent meanwhile would slow the rest.
+const WAIT_FOR_OTHER_SLICES: Duration = Duration::from_secs(4);
 
 /// News of a cycle's batches, for a caller who may not want to wait for all their answers.
 #[derive(Default)]
@@ -95,6 +97,9 @@ pub(crate) async fn deliver(
     if pass.goes_alone {
         // Its upload may take two spans, and copies that were sent meanwhile would slow it further.
         escape = Escape { standbys: 0, overdue: escape.overdue + 2 * SPAN, ..escape };
+    }
+    if coder.is_none() && batches.iter().any(|batch| batch.slice().is_some()) {
+        escape.overdue += WAIT_FOR_OTHER_SLICES;
     }
     let delivery = Delivery {
         pass,

@@ -15,8 +15,8 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tidewater_types::api::Identity;
 use tidewater_types::{
-    Batch, BatchTerms, Digest, Instruction, Nonce, Part, SecretKey, Signers, Time, Timestamp,
-    VenueId,
+    Batch, BatchTerms, Digest, Instruction, Nonce, Part, SecretKey, Signers, Slice, Time,
+    Timestamp, VenueId,
 };
 
 pub(crate) use self::course::Course;
@@ -197,6 +197,12 @@ impl Sender {
         first_nonce: Nonce,
         digest: Option<Digest>,
     ) -> Result<Vec<Batch>, Error> {
+        cycle.check_size()?;
+        if cycle.check_slices(self.client().chain()).is_err() {
+            // The chain may have been migrated.
+            self.client().latest_header().await?;
+            cycle.check_slices(self.client().chain())?;
+        }
         let terms = self.terms(first_nonce, self.deadline(cycle.not_after).await?);
         // An id may be signed on several machines, and each must see whether its own signing paid.
         let signing = digest.map_or(0, |_| new_signing());
@@ -228,10 +234,12 @@ impl Sender {
         cut: Range<usize>,
     ) -> Result<Batch, Error> {
         let first_nonce = first.first_nonce + cut.start as u64;
-        let after = (cycle.ordered && cut.start > 0).then(|| first_nonce - 1);
+        let slice = cycle.slice_at(cut.start);
+        let follows = cycle.ordered && cut.start > 0 || slice.is_some_and(|slice| slice.index > 0);
+        let after = follows.then(|| first_nonce - 1);
         let terms = BatchTerms { first_nonce, after, ..first };
         let part = digest.map(|digest| cycle.part(digest, &cut));
-        self.sign_batch(terms, part, &cycle.cosigners, &cycle.transactions[cut])
+        self.sign_slice(terms, (part, slice), &cycle.cosigners, &cycle.transactions[cut])
     }
 
     /// Signs for this venue, and for each cosigner whose key it holds.
@@ -242,11 +250,21 @@ impl Sender {
         cosigners: &[VenueId],
         transactions: &[Instruction],
     ) -> Result<Batch, Error> {
+        self.sign_slice(terms, (part, None), cosigners, transactions)
+    }
+
+    fn sign_slice(
+        &self,
+        terms: BatchTerms,
+        place: (Option<Part>, Option<Slice>),
+        cosigners: &[VenueId],
+        transactions: &[Instruction],
+    ) -> Result<Batch, Error> {
         // A draft has a deadline already. Whoever holds every key gives no option, and needs no end.
         let deadline = terms.deadline.or((!cosigners.is_empty()).then_some(Time::MAX));
         let (chain, terms) = (self.client().chain(), BatchTerms { deadline, ..terms });
         let draft = self.shared.key.signing(|key| {
-            Batch::of_signing(self.signing, chain, key, terms, part, cosigners, transactions)
+            Batch::of_slice(self.signing, chain, key, terms, place, cosigners, transactions)
         })??;
         cosigners.iter().try_fold(draft, |batch, &id| {
             let Some(key) = self.cosigners_key(id) else { return Ok(batch) };
@@ -272,7 +290,7 @@ impl Sender {
     fn with_deadline(&self, old: &Batch, deadline: Option<Time>) -> Result<Batch, Error> {
         let terms = BatchTerms { deadline, ..*old.terms() };
         let transactions = Vec::from_iter(old.instructions());
-        self.sign_batch(terms, old.part(), &old.signers().cosigners, &transactions)
+        self.sign_slice(terms, (old.part(), old.slice()), &old.signers().cosigners, &transactions)
     }
 
     /// Another venue's batch with our signature, if it names us as a cosigner.

@@ -45,7 +45,7 @@ const SMALL: usize = 1;
 pub(crate) struct Window {
     /// In each lane, the part that is next holds this.
     lines: [tokio::sync::Mutex<()>; 2],
-    freed: [Notify; 2],
+    freed: Notify,
     state: Mutex<State>,
 }
 
@@ -71,6 +71,9 @@ pub(crate) struct Offer<'a> {
     pub cycle_bytes: usize,
     /// How many validators they would go to, with standbys.
     pub copies: usize,
+    /// Whether parts that are out get no answer until these have gone. They then wait only for the
+    /// uplink, and behind no other cycle.
+    pub is_awaited: bool,
 }
 
 /// Leave to send the first batches of an offer. Dropping it lets others go.
@@ -114,9 +117,13 @@ impl Window {
     /// Waits for room, and admits as many batches as the uplink should carry in one span.
     pub async fn admit(&self, offer: Offer<'_>) -> Pass<'_> {
         let lane = if offer.cycle_bytes <= SMALL_CYCLE_BYTES { SMALL } else { LARGE };
-        let _next = self.lines[lane].lock().await;
-        while self.state().is_full(lane) {
-            self.freed[lane].notified().await;
+        let _next = if offer.is_awaited { None } else { Some(self.lines[lane].lock().await) };
+        loop {
+            let freed = self.freed.notified();
+            if !self.state().is_full(lane, offer.is_awaited) {
+                break;
+            }
+            freed.await;
         }
         let mut state = self.state();
         let limit = state.upload_limit;
@@ -143,7 +150,7 @@ impl Window {
     }
 
     fn wake(&self) {
-        self.freed.iter().for_each(Notify::notify_one);
+        self.freed.notify_waiters();
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -152,8 +159,9 @@ impl Window {
 }
 
 impl State {
-    fn is_full(&self, lane: usize) -> bool {
-        self.uploading_bytes[lane] >= self.upload_limit || self.out_bytes[lane] >= self.out_limit
+    fn is_full(&self, lane: usize, is_awaited: bool) -> bool {
+        self.uploading_bytes[lane] >= self.upload_limit
+            || !is_awaited && self.out_bytes[lane] >= self.out_limit
     }
 
     fn set_upload_limit(&mut self, bytes: usize) {
@@ -246,7 +254,17 @@ mod tests {
     const HUGE: usize = 1 << 30;
 
     fn admit<'a>(window: &'a Window, sizes: &[usize], cycle_bytes: usize) -> Option<Pass<'a>> {
-        window.admit(Offer { sizes, cycle_bytes, copies: 5 }).now_or_never()
+        window.admit(Offer { sizes, cycle_bytes, copies: 5, is_awaited: false }).now_or_never()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slices_that_others_wait_for_pass_a_full_window_and_whoever_queues_at_it() {
+        let window = Window::default();
+        let _out = fill(&window);
+        let offer = |is_awaited| Offer { sizes: &[PART], cycle_bytes: HUGE, copies: 5, is_awaited };
+        let mut queued = Box::pin(window.admit(offer(false)));
+        assert!((&mut queued).now_or_never().is_none());
+        assert!(window.admit(offer(true)).now_or_never().is_some());
     }
 
     /// Admits parts that upload at once, and are not answered.

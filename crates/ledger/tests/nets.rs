@@ -2,6 +2,8 @@
 //! more than a batch can carry. `model` covers the rules at random.
 
 mod common;
+#[path = "nets/gathering.rs"]
+mod gathering;
 
 use common::{World, batch, block, genesis, range, terms};
 use tidewater_ledger::{State, reference, rules};

@@ -1,5 +1,5 @@
 //! Pins the state tree to `vectors/state.json`, and the council to `vectors/council.json`.
-//! `scripts/write_vectors.sh` writes the files anew.
+//! Both are released, and never change.
 
 mod common;
 

@@ -53,11 +53,11 @@ async def test_100_000_trades_are_netted_once_and_each_has_its_outcome(
 
     async with Client(fresh.genesis) as client:
         with Venue(client, fresh.keys[0], tmp_path / "journal") as venue:
-            netting = await venue.net(1, trades, in_parts=True)
+            netting = await venue.net(1, trades)
         with Venue(client, fresh.keys[0], tmp_path / "standby") as standby:
-            assert await standby.net(1, trades, in_parts=True) == netting
+            assert await standby.net(1, trades) == netting
             with pytest.raises(IdReusedError):
-                await standby.net(1, trades[:-1], in_parts=True)
+                await standby.net(1, trades[:-1])
         failed = {at: outcome for at, outcome in enumerate(netting.outcomes) if outcome != Ok()}
         assert (len(netting.outcomes), netting.draws) == (100_000, [])
         assert failed == dict.fromkeys(short, Failed("insufficient_funds", 999))

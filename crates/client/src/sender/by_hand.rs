@@ -31,6 +31,8 @@ impl Sender {
     /// It asks nobody, so a deadline counts from this machine's clock, and from the last setback
     /// that the client has seen. Call [`Client::latest_header`] once before you ask for one.
     pub fn sign_cycle(&self, cycle: Cycle, first_nonce: Nonce) -> Result<Vec<Batch>, Error> {
+        cycle.check_size()?;
+        cycle.check_slices(self.client().chain())?;
         let cycle = Cycle { first_nonce: Some(first_nonce), ..cycle };
         let terms =
             self.terms(self.take_nonces(&cycle)?, self.deadline_by_own_clock(cycle.not_after));

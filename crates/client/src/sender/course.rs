@@ -1,6 +1,7 @@
 //! Sees a cycle through the client's window, part by part, until every batch has its final answer.
 //!
-//! Invariant: chained batches go one part at a time, in their order.
+//! Invariant: chained batches go one part at a time, in their order. But a net's slices go
+//! all at once, since none is answered until all have come.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -55,7 +56,9 @@ impl Client {
     ) -> Result<Vec<Settled>, Error> {
         let coder = self.coder_of(batches, course.via);
         let sizes = Vec::from_iter(request_sizes(coder, batches));
-        let (is_chained, cycle_bytes) = (is_chained(batches), sizes.iter().sum());
+        let slices = batches.iter().filter(|batch| batch.slice().is_some()).count();
+        let is_spread = coder.is_none() && slices == batches.len();
+        let (is_chained, cycle_bytes) = (is_chained(batches) && !is_spread, sizes.iter().sum());
         let route = Route { order: &self.order(), via: course.via, chained: is_chained };
         let load = |part: Part| Load { places: part.batches.clone(), part };
         // The window cuts a chain as it goes, and one carrier takes all of it.
@@ -69,12 +72,14 @@ impl Client {
         let copies = course.via.len().max(1) + self.options().escape.standbys;
         let (mut under_way, mut answers) = (FuturesUnordered::new(), vec![None; batches.len()]);
         while !(waiting.is_empty() && under_way.is_empty()) {
-            let next = waiting.front().filter(|_| !is_chained || under_way.is_empty());
+            let is_awaited = slices > 0 && !under_way.is_empty();
+            let next =
+                waiting.front().filter(|_| !is_chained || is_awaited || under_way.is_empty());
             let next = next.map(|load| {
                 let sizes = &sizes[load.places.clone()];
                 if is_chained { &sizes[..route.parts(sizes)[0].batches.len()] } else { sizes }
             });
-            let offer = Offer { sizes: next.unwrap_or_default(), cycle_bytes, copies };
+            let offer = Offer { sizes: next.unwrap_or_default(), cycle_bytes, copies, is_awaited };
             tokio::select! {
                 biased;
                 Some((load, settled)) = under_way.next() => match settled? {

@@ -2,9 +2,11 @@
 //!
 //! Where the slices are cut is part of the cycle's digest, so it depends on nothing but the trades.
 
+use tidewater_types::protocol::slices::{MAX_NET_WEIGHT, MAX_SLICES};
+use tidewater_types::protocol::{SIGNATURE_WEIGHT, TRANSACTION_WEIGHT};
 use tidewater_types::{
-    Draw, Instruction, MAX_BATCH_BYTES, MAX_NET_POSTINGS, MAX_NET_TRADES, Malformed, Net, Netted,
-    Outcome, Transaction, Wire,
+    Chain, Draw, Instruction, MAX_BATCH_BYTES, MAX_NET_POSTINGS, MAX_NET_TRADES, Malformed,
+    NET_ITEM_WEIGHT, Net, Netted, Outcome, Slice, Transaction, Wire,
 };
 
 use super::Venue;
@@ -17,9 +19,8 @@ const SLICE_BYTES: usize = MAX_BATCH_BYTES - MOST_ENVELOPE_BYTES - 5;
 impl Cycle {
     /// A cycle that nets `trades`, each of which must be a `settle`.
     ///
-    /// Trades that do not fit one `net` go as **slices**, which run in order. The ledger nets
-    /// together those that commit back to back in one height. Money that arrives in a later height
-    /// is no help to a slice.
+    /// Trades that do not fit one `net` go as **slices**, which are netted as one and commit
+    /// together or not at all, unless [`Cycle::in_parts`] is set.
     pub fn netting(trades: &[Instruction]) -> Result<Self, Error> {
         let (mut slices, mut encoded, mut bytes) = (Vec::<Net>::new(), Vec::new(), 0);
         for (index, trade) in trades.iter().enumerate() {
@@ -44,18 +45,62 @@ impl Cycle {
         Ok(Self::new(slices.into_iter().map(Transaction::from).collect()))
     }
 
-    /// Refuses a net that might not be ordered whole, unless parts are allowed.
-    pub(crate) fn check_whole(&self) -> Result<(), Error> {
-        let is_net = |one: &Instruction| matches!(one.transaction, Transaction::Net(_));
-        if self.in_parts || !self.transactions.windows(2).any(|pair| pair.iter().all(is_net)) {
+    /// The place of the transaction at `index` among consecutive nets, if they are netted as one.
+    pub fn slice_at(&self, index: usize) -> Option<Slice> {
+        let (earlier, rest) = self.transactions.split_at(index);
+        let left = rest.iter().take_while(|one| self.is_tied(one)).count();
+        let index = earlier.iter().rev().take_while(|one| left > 0 && self.is_tied(one)).count();
+        let count = u8::try_from(index + left).unwrap_or(u8::MAX);
+        (count > 1).then_some(Slice { index: index as u8, count })
+    }
+
+    fn is_tied(&self, one: &Instruction) -> bool {
+        !self.in_parts && matches!(one.transaction, Transaction::Net(_))
+    }
+
+    fn sliced_nets(&self) -> impl Iterator<Item = &[Instruction]> {
+        let runs = self.transactions.chunk_by(|one, next| self.is_tied(one) && self.is_tied(next));
+        runs.filter(|run| run.len() > 1)
+    }
+
+    /// Refuses a net that is too large to commit whole.
+    pub(crate) fn check_size(&self) -> Result<(), Error> {
+        let fits = |slices: &[Instruction]| {
+            slices.len() <= MAX_SLICES
+                && slices.iter().map(most_weight).sum::<usize>() <= MAX_NET_WEIGHT
+        };
+        if self.sliced_nets().all(fits) {
             return Ok(());
         }
         Err(Error::BadCycle(
-            "one net holds at most 8,192 trades, 32,768 postings and 256 KiB, and nothing was \
-             signed. Net fewer trades, or allow parts (`--in-parts`, or `in_parts`), in which a \
-             trade that the whole net covers may fail",
+            "it is over the limit of one net, which is 20 MiB of weight in 64 slices: 100,000 trades \
+             of four postings, or about 175,000 with short references. This call signed nothing. \
+             Net fewer trades, or allow parts (`--in-parts`, or `in_parts`), in which a trade that \
+             the whole net covers may fail",
         ))
     }
+
+    /// Refuses slices that `chain` could not tie together.
+    pub(crate) fn check_slices(&self, chain: &Chain) -> Result<(), Error> {
+        let can_tie = chain.latest().version() >= 11 && self.cosigners.is_empty();
+        if can_tie || self.sliced_nets().next().is_none() {
+            return Ok(());
+        }
+        Err(Error::BadCycle(
+            "until the chain is migrated to protocol 11, or if it is co-signed, one net holds at \
+             most 8,192 trades, 32,768 postings and 256 KiB. This call signed nothing. Net fewer \
+             trades, or allow parts (`--in-parts`, or `in_parts`), in which a trade that the whole \
+             net covers may fail",
+        ))
+    }
+}
+
+/// The most that the batch of a slice can weigh.
+fn most_weight(slice: &Instruction) -> usize {
+    let Transaction::Net(net) = &slice.transaction else { unreachable!("a slice is a net") };
+    let items = NET_ITEM_WEIGHT as usize * (net.trade_count() + net.postings().len());
+    let envelope = MOST_ENVELOPE_BYTES + (SIGNATURE_WEIGHT + TRANSACTION_WEIGHT) as usize;
+    envelope + slice.encode().len() + items
 }
 
 impl Venue {
@@ -140,6 +185,17 @@ mod tests {
             }
             assert!(rest.is_empty());
         }
+    }
+
+    #[test]
+    fn any_100_000_trades_of_four_postings_fit_one_net_and_a_larger_one_needs_parts() {
+        let cycle = |trade, count| Cycle::netting(&vec![trade; count]).unwrap();
+        assert!(cycle(trade(4, i64::MAX, &"x".repeat(64)), 100_000).check_size().is_ok());
+        assert!(cycle(trade(4, 1, "T-123456"), 175_000).check_size().is_ok());
+        let larger = cycle(trade(4, 1, ""), 250_000);
+        assert!(larger.check_size().unwrap_err().to_string().contains("100,000 trades"));
+        let in_parts = Cycle { in_parts: true, ..larger };
+        assert!(in_parts.check_size().is_ok() && in_parts.slice_at(1).is_none());
     }
 
     #[test]

@@ -145,8 +145,31 @@ impl World {
                 let cosigners = if self.rng.random_ratio(7, 8) { &cosigners[..] } else { &[] };
                 batches.push(cosigned(terms, cosigners, &[self.net(count.min(20)).into()]));
             }
+            if is_net && self.rng.random_ratio(1, 4) {
+                batches.extend(self.slices(venue));
+            }
         }
         batches
+    }
+
+    /// The slices of one net. Now and then one is missing, late, repeated or out of its place.
+    fn slices(&mut self, venue: u16) -> Vec<Batch> {
+        let (count, mut slices) = (self.rng.random_range(1..5), Vec::new());
+        for index in 0..count {
+            let next = &mut self.next_nonces[usize::from(venue)];
+            let mut terms = terms(venue, std::mem::replace(next, *next + 1));
+            terms.deadline = Some((NOW - u64::from(self.rng.random_ratio(1, 20))).into());
+            let net = batch(terms, &[self.net(5).into()]);
+            let slice = super::sliced(&net, index, count);
+            match self.rng.random_range(0..20) {
+                0 => {}
+                1 => slices.push(net),
+                2 => slices.extend([slice.clone(), slice]),
+                3 => slices.insert(0, slice),
+                _ => slices.push(slice),
+            }
+        }
+        slices
     }
 
     /// Parts of cycles, trades and withdrawals, which fight over a few numbers from `first` on.

@@ -55,6 +55,19 @@ impl Model {
         nets.iter().map(share).collect()
     }
 
+    /// Whether the first of `batches` is no slice, or has all later ones behind it, fit to commit.
+    pub(super) fn has_later_slices(&self, batches: &[Batch]) -> bool {
+        let (Some(slice), first) = (batches[0].slice(), batches[0].terms()) else { return true };
+        (1..slice.count - slice.index).all(|step| {
+            let Some(next) = batches.get(usize::from(step)) else { return false };
+            let (terms, nonce) = (next.terms(), first.first_nonce.0 + u64::from(step));
+            next.slice().map(|it| (it.index, it.count)) == Some((slice.index + step, slice.count))
+                && (terms.venue, terms.first_nonce.0) == (first.venue, nonce)
+                && !terms.has_expired_at(NOW.into())
+                && self.count_used(terms.venue, nonce..nonce + 1) == 0
+        })
+    }
+
     fn repay(&mut self, covering: &mut Vec<Draw>, outcomes: &mut [Outcome]) {
         let alone = outcomes.iter_mut().flat_map(|outcome| match outcome {
             Outcome::Drew(draws) => &mut draws[..],

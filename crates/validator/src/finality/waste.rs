@@ -33,6 +33,8 @@ impl Waste {
         results: &[BatchResult],
     ) {
         let each = carriers.iter().flat_map(|&(id, count)| std::iter::repeat_n(id, count));
+        // Slices that waited make the list longer, and shift the blame within that height.
+        let each = each.chain(carriers.last().into_iter().map(|(id, _)| *id).cycle());
         let mut results = results.iter().peekable();
         for (batch, carrier) in batches.iter().zip(each) {
             let count = match results.next_if(|result| result.batch == batch.digest()) {

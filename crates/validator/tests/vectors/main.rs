@@ -20,6 +20,7 @@ mod peers;
 mod pieces;
 mod privacy;
 mod protocol_9;
+mod slices;
 mod transcript;
 mod venues;
 

@@ -1,0 +1,167 @@
+//! Gathering: the slices of a net wait here until the last is ordered, and that height runs them all.
+//!
+//! The ledger commits a net's slices only if one height has them all, in order. They are ordered
+//! like any batches, by any carriers and in any heights, so a height's list is completed from here.
+//!
+//! Invariant: what waits follows from the heights since the last checkpoint or change of epoch, and
+//! from nothing else. Every validator has run those heights, so nothing here is ever stored.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewater_types::protocol::slices::{MAX_SLICES, WAITING_HEIGHTS, WAITING_SLICES};
+use tidewater_types::{Batch, Digest, DropReason, Nonce, Slice, Time, VenueId};
+
+use crate::{Block, State};
+
+/// What all the slices of one net share, in every signing of it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Name {
+    venue: VenueId,
+    first_nonce: Nonce,
+    count: u8,
+    cycle: Option<Digest>,
+}
+
+/// Some slices of one net, by index.
+type Slices = BTreeMap<u8, Batch>;
+
+struct Waiting {
+    slices: Slices,
+    /// The heights since one brought a new slice.
+    idle_heights: u64,
+}
+
+/// The nets that have had some of their slices ordered. Each has a **place** for all of them.
+#[derive(Default)]
+pub struct Gathering(BTreeMap<Name, Waiting>);
+
+impl Gathering {
+    /// The list of batches for the height that follows `state`, and has `ordered` these. Each net
+    /// that they complete stands whole where the first of them stood.
+    pub fn complete(&self, ordered: Vec<Batch>, state: &State, now: Time) -> Vec<Batch> {
+        let mut whole = self.extended_by(&ordered, state, now);
+        whole.retain(|name, slices| name.is_whole(slices, state));
+        if whole.is_empty() {
+            return ordered;
+        }
+        let mut batches = Vec::with_capacity(ordered.len());
+        for batch in ordered {
+            match Name::of(&batch).and_then(|(name, _)| whole.get_mut(&name)) {
+                Some(slices) => batches.extend(std::mem::take(slices).into_values()),
+                None => batches.push(batch),
+            }
+        }
+        batches
+    }
+
+    /// Keeps the slices of a `block` that has just led to `state`, or lets go of everything if its
+    /// height `is_checkpoint`.
+    ///
+    /// Venues send again what is `dropped`. So that loses the slices that wait, and gains those that
+    /// no longer do.
+    pub fn note(
+        &mut self,
+        block: Block<'_>,
+        state: &State,
+        is_checkpoint: impl FnOnce() -> bool,
+        dropped: &mut Vec<(Digest, DropReason)>,
+    ) {
+        self.0
+            .values_mut()
+            .for_each(|net| net.slices.retain(|_, it| is_live(it, state, block.time)));
+        let waited = Vec::from_iter(self.0.values().flat_map(|net| net.slices.values().cloned()));
+        self.0.retain(|_, net| {
+            net.idle_heights += 1;
+            !net.slices.is_empty() && net.idle_heights < WAITING_HEIGHTS
+        });
+        for (name, slices) in self.extended_by(block.batches, state, block.time) {
+            if name.is_whole(&slices, state) {
+                // The ledger has dropped it for some other reason.
+                self.0.remove(&name);
+            } else if self.0.contains_key(&name) || self.make_room(name) {
+                let same = self.0.get(&name).filter(|net| net.slices.len() == slices.len());
+                let idle_heights = same.map_or(0, |net| net.idle_heights);
+                self.0.insert(name, Waiting { slices, idle_heights });
+            }
+        }
+        if !self.0.is_empty() && is_checkpoint() {
+            self.0.clear();
+        }
+        assert!(self.places_of(|_| true) <= WAITING_SLICES);
+
+        let waits = |batch: &&Batch| {
+            Name::of(batch).is_some_and(|(name, _)| self.0.contains_key(&name))
+                && is_live(batch, state, block.time)
+        };
+        let waiting = BTreeSet::from_iter(block.batches.iter().filter(waits).map(Batch::digest));
+        dropped.retain(|(digest, _)| !waiting.contains(digest));
+        let told = BTreeSet::from_iter(dropped.iter().map(|(digest, _)| *digest));
+        let let_go = waited.iter().filter(|it| !waits(it) && !told.contains(&it.digest()));
+        dropped.extend(let_go.map(|it| (it.digest(), DropReason::AfterUnused)));
+    }
+
+    /// Each net that has a live slice among `batches`, with those that waited. Of two signings of a
+    /// slice, the one that expires later stays.
+    fn extended_by(&self, batches: &[Batch], state: &State, now: Time) -> BTreeMap<Name, Slices> {
+        let mut nets = BTreeMap::<Name, Slices>::new();
+        for batch in batches {
+            let Some((name, index)) = Name::of(batch).filter(|_| is_live(batch, state, now)) else {
+                continue;
+            };
+            let slices = nets.entry(name).or_insert_with(|| {
+                let waited = self.0.get(&name).into_iter().flat_map(|net| net.slices.clone());
+                waited.filter(|(_, slice)| is_live(slice, state, now)).collect()
+            });
+            let expiry = |slice: &Batch| slice.terms().expires_after();
+            if slices.get(&index).is_none_or(|other| expiry(other) < expiry(batch)) {
+                slices.insert(index, batch.detached());
+            }
+        }
+        nets
+    }
+
+    /// Finds places for a new net. If there are too few, venues that have more than its venue would
+    /// then have give up theirs. So a venue's nets never displace each other, and one always ends.
+    fn make_room(&mut self, name: Name) -> bool {
+        let wanted = self.places_of(|venue| venue == name.venue) + usize::from(name.count);
+        if wanted > MAX_SLICES {
+            return false;
+        }
+        while self.places_of(|_| true) + usize::from(name.count) > WAITING_SLICES {
+            let names = Vec::from_iter(self.0.keys().copied());
+            let places = |own: &[Name]| own.iter().map(|it| usize::from(it.count)).sum::<usize>();
+            let venues = names.chunk_by(|one, next| one.venue == next.venue);
+            match venues.map(|own| (places(own), own[own.len() - 1])).max() {
+                Some((places, last)) if places > wanted => self.0.remove(&last),
+                _ => return false,
+            };
+        }
+        true
+    }
+
+    fn places_of(&self, counts: impl Fn(VenueId) -> bool) -> usize {
+        self.0.keys().filter(|name| counts(name.venue)).map(|name| usize::from(name.count)).sum()
+    }
+}
+
+impl Name {
+    /// The name of a slice's net, and its index there.
+    fn of(batch: &Batch) -> Option<(Self, u8)> {
+        let (Slice { index, count }, terms) = (batch.slice()?, batch.terms());
+        let first_nonce = terms.first_nonce - u64::from(index);
+        let cycle = batch.part().map(|part| part.cycle);
+        Some((Self { venue: terms.venue, first_nonce, count, cycle }, index))
+    }
+
+    /// Whether no slice is missing. The first few may have committed in a signing that allowed parts.
+    fn is_whole(self, slices: &Slices, state: &State) -> bool {
+        let used = state.used_nonces(self.venue).expect("it has a live slice");
+        let is_used = |index: &u8| used.contains(self.first_nonce + u64::from(*index));
+        (0..self.count).skip_while(is_used).all(|index| slices.contains_key(&index))
+    }
+}
+
+fn is_live(batch: &Batch, state: &State, now: Time) -> bool {
+    let used = state.used_nonces(batch.terms().venue);
+    !batch.terms().has_expired_at(now) && used.is_some_and(|used| !used.overlaps(batch.nonces()))
+}
