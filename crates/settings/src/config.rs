@@ -79,6 +79,10 @@ pub struct NodeConfig {
     /// The override for a stall that more than `f` faulty validators have left behind: cite and hold any
     /// amount of history. Read `docs/operators/recovering.md` before setting it.
     pub lift_history_bound: bool,
+    /// Ends a long stall whose cause has gone: the first rounds after this start are not slowed.
+    /// Read `docs/operators/recovering.md` before setting it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub hurry_after_start: bool,
     /// The timers that differ from their defaults.
     #[serde(skip_serializing_if = "Timers::is_empty")]
     pub timers: Timers,
@@ -179,6 +183,7 @@ impl Default for NodeConfig {
             venue_window_mb: 8,
             fast_signatures: false,
             lift_history_bound: false,
+            hurry_after_start: false,
             timers: Timers::default(),
             emulation: Emulation::default(),
         }

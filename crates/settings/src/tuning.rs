@@ -111,13 +111,15 @@ pub struct Waits {
     pub slow_round: Duration,
     /// How long our uplink takes over a mebibyte.
     pub to_send_a_mib: Duration,
+    /// Whether the first rounds after a start keep a short pause, however long a stall has lasted.
+    pub hurries_after_start: bool,
 }
 
 impl Default for Waits {
     fn default() -> Self {
         let [min_round, round, grace, slow_round, to_send_a_mib] =
             [50, 340, 150, 210, 8].map(Duration::from_millis);
-        Self { min_round, round, grace, slow_round, to_send_a_mib }
+        Self { min_round, round, grace, slow_round, to_send_a_mib, hurries_after_start: false }
     }
 }
 
