@@ -163,5 +163,9 @@ impl Name {
 
 fn is_live(batch: &Batch, state: &State, now: Time) -> bool {
     let used = state.used_nonces(batch.terms().venue);
-    !batch.terms().has_expired_at(now) && used.is_some_and(|used| !used.overlaps(batch.nonces()))
+    let is_suspended =
+        state.council().is_some_and(|it| it.suspended_keys.contains(batch.terms().venue));
+    !is_suspended
+        && !batch.terms().has_expired_at(now)
+        && used.is_some_and(|used| !used.overlaps(batch.nonces()))
 }

@@ -110,13 +110,13 @@ fn a_parcel_is_not_ordered_on_counts_from_before_another_with_its_fingerprint() 
 }
 
 #[test]
-fn only_a_parcel_with_a_deadline_needs_f_plus_1_timely_holders_and_it_runs_first() {
+fn only_a_parcel_with_a_deadline_needs_a_majority_of_timely_holders_and_it_runs_first() {
     let mut heights = Heights::default();
     let (plain, draft) = (name(0, 0, 1), Name { has_deadline: true, ..name(1, 0, 2) });
     let late = |votes: &mut [Vote]| votes.iter_mut().for_each(|vote| vote.is_timely = false);
     late(heights.ack(0..5, plain, 0..1));
     late(heights.ack(0..5, draft, 0..2));
-    heights.ack(5..7, draft, 0..2);
+    heights.ack(4..7, draft, 0..2);
     heights.ack(0..1, draft, 0..1);
     assert_eq!(heights.next(), [(1, 0), (0, 0)]);
 }

@@ -36,6 +36,10 @@ impl World<'_> {
                     let batch = self.venues.contest(clock, now, &mut self.rng);
                     self.send_batch(&batch);
                 }
+                if self.plan.sliced && self.rng.random_ratio(1, 4) {
+                    let slices = self.venues.slices(now, &mut self.rng);
+                    slices[1..].iter().for_each(|slice| self.send_batch(slice));
+                }
                 let (plan, mut is_change) = (self.plan, false);
                 self.decree(|state, rng| {
                     // Now and then one replaces another that is pending.

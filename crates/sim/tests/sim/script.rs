@@ -70,6 +70,11 @@ impl Script {
         self
     }
 
+    pub fn with_slices(mut self) -> Self {
+        self.0.sliced = true;
+        self
+    }
+
     pub fn on_the_next_core(self) -> Self {
         self.previewing(Preview::CORE)
     }

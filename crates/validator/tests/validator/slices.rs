@@ -2,7 +2,7 @@
 
 use tidewater_types::*;
 
-use crate::network::{Network, key};
+use crate::network::{Network, venue_key};
 
 /// A net of `count` slices, from `first_nonce` on.
 fn slices(network: &Network, first_nonce: u64, count: u8) -> Vec<Batch> {
@@ -13,7 +13,7 @@ fn slices(network: &Network, first_nonce: u64, count: u8) -> Vec<Batch> {
         let plain = *network.batch(first_nonce + u64::from(index), u64::MAX, &net).terms();
         let terms = BatchTerms { after: (index > 0).then(|| plain.first_nonce - 1), ..plain };
         let place = (None, Some(Slice { index, count }));
-        Batch::of_slice(0, &network.chain, &key(0), terms, place, &[], &net).unwrap()
+        Batch::of_slice(0, &network.chain, &venue_key(), terms, place, &[], &net).unwrap()
     };
     (0..count).map(slice).collect()
 }
