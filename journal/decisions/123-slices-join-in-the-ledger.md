@@ -1,6 +1,6 @@
 # A cycle's slices join in the ledger
 
-**State:** in force
+**State:** partly superseded by [151](151-slices-wait-beside-the-ledger.md)
 **Area:** ledger
 **Decision:** No batch grows. The ledger nets as one all the chained nets that commit back to back, and coded parcels order such a cycle whole.
 **Cost:** What a large cycle settles depends on how it was ordered. With carriers and standbys it is seldom whole, and its p99 still misses the target.

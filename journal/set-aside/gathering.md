@@ -1,6 +1,6 @@
 # Gathering a cycle's slices
 
-**This is not in the product.** It was ready too late to be reviewed, and it changes the protocol, so it now needs a new version. [The patch](gathering.patch) applies to `480ba956`.
+**This is not in the product.** It was ready too late for protocol 10, and protocol 11 [gathers in another way](../decisions/151-slices-wait-beside-the-ledger.md). [The patch](gathering.patch) applies to `480ba956`.
 There it passed the tests of the types, ledger, consensus, validator, simulator and client, the command's netting tests, and `.ci/differential`. The rest of `.ci/run` was not run, and it has no vectors yet.
 
 **The design:** A large netted cycle goes as small slices through many carriers. Each parcel's id says which slices it holds, and a height takes them only when it can take them all.

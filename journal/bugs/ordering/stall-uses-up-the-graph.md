@@ -1,7 +1,7 @@
 # A stall of weeks in which rounds go on ended the chain
 
-**State:** partly mended
-**Cost:** memory: a stall of a year adds about 115 rounds to the graph, and none adds more than 352
+**State:** mended
+**Cost:** memory: a stall of eight hours adds about 130 rounds to the graph, and none adds more than 688
 
 ## How it showed
 By reading, and then in a script with seven validators. One honest validator is cut off, and two liars sign every round and vote for no leader. So rounds go on, and no slot is decided.
@@ -21,6 +21,11 @@ Safety does not depend on either number. They decide when a validator signs and 
 ## The test
 `crates/validator/tests/validator/long_stall.rs` plays stalls of 8 hours, 250 days and 57 years. Without the fix the second does not end. `it_would_take_a_century_to_use_up_the_graph` adds up the pauses.
 
-## What is left
-The end of such a stall is slow. Those three ended 4 hours, 17 days and 3 years after their cause had gone. Liars can pretend that the cause has gone, so rounds that hurried then would use up any graph.
-`it_resumes_within_an_hour_after_eight_hours_of_them` is expected to fail. It now takes 161 minutes.
+## Its slow end
+With those numbers, the three stalls ended 4 hours, 17 days and 3 years after their cause had gone. A review of the design showed that this can be cut and not removed:
+liars can leave any round undecided, an undecided round cannot be collected, and so in bounded memory rounds must get ever slower.
+
+The quick doubling now stops at 22 s and not at a day, and the graph holds 688 spare rounds, which still last a century. `it_resumes_within_an_hour_after_eight_hours_of_them` takes 40 minutes, where it took 161.
+
+People can know that the cause has gone, and liars cannot fake that. With `hurry_after_start`, a validator's first rounds keep the pause of 2.7 s. They are only a rotation's worth, since a cap without end, left on in a stall that went on, would use up the graph in half an hour.
+`operators_end_a_stall_of_months_within_a_minute_and_a_mere_restart_does_not` shows it.

@@ -1,11 +1,15 @@
 # Liars and one far validator keep every draft out
 
 **State:** partly mended
-**Cost:** that of [a time that heals](../../decisions/097-a-time-that-heals.md)
+**Cost:** protocol 11. At `n = 3f + 1`, an overdue parcel may have one honest holder while `f` are absent and `f` more lie
 
-A draft now needs no more acknowledgements than any other batch. What is left is the case of four validators, where every batch needs the far one:
-`a_payment_settles_beside_a_liar_of_four_and_an_honest_validator_that_is_seconds_away` is expected to fail.
-[The ported tests](../../reviews/tests-of-a-time-that-heals.md) show it. The rest of this page is of protocol 9.
+**Payments are mended at every size.** A review of the design found that `f` liars beside `f` far validators kept every batch out at 4, 7 and 10, since a parcel needed `f + 2` holders and only `f + 1` honest ones were near.
+Now a parcel that has used half of its life needs only all but `f` of those present. To lose it then takes `f` absent, a liar and a lost disk together, where the halt took only the liars.
+`a_payment_settles_beside_a_liar_of_four_and_an_honest_validator_that_is_seconds_away` failed before, and `a_payment_settles_beside_f_liars_and_f_honest_validators_that_are_seconds_away` has the other sizes.
+
+**A batch with a deadline is still kept out** if the liars and the far validators together are half of all. It needs [a majority's timely acknowledgements](../../decisions/152-a-minority-of-clocks-decides-nothing.md), or it could settle late.
+It expires, and nothing is paid. Only rounds that wait for the far validators could mend that, and both trials of those, below, gave liars a way to slow every payment.
+`a_draft_settles_beside_a_liar_of_four_and_an_honest_validator_that_is_seconds_away` is expected to fail. The rest of this page is of protocol 9.
 
 ## How it showed
 In memory, with rounds of 100 ms. `f` liars sign in every round and acknowledge nothing. One honest validator is far from everyone, and all clocks are right.
