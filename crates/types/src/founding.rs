@@ -72,7 +72,8 @@ impl Genesis {
             return rest;
         }
         let mut out = Vec::new();
-        (rest, self.protocol_version).put(&mut out);
+        let version = self.version_in_id.filter(|_| self.test).unwrap_or(self.protocol_version);
+        (rest, version).put(&mut out);
         self.council.put(&mut out);
         let Charter { validators, venues, councillors, auditors, .. } = Charter::first(self);
         let members =

@@ -99,22 +99,11 @@ impl Chain {
     /// Whoever reads a test chain's genesis from a file also calls [`Genesis::check_members`].
     pub fn new(genesis: Genesis) -> Result<Self, Flaw> {
         genesis.check()?;
-        Ok(Self::with_id(genesis.chain_id(), genesis))
-    }
-
-    /// A test chain that has the id which its genesis would have in another `version`. Leaders are
-    /// drawn from the id, so a simulated run then stays the same run when the version rises.
-    pub fn with_id_of_version(self, version: u32) -> Result<Self, NotATestChain> {
-        let genesis = Genesis::clone(&self.genesis);
-        let id = Genesis { protocol_version: version, ..genesis.clone() }.chain_id();
-        genesis.test.then(|| Self::with_id(id, genesis)).ok_or(NotATestChain)
-    }
-
-    fn with_id(id: Digest, genesis: Genesis) -> Self {
+        let id = genesis.chain_id();
         let terms = Arc::new(Terms::first(id, &genesis));
         let epochs = Arc::new(Known::new(vec![terms.clone()]));
         let (accelerator, trusted) = (Arc::default(), Arc::default());
-        Self {
+        Ok(Self {
             id,
             genesis: Arc::new(genesis),
             accelerator,
@@ -122,7 +111,7 @@ impl Chain {
             trusted,
             terms,
             newest_version: crate::protocol::VERSION,
-        }
+        })
     }
 
     /// From now on, takes `accelerator`'s word that a signature is good. Only a test chain may: a
