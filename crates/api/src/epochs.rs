@@ -33,6 +33,7 @@ struct EpochsAnswer {
 /// Read the hand-overs
 ///
 /// Each begins an epoch, and proves itself to one who has the genesis and those before it.
+/// A binary answer ends once it has 1 MiB, so ask again after its last.
 #[utoipa::path(
     get,
     path = "/v1/epochs",
@@ -52,7 +53,8 @@ pub(super) async fn epochs(
     let chain = api.node.chain().latest();
     let epochs = Epochs { hand_overs: chain.hand_overs_after(after.unwrap_or(chain.id())) };
     if format == Format::Binary {
-        return format.respond(&api.quota, epochs).await;
+        let hand_overs = tidewater_types::api::first_page(epochs.hand_overs, Epochs::PAGE_BYTES);
+        return format.respond(&api.quota, Epochs { hand_overs }).await;
     }
     let (epoch, digest, protocol_version) =
         (chain.epoch(), chain.epoch_id(), chain.charter().version);

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 use serde::Serialize;
@@ -11,10 +12,14 @@ use tidewater_client::{Client, Error};
 use tidewater_settings::{KeyFile, load_epochs};
 use tidewater_types::api::Identity;
 use tidewater_types::state::Pending;
-use tidewater_types::{Chain, Digest, Epoch, HandOver, Header, Height, ProofError, ValidatorId};
+use tidewater_types::{
+    Chain, Digest, Epoch, HandOver, Header, Height, ProofError, ValidatorId, VenueId,
+};
 
 use crate::output::{Failure, Format};
-use crate::venue::{Caller, Genesis, block_on};
+use crate::venue::{Caller, Genesis, block_on, known_venue};
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 /// What is known of hand-overs before any validator is asked.
 #[derive(clap::Args)]
@@ -48,32 +53,72 @@ pub fn follow(chain: &Arc<Chain>, identity: Option<Identity>) -> Result<(), Fail
 
 /// Reads a venue's key or a read key. If `chain` does not have it, a later epoch may.
 pub fn load_identity(path: &Path, chain: &Chain) -> Result<Identity, Failure> {
-    follow_for_key(path, chain)?;
+    follow_for_key(path, chain, read_timeout())?;
     Ok(KeyFile::load_identity(path, chain)?)
 }
 
-/// Asks for hand-overs, unless the key in this file is known already.
-pub fn follow_for_key(path: &Path, chain: &Chain) -> Result<(), Failure> {
+/// Asks for hand-overs, unless the key in this file is known already. In an outage it goes on asking
+/// for `patience`.
+pub fn follow_for_key(path: &Path, chain: &Chain, patience: Duration) -> Result<(), Failure> {
     let file = KeyFile::load(path)?;
-    if !file.suits(chain) || file.clone().identity(chain).is_some() {
+    let identity = Identity::unplaced(file.key.clone(), file.delegation.clone());
+    let is_known = || !file.suits(chain) || file.clone().identity(chain).is_some();
+    follow_until(is_known, &path.display().to_string(), chain, Some(identity), patience)
+}
+
+/// The venue with this number. If `chain` does not have it, a later epoch may.
+pub fn find_venue(
+    chain: &Chain,
+    identity: Option<Identity>,
+    venue: u16,
+) -> Result<VenueId, Failure> {
+    let is_known = || known_venue(chain, venue).is_ok();
+    follow_until(is_known, &format!("venue {venue}"), chain, identity, read_timeout())?;
+    known_venue(chain, venue)
+}
+
+/// How long a command that has no `--timeout` waits for validators.
+pub fn read_timeout() -> Duration {
+    tidewater_client::Options::default().read_timeout
+}
+
+/// Asks for hand-overs until `what` is known, or a quorum has shown that none brings it in.
+fn follow_until(
+    is_known: impl Fn() -> bool + Sync,
+    what: &str,
+    chain: &Chain,
+    identity: Option<Identity>,
+    patience: Duration,
+) -> Result<(), Failure> {
+    if is_known() {
         return Ok(());
     }
-    let (latest, identity) = (chain.latest().into(), Identity::unplaced(file.key, file.delegation));
-    let ask = async { Ok(client_of(&latest, Some(identity))?.ask_for_hand_overs().await) };
-    // Some commands read their key inside a runtime, and one thread cannot run two.
-    let asked = thread::scope(|scope| scope.spawn(|| block_on(ask)).join());
-    match asked.expect("asking does not panic")? {
-        Err(why @ Error::Unanswered { .. }) => {
-            let message = format!(
-                "{} is not the key of a venue that the genesis names, and no validator could say \
-                 whether a hand-over has brought it in ({why}). Try again, or pass --epochs",
-                path.display()
-            );
-            Err(Failure::new("unknown_venue", message))
+    let (latest, started) = (chain.latest().into(), Instant::now());
+    let ask = async {
+        let client = client_of(&latest, identity)?;
+        loop {
+            let why = match client.ask_for_hand_overs().await {
+                _ if is_known() => return Ok(()),
+                Ok(count) if count < client.committee().quorum() => {
+                    format!("only {count} answered")
+                }
+                Err(why @ Error::Unanswered { .. }) => why.to_string(),
+                // The caller then finds it unknown, and says so.
+                Ok(_) | Err(Error::NotAdmitted(_)) => return Ok(()),
+                Err(error) => return Err(error.into()),
+            };
+            if started.elapsed() >= patience {
+                let message = format!(
+                    "{what} is not in the genesis, and the validators could not say whether a \
+                     hand-over has brought it in ({why}). Try again, or pass --epochs"
+                );
+                return Err(Failure::new("unanswered", message));
+            }
+            tokio::time::sleep(ASK_AGAIN_AFTER).await;
         }
-        // If nobody takes the key, the caller finds it unknown, and says so.
-        _ => Ok(()),
-    }
+    };
+    // Some commands read their key inside a runtime, and one thread cannot run two.
+    thread::scope(|scope| scope.spawn(|| block_on(ask)).join()).expect("asking does not panic")
 }
 
 /// Asks the validators whether a verified header is of the chain's history.

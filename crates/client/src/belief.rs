@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use tidewater_types::api::{Code, Confirmation, Epochs, MAX_ANCESTORS};
+use tidewater_types::api::{Code, Confirmation, Epochs, MAX_ANCESTORS, is_full_page};
 use tidewater_types::{
     CertifiedHeader, Chain, Digest, Epoch, HandOver, Header, Height, HistoryPage, Paging,
     ProofError, Receipt, SavedReceipt, ValidatorId, Wire,
@@ -24,6 +24,7 @@ impl Client {
         if self.unwalked(&certified.header)?.is_some() {
             return Err(ProofError::Irrelevant("is not shown to lead to its epoch's last header"));
         }
+        self.note_hand_overs();
         self.witnesses().note_verified(certified);
         self.note_height(&certified.header);
         Ok(())
@@ -112,9 +113,23 @@ impl Remote {
     /// Follows whatever hand-overs it has beyond those that the client knows.
     pub async fn follow_epochs(&self) -> Result<(), Fault> {
         let chain = self.client().chain();
-        let path = format!("{EPOCHS}?after={}", chain.latest().epoch_id());
-        let Epochs { hand_overs } = Wire::decode(&self.get(&path, MAX_LONG_BYTES).await?)?;
-        self.follow(&hand_overs)
+        // A chain follows nothing short of the hand-over that it trusts, so a copy checks each page.
+        let apart = chain.awaited().map(|_| chain.afresh());
+        loop {
+            let after = apart.as_ref().unwrap_or(chain).latest().epoch_id();
+            let page = self.get(&format!("{EPOCHS}?after={after}"), MAX_LONG_BYTES).await?;
+            let Epochs { hand_overs } = Wire::decode(&page)?;
+            if let Some(apart) = &apart {
+                apart.follow_all(&hand_overs)?;
+                self.follow(&apart.hand_overs())?;
+            } else {
+                self.follow(&hand_overs)?;
+            }
+            let has_moved = apart.as_ref().unwrap_or(chain).latest().epoch_id() != after;
+            if !(has_moved && is_full_page(&hand_overs, Epochs::PAGE_BYTES)) {
+                return Ok(());
+            }
+        }
     }
 
     /// The same, and succeeds only if it signs `challenge` in the epoch of `chain`, as `seat`.
@@ -134,6 +149,9 @@ impl Remote {
             answer => Confirmation::decode(&answer?)?,
         };
         self.follow(&answer.hand_overs)?;
+        if chain.awaited().is_some() && is_full_page(&answer.hand_overs, Confirmation::PAGE_BYTES) {
+            self.follow_epochs().await?;
+        }
         let confirms = answer.confirms(chain, seat, challenge);
         Ok(confirms
             .then_some(())
@@ -145,6 +163,7 @@ impl Remote {
         if let Err(ProofError::RivalHandOver(epoch)) = followed {
             self.client().following().rival.get_or_init(|| epoch);
         }
+        self.client().note_hand_overs();
         Ok(followed?)
     }
 

@@ -163,7 +163,10 @@ impl Client {
     /// verified. One whose disk was rolled back then signs nothing that contradicts it, and one that
     /// already has halts. A [`Venue`](crate::Venue) does this with its journal's highest.
     pub fn keep_witness(&self, certified: &Arc<CertifiedHeader>) -> Result<(), ProofError> {
-        certified.verify_unanchored(self.chain())?;
+        // One that refutes a hand-over is outside the chain's history, and matters most of all.
+        if certified.refuse_fork(self.chain()).is_ok() {
+            certified.verify_unanchored(self.chain())?;
+        }
         self.witnesses().keep(certified);
         Ok(())
     }
@@ -306,7 +309,7 @@ impl Client {
                     if let Some(client) = canvass.take_if(|_| denials.are_behind(self.committee())) {
                         tokio::spawn(async move { client.ask_for_hand_overs().await });
                     }
-                    match denials.check(self.committee()) {
+                    match denials.check(self) {
                         Err(Error::NotHeld) if asked >= order.len() => {
                             deadline = deadline.min(Instant::now() + WAIT_FOR_THE_REST);
                             is_pruned = true;

@@ -11,12 +11,12 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use tidewater_types::api::{Answer, ApiError, Awaited, Code, Progress, Reply};
+use tidewater_types::api::{Answer, ApiError, Awaited, Code, Progress, Reply, Signer};
 use tidewater_types::{Batch, DropReason, ValidatorId, ValidatorSet, VenueId};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
-use crate::denials::WAIT_FOR_THE_REST;
+use crate::denials::{Denials, WAIT_FOR_THE_REST};
 use crate::routing::{Escape, Part, Recipient, Recipients, Setback};
 use crate::window::{Mark, Pass, SPAN};
 use crate::{Client, Error, Fault, Observation, Replies, Settled};
@@ -70,6 +70,8 @@ struct Delivery<'a> {
     settled: Vec<Option<Settled>>,
     /// Who has said `not_held` of each batch that has no answer.
     lacking: Vec<ValidatorSet>,
+    /// Who has said that this client may not hand the batches in.
+    forbidding: Denials,
     unanswered: usize,
     uploading: FuturesUnordered<BoxFuture<'static, Taken>>,
     listening: FuturesUnordered<BoxFuture<'static, (Attempt, Heard)>>,
@@ -114,6 +116,7 @@ pub(crate) async fn deliver(
         ),
         settled: vec![None; batches.len()],
         lacking: vec![ValidatorSet::default(); batches.len()],
+        forbidding: Denials::default(),
         unanswered: batches.len(),
         batches,
         uploading: FuturesUnordered::new(),
@@ -151,6 +154,8 @@ impl Delivery<'_> {
         let mut give_up_at = None;
         while self.unanswered > 0 {
             self.client.check_unrivalled()?;
+            self.forbidding.check(&self.client)?;
+            self.check_key()?;
             let (now, left) = (Instant::now(), self.may_yet_hold());
             give_up_at = left.map(|_| give_up_at.unwrap_or(now + WAIT_FOR_THE_REST));
             if left == Some(0) || give_up_at.is_some_and(|at| at <= now) {
@@ -241,6 +246,12 @@ impl Delivery<'_> {
                 let validator = attempt.validator;
                 self.client.observe(Observation::Failed { validator, fault: &fault });
                 self.client.ranking().failed(validator, &fault, Instant::now());
+                match fault.code() {
+                    Some(Code::NotHeld) => {}
+                    // Only a hand-over proves that the key has been replaced.
+                    Some(Code::BadSignature | Code::UnknownVenue) => self.follow(validator),
+                    _ => self.forbidding.note(validator, &fault),
+                }
                 if matches!(fault, Fault::TimedOut) || fault.code() == Some(Code::RetryLater) {
                     self.turned_away(&mut attempt);
                 } else {
@@ -248,6 +259,31 @@ impl Delivery<'_> {
                 }
             }
         }
+    }
+
+    fn follow(&mut self, validator: ValidatorId) {
+        let remote = self.client.validator(validator);
+        let follow = async move { remote.follow_epochs().await.ok().map(|()| validator) };
+        self.following.push(follow.boxed());
+    }
+
+    /// Fails if a hand-over has taken away the key with which this client signed the batches.
+    fn check_key(&self) -> Result<(), Error> {
+        let Some((identity, venue)) = self.client.identity().zip(self.client.venue()) else {
+            return Ok(());
+        };
+        let chain = self.client.chain().latest();
+        if !matches!(identity.signer(), Signer::Venue(_))
+            || chain.venue_key(venue) == Some(&identity.key().public())
+            || Batch::verify_all(&self.batches[..1], &chain).is_ok()
+        {
+            return Ok(());
+        }
+        let why = format!(
+            "this key is no longer venue {venue}'s. What it signed may have committed before, so \
+             repeat the id with the new key"
+        );
+        Err(Error::NotAdmitted(ApiError::new(Code::BadCredential, why)))
     }
 
     /// Once every validator has been asked, and `n - f` have said `not_held` of one batch that still
@@ -314,10 +350,7 @@ impl Delivery<'_> {
             Progress::Pending => {
                 // A change of epoch drops every piece, and ends every wait like this.
                 if attempt.holds_all && self.client.0.uploader.get().is_some() {
-                    let remote = self.client.validator(validator);
-                    let follow =
-                        async move { remote.follow_epochs().await.ok().map(|()| validator) };
-                    self.following.push(follow.boxed());
+                    self.follow(validator);
                 }
                 self.set_back(attempt, Setback::LetGo)
             }

@@ -1,11 +1,11 @@
-//! Refusals of a read that asking again will not change.
+//! Refusals that asking again will not change.
 
 use std::time::Duration;
 
 use tidewater_types::api::{ApiError, Code};
 use tidewater_types::{Committee, ValidatorId, ValidatorSet};
 
-use crate::{Error, Fault};
+use crate::{Client, Error, Fault};
 
 /// Once `n - f` have said that they lack a height, the rest have this long. One may be an archive.
 pub(crate) const WAIT_FOR_THE_REST: Duration = Duration::from_secs(5);
@@ -44,11 +44,20 @@ impl Denials {
     }
 
     /// The error to give up with, for one who has asked every validator.
-    pub fn check(&self, committee: Committee) -> Result<(), Error> {
+    pub fn check(&self, client: &Client) -> Result<(), Error> {
+        let committee = client.committee();
         match &self.reason {
             _ if committee.is_quorum(self.lacking) => Err(Error::NotHeld),
             Some(reason) if committee.is_quorum(self.forbidding) => {
-                Err(Error::NotAdmitted(reason.clone()))
+                // A validator of protocol 9 looks for the key elsewhere than in the handshake.
+                let is_unmigrated = reason.code == Code::CredentialRequired
+                    && client.identity().is_some()
+                    && client.chain().latest().is_protocol_9();
+                Err(if is_unmigrated {
+                    Error::Unmigrated
+                } else {
+                    Error::NotAdmitted(reason.clone())
+                })
             }
             _ => Ok(()),
         }

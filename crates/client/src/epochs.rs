@@ -17,12 +17,14 @@ use std::time::{Duration, SystemTime};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tidewater_types::api::CONFIRMED_FOR;
+use tidewater_types::api::{CONFIRMED_FOR, Confirmation, is_full_page};
 use tidewater_types::{Chain, Digest, Epoch, VenueId};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::client::Shared;
 use crate::denials::Denials;
+use crate::undoing::Undone;
 use crate::{Client, Error};
 
 /// While every dial is refused at once, the background canvass begins no more often than this.
@@ -36,6 +38,8 @@ pub(crate) struct Following {
     canvassing: tokio::sync::Mutex<()>,
     /// The epoch that two truly signed hand-overs both begin. That is final.
     pub rival: OnceLock<Epoch>,
+    /// It changes when calls that are under way must begin again.
+    pub undone: watch::Sender<Undone>,
 }
 
 #[derive(Default)]
@@ -184,8 +188,14 @@ impl Client {
                 }
             }
         }
+        // One validator gives the rest of a long list, and not all of them at once.
+        if let Some(Error::Unanswered { validator, .. }) = failure
+            && is_full_page(&chain.hand_overs_after(chain.epoch_id()), Confirmation::PAGE_BYTES)
+        {
+            _ = self.validator(validator).follow_epochs().await;
+        }
         self.check_unrivalled()?;
-        if let Err(refused @ Error::NotAdmitted(_)) = denials.check(committee) {
+        if let Err(refused @ Error::NotAdmitted(_)) = denials.check(self) {
             return Err(refused);
         }
         failure.filter(|_| signers == 0).map_or(Ok(signers), Err)

@@ -65,6 +65,7 @@ mod survey;
 mod thin;
 mod throttle;
 pub mod tls;
+mod undoing;
 mod uploader;
 mod venue;
 mod window;

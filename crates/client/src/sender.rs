@@ -160,7 +160,10 @@ impl Sender {
     }
 
     /// The deadline of a batch that is signed now, if the venue has asked for one.
-    async fn deadline(&self, not_after: Option<Timestamp>) -> Result<Option<Time>, Error> {
+    pub(crate) async fn deadline(
+        &self,
+        not_after: Option<Timestamp>,
+    ) -> Result<Option<Time>, Error> {
         if !self.wants_deadline(not_after) {
             return Ok(None);
         }

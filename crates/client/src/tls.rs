@@ -6,13 +6,15 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rcgen::{
     Certificate, CertificateParams, DistinguishedName, DnType, KeyPair, PKCS_ED25519, SanType,
 };
 use rustls::AlertDescription::{NoApplicationProtocol, ProtocolVersion};
-use rustls::pki_types::TrustAnchor;
+use rustls::pki_types::{TrustAnchor, UnixTime};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, SignatureScheme};
 use tidewater_types::api::{GENESIS_TLS_NAME, Identity, Signer, issuer_name};
 use tidewater_types::{Chain, SecretKey, ValidatorId};
@@ -64,7 +66,7 @@ fn config(chain: &Chain, id: ValidatorId, identity: Option<&Identity>) -> io::Re
         name_constraints: None,
     };
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let builder = ClientConfig::builder_with_provider(provider)
+    let builder = ClientConfig::builder_with_details(provider, Arc::new(AnyTime))
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider has TLS 1.3")
         .with_root_certificates(RootCertStore { roots: vec![anchor] });
@@ -78,6 +80,17 @@ fn config(chain: &Chain, id: ValidatorId, identity: Option<&Identity>) -> io::Re
     };
     config.alpn_protocols = vec![b"h2".into()];
     Ok(config)
+}
+
+/// Only a certificate's key matters, so this machine's clock, which may be unset, is not asked.
+#[derive(Debug)]
+struct AnyTime;
+
+impl TimeProvider for AnyTime {
+    /// A day in 2027. Every validator's certificate is valid from 1975 to 4096.
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(Duration::from_secs(1_800_000_000)))
+    }
 }
 
 /// A self-signed certificate. A validator reads only its key, and a read key's delegation.

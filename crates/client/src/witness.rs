@@ -45,6 +45,11 @@ impl Witnesses {
         raise(&mut self.0.lock().expect("no panic under the lock").verified, certified);
     }
 
+    /// The highest of those.
+    pub fn verified(&self) -> Option<Arc<CertifiedHeader>> {
+        self.0.lock().expect("no panic under the lock").verified.clone()
+    }
+
     /// Has `post` show a connection whatever is due. It fails only if the validator has forked.
     /// What it could not take for now is shown again with the next request.
     pub async fn show<F>(&self, shown: &Shown, post: impl Fn(Bytes) -> F) -> Result<(), Fault>

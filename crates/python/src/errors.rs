@@ -54,15 +54,16 @@ fn of_library(error: &Error) -> PyErr {
         Error::Failed(..) => "FailedError",
         Error::Superseded(_) => "NonceTakenError",
         Error::Journal { .. } | Error::UnknownId(_) => "JournalError",
+        Error::Expired(_) => "ExpiredError",
         Error::IdReused(_) => "IdReusedError",
         Error::IdInUse(_) => "IdInUseError",
         Error::UsedBefore(_) => "UsedBeforeError",
         Error::TooManyRuns(_) => "TooManyRunsError",
-        Error::Forked(_) | Error::RivalHandOvers(_) => "ForkedError",
+        Error::Forked(_) | Error::Refuted(_) | Error::RivalHandOvers(_) => "ForkedError",
         Error::TooLate { .. } => "TooLateError",
         Error::NotHeld | Error::PartlyPruned(_) | Error::FreedUnchecked(_) => "NotHeldError",
         Error::NotCurrent { .. } => "NotCurrentError",
-        Error::NotAdmitted(_) => "NotAdmittedError",
+        Error::NotAdmitted(_) | Error::Unmigrated => "NotAdmittedError",
         Error::Unanswered { .. } => "UnansweredError",
         Error::BadUrl(..)
         | Error::WrongKey(_)

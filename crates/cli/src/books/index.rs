@@ -21,7 +21,7 @@ use crate::feed::{Feed, Sink, across_hand_overs};
 use crate::operator::history::follow_epochs;
 use crate::output::{Failure, Format};
 use crate::progress::{self, start_logging};
-use crate::venue::{Caller, Genesis, known_venue};
+use crate::venue::{Caller, Genesis};
 use crate::when::When;
 
 /// Each commit rewrites most pages of the open period's entries, so they should not be many.
@@ -98,7 +98,10 @@ fn index_known_epochs(
     chain: Arc<Chain>,
     identity: Option<Identity>,
 ) -> Result<Ending, Failure> {
-    let venue = options.venue.map(|venue| known_venue(&chain, venue)).transpose()?;
+    let venue = options
+        .venue
+        .map(|venue| crate::epochs::find_venue(&chain, identity.clone(), venue))
+        .transpose()?;
     let reader = identity.as_ref().and_then(|identity| identity.signer().venue());
     let venue = venue.or(reader.filter(|_| chain.is_private()));
     let settings = Settings { venue, period_rows: options.period_rows };

@@ -111,7 +111,8 @@ pub fn run(options: &Options) -> ExitCode {
 
 async fn serve(options: &Options) -> Result<(), Failure> {
     let chain = options.genesis.load()?;
-    let (id, key) = load_venue_key(&options.key, &chain)?;
+    let (id, key) =
+        load_venue_key(&options.key, &chain, Duration::from_secs(options.timeout.into()))?;
     let directory = options.directory.as_deref().map(KeptDirectory::open).transpose()?;
     let (listener, address) = listen(&options.listen).await?;
     let identity = Identity::venue(&chain, key.clone());

@@ -107,7 +107,7 @@ fn write_client_certificate(options: &ClientCertificateOptions) -> Result<Certif
 fn make_read_key(options: &DelegateOptions) -> Result<Delegated, Failure> {
     let chain = options.genesis.load()?;
     let key = KeyFile::load_for(&options.key, &chain)?;
-    crate::epochs::follow_for_key(&options.key, &chain)?;
+    crate::epochs::follow_for_key(&options.key, &chain, crate::epochs::read_timeout())?;
     let identity = Identity::venue(&chain, key.clone());
     let Some(&Signer::Venue(venue)) = identity.as_ref().map(Identity::signer) else {
         let message = format!("{} is not the key of a venue in the genesis", options.key.display());

@@ -69,15 +69,19 @@ impl Desk {
     pub fn load(&self) -> Result<Signer<'_>, Failure> {
         let id = parse_id(&self.id)?;
         let chain = self.genesis.load()?;
-        let (venue, key) = load_venue_key(&self.key, &chain)?;
+        let (venue, key) = load_venue_key(&self.key, &chain, Duration::from_secs(self.timeout))?;
         Ok(Signer { desk: self, chain, venue, key, id, valid_for: None, trusts_chain_time: false })
     }
 }
 
 /// Reads a key, and finds the venue whose key it is.
-pub fn load_venue_key(path: &Path, chain: &Chain) -> Result<(VenueId, SecretKey), Failure> {
+pub fn load_venue_key(
+    path: &Path,
+    chain: &Chain,
+    patience: Duration,
+) -> Result<(VenueId, SecretKey), Failure> {
     let key = KeyFile::load_for(path, chain)?;
-    crate::epochs::follow_for_key(path, chain)?;
+    crate::epochs::follow_for_key(path, chain, patience)?;
     let Some(venue) = chain.latest().charter().venue_of(&key.public()) else {
         let message = format!(
             "{} is not the key of a venue of this chain; a read key cannot sign",

@@ -51,6 +51,7 @@ fn grant(options: &Options) -> Result<Report, Failure> {
     let (desk, account, room) = (&options.desk, AccountId(options.account), options.room);
     let second_id = parse_id(&options.second_id)?;
     desk.load()?.online(async |open| {
+        open.venue.client().learn_of(VenueId(options.venue)).await?;
         let venue = known_venue(open.venue.client().chain(), options.venue)?;
         let granted = open.venue.grant_capped([open.id, second_id], account, venue, room);
         let meter = open.before_deadline(granted).await?;

@@ -15,7 +15,7 @@ use tidewater_client::{Client, Cursor, Error, Movement, Page};
 use tidewater_settings::publish;
 use tidewater_types::{Asset, Epoch, Height, Timestamp, VenueId};
 
-use super::{Caller, Genesis, known_venue, present, unreadable, unwritable, with_client, words};
+use super::{Caller, Genesis, present, unreadable, unwritable, with_client, words};
 use crate::anchored::Anchored;
 use crate::output::{Failure, Format};
 
@@ -89,7 +89,7 @@ pub fn run(options: &Options) -> ExitCode {
     let ending = options.genesis.load().and_then(|chain| {
         // A later venue's key brings the hand-over that admitted it.
         let identity = options.caller.identity(&chain)?;
-        let venue = known_venue(&chain, options.venue)?;
+        let venue = crate::epochs::find_venue(&chain, identity.clone(), options.venue)?;
         with_client(chain, identity, async |client| print_all(options, client, venue).await)
     });
     options.format.finish(ending)

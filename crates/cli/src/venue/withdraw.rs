@@ -10,6 +10,7 @@ use tidewater_types::VenueId;
 
 use super::desk::Desk;
 use super::submit::Fate;
+use crate::anchored::Anchored;
 use crate::output::{Failure, Format};
 
 #[derive(clap::Args)]
@@ -34,6 +35,8 @@ struct Report {
     through: Option<String>,
     /// Unknown for a range.
     paid: Option<Vec<Fate>>,
+    #[serde(skip_serializing_if = "Anchored::holds")]
+    anchored: Anchored,
 }
 
 /// Fails if something had been paid under the id.
@@ -57,21 +60,25 @@ fn withdraw(options: &Options) -> Result<Report, Failure> {
             Some(paid.iter().map(keep).collect::<Result<_, _>>()?)
         };
         let through = through.map(|last| last.to_string());
-        Ok(Report { venue: venue.id(), id: id.to_string(), through, paid })
+        let anchored = Anchored(venue.client().knows_newest_epoch());
+        Ok(Report { venue: venue.id(), id: id.to_string(), through, paid, anchored })
     })
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let id = &self.id;
+        let Self { id, anchored, .. } = self;
         if let Some(last) = &self.through {
-            return write!(f, "nothing more can be paid under the ids {id} to {last} (verified)");
+            return write!(
+                f,
+                "nothing more can be paid under the ids {id} to {last} (verified){anchored}"
+            );
         }
         let paid = self.paid.as_deref().unwrap_or_default();
         if paid.is_empty() {
             return write!(
                 f,
-                "nothing was paid under the id {id}, and nothing ever will be (verified)"
+                "nothing was paid under the id {id}, and nothing ever will be (verified){anchored}"
             );
         }
         paid.iter().try_for_each(|fate| writeln!(f, "{fate}"))?;

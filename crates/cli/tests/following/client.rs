@@ -83,7 +83,7 @@ async fn a_running_venue_stops_giving_a_receipt_once_it_is_given_up() {
     let venue = stage.venue().await;
     old.idle(50);
     settle(&venue, 1).await.unwrap();
-    stage.serve(&old.hand_over_at(2, false));
+    stage.serve(&old.hand_over_at(2, true));
     venue.client().ask_for_hand_overs().await.unwrap();
     assert_eq!(venue.client().verified_height(), Height(2));
     stage.cast(0, Role::Serves(old));

@@ -269,7 +269,11 @@ impl Heights {
             ["status"] => format!(r#"{{"chain": "{}"}}"#, self.chain.id()).into(),
             ["epochs"] => {
                 let after = serde_json::from_value(query["after"].as_str().into()).unwrap();
-                Epochs { hand_overs: self.chain.hand_overs_after(after) }.encode().into()
+                Epochs {
+                    hand_overs: first_page(self.chain.hand_overs_after(after), Epochs::PAGE_BYTES),
+                }
+                .encode()
+                .into()
             }
             ["epochs", "confirmation"] => {
                 let [after, challenge] = ["after", "challenge"]

@@ -342,13 +342,32 @@ async fn a_client_with_only_the_genesis_reads_once_most_of_its_validators_have_b
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue a-replaced-key-waits")]
 async fn a_venue_whose_key_has_been_replaced_is_told_so() {
     let desk = Desk::with_council_previewing(Preview::CORE).await;
     desk.says("keygen venue new --test", "");
     desk.pass(r#"{"rekey": 1, "files": ["new/venue.toml"]}"#, 1);
     desk.until_epoch(1);
     desk.write("one.jsonl", r#"{"noop": {}}"#);
-    let submit = format!("submit one.jsonl {} --timeout 1", signer(1, 1));
-    assert_ne!(desk.code(&submit), "unanswered", "known issue a-replaced-key-waits");
+    let submit = format!("submit one.jsonl {} --timeout 30", signer(1, 1));
+    assert_eq!(desk.code(&submit), "bad_credential");
+}
+
+#[tokio::test]
+async fn older_venues_can_name_one_that_was_admitted_since() {
+    let desk = Desk::with_council_previewing(Preview::CORE).await;
+    desk.says("keygen venue east --test", "");
+    desk.pass(r#"{"admit": 2, "files": ["east/venue.toml"]}"#, 1);
+    desk.until_epoch(1);
+    desk.write("one.jsonl", r#"{"noop": {}}"#);
+    let key = "--key venues/venue-0.key";
+    for line in [
+        format!("cosign draft one.jsonl --cosigner 2:10 --out draft {key} --journal a --id 2"),
+        format!("mandate 0 --venue 2 --room 5 {key} --journal b --id 3 --second-id 4"),
+        format!("nonce 2 0 {key}"),
+        format!("statement 2 {key}"),
+        format!("index --venue 2 --until now {key}"),
+    ] {
+        assert!(desk.run(&line).0, "{line}");
+    }
+    assert_eq!(desk.code("nonce 3 0"), "unknown_venue");
 }

@@ -43,7 +43,7 @@ impl Client {
     ) -> Result<Vec<Settled>, Error> {
         let any_lasts = batches.iter().any(lasts);
         tokio::select! {
-            settled = self.deliver_all(batches, course) => settled,
+            settled = self.in_one_history(|| self.deliver_all(batches, course)) => settled,
             obstacle = self.obstacle(batches, &course.news.dropped), if any_lasts => Err(obstacle),
         }
     }

@@ -180,7 +180,7 @@ impl Venue {
     ///
     /// A drafter may get `Expired`, **which is not final**: draft it again, or withdraw.
     pub async fn conclude(&self, id: u64, drafts: &[Draft]) -> Result<Settled, Error> {
-        self.conclude_as(id, drafts, false).await
+        self.client().in_one_history(|| self.conclude_as(id, drafts, false)).await
     }
 
     /// The same for a cosigner that would sign a renewal. It gets `Expired` as a drafter does, and
@@ -190,7 +190,7 @@ impl Venue {
         id: u64,
         drafts: &[Draft],
     ) -> Result<Settled, Error> {
-        self.conclude_as(id, drafts, true).await
+        self.client().in_one_history(|| self.conclude_as(id, drafts, true)).await
     }
 
     async fn conclude_as(

@@ -80,9 +80,12 @@ impl Venue {
     ///
     /// If a new key has freed the id, and nothing has been paid since, it gives what was paid before.
     pub async fn paid(&self, id: u64) -> Result<Paid, Error> {
-        let mut recorded = self.recall(id).await?;
-        self.learn_takers(id, &mut recorded).await?;
-        self.sum_up(id, &recorded).await
+        let look_up = || async {
+            let mut recorded = self.recall(id).await?;
+            self.learn_takers(id, &mut recorded).await?;
+            self.sum_up(id, &recorded).await
+        };
+        self.client().in_one_history(look_up).await
     }
 
     /// Adds the takers that `id` has by now.

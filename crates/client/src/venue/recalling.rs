@@ -3,12 +3,14 @@
 //! Invariant: a receipt in the journal counts until there is proof that it was given up.
 
 use tidewater_types::api::Lookup;
-use tidewater_types::{Header, Nonce, ProofError, UsedNonces};
+use tidewater_types::{Fate, Header, Nonce, ProofError, UsedNonces};
+use tokio::time::timeout;
 
 use super::Venue;
 use crate::Error;
 use crate::id::check_id;
 use crate::journal::{Recorded, Taker};
+use crate::remote::GRACE;
 use crate::witness::place;
 
 /// What is known of an epoch whose history is gone.
@@ -33,11 +35,13 @@ impl Venue {
         unjudged.sort_by_cached_key(|it| (place(&it.receipt.certified), name(it)));
         unjudged.dedup_by_key(|it| name(it));
 
-        let (mut standing, mut pruned) = (Vec::new(), None);
+        let (mut standing, mut lost, mut pruned) = (Vec::new(), Vec::new(), None);
         // From the highest down, since whatever lies below a pruned height is pruned too.
         while let Some(mut taker) = unjudged.pop() {
             if Box::pin(self.stands(id, &mut taker, &mut pruned)).await? {
                 standing.push(taker);
+            } else {
+                lost.push(taker);
             }
         }
         let (chain, venue) = (self.client().chain().latest(), self.id());
@@ -46,7 +50,22 @@ impl Venue {
         });
         recorded.takers = self.in_order(recorded.takers);
         self.record_hand_overs().await?;
+        if !self.have_all_of(id, &recorded.takers) {
+            Box::pin(self.refuse_fork(&lost)).await?;
+        }
         Ok(recorded)
+    }
+
+    /// Fails if no hand-over admits to having given up one of these receipts.
+    async fn refuse_fork(&self, lost: &[Taker]) -> Result<(), Error> {
+        let (client, mut headers) = (self.client(), lost.iter().map(|it| &it.receipt.certified));
+        let Some(refuting) = headers.find(|it| it.refuse_fork(client.chain()).is_err()) else {
+            return Ok(());
+        };
+        // Any read shows it to the validators that are asked, so that they halt.
+        client.witnesses().keep(refuting);
+        _ = timeout(GRACE, client.header_of_an_honest_validator()).await;
+        Err(Error::Refuted(refuting.header.height))
     }
 
     async fn stands(
@@ -69,6 +88,9 @@ impl Venue {
             }
         }
         let header = receipt.certified.header;
+        if matches!(client.chain().fate((&header).into()), Fate::GivenUp | Fate::Forked) {
+            return Ok(false);
+        }
         if let Some(pruned) = pruned.as_ref().filter(|it| it.from.epoch() == header.epoch()) {
             return Ok(self.agrees_with(pruned, id, taker));
         }

@@ -34,13 +34,21 @@ impl Venue {
     /// trade can do this, and gets the trade if that came first. Of a cycle that is partly paid, it
     /// cancels the rest.
     pub async fn withdraw(&self, id: u64) -> Result<Vec<Settled>, Error> {
+        self.client().in_one_history(|| self.withdraw_once(id)).await
+    }
+
+    async fn withdraw_once(&self, id: u64) -> Result<Vec<Settled>, Error> {
         let mut recorded = self.recall(id).await?;
         self.end_id(id, &mut recorded).await?;
         let paid = self.sum_up(id, &recorded).await?;
-        // An empty list has no receipt to carry the mark of a withdrawal that may be a fork's.
-        let is_in_doubt = !paid.is_anchored && self.client().knows_newest_epoch();
-        if paid.batches.is_empty() && is_in_doubt {
-            return Err(Error::UsedBefore(id));
+        // An empty list has no receipt to carry the mark of a withdrawal that may be given up.
+        if paid.batches.is_empty() && !paid.is_anchored {
+            let client = self.client();
+            client.ask_for_hand_overs().await?;
+            let is_anchored = |it: &Taker| client.is_anchored(&it.receipt.certified.header);
+            if client.knows_newest_epoch() && !recorded.takers.iter().all(is_anchored) {
+                return Err(Error::UsedBefore(id));
+            }
         }
         Ok(paid.batches)
     }
@@ -66,7 +74,7 @@ impl Venue {
         if ids.is_empty() || ids.end() - ids.start() >= MAX_CLOSED {
             return Err(Error::BadIds("a range goes upwards, and has at most 4,294,967,296 ids"));
         }
-        self.use_up(ids.clone()).await?;
+        self.client().in_one_history(|| self.use_up(ids.clone())).await?;
         // The journal stops listing them, and remembers the withdrawal if they are ever freed.
         for id in self.unfinished().await.into_iter().filter(|id| ids.contains(id)) {
             match self.end_id(id, &mut self.recall(id).await?).await {

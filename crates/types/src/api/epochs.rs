@@ -29,18 +29,45 @@ pub const CONFIRMED_FOR: Duration = Duration::from_secs(10);
 /// One validator's answer to a challenge: its newest epoch, signed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Confirmation {
-    /// The hand-overs that the caller lacks, oldest first.
+    /// One page of the hand-overs that the caller lacks, oldest first.
     pub hand_overs: Vec<Arc<HandOver>>,
     /// Its signature on the challenge, made in its newest epoch.
     pub signature: Signature,
 }
 wire_struct!(Confirmation { hand_overs[MAX_HAND_OVERS], signature });
 
+impl Epochs {
+    /// A binary answer ends with the hand-over that takes it to this size.
+    pub const PAGE_BYTES: usize = 1 << 20;
+}
+
+/// The first of `hand_overs`, up to the one that takes them to `page_bytes`.
+pub fn first_page(mut hand_overs: Vec<Arc<HandOver>>, page_bytes: usize) -> Vec<Arc<HandOver>> {
+    hand_overs.truncate(end_of_page(&hand_overs, page_bytes).map_or(usize::MAX, |last| last + 1));
+    hand_overs
+}
+
+/// Whether more may follow a page that has these.
+pub fn is_full_page(hand_overs: &[Arc<HandOver>], page_bytes: usize) -> bool {
+    end_of_page(hand_overs, page_bytes).is_some()
+}
+
+fn end_of_page(hand_overs: &[Arc<HandOver>], page_bytes: usize) -> Option<usize> {
+    let mut bytes = 0;
+    hand_overs.iter().position(|one| {
+        bytes += crate::Wire::encode(one).len();
+        bytes >= page_bytes
+    })
+}
+
 impl Confirmation {
+    /// Like [`Epochs::PAGE_BYTES`], but small, since every validator is asked at once.
+    pub const PAGE_BYTES: usize = 64 << 10;
+
     /// The answer for a caller whose newest epoch has the id `after`.
     pub fn sign(chain: &Chain, key: &SecretKey, after: Digest, challenge: Digest) -> Self {
         let signature = key.sign(Kind::Confirmation, &chain.latest(), challenge);
-        Self { hand_overs: chain.hand_overs_after(after), signature }
+        Self { hand_overs: first_page(chain.hand_overs_after(after), Self::PAGE_BYTES), signature }
     }
 
     /// Whether the validator in `seat` signed `challenge` in the epoch of `chain`.
