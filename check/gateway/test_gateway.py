@@ -205,6 +205,14 @@ def test_a_cycle_is_finished_though_its_caller_hangs_up(chain: Chain, north: Gat
     assert north.balance(13) == OPENING + 5000
 
 
+def test_a_whole_request_is_carried_out_though_its_caller_hangs_up_at_once(north: Gateway) -> None:
+    for number in range(700, 730):
+        north.send("PUT", f"/cycles/{number}", pay(70, 71, 1)).close()
+    deadline = time.monotonic() + 120
+    while north.balance(71) < OPENING + 30:
+        assert time.monotonic() < deadline
+
+
 def test_a_stall_and_a_kill_cost_only_a_repeat(chain: Chain) -> None:
     gateway, cycle = Gateway(chain, 0, "killed", "--timeout 1"), pay(14, 15, 1) * 3000
     with stalled(chain):

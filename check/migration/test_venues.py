@@ -146,3 +146,11 @@ def test_a_gateway_refuses_an_ambiguous_height_and_marks_reads_without_a_quorum(
     chain.kill([2, 3])
     until("its lease ends", lambda: get(reads[0]).get("anchored") is False)
     assert all(get(path)["anchored"] is False for path in reads)
+
+
+def test_todays_commands_say_that_a_chain_is_not_migrated_yet(chain: Consortium) -> None:
+    chain.program = chain.today
+    assert chain.refusal("account", 0, "--key", "w0/venue.key") == "migration_needed"
+    assert (
+        chain.refusal("withdraw", "--key", "w0/venue.key", "--journal", "j", "--id", 1) == "migration_needed"
+    )

@@ -222,3 +222,18 @@ async fn no_proof_from_the_lost_side_of_a_fork_verifies_offline() {
     client.ask_for_hand_overs().await.unwrap();
     assert_eq!(verdicts(client.chain()), [Err(ProofError::Unanchored(Epoch(0))); 5]);
 }
+
+#[tokio::test]
+async fn a_new_client_follows_more_hand_overs_than_one_answer_holds() {
+    let (stage, branch) = Stage::start().await;
+    (0..=tidewater_types::api::MAX_HAND_OVERS).for_each(|_| branch.idle(1).hand_over(false));
+    for is_trusted in [false, true] {
+        let chain = stage.chain();
+        if is_trusted {
+            chain.trust(branch.digest());
+        }
+        let client = Client::unsurveyed(chain, Options::default()).unwrap();
+        in_time(client.follow_epochs()).await.unwrap();
+        assert_eq!(client.chain().latest().epoch_id(), branch.digest());
+    }
+}

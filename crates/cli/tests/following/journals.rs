@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_client::{Cycle, Error, Options, Settled, Venue};
 use tidewater_node::wall_clock;
-use tidewater_types::{Epoch, Header, Height, VenueId};
+use tidewater_types::{AccountId, Epoch, Header, Height, Transaction, VenueId};
 
 use crate::in_time;
 use crate::stage::{Role, Stage, payment, venue_key};
@@ -125,4 +125,70 @@ async fn validators_that_have_yet_to_remake_a_height_are_not_taken_to_have_prune
     client.raise_verified_height(Height(branch.height() + 1));
     let venue = Venue::open(client, VenueId(0), venue_key(), &stage.path("journal")).unwrap();
     assert_eq!(in_time(venue.withdraw(1)).await.unwrap_err().code(), "unanswered");
+}
+
+#[tokio::test]
+async fn a_cycle_that_waits_through_a_hand_over_returns_no_receipt_that_was_undone() {
+    for gives_up in [true, false] {
+        let (stage, old) = Stage::start().await;
+        old.stall_at(3);
+        let venue = stage.venue().await;
+        let hand_over = async {
+            crate::commands::until(|| venue.client().verified_height() == Height(3)).await;
+            stage.serve(&old.hand_over_at(2, gives_up));
+        };
+        let cycle = Cycle { ordered: false, ..payments(1025) };
+        let (settled, ()) = tokio::join!(in_time(venue.settle(1, cycle)), hand_over);
+        if gives_up {
+            assert!(headers(settled).iter().all(|header| header.epoch() == Epoch(1)));
+        } else {
+            assert_eq!(settled.unwrap_err().code(), "forked");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_receipt_that_refutes_a_plain_hand_over_is_a_fork_until_a_later_one_gives_it_up() {
+    let (stage, old) = Stage::start().await;
+    headers(in_time(stage.venue().await.settle(1, payments(1))).await);
+    let new = old.hand_over_at(2, false).idle(1);
+    stage.serve(&new);
+    for _ in 0..2 {
+        let venue = stage.venue().await;
+        assert_eq!(in_time(venue.settle(1, payments(1))).await.unwrap_err().code(), "forked");
+        assert_eq!(in_time(venue.resume(1)).await.unwrap_err().code(), "forked");
+        assert_eq!(in_time(venue.withdraw(1)).await.unwrap_err().code(), "forked");
+        assert_eq!(in_time(venue.paid(1)).await.unwrap_err().code(), "forked");
+    }
+    assert_eq!(new.height(), 3);
+    new.hand_over(true);
+    let paid = headers(in_time(stage.venue().await.resume(1)).await);
+    assert_eq!(paid[0].epoch(), Epoch(2));
+}
+
+#[tokio::test]
+async fn a_mandate_whose_cap_was_given_up_commits_only_behind_a_new_cap() {
+    let (stage, old) = Stage::start().await;
+    let venue = stage.venue().await;
+    let grant = || in_time(venue.grant_capped([1, 2], AccountId(0), VenueId(1), 500));
+    assert_eq!(grant().await.unwrap(), AccountId(3));
+    // A validator has kept the mandate's batch, and the cap's id goes to something else.
+    assert!(!old.hand_over_at(2, true).pay(1).tries(old.batch()));
+
+    // Another account takes the meter's number, and only the mandate's id is resumed.
+    let open = Transaction::Open { asset: tidewater_types::AssetId(0) };
+    stage.serve(&old.hand_over_at(2, true).commit(9, &[open]));
+    venue.client().ask_for_hand_overs().await.unwrap();
+    headers(in_time(venue.resume(2)).await);
+    let meter = in_time(venue.client().at_least(Height(0)).account(AccountId(4))).await;
+    assert_eq!(meter.unwrap().value.unwrap().balance, 500);
+    assert_eq!(grant().await.unwrap(), AccountId(4));
+}
+
+#[tokio::test]
+async fn a_journal_alone_does_not_promise_that_nothing_will_ever_be_paid() {
+    let (stage, _) = Stage::start().await;
+    assert!(in_time(stage.venue().await.withdraw(1)).await.unwrap().is_empty());
+    (0..4).for_each(|id| stage.cast(id, Role::Silent));
+    assert_eq!(in_time(stage.venue().await.withdraw(1)).await.unwrap_err().code(), "unanswered");
 }

@@ -47,6 +47,7 @@ struct Heights {
     records: Vec<HeightRecord>,
     state: State,
     pruned_below: u64,
+    stalls_at: u64,
     is_awaited: bool,
     ahead_ms: u64,
     gives_paths: bool,
@@ -61,6 +62,7 @@ impl Branch {
             records,
             state,
             pruned_below: 1,
+            stalls_at: u64::MAX,
             is_awaited,
             ahead_ms: 0,
             gives_paths: false,
@@ -113,6 +115,18 @@ impl Branch {
         self.lock().records.last().unwrap().batches[0].clone()
     }
 
+    /// Adds a height that tries a batch, and says whether that has committed.
+    pub fn tries(&self, batch: Batch) -> bool {
+        let mut heights = self.lock();
+        heights.add(vec![batch]);
+        !heights.records.last().unwrap().results.is_empty()
+    }
+
+    /// Has it commit no batch that it is sent above this height.
+    pub fn stall_at(&self, height: u64) {
+        self.lock().stalls_at = height;
+    }
+
     /// Adds a height with one batch, under this id.
     pub fn commit(&self, id: u64, transactions: &[Transaction]) -> Self {
         let mut heights = self.lock();
@@ -160,14 +174,18 @@ impl Branch {
     /// The history that goes on from `base` in a new epoch. This one knows nothing of it.
     pub fn hand_over_at(&self, base: u64, gives_up: bool) -> Self {
         let next = self.fork_at(base);
-        let heights = next.lock();
+        next.hand_over(gives_up);
+        next
+    }
+
+    /// Ends its epoch at its last height.
+    pub fn hand_over(&self, gives_up: bool) {
+        let heights = self.lock();
         let (chain, base) = (&heights.chain, *heights.records.last().unwrap().header());
         let plan = Plan { gives_up, ..Plan::after(chain, base) };
         let validators = [1, 2, 3].map(|id| (ValidatorId(id.into()), plan.sign(chain, &key(id))));
         let hand_over = HandOver { plan, validators: validators.into(), councillors: Vec::new() };
         chain.follow(hand_over.into()).unwrap();
-        drop(heights);
-        next
     }
 }
 
@@ -239,6 +257,10 @@ impl Heights {
         for (index, batch) in batches.into_iter().enumerate() {
             let (nonce, digest) = (batch.terms().first_nonce, batch.digest());
             if self.receipt(nonce).is_none() {
+                if self.records.len() as u64 >= self.stalls_at {
+                    encoder.put(index, Reply::NotFinal(Progress::Pending), &mut out);
+                    continue;
+                }
                 self.add(vec![batch]);
             }
             let answer = self.receipt(nonce).flatten().map(|it| Answer::from_receipt(it, digest));

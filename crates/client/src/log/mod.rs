@@ -308,9 +308,8 @@ impl Log {
     /// Whether to give up, once all have been tried. One that has not said that it lacks the height
     /// is asked again for a while, since it may be the only archive and have dropped a connection.
     fn verdict(&mut self) -> Result<(), Error> {
-        let (Search { denials, pruned_at, .. }, committee) =
-            (&mut self.search, self.client.committee());
-        match denials.check(committee) {
+        let Search { denials, pruned_at, .. } = &mut self.search;
+        match denials.check(&self.client) {
             Err(Error::NotHeld)
                 if !self.client.validators().iter().all(|id| denials.lacks(id))
                     && pruned_at.get_or_insert_with(Instant::now).elapsed() < WAIT_FOR_THE_REST =>

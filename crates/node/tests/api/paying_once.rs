@@ -6,8 +6,9 @@ use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use futures_util::FutureExt;
 use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use tidewater_client::*;
 use tidewater_types::api::{Answer, Progress, Reply, ReplyEncoder};
 use tidewater_types::*;
@@ -712,4 +713,31 @@ async fn ids_that_are_closed_are_no_longer_unfinished() {
     }
     machine.venue.close(1..=3).await.unwrap();
     assert_eq!(machine.venue.unfinished().await, [9]);
+}
+
+#[tokio::test]
+async fn a_grant_that_has_expired_is_not_called_withdrawn() {
+    let network = Network::start().await;
+    let hasty = Machine::signing_for(&network, "hasty", Some(Duration::ZERO)).await;
+    let granted = hasty.venue.grant_capped([1, 2], AccountId(0), VenueId(1), 5).await;
+    assert_eq!(granted.unwrap_err().code(), "expired");
+}
+
+#[tokio::test]
+async fn one_ids_receipts_are_no_progress_for_another() {
+    let network = Network::start().await;
+    let machine = Machine::start(&network, "journal").await;
+    let watched = [1, 2].map(|id| machine.venue.progress(id));
+    machine.pay(1, payment(1)).await;
+    assert_eq!(watched.map(|it| it.fetched_at().is_some()), [true, false]);
+}
+
+#[tokio::test]
+async fn the_first_of_very_many_cycles_is_answered_before_most_are_begun() {
+    let network = Network::start().await;
+    let venue = Machine::start(&network, "journal").await.venue;
+    let mut calls = FuturesUnordered::from_iter((0..20_000).map(|id| venue.settle(id, payment(1))));
+    calls.next().await.unwrap().unwrap();
+    drop(calls);
+    assert!(venue.unfinished().await.len() < 2000);
 }

@@ -93,3 +93,12 @@ async fn an_unordered_cycle_gets_through_a_thin_uplink() {
 async fn coded_parcels_get_through_a_thin_uplink() {
     a_large_cycle_is_paid_once_and_a_small_one_passes_it(crate::coded::start().await, true).await;
 }
+
+#[tokio::test]
+async fn a_venue_whose_round_trip_is_1_6_s_connects_by_tls() {
+    let network = Network::start_with(|config| config.strangers_may_read = Some(false)).await;
+    let delays = vec![Duration::from_millis(800); 4];
+    let options = Options { delays, read_timeout: PATIENCE, ..Options::default() };
+    let venue = network.venue(0, options).await;
+    venue.client().header_of_an_honest_validator().await.unwrap();
+}
