@@ -192,3 +192,12 @@ async fn a_journal_alone_does_not_promise_that_nothing_will_ever_be_paid() {
     (0..4).for_each(|id| stage.cast(id, Role::Silent));
     assert_eq!(in_time(stage.venue().await.withdraw(1)).await.unwrap_err().code(), "unanswered");
 }
+
+#[tokio::test]
+async fn a_cycle_whose_withdrawal_was_given_up_is_withdrawn_again_and_not_paid() {
+    let (stage, old) = Stage::start().await;
+    assert!(in_time(stage.venue().await.withdraw(1)).await.unwrap().is_empty());
+    stage.serve(&old.hand_over_at(2, true).idle(1));
+    let settled = in_time(stage.venue().await.settle(1, payments(1))).await.unwrap();
+    assert!(matches!(settled[0].answer, tidewater_types::api::Answer::Superseded(_)));
+}

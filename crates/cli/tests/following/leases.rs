@@ -44,7 +44,11 @@ async fn a_venue_that_is_cut_off_from_a_quorum_knows_that_its_receipt_is_not_anc
     assert_eq!(stage.succeeds("epochs").await["current"], false);
     assert_eq!(stage.succeeds("nonce 0 1048576").await["receipt"]["anchored"], false);
 
-    stage.serve(&forged.hand_over_at(2, false));
+    let real = forged.hand_over_at(2, false).idle(1);
+    stage.serve(&real);
+    venue.client().ask_for_hand_overs().await.unwrap();
+    assert_eq!(in_time(venue.resume(1)).await.unwrap_err().code(), "forked");
+    real.hand_over(true);
     venue.client().ask_for_hand_overs().await.unwrap();
     assert_eq!(settle(&venue, 1).await, (Epoch(1), true));
 }

@@ -118,7 +118,8 @@ impl Branch {
     /// Adds a height that tries a batch, and says whether that has committed.
     pub fn tries(&self, batch: Batch) -> bool {
         let mut heights = self.lock();
-        heights.add(vec![batch]);
+        let chain = heights.chain.latest();
+        heights.add_at(&chain, Time { ms: wall_clock(), ..chain.first_time() }, vec![batch]);
         !heights.records.last().unwrap().results.is_empty()
     }
 

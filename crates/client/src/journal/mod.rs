@@ -208,16 +208,6 @@ impl Journal {
         self.read_at(id, self.index.ids.get(&id).and_then(|places| places.signed), None)
     }
 
-    /// The takers that `id` had before a hand-over gave them up, if it has no answer since.
-    pub fn given_up(&mut self, id: u64) -> Result<Vec<Taker>, JournalError> {
-        self.follow_path()?;
-        let places = self.index.ids.get(&id).filter(|places| places.answered.is_none());
-        let Some(&Places { signed, given_up: Some(offset), .. }) = places else {
-            return Ok(Vec::new());
-        };
-        Ok(self.read_at(id, signed, Some(offset))?.takers)
-    }
-
     fn read_at(
         &mut self,
         id: u64,

@@ -23,8 +23,9 @@ pub(super) type Unpaid = (RangeInclusive<Epoch>, RangeInclusive<Nonce>);
 impl Venue {
     /// The takers with which `id` paid any of `ours` before it was freed, or else none.
     ///
-    /// If the id was withdrawn then, or is left partly paid, this withdraws it now and updates
-    /// `recorded`. "Never" then rests on the ledger again, and holds on every machine.
+    /// If that left the id partly paid, or if a withdrawal of it has been freed or given up, this
+    /// withdraws it now and updates `recorded`. The venue may have sent the rest under a new id, so
+    /// "never" must rest on the ledger again, and hold on every machine.
     pub(super) async fn own_before_freeing(
         &self,
         id: u64,
@@ -40,7 +41,7 @@ impl Venue {
             }
         }
         let must_end = if own.is_empty() { was_withdrawn } else { !self.have_all_of(id, &own) };
-        if must_end {
+        if must_end || recorded.was_withdrawn {
             Box::pin(self.end_id(id, recorded)).await?;
         }
         Ok(own)

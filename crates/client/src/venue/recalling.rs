@@ -7,6 +7,7 @@ use tidewater_types::{Fate, Header, Nonce, ProofError, UsedNonces};
 use tokio::time::timeout;
 
 use super::Venue;
+use super::paid::payments;
 use crate::Error;
 use crate::id::check_id;
 use crate::journal::{Recorded, Taker};
@@ -52,12 +53,17 @@ impl Venue {
         self.record_hand_overs().await?;
         if !self.have_all_of(id, &recorded.takers) {
             Box::pin(self.refuse_fork(&lost)).await?;
+            let earlier = self.in_order([lost, recorded.takers.clone()].concat());
+            recorded.was_withdrawn = payments(&earlier).len() < earlier.len();
         }
         Ok(recorded)
     }
 
     /// Fails if no hand-over admits to having given up one of these receipts.
     async fn refuse_fork(&self, lost: &[Taker]) -> Result<(), Error> {
+        if !lost.is_empty() {
+            self.client().follow_epochs().await?;
+        }
         let (client, mut headers) = (self.client(), lost.iter().map(|it| &it.receipt.certified));
         let Some(refuting) = headers.find(|it| it.refuse_fork(client.chain()).is_err()) else {
             return Ok(());
