@@ -50,7 +50,7 @@ async fn a_venue_that_is_cut_off_from_a_quorum_knows_that_its_receipt_is_not_anc
     assert_eq!(in_time(venue.resume(1)).await.unwrap_err().code(), "forked");
     real.hand_over(true);
     venue.client().ask_for_hand_overs().await.unwrap();
-    assert_eq!(settle(&venue, 1).await, (Epoch(1), true));
+    assert_eq!(settle(&venue, 1).await, (Epoch(2), true));
 }
 
 #[tokio::test]
