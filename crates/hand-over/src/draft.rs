@@ -11,7 +11,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_types::state::CouncilState;
 use tidewater_types::{
-    CertifiedHeader, Chain, Digest, Header, Height, Order, Plan, ProofError, ValidatorId,
+    CertifiedHeader, Chain, Digest, Header, Height, HeightRecord, Order, Plan, ProofError,
+    ValidatorId,
 };
 use tidewater_validator::{Remains, Unlogged};
 
@@ -29,6 +30,8 @@ pub struct Draft {
     chosen: Option<Header>,
     /// They end with the best logged height so far.
     heights: Heights,
+    /// True heights that lie beyond a gap in some log, by the digest of the header before.
+    stranded: BTreeMap<Digest, Arc<HeightRecord>>,
     /// A true state at one of those.
     state: Option<Snapshot>,
     /// One copy of each vertex and parcel, which most reports share.
@@ -63,6 +66,7 @@ impl Draft {
             reported: BTreeMap::new(),
             chosen: None,
             heights: Heights::default(),
+            stranded: BTreeMap::new(),
             state: None,
             shared: BTreeSet::new(),
             certified: Vec::new(),
@@ -114,6 +118,14 @@ impl Draft {
             let state = report.state.filter(|it| it.advance(&self.chain, &self.heights).is_some());
             self.state = Some(state.ok_or_else(|| bad("is false: its state is not certified"))?);
         }
+        for record in report.stranded.all().iter().filter(|_| self.wanted.is_none()) {
+            let previous = record.header().previous;
+            if !self.stranded.contains_key(&previous)
+                && record.verify_unanchored(&self.chain).is_ok()
+            {
+                self.stranded.insert(previous, record.clone());
+            }
+        }
         // A folder of an ended epoch may hold certificates that were given up long ago.
         report.certificates.iter().for_each(|certified| _ = self.show(certified));
         if let Some((certified, proof)) = report.council
@@ -153,6 +165,9 @@ impl Draft {
             return Err(Refusal::TooFew { what: "validators' reports", found, needed });
         }
         let logged = *self.heights.last().ok_or(Refusal::NoBase(self.wanted))?;
+        let after = |header: &Header| self.stranded.get(&header.digest());
+        let joined = std::iter::successors(after(&logged), |it| after(it.header()));
+        self.heights = self.heights.all().iter().chain(joined).cloned().collect();
         let all_reach = self.reported.iter().try_for_each(|(id, it)| self.reaches(*id, it.last));
         let all_reach = if self.gives_up { all_reach.is_ok() } else { all_reach.map(|()| true)? };
         let rebuilt = self.rebuild(all_reach);

@@ -12,7 +12,7 @@ const MAX_HEIGHTS: usize = 256;
 /// An idle chain's heights take a few KB each. This bounds those of one that was stopped under load.
 const ENOUGH_BYTES: usize = 64 << 20;
 
-/// Consecutive heights, lowest first. They let a folder that stopped a little early reach the base.
+/// Heights, lowest first. They let a folder that stopped a little early reach the base.
 ///
 /// In JSON each is its record's bytes in hexadecimal.
 #[derive(Clone, Debug, Default)]
@@ -35,6 +35,16 @@ impl Heights {
         Self(heights)
     }
 
+    /// The first of `records` that a file may hold.
+    pub(crate) fn first_of(records: impl Iterator<Item = Arc<HeightRecord>>) -> Self {
+        let mut bytes = 0;
+        let fits = |record: &Arc<HeightRecord>| {
+            bytes += record.encode().len();
+            bytes < 4 * ENOUGH_BYTES
+        };
+        records.take_while(fits).collect()
+    }
+
     /// The highest one's header.
     pub fn last(&self) -> Option<&Header> {
         self.0.last().map(|record| record.header())
@@ -46,7 +56,8 @@ impl Heights {
     }
 
     pub(crate) fn get(&self, height: Height) -> Option<Arc<HeightRecord>> {
-        self.0.iter().find(|record| record.height() == height).cloned()
+        let at = self.0.binary_search_by_key(&height, |record| record.height()).ok()?;
+        Some(self.0[at].clone())
     }
 
     /// These, and then the rebuilt ones without their certificates.

@@ -27,6 +27,9 @@ pub struct Report {
     pub replays_from: Height,
     /// The heights up to the highest at which it can, or up to the one that was asked for.
     pub heights: Heights,
+    /// If its log is damaged, the heights that it holds beyond that. Others may fill the gaps.
+    #[serde(default)]
+    pub stranded: Heights,
     /// The digests of some earlier headers, from just below the lowest that it holds.
     #[serde(default)]
     pub landmarks: Vec<(Height, Digest)>,

@@ -105,6 +105,9 @@ impl Seat<'_> {
             state = last.map(|last| Snapshot::of(at.execution.into_state(), last.header()));
         }
         let highest = folder.highest().map(|it| it.certified.clone());
+        let reached = at.record.as_ref().map_or(0, |it| it.height().0);
+        let top = highest.as_ref().filter(|_| lower.is_none()).map_or(0, |it| it.header.height.0);
+        let stranded = (reached + 1..=top.min(end.0)).filter_map(|at| folder.height(Height(at)));
         let heights = Heights::up_to(lower.or(at.record), |height| folder.height(height));
         Ok(Report {
             validator: self.options.validator,
@@ -114,6 +117,7 @@ impl Seat<'_> {
             replays_from: folder.replays_from(),
             landmarks: landmarks(&folder, heights.last().map(|it| it.height).unwrap_or_default()),
             heights,
+            stranded: Heights::first_of(stranded),
             remains,
             unlogged,
             state,

@@ -15,6 +15,8 @@ A receipt is durable in the graph before its height is in any log. The hand-over
 
 [The plan makes those heights again](../../decisions/140-a-hand-over-reads-the-graphs.md) from the reports' vertices and parcels, and its signers certify them.
 
+A sweep of 540 seeds then showed the same mistake for a damaged log. Its report ended at the first gap, though another log filled that. A report now carries up to 256 MiB of the heights beyond.
+
 ## The test
 
 `no_receipt_is_given_up_among_liars_power_cuts_and_lost_disks` and the others in `crates/hand-over/tests/hand_over/rebuilding.rs`. `check/migration/test_recovery.py` does it on folders that `402024df` wrote.

@@ -22,3 +22,4 @@ The last base counts as a payment that every signer knows of. So each needs [con
 ## What is left
 
 If no disk and no export has those heights, they are gone. An export is kept by restoring it into a folder before the report.
+Validators could also confirm an epoch only once they hold its base. That was not built: it narrows the time in which one disk has the base, but every answer would be unanchored until a quorum had fetched it.

@@ -55,7 +55,7 @@ fn the_chain_restarts_whatever_the_disks_have_lost_and_keeps_every_height_that_i
                 "{size}, seed {seed}: a report has left a height out"
             );
             let proposal = network.hand_over(&ids, true);
-            assert_eq!(proposal.heights.last(), Some(&highest));
+            assert!(proposal.heights.all().iter().any(|it| *it.header() == highest));
             for rebuilt in proposal.rebuilt.iter().flat_map(|it| it.heights.all()) {
                 let mut made =
                     network.certified.iter().filter(|it| it.height() == rebuilt.height());

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use tidewater_hand_over::{Draft, Heights, Proposal, Report};
+use tidewater_store::Disk;
 use tidewater_types::{CertifiedHeader, Height, HeightRecord, Preview};
 
 use crate::network::{Network, code};
@@ -179,4 +180,29 @@ fn a_plain_hand_over_takes_back_no_height_that_was_certified() {
         rebuilt += u32::from(proposal.rebuilt.is_some());
     }
     assert!(rebuilt > 0);
+}
+
+/// Validator 0 stops early. The log of 1 is damaged below that, and alone has the later heights.
+#[test]
+fn heights_beyond_damage_in_one_log_are_joined_to_those_of_another() {
+    let mut network = Network::of(4, Preview::CORE, 0);
+    let damaged = network.pay(0, 0);
+    network.run_ms(5000);
+    network.stop(0);
+    let receipt = network.pay(1, 1);
+    network.run_ms(3000);
+    network.stop_all();
+    [2, 3].into_iter().for_each(|id| network.wipe(id));
+    for (name, bytes) in network.files(1) {
+        let mark = damaged.header().results.0;
+        for (at, _) in bytes.windows(mark.len()).enumerate().filter(|(_, it)| *it == mark) {
+            network.disk(1).open(&name).unwrap().write_at(at as u64, b"damage").unwrap();
+        }
+    }
+    let reached = ALL.map(|id| network.report(id).unwrap().heights.last().map(|it| it.height));
+    assert!(reached.iter().all(|height| *height < Some(receipt.height())));
+
+    network.hand_over(&ALL, true);
+    assert!(network.goes_on());
+    assert_eq!(network.logged(0, receipt.height()).unwrap().header(), receipt.header());
 }
