@@ -3,6 +3,8 @@
 import json
 import os
 import shutil
+import urllib.error
+import urllib.request
 from pathlib import Path
 
 import pytest
@@ -76,3 +78,21 @@ def test_a_receipt_that_the_second_release_never_logged_outlives_two_disks(progr
     chain.start()
     assert chain.pay(number, journal="empty-journal") == receipt
     assert [chain.paid(number, v, height) for v in EVERYONE] == [1] * 4
+
+
+def test_a_rival_hand_over_that_one_validator_is_shown_stops_them_all(chain: Consortium) -> None:
+    chain.await_rounds(20)
+    chain.kill()
+    for v in EVERYONE:
+        shutil.copytree(chain.home / f"v{v}", chain.home / f"copy{v}")
+    chain.migrate()
+    chain.run("migrate", "all", "--give-up", *(f"copy{v}/config.toml" for v in EVERYONE))
+    chain.start()
+
+    rival = (chain.home / "copy0/epochs.json").read_bytes()
+    url = f"http://127.0.0.1:{chain.first_port + 2}/v1/epochs"
+    showing = urllib.request.Request(url, rival, {"Content-Type": "application/json"})
+    with pytest.raises(urllib.error.HTTPError):
+        urllib.request.build_opener(urllib.request.ProxyHandler({})).open(showing)
+    until("all have stopped", lambda: all(node.poll() == 1 for node in chain.nodes.values()))
+    assert all((chain.home / f"v{v}/epochs.json.rival").exists() for v in EVERYONE)

@@ -54,6 +54,7 @@ fn start() -> Validator {
     let (memory, core, parcels) = (Memory::NeverSigned, Vec::new(), Vec::new());
     let nonces = Default::default();
     let recovered = Recovered {
+        reads_from: Default::default(),
         council: None,
         memory,
         height: None,

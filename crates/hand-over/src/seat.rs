@@ -23,6 +23,10 @@ use crate::proposal::merge;
 use crate::rebuilt::execute;
 use crate::{Heights, Proposal, Refusal, Report, Snapshot};
 
+/// A validator syncs its log in every round, so it has served reads at about two heights that its
+/// log lacks. This allows for a slow disk.
+const UNLOGGED_HEIGHTS: u64 = 8;
+
 /// A validator that is not running.
 pub struct Seat<'a> {
     /// Its data folder.
@@ -315,7 +319,10 @@ impl Seat<'_> {
             last_signed.is_some_and(|it| folder.sealed_for() != Some(it.plan.digest()));
         let is_unsigned = is_current && !is_old_image;
         let applied = Applied { has_base: at_base.is_some(), has_forgotten: !is_unsigned, gave_up };
-        Ok((Conversion { keeps, is_unsigned, random, at_base }, applied))
+        // After a loss reads go back in any case, and the wait could be as long as the fork was.
+        let reads_from = folder.highest().filter(|_| logged.is_none());
+        let reads_from = reads_from.map(|it| it.height() + UNLOGGED_HEIGHTS);
+        Ok((Conversion { keeps, is_unsigned, reads_from, random, at_base }, applied))
     }
 
     fn chain(&self) -> Chain {

@@ -161,4 +161,6 @@ pub struct Recovered {
     pub stripes: Vec<(Round, Bytes)>,
     /// The last [`Record::Witness`], which may be damaged.
     pub witness: Option<KeptWitness>,
+    /// Reads may have named any height up to this one, before a hand-over took its number back.
+    pub reads_from: Height,
 }

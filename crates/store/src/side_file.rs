@@ -5,13 +5,15 @@
 use std::io;
 
 use bytes::Bytes;
-use tidewater_types::Wire;
+use tidewater_types::{Height, Wire};
 
 use crate::Disk;
 use crate::name::UNFINISHED;
 
 /// The highest header that the validator was shown before it had that height, or proof of a fork.
 pub(crate) const WITNESS: &str = "witness";
+/// The lowest height at which reads are served, since a hand-over dropped empty heights up to it.
+pub(crate) const READS_FROM: &str = "reads-from";
 /// More than any two certificates take.
 const MAX_BYTES: u64 = 1 << 20;
 
@@ -36,4 +38,14 @@ pub(crate) fn read<T: Wire>(disk: &dyn Disk, name: &str) -> io::Result<Option<T>
         io::Error::other(format!("`{name}` cannot be read: {error}; {advice}"))
     })?;
     Ok(T::decode(&Bytes::from(bytes)).ok())
+}
+
+/// Writes [`READS_FROM`]. The height is there twice, to show any damage.
+pub(crate) fn write_reads_from(disk: &dyn Disk, height: Height) -> io::Result<()> {
+    write(disk, READS_FROM, &(height, height))
+}
+
+pub(crate) fn reads_from(disk: &dyn Disk) -> io::Result<Height> {
+    let copies = read::<(Height, Height)>(disk, READS_FROM)?;
+    Ok(copies.filter(|(one, other)| one == other).unwrap_or_default().0)
 }

@@ -22,4 +22,4 @@ A validator that is shown a truly signed rival of its epoch's offline hand-over 
 ## What is left
 
 Only a client that ran across the restore shows its hand-over. One that starts later follows the rival first, and fails with `forked` as it opens its journal.
-Validators do not pass the rival on, so only those that the venue reaches stop. A cursor has its epoch's number and not its digest, so a reader alone notices nothing.
+Validators [now pass the rival on](images-migrate.md). A cursor has its epoch's number and not its digest, so a reader alone notices nothing.

@@ -217,3 +217,19 @@ fn a_folder_that_was_converted_without_the_base_takes_it_from_the_plan_later() {
     (0..3).for_each(|id| network.join(id, &proposal));
     assert!(network.goes_on());
 }
+
+#[test]
+fn a_validator_serves_no_read_below_an_empty_height_that_a_hand_over_has_dropped() {
+    let mut network = Network::of(4, Preview::NONE, 0);
+    network.pay(0, 0);
+    network.run_ms(1000);
+    network.stop(0);
+    network.run_ms(5000);
+    let read = network.status(1).certified_height;
+    network.stop_all();
+    [2, 3].into_iter().for_each(|id| network.wipe(id));
+    let proposal = network.hand_over(&[0, 2, 3], true);
+    network.join(1, &proposal);
+    assert!(network.runs_until(20_000, |it| it.status(1).serves_reads));
+    assert!(network.status(1).certified_height >= read);
+}

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use tidewater_hand_over::{Consent, Proposal, Refusal};
-use tidewater_types::{Height, HeightRecord, Preview};
+use tidewater_types::{Height, HeightRecord, Preview, ValidatorId, Wire};
+use tidewater_validator::{Message, Witness};
 
 use crate::network::{Network, code};
 
@@ -65,4 +66,47 @@ fn an_archive_on_the_lost_side_keeps_the_history_that_both_sides_share() {
     assert_eq!(code(apply(None, true, None)), "ok");
     assert_eq!(code(apply(None, false, None)), "side_unknown");
     assert_eq!(code(apply(None, false, Some(shared.height()))), "ok");
+}
+
+#[test]
+fn a_receipt_that_migrated_images_lack_halts_them_all_until_it_is_given_up() {
+    let all = [0, 1, 2, 3];
+    let [mut network, mut images] = [(); 2].map(|()| Network::drained(4, Preview::NONE));
+    all.into_iter().for_each(|id| network.start(id));
+    network.run_ms(1000);
+    let (empty, receipt) = (network.certified.last().unwrap().clone(), network.pay(0, 1));
+    images.hand_over(&all, false);
+    assert!(Witness::check(&empty.certified, None, &images.chain).is_err());
+
+    let witness = Witness::check(&receipt.certified, None, &images.chain).unwrap().unwrap();
+    images.validator(0).witness(witness);
+    for _ in 0..2 {
+        images.forked = Some([].into());
+        images.run_ms(3000);
+        assert_eq!(images.forked, Some(all.into()));
+        images.stop_all();
+        all.into_iter().for_each(|id| images.start(id));
+    }
+    images.stop_all();
+    let mut plain = images.draft(&all, false).unwrap();
+    assert_eq!(code(images.seat(1).sign(&mut plain)), "would_give_up");
+    images.forked = None;
+    images.hand_over(&all, true);
+    assert!(Witness::check(&receipt.certified, None, &images.chain).is_err());
+    assert!(images.goes_on());
+}
+
+#[test]
+fn a_peer_that_shows_a_rival_hand_over_stops_a_validator_only_if_a_quorum_signed_it() {
+    let [mut network, mut images] = [(); 2].map(|()| Network::drained(4, Preview::NONE));
+    let rival = network.hand_over(&[0, 1, 2], false).hand_over;
+    images.hand_over(&[0, 1, 2, 3], false);
+    images.forked = Some([].into());
+    for (signers, stopped) in [(2, 0), (3, 1)] {
+        let mut shown = rival.clone();
+        shown.validators.truncate(signers);
+        images.validator(0).receive(ValidatorId(3), Message::HandOver(shown.into()).encode());
+        images.run_ms(100);
+        assert_eq!(images.forked.as_ref().unwrap().len(), stopped);
+    }
 }

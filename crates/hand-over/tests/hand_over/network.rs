@@ -30,6 +30,8 @@ pub struct Network {
     pub certified: Vec<Arc<HeightRecord>>,
     /// The validators that have stopped because their epoch has ended.
     pub ended: Vec<u16>,
+    /// The validators that have found a fork, if the test expects any to.
+    pub forked: Option<BTreeSet<u16>>,
     /// No parcel and no height reaches these.
     pub starved: Vec<u16>,
     /// How often a link delivers nothing for a tick.
@@ -75,6 +77,7 @@ impl Network {
             rng: ChaCha8Rng::seed_from_u64(seed),
             certified: Vec::new(),
             ended: Vec::new(),
+            forked: None,
             starved: Vec::new(),
             stall_percent: 0,
             has_convicted: false,
@@ -410,7 +413,12 @@ impl Network {
                 panic!("no decree needs {effect:?}")
             }
             Effect::EpochEnded => self.ended.push(id),
-            Effect::Forked(_) | Effect::Halt(_) => panic!("validator {id}: {effect:?}"),
+            Effect::Forked(_) | Effect::Rival(_) if self.forked.is_some() => {
+                _ = self.forked.as_mut().unwrap().insert(id)
+            }
+            Effect::Forked(_) | Effect::Rival(_) | Effect::Halt(_) => {
+                panic!("validator {id}: {effect:?}")
+            }
         }
     }
 }

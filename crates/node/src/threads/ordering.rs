@@ -9,11 +9,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Sender, SyncSender};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use tidewater_api::{Certified, Recent, Reply};
 use tidewater_settings::NodeTimers;
 use tidewater_transport::{Event, Mesh};
-use tidewater_types::{Batch, ValidatorId, Verified};
-use tidewater_validator::{Effect, Lane, Message, Status};
+use tidewater_types::{Batch, ValidatorId, Verified, Wire};
+use tidewater_validator::{Effect, Lane, Message, Status, Urgency};
 
 use super::coalescing::Coalescing;
 use super::history::{Asked, Errand};
@@ -92,6 +93,25 @@ impl<P: Participant> Driver<P> {
 
     /// Runs until it is told to stop, or the validator halts.
     pub fn run(mut self) -> Result<(), NodeError> {
+        let ending = self.drive();
+        if let Err(NodeError::Rival(rival)) = &ending {
+            self.say_last(&Message::HandOver(rival.clone()).encode());
+        }
+        ending
+    }
+
+    /// Broadcasts a message, and keeps the links up for long enough to deliver it.
+    fn say_last(&mut self, message: &Bytes) {
+        let (mesh, began) = (&mut self.outlets.mesh, Instant::now());
+        mesh.broadcast(message, Message::lane(message), Urgency::Now, began);
+        while began.elapsed() < Duration::from_secs(1)
+            && mesh.receive(Duration::from_millis(10)).is_ok()
+        {
+            mesh.flush(Instant::now());
+        }
+    }
+
+    fn drive(&mut self) -> Result<(), NodeError> {
         loop {
             let now = Instant::now();
             self.outlets.log.flush(now);
@@ -282,6 +302,7 @@ impl Outlets {
                 return Err(NodeError::UpgradeNeeded(version));
             }
             Effect::EpochEnded => return Err(NodeError::EpochEnded),
+            Effect::Rival(rival) => return Err(NodeError::Rival(rival)),
         }
         Ok(())
     }

@@ -36,6 +36,8 @@ pub struct Conversion {
     pub keeps: Height,
     /// Whether the validator is known never to have signed in the new epoch.
     pub is_unsigned: bool,
+    /// The highest height that a read may have named, unless payments are given up with it.
+    pub reads_from: Option<Height>,
     /// Random bytes, for a token.
     pub random: [u8; 32],
     /// Absent if the folder cannot reach the base. Its validator then fetches that from peers.
@@ -61,6 +63,9 @@ impl Stopped {
         assert!(self.needs_converting() || self.seal.is_none() && conversion.at_base.is_some());
         let Converting { keeps, unsigned_with } = self.decide(&conversion)?;
         released::rename_all(&*self.disk)?;
+        let earlier = side_file::reads_from(&*self.disk)?;
+        let reads_from = conversion.reads_from.map(|height| height.max(earlier));
+        side_file::write_reads_from(&*self.disk, reads_from.unwrap_or_default())?;
         self.cut_off_above(keeps)?;
 
         let is_unsigned = unsigned_with.is_some() && unsigned_with == self.token()?;

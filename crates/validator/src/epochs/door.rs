@@ -179,6 +179,13 @@ impl Door {
                 }
                 Heard::Nothing
             }
+            Ok(Message::HandOver(it))
+                if it.plan.epoch() == self.chain.epoch()
+                    && it.plan.digest() != self.chain.epoch_id() =>
+            {
+                self.out.extend(self.chain.is_forked_by(&it).then_some(Effect::Rival(it)));
+                Heard::Nothing
+            }
             Ok(Message::HandOver(it)) if self.follow(from, it.clone(), now) => {
                 return Heard::Nothing;
             }

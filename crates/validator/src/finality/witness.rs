@@ -21,7 +21,7 @@ use std::time::Duration;
 use serde::Serialize;
 use tidewater_store::KeptWitness;
 use tidewater_types::{
-    Certificate, CertifiedHeader, Chain, Digest, Header, Height, ProofError, ValidatorId,
+    Certificate, CertifiedHeader, Chain, Digest, Fate, Header, Height, ProofError, ValidatorId,
 };
 
 use super::{History, MAX_UNCERTIFIED};
@@ -50,8 +50,20 @@ impl Witness {
         if held.as_ref().is_some_and(|ours| ours.header == header) {
             return Ok(None);
         }
+        if let Some(refuting) = Self::refuting(shown, chain) {
+            return Ok(Some(refuting));
+        }
         shown.verify(chain)?;
         Ok(Some(Self(KeptWitness { shown: as_signed(shown), ours: held })))
+    }
+
+    /// The proof of a fork, if `shown` has payments that a hand-over claimed not to give up. This
+    /// validator's side of it is that hand-over's base.
+    fn refuting(shown: &CertifiedHeader, chain: &Chain) -> Option<Self> {
+        let header = chain.end_of(shown.header.epoch())?;
+        let shown = Some(as_signed(shown)).filter(|it| it.refuse_fork(chain).is_err())?;
+        let ours = Arc::new(CertifiedHeader { header, certificate: Certificate::default() });
+        Some(Self(KeptWitness { shown, ours: Some(ours) }))
     }
 
     /// The answer to an [`Effect::Compare`]: a witness, if `history` has another header.
@@ -113,7 +125,10 @@ impl Witnesses {
             checks: BTreeMap::new(),
             forked: None,
         };
-        if let Some(stored) = stored.filter(|stored| stored.shown.verify(&config.chain).is_ok()) {
+        let is_true = |it: &KeptWitness| {
+            matches!(it.shown.verify(&config.chain), Ok(()) | Err(ProofError::Refutes(_)))
+        };
+        if let Some(stored) = stored.filter(is_true) {
             witnesses.take(Witness(stored), cx);
         }
         witnesses
@@ -172,6 +187,9 @@ impl Witnesses {
             return None;
         }
         checks.spend(1, cx.now);
+        if header.epoch() != self.config.chain.epoch() {
+            return Witness::refuting(&shown, &self.config.chain);
+        }
         // One that is too long to be true is refused below, and waits in no queue.
         let fits = shown.certificate.signatures.len() <= self.config.chain.committee().size();
         if held.is_none() && header.height <= self.height() && fits {
@@ -292,9 +310,10 @@ impl Witnesses {
     }
 
     /// Another epoch's header is no witness. Otherwise given-up receipts would halt the chain for
-    /// ever, and so could retired keys.
+    /// ever, and so could retired keys. But one that may refute its epoch's hand-over is checked.
     fn is_of_another_epoch(&self, header: &Header) -> bool {
-        header.epoch() != self.config.chain.epoch()
+        let chain = &self.config.chain;
+        header.epoch() != chain.epoch() && chain.fate(header.into()) != Fate::Forked
     }
 
     fn halt_unless_same(
