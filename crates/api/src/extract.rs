@@ -19,8 +19,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_types::Wire;
 use tidewater_types::api::{BINARY, Code};
-use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{Instant, sleep_until};
 
 use super::Refusal;
 use super::limits::{Pool, SMALL_RESPONSE_BYTES};
@@ -149,9 +149,15 @@ pub(super) struct Chunks {
     sender: mpsc::Sender<Bytes>,
     quota: Quota,
     is_inside_a_frame: Arc<AtomicBool>,
+    limit: watch::Sender<Instant>,
 }
 
 impl Chunks {
+    /// Puts off the stream's limit, for a reader that is making progress.
+    pub fn extend_to(&self, later: Instant) {
+        self.limit.send_modify(|limit| *limit = later.max(*limit));
+    }
+
     /// Sends the pieces of a frame, which have been charged for. Returns `None` if one fails, or the reader has gone.
     pub async fn send_frame(&self, pieces: impl Stream<Item = io::Result<Bytes>>) -> Option<()> {
         let mut pieces = pin!(pieces);
@@ -186,13 +192,25 @@ where
     F: Future<Output = Option<()>> + Send + 'static,
 {
     let (sender, mut receiver) = mpsc::channel(1);
-    let chunks =
-        Chunks { sender: sender.clone(), quota: quota.clone(), is_inside_a_frame: Arc::default() };
+    let (limit, latest) = watch::channel(limit);
+    let chunks = Chunks {
+        limit,
+        sender: sender.clone(),
+        quota: quota.clone(),
+        is_inside_a_frame: Arc::default(),
+    };
     let is_inside_a_frame = chunks.is_inside_a_frame.clone();
-    let writing = timeout_at(limit, write(chunks));
+    let (writing, limit) = (write(chunks), move || *latest.borrow());
+    let overdue = async move {
+        while Instant::now() < limit() {
+            sleep_until(limit()).await;
+        }
+    };
     quota.spawn(async move {
         tokio::select! {
+            biased;
             _ = writing => {}
+            () = overdue => {}
             () = sender.closed() => {}
         }
     });
@@ -231,6 +249,19 @@ mod tests {
             tokio::time::sleep(Duration::from_secs(2)).await;
             assert_eq!(axum::body::to_bytes(unread.into_body(), 100).await.is_err(), fails);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stream_outlasts_its_first_limit_while_its_reader_makes_progress() {
+        const STEP: Duration = Duration::from_secs(1);
+        let quota = Class::new(MEMBERS, [].into()).quota(Party::Venue(VenueId(0)));
+        let response = stream(quota, Instant::now() + STEP, |chunks| async move {
+            let pieces = futures_util::stream::iter((0..9).map(|_| Ok(Bytes::from("piece"))));
+            chunks.send_frame(pieces.inspect(|_| chunks.extend_to(Instant::now() + 2 * STEP))).await
+        });
+        let slowly = async |piece| tokio::time::sleep(STEP).map(|()| piece).await;
+        let pieces: Vec<_> = response.into_body().into_data_stream().then(slowly).collect().await;
+        assert_eq!(pieces.iter().flatten().count(), 9);
     }
 
     #[tokio::test]

@@ -143,7 +143,14 @@ async fn serve(
             if cursor.api.node.chain().latest().epoch() != epoch {
                 break;
             }
-            chunks.send_frame(first.and_the_rest(cursor.api.clone())).await?;
+            // Each further piece of a height is made once the last has gone, and has its own time.
+            let pieces = first.and_the_rest(cursor.api.clone()).enumerate().map(|(at, piece)| {
+                if at > 0 {
+                    chunks.extend_to(Instant::now() + STREAM_TIME + transfer);
+                }
+                piece
+            });
+            chunks.send_frame(pieces).await?;
         }
         Some(())
     }))

@@ -173,10 +173,12 @@ impl Books {
     }
 
     /// Where a reader of the log goes on from their end.
-    pub fn cursor(&self) -> Cursor {
+    pub fn cursor(&self, chain: &Chain) -> Cursor {
         let (epoch, height) = (self.epoch(), self.summary.height);
         let last = self.summary.notes.certified.as_ref().filter(|it| it.header.height == height);
-        last.map_or(Cursor::bare(epoch, height + 1), |it| Cursor::after(epoch, (&it.header).into()))
+        last.map_or(Cursor::bare(epoch, height + 1), |it| {
+            Cursor::after(chain, epoch, (&it.header).into())
+        })
     }
 
     /// Finds a moment in the log, unless the books have not passed it.

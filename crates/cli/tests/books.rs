@@ -382,3 +382,13 @@ async fn a_dump_of_postgresql_beside_the_indexer_catches_up_once_it_is_restored(
     let entries = |books| sql(books, "SELECT * FROM entries ORDER BY position, line");
     assert_eq!(entries(&restored), entries(&live));
 }
+
+#[tokio::test]
+async fn a_nets_own_reference_does_not_call_a_failed_trade_ok() {
+    let folder = TempDir::new().unwrap();
+    let (_network, venue) = network(&folder).await;
+    settle(&venue, json!([{"net": [{"settle": [[22, -999], [21, 999]]}], "ref": "N-1"}])).await;
+    run(&folder, "index --until now");
+    let found = run(&folder, "books reference N-1 --csv");
+    assert!(found.contains("insufficient_funds,,22,") && !found.contains(",ok,"), "{found}");
+}

@@ -67,7 +67,7 @@ fn verify(options: &Options) -> Result<Report, Failure> {
     let (chain, venue) = (options.genesis.load()?, VenueId(options.venue));
     let mut books = Books::open(&options.books.location)?;
     books.check_chain(&chain)?;
-    let (end, cursor) = (books.cut(books.end())?, books.cursor());
+    let (end, cursor) = (books.cut(books.end())?, books.cursor(&chain));
     let balances = books.holdings(venue, end)?.into_iter();
     let balances = balances.map(|one| (one.account, one.balance.into())).collect();
     let identity = options.caller.identity(&chain)?;

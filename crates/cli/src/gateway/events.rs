@@ -163,7 +163,7 @@ impl Start {
         let given = match self {
             Self::Now => {
                 let present = client.latest_header().await?.header;
-                return Ok(Cursor::after(present.epoch(), (&present).into()));
+                return Ok(Cursor::after(client.chain(), present.epoch(), (&present).into()));
             }
             Self::Height(after) => client.cursor_at(after + 1).await?,
             Self::Cursor(cursor) => *cursor,

@@ -3,7 +3,7 @@
 use std::fs;
 
 use tidewater_client::{Cursor, Error, LogStart, Page};
-use tidewater_types::{Epoch, Height, Position, VenueId};
+use tidewater_types::{Chain, Epoch, Genesis, Height, Mark, Position, VenueId};
 
 use crate::commands::until;
 use crate::in_time;
@@ -166,4 +166,14 @@ async fn a_cursor_that_is_cut_short_is_refused() {
     let text = cursor.to_string();
     assert_eq!(text.parse::<Cursor>().unwrap(), cursor);
     assert!(("0-2-".len()..text.len()).all(|end| text[..end].parse::<Cursor>().is_err()));
+}
+
+#[tokio::test]
+async fn a_cursor_of_another_chain_is_refused_before_its_height_is_reached() {
+    let (stage, _) = Stage::start().await;
+    let mark = Mark::from(&page(&stage, Height(2)).await.unwrap().certified.header);
+    let earlier = Genesis { name: "earlier".into(), ..stage.chain().genesis().clone() };
+    let mark = Mark { height: Height(99), ..mark };
+    let cursor = Cursor::after(&Chain::new(earlier).unwrap(), Epoch(0), mark);
+    assert_eq!(page(&stage, cursor).await.unwrap_err().code(), "bad_cursor");
 }

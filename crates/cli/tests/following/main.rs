@@ -7,6 +7,7 @@ mod cursors;
 mod idling;
 mod journals;
 mod leases;
+mod narrow_links;
 mod near_liars;
 mod stage;
 

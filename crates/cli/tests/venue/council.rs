@@ -371,3 +371,16 @@ async fn older_venues_can_name_one_that_was_admitted_since() {
     }
     assert_eq!(desk.code("nonce 3 0"), "unknown_venue");
 }
+
+#[tokio::test]
+async fn a_later_decree_does_not_change_a_statements_currency() {
+    let desk = Desk::with_council().await;
+    let mut ends = Vec::new();
+    for (kind, id) in [("currency", 1), ("security", 2)] {
+        desk.pass(&json!({"asset": {"asset": 0, "kind": kind}}).to_string(), id);
+        ends.push(desk.json("index --until now")["height"].take());
+    }
+    for (end, code) in ends.iter().zip(["<Ccy>USD", "<Ccy>XXX"]) {
+        desk.says(&format!("books statement 0 --camt053 --to height:{end}"), code);
+    }
+}

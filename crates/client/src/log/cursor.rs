@@ -34,11 +34,13 @@ pub struct Cursor {
 /// The two headers that show which history a reader has read. Its text is hexadecimal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Trail {
+    /// The start of the chain's id.
+    chain: [u8; 8],
     last: Mark,
     /// The last that had transactions, or else the first. All that were read after it are empty.
     binding: Mark,
 }
-wire_struct!(Trail { last, binding });
+wire_struct!(Trail { chain, last, binding });
 
 impl Cursor {
     /// The place of a reader that knows only its next height, and in which epoch it saved that.
@@ -52,22 +54,28 @@ impl Cursor {
     }
 
     /// The place after a verified header, for a reader that begins there, when `epoch` is the newest.
-    pub fn after(epoch: Epoch, last: Mark) -> Self {
-        Self { epoch, next: last.height + 1, trail: Some(Trail { last, binding: last }) }
+    pub fn after(chain: &Chain, epoch: Epoch, last: Mark) -> Self {
+        Self::bare(epoch, last.height).ending_at(chain, last)
+    }
+
+    pub(super) fn check_chain(&self, chain: &Chain) -> Result<(), Error> {
+        let is_its_own = self.trail.is_none_or(|trail| chain.id().0.starts_with(&trail.chain));
+        is_its_own.then_some(()).ok_or(Error::ForeignCursor)
     }
 
     /// The place after the next header. It fails if that is of another history than the last.
-    pub(super) fn past(self, header: &Header) -> Result<Self, Error> {
+    pub(super) fn past(self, chain: &Chain, header: &Header) -> Result<Self, Error> {
         if self.trail.is_some_and(|trail| trail.last.digest != header.previous) {
             return Err(Error::OtherHistory(self.next - 1));
         }
-        Ok(self.ending_at(header.into()))
+        Ok(self.ending_at(chain, header.into()))
     }
 
-    fn ending_at(self, last: Mark) -> Self {
+    fn ending_at(self, chain: &Chain, last: Mark) -> Self {
         let binding = self.trail.map(|trail| trail.binding);
         let binding = binding.filter(|it| last.transactions == 0 && it.height < last.height);
-        let trail = Some(Trail { last, binding: binding.unwrap_or(last) });
+        let chain = *chain.id().0.first_chunk().expect("a digest is longer");
+        let trail = Some(Trail { chain, last, binding: binding.unwrap_or(last) });
         Self { epoch: self.epoch, next: last.height + 1, trail }
     }
 
@@ -133,10 +141,11 @@ impl Client {
     /// dropped, and fails if a transaction that was read may have been. A log does this by itself.
     pub async fn carry_over(&self, cursor: Cursor) -> Result<Cursor, Error> {
         let (chain, epoch) = (self.chain(), self.chain().latest().epoch());
+        cursor.check_chain(chain)?;
         let Some(base) = chain.end_of(cursor.epoch).filter(|_| cursor.epoch < epoch) else {
             return Ok(cursor);
         };
-        let Some(Trail { last, binding }) = cursor.trail else {
+        let Some(Trail { last, binding, .. }) = cursor.trail else {
             return Ok(Cursor::bare(epoch, cursor.next_by_plans(chain)?));
         };
         let carried = Cursor { epoch, ..cursor };
@@ -153,8 +162,8 @@ impl Client {
         let is_idle_since_base =
             base.height < last.height && base.next_position() == last.next_position();
         match self.fate(binding).await? {
-            Fate::Stands if !is_idle_since_base => Ok(carried.ending_at(binding)),
-            Fate::Stands | Fate::DroppedEmpty => Ok(carried.ending_at((&base).into())),
+            Fate::Stands if !is_idle_since_base => Ok(carried.ending_at(chain, binding)),
+            Fate::Stands | Fate::DroppedEmpty => Ok(carried.ending_at(chain, (&base).into())),
             Fate::Forked => Err(Error::OtherHistory(binding.height)),
             Fate::GivenUp if binding.transactions > 0 => Err(Error::GivenUp(binding.height)),
             _ if last.next_position() == Position(0) => Ok(Cursor::bare(epoch, Height(1))),

@@ -187,6 +187,9 @@ impl Log {
 
     /// Holds what has been read, here or before the start, against any hand-overs that are new.
     async fn cross_hand_overs(&mut self) -> Result<(), Error> {
+        if let (LogStart::Cursor(cursor), None) = (self.next, self.returned) {
+            cursor.check_chain(self.client.chain())?;
+        }
         let newest = |client: &Client| client.chain().latest().epoch();
         if let LogStart::Cursor(Cursor { epoch, .. }) = self.next
             && epoch > newest(&self.client)
@@ -220,7 +223,9 @@ impl Log {
             LogStart::Cursor(cursor) => cursor,
             _ => Cursor::bare(self.epoch, record.height()),
         };
-        let after = before.past(record.header()).inspect_err(|_| self.source = None)?;
+        let after = before
+            .past(self.client.chain(), record.header())
+            .inspect_err(|_| self.source = None)?;
         (self.next, self.returned) = (after.into(), Some(after));
         Ok(Some(record))
     }
