@@ -44,7 +44,7 @@ async fn events(stage: &Stage, port: u16, after: &str) -> Option<Value> {
 async fn the_gateways_events_pass_a_height_that_takes_longer_than_a_request() {
     const TRANSFER_S: f64 = 30.0;
     let (stage, branch) = Stage::start().await;
-    let postings = [[0, -(1i64 << 55)], [1, 1 << 55]].repeat(8);
+    let postings = Vec::from_iter((0..16i64).map(|account| [account, (account % 2 * 2 - 1) << 55]));
     let large: Transaction = serde_json::from_value(json!({"settle": postings})).unwrap();
     let bytes_per_s =
         branch.commit(1, &vec![large; 1000]).batch().bytes().len() as f64 / TRANSFER_S;
