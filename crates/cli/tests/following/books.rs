@@ -27,7 +27,8 @@ fn history(first: &Branch, mut error_ms: impl FnMut(u64) -> u64) -> Branch {
     branch
 }
 
-async fn build_with_random_stops(seed: u64) {
+/// The times of books that were stopped at random, and of books that were not.
+async fn build_twice(seed: u64) -> [Vec<String>; 2] {
     let ((stage, first), mut rng, mut error) =
         (Stage::start().await, StdRng::seed_from_u64(seed), 0);
     stage.serve(&history(&first, |height| {
@@ -49,12 +50,15 @@ async fn build_with_random_stops(seed: u64) {
             stage.succeeds(&index).await;
         }
     }
-    assert_eq!(times(&stage, "stopped.db"), times(&stage, "straight.db"), "seed {seed}");
+    ["stopped.db", "straight.db"].map(|books| times(&stage, books))
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn booking_times_do_not_depend_on_where_the_indexer_or_an_export_stopped() {
-    futures_util::future::join_all((0..6).map(build_with_random_stops)).await;
+    let built = futures_util::future::join_all((0..6).map(build_twice)).await;
+    for (seed, [stopped, straight]) in built.iter().enumerate() {
+        assert_eq!(stopped, straight, "seed {seed}");
+    }
 }
 
 #[tokio::test]

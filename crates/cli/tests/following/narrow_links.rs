@@ -1,6 +1,7 @@
 //! A height arrives over any link, however many time limits its transfer outlasts.
 
 use std::fs;
+use std::process::Command;
 use std::time::Duration;
 
 use serde_json::{Value, json};
@@ -11,7 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 
-use crate::stage::{Stage, venue_key};
+use crate::stage::{Running, Stage, venue_key};
 
 /// Relays to a validator, whose answers come at this rate.
 async fn relay(listener: TcpListener, validator: String, bytes_per_s: f64) {
@@ -59,8 +60,10 @@ async fn the_gateways_events_pass_a_height_that_takes_longer_than_a_request() {
     KeyFile::test(venue_key()).save(&stage.path("venue.key")).unwrap();
     let ports = Ports::claim(1).unwrap();
     let port = ports.endpoints()[0].port;
-    let _gateway = stage
-        .spawn(&format!("gateway --key venue.key --journal journal --listen 127.0.0.1:{port}"));
+    let line = format!("gateway --key venue.key --journal journal --listen 127.0.0.1:{port}");
+    let mut gateway = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+    gateway.args(line.split(' ')).current_dir(stage.path(""));
+    let _gateway = Running(gateway.spawn().unwrap());
 
     let passing = async {
         loop {

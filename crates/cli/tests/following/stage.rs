@@ -396,7 +396,7 @@ impl Role {
     }
 }
 
-pub struct Running(Child);
+pub struct Running(pub Child);
 
 impl Drop for Running {
     fn drop(&mut self) {
