@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use tidewater_types::{Chain, Digest, HandOver, Header, Height};
+use tidewater_types::{Chain, Digest, Fate, HandOver, Header, Height};
 
 use crate::books::Summary;
 use crate::database::{Database, Value, row};
@@ -50,7 +50,7 @@ pub(crate) fn cross_all(database: &mut dyn Database, chain: &Chain) -> Result<Ch
 
 fn cross(database: &mut dyn Database, hand_over: &HandOver, chain: &Chain) -> Result<(), Error> {
     let (mut summary, plan) = (Summary::read(database)?, &hand_over.plan);
-    if !can_go_on(database, &summary, hand_over)? {
+    if !can_go_on(database, &summary, hand_over, chain)? {
         // A later hand-over may have gone back further.
         return Err(close(database, &chain.end_of(plan.epoch() - 1).unwrap_or(plan.base)));
     }
@@ -71,15 +71,22 @@ fn cross(database: &mut dyn Database, hand_over: &HandOver, chain: &Chain) -> Re
 }
 
 /// Whether the books have no transaction that the hand-over is seen to give up. Books that end
-/// below the base find out from the next height.
+/// below the base may find out only from the next height.
 fn can_go_on(
     database: &mut dyn Database,
     summary: &Summary,
     HandOver { plan, .. }: &HandOver,
+    chain: &Chain,
 ) -> Result<bool, Error> {
     let (base, digest) = (plan.base, plan.base.digest().to_string());
-    if summary.height <= base.height {
-        return Ok(summary.height < base.height || summary.header == digest);
+    if summary.height < base.height {
+        let fate = summary.notes.certified.as_ref().map(|last| chain.fate((&last.header).into()));
+        // A later hand-over may go back below the books' end, and is then judged in its turn.
+        let is_last_word = chain.end_of(plan.epoch() - 1) == Some(base);
+        let is_lost = is_last_word && matches!(fate, Some(Fate::GivenUp | Fate::Forked));
+        return Ok(!is_lost);
+    } else if summary.height == base.height {
+        return Ok(summary.header == digest);
     }
     let end = summary.after(database, summary.height)?;
     let sql = "SELECT header FROM recent_headers WHERE height = $1";

@@ -100,3 +100,13 @@ async fn no_payment_falls_between_two_statements_at_a_height_that_was_used_again
         stage.fails("books statement 0 --to height:8@2", "books_behind").await;
     }
 }
+
+#[tokio::test]
+async fn books_below_a_base_that_lacks_their_payment_answer_no_more() {
+    let (stage, lost) = Stage::start().await;
+    lost.pay(1);
+    stage.succeeds("index --until 3").await;
+    stage.serve(&lost.fork_at(2).idle(7).hand_over_at(9, false).idle(1));
+    stage.fails("index --until 3", "given_up").await;
+    stage.fails("books statement 0", "given_up").await;
+}
