@@ -135,7 +135,7 @@ def test_damaged_answers_change_no_payment_and_no_book(net: Workspace) -> None:
         net.run(f"index --books {name} --until {height} {options}")
         with closing(sqlite3.connect(net.folder / name)) as database:
             # Honest validators keep different certificates of one header, so that is checked by itself.
-            [(certified,)] = database.execute("SELECT * FROM last_certified")
+            [(certified,)] = database.execute("SELECT certified FROM last_certified")
             rows = [row for row in database.iterdump() if not row.startswith('INSERT INTO "last_certified"')]
         return [*rows, verified_header(net.genesis(), json.loads(certified)).hex()]
 
