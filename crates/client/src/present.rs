@@ -4,12 +4,12 @@
 //! true but old height as its latest. Every read of the present therefore starts from
 //! [`Client::latest_header`], which is the only place that decides what the present is.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures_util::TryFutureExt;
 use tidewater_types::api::Code;
-use tidewater_types::{CertifiedHeader, Height, Timestamp};
+use tidewater_types::{CertifiedHeader, Header, Height, Timestamp};
 use tokio::time::sleep;
 
 use crate::witness::place;
@@ -34,12 +34,13 @@ impl Client {
     ///    among validators of an earlier release, which answer the first with their latest header.
     ///
     /// Both take about as long as a commit. If the chain is stalled the error is
-    /// [`Error::NotCurrent`], with the highest of the latest heights of `f + 1` validators.
+    /// [`Error::NotCurrent`], with the highest height that any validator has shown meanwhile.
     ///
     /// The client's later reads are of this height or above.
     pub async fn latest_header(&self) -> Result<Arc<CertifiedHeader>, Error> {
         let called_at = sender::now();
-        let ask = || self.ask(Height(0), |remote| self.header_stamped_after(called_at, remote));
+        let seen = &Mutex::new(None);
+        let ask = || self.ask(Height(0), |it| self.header_stamped_after(called_at, it, seen));
         let fresh = async { Ok(ask().await) };
         let decided = async { Ok(self.header_decided_from_now().await) };
         let (vouched, mut fresh, decided) =
@@ -50,10 +51,11 @@ impl Client {
             fresh = ask().await; // This starts above `vouched`.
         }
         let (Ok(fresh), Ok(decided)) = (fresh, decided) else {
-            let (height, timestamp) = (vouched.header.height, vouched.header.timestamp);
+            let seen = seen.lock().expect("no panic under the lock").take();
+            let Header { height, timestamp, .. } = highest(seen.into_iter().chain([vouched])).header;
             return Err(Error::NotCurrent { height, age_ms: sender::now().since(timestamp) });
         };
-        Ok(highest(vec![vouched, fresh, decided]))
+        Ok(highest([vouched, fresh, decided]))
     }
 
     async fn header_decided_from_now(&self) -> Result<Arc<CertifiedHeader>, Error> {
@@ -86,16 +88,22 @@ impl Client {
         self.ask_several(among, Height(0), latest).map_ok(highest).await
     }
 
-    /// Follows one validator's headers until one is stamped after `time`.
+    /// Follows one validator's headers until one is stamped after `time`, and notes the highest.
     async fn header_stamped_after(
         &self,
         time: Timestamp,
         remote: Remote,
+        seen: &Mutex<Option<Arc<CertifiedHeader>>>,
     ) -> Result<Arc<CertifiedHeader>, Fault> {
         loop {
             match remote.clone().at_least(self.verified_height() + 1).latest_header().await {
-                Ok(certified) if certified.header.timestamp > time => return Ok(certified),
-                Ok(_) => {}
+                Ok(certified) => {
+                    let mut seen = seen.lock().expect("no panic under the lock");
+                    *seen = Some(highest(seen.take().into_iter().chain([certified.clone()])));
+                    if certified.header.timestamp > time {
+                        return Ok(certified);
+                    }
+                }
                 Err(fault) if fault.code() == Some(Code::NotHeld) => {
                     sleep(PAUSE_AFTER_NOT_HELD).await;
                 }
@@ -105,6 +113,6 @@ impl Client {
     }
 }
 
-fn highest(headers: Vec<Arc<CertifiedHeader>>) -> Arc<CertifiedHeader> {
+fn highest(headers: impl IntoIterator<Item = Arc<CertifiedHeader>>) -> Arc<CertifiedHeader> {
     headers.into_iter().max_by_key(|one| place(one)).expect("one at least")
 }
