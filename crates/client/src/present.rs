@@ -52,7 +52,8 @@ impl Client {
         }
         let (Ok(fresh), Ok(decided)) = (fresh, decided) else {
             let seen = seen.lock().expect("no panic under the lock").take();
-            let Header { height, timestamp, .. } = highest(seen.into_iter().chain([vouched])).header;
+            let Header { height, timestamp, .. } =
+                highest(seen.into_iter().chain([vouched])).header;
             return Err(Error::NotCurrent { height, age_ms: sender::now().since(timestamp) });
         };
         Ok(highest([vouched, fresh, decided]))

@@ -67,3 +67,18 @@ async fn a_draft_is_signed_only_with_the_setbacks_that_it_proves() {
         }
     }
 }
+
+/// An export at a lower one would leave out payments that have receipts.
+#[tokio::test]
+async fn a_stall_is_reported_at_the_highest_height_although_the_nearest_validators_lack_it() {
+    let network = Network::start().await;
+    let real = network.client().await.latest_header().await.unwrap().header;
+    for (id, height) in (0..).zip([1_000_000, 1_000_000, 1_000_000, 1_000_001]) {
+        let bytes = certify(&network, real, height, real.time()).encode().to_vec();
+        network.set_manner(id, Manner::Shows(bytes.leak()));
+    }
+    let delays = [0, 0, 0, 200].map(Duration::from_millis).into();
+    let options = Options { delays, read_timeout: Duration::from_secs(8), ..Options::default() };
+    let told = network.client_with(options).await.latest_header().await;
+    assert!(matches!(told, Err(Error::NotCurrent { height: Height(1_000_001), .. })), "{told:?}");
+}

@@ -1,8 +1,9 @@
 //! Witnesses: certified headers that clients and peers show to validators whose disks may be old.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use tidewater_types::{Batch, CertifiedHeader, Height, Timestamp};
+use tidewater_types::{Batch, CertifiedHeader, Height, Protocol, Timestamp};
 use tidewater_validator::{Message, Phase, RIPE_AFTER, Tuning};
 
 use crate::lost_disk::payment;
@@ -273,4 +274,27 @@ fn a_validator_that_signs_no_vertices_goes_on_signing_headers() {
     network.run_ms(30_000);
     assert_eq!(network.status(3).proposals, 0);
     assert!(network.signed[&3].last() > Some(&Height(3 * RIPE_AFTER)));
+}
+
+/// Validator 3 is shown a receipt of another history as it returns, and is past that height at once.
+#[test]
+fn a_witness_that_a_checkpoint_passes_is_shown_to_the_peers() {
+    let protocol = Protocol { checkpoint_heights: 64, ..Protocol::default() };
+    let [mut network, mut other] = [(); 2].map(|()| Network::with_protocol(4, protocol));
+    (0..3).for_each(|id| other.start(id));
+    other.submit(0, &payment(&other, 1), 0);
+    other.run_ms(15_000);
+
+    network.may_fork = true;
+    network.tuning.stall = Duration::from_secs(5);
+    (0..4).for_each(|id| network.start(id));
+    network.run_ms(1000);
+    network.link(3, false);
+    network.run_ms(60_000);
+    network.link(3, true);
+    network.run_ms(20);
+    network.witness(3, &tip(&other, 0));
+    network.run_ms(3000);
+    assert_eq!(network.status(3).checkpoints_fetched, 1);
+    assert!(have_halted(&network, 0..3));
 }
