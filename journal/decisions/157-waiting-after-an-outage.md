@@ -18,6 +18,8 @@
 
 A peer answers that it is signing only once its own start is over. Any `f + 1` such peers include one of each quorum, so a validator that returns to a running chain does not wait.
 
+We first overlooked that vertices are hours apart in a long stall, so a restart with `hurry_after_start` waited too. In such a stall that setting now ends the wait.
+
 ## What it does not cover
 An image that is under a minute old by the validators' clocks, or that has signed nothing in its epoch, gets the 2 s. A machine that is resumed with its memory makes no start at all.
 

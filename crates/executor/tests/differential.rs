@@ -66,6 +66,24 @@ fn check_seed(seed: u64, world: fn(u64, u32) -> World) {
     assert!(pair.executor.stats().max_executions <= MAX_EXECUTIONS);
 }
 
+/// A snapshot is under way meanwhile, and must not notice.
+#[test]
+fn what_any_number_of_threads_has_done_can_be_wound_back() {
+    for seed in 0..8 {
+        let mut world = World::with_nets(seed, 1400);
+        let mut pair = Pair::always_guessing(&world.genesis, 1 + seed as usize);
+        assert_eq!(pair.state.begin_snapshot(), pair.expected.begin_snapshot());
+        for size in [6000, 40, 2000] {
+            let (batches, root) = (world.batches(size), pair.expected.root());
+            let (_, undo) = pair.state.with_undo(|it| pair.executor.execute(it, block(&batches)));
+            reference::execute(&mut pair.expected, block(&batches));
+            assert_eq!(pair.state.before(&[&undo], |_| ()).0, root, "seed {seed}");
+            assert!(pair.roots_agree(), "seed {seed}");
+        }
+        assert_eq!(pair.state.next_piece(), pair.expected.next_piece(), "seed {seed}");
+    }
+}
+
 #[test]
 fn generated_blocks_agree_at_1_to_32_threads() {
     check_blocks(block_count(), World::of_protocol_9);

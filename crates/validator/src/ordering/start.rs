@@ -12,6 +12,7 @@ use std::time::Duration;
 use tidewater_types::{Header, Height, Timestamp, ValidatorSet};
 
 use super::Ordering;
+use crate::sync::HORIZON_ROUNDS;
 
 /// After a shorter outage, silent peers get only `hear_all_within`.
 const LONG_OUTAGE: Duration = Duration::from_secs(60);
@@ -69,10 +70,18 @@ impl Ordering {
         let age = Duration::from_millis(clock.since(last.vertex.timestamp()));
         let outage = age.saturating_sub(now - self.start.started);
         let are_others_up = self.answered_in.len() >= self.config.chain.committee().one_honest();
-        if outage < LONG_OUTAGE || are_others_up || self.start.is_excused {
+        if outage < LONG_OUTAGE || are_others_up || self.start.is_excused || self.is_hurried() {
             return Duration::ZERO;
         }
         outage.min(self.config.tuning.hear_all_after_outage)
+    }
+
+    /// Whether the operator has restarted it to end a long stall, in which vertices are hours apart.
+    /// Outside one, a setting that was left in the config ends no wait.
+    fn is_hurried(&self) -> bool {
+        let rounds = self.top().since(self.intake.graph.collected());
+        self.config.tuning.waits.hurries_after_start
+            && rounds > self.config.chain.protocol().collection_depth + HORIZON_ROUNDS
     }
 
     /// After a mere loss of power some honest peer has a certificate for the witness's anchor, so

@@ -49,7 +49,7 @@ fn a_validator_with_a_very_slow_disk_serves_reads_after_a_restart() {
 fn a_far_validator_catches_up_with_peers_that_set_no_least_round() {
     let mut network = Network::of(4);
     (network.keeps_logs, network.tuning.waits.min_round) = (true, Duration::ZERO);
-    network.far.insert(3, 450);
+    network.far.insert(3, 600);
     (0..4).for_each(|id| network.start(id));
     network.run_ms(2000);
     network.link(3, false);
