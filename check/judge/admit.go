@@ -85,7 +85,7 @@ func (t *trial) admitReplies(s *Seen) {
 			if err != nil {
 				panic("the driver submitted a malformed batch: " + err.Error())
 			}
-			t.batches[digest] = &sent{Ticket: b.Ticket(), size: len(b.Txs), firstSent: s.Start}
+			t.batches[digest] = &sent{Ticket: b.Ticket(), signers: b.Signers(), size: len(b.Txs), firstSent: s.Start}
 		}
 		b := t.batches[digest]
 		b.firstSent = min(b.firstSent, s.Start)

@@ -31,6 +31,9 @@ func (t *trial) replay() {
 		for _, note := range entry.Notes() {
 			state.Ready(note.Validator, note.Decree, entry.Timestamp)
 		}
+		for venue := range state.SuspendedKeys() {
+			t.suspended[venue] = true
+		}
 		for i, reason := range reasons {
 			if reason != "" {
 				t.dropped[drop{batches[i].Digest(), reason}] = true

@@ -186,6 +186,9 @@ func (c *council) works(venue uint64) bool {
 	return !c.charter.Removed[venue] && !c.suspendedKeys[venue]
 }
 
+// SuspendedKeys are the venues whose batches the next height would drop.
+func (s *State) SuspendedKeys() wire.Numbers { return s.suspendedKeys }
+
 // canGoOn says whether some venue has a working key, and every account can have a number.
 func (c *council) canGoOn() bool {
 	for venue := range c.charter.Venues {

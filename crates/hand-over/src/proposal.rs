@@ -100,10 +100,15 @@ impl Proposal {
     /// How many signatures may be missing before liars could hide a payment.
     ///
     /// Any quorum will do where signers can read their graphs. Otherwise some honest signer must
-    /// hold every ordered parcel. Each is on `least_acks` disks, of which `f` may be liars'.
+    /// hold every ordered parcel. Each is on `least_acks` disks, or on `n - 2f` if it was overdue,
+    /// and `f` of those may be liars'.
     pub fn safely_absent(ending: &Chain) -> usize {
         match Remains::are_legible_in(ending) {
             true => ending.committee().max_faulty(),
+            false if ending.version() >= 11 => {
+                let committee = ending.committee();
+                committee.quorum() - committee.max_faulty() - committee.one_honest()
+            }
             false => {
                 ending.protocol().least_acks(ending.committee()) - ending.committee().one_honest()
             }

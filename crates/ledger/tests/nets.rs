@@ -218,3 +218,30 @@ fn joined_nets_may_draw_for_more_accounts_than_one_receipt_can_list() {
     let draws = Vec::from_iter(commit(&mut state, &slices).iter().map(|one| one.draws.len()));
     assert_eq!(draws, [MAX_NET_TRADES; 5]);
 }
+
+/// Reading, writing and hashing balances is most of what a transfer costs.
+#[test]
+#[should_panic(expected = "known issue cpu-beyond-weight")]
+fn a_settle_weighs_at_least_a_posting_for_each_balance_that_it_changes() {
+    const MEMBERS: u32 = 200;
+    let members = (0..MEMBERS).map(|n| open_to_all(funded(1, 1, MEMBERS + n)));
+    let accounts = members.chain([open_to_all(range(MEMBERS + 1, 0, 2, 9))]).collect();
+    let state = &mut State::genesis(&genesis(3, 1, MEMBERS.into(), accounts));
+    for (keeper, first) in [(1, 0), (2, MEMBERS)] {
+        let (venue, meters) = (VenueId(keeper - 1), state.account_count());
+        let cap = |n| {
+            let room = Transaction::Room(RoomChange::set(AccountId(meters + n), 9));
+            [Transaction::Cap { account: AccountId(first + n), venue }, room]
+        };
+        let caps = Vec::from_iter((0..MEMBERS).flat_map(cap));
+        reference::execute(state, block(&[batch(terms(keeper, 0), &caps)]));
+    }
+    let debits = (0..MEMBERS).map(|n| Posting { account: AccountId(n), delta: -1 });
+    let credit = Posting { account: AccountId(2 * MEMBERS), delta: MEMBERS.into() };
+    let settle = [batch(terms(0, 0), &[Transaction::Settle(debits.chain([credit]).collect())])];
+    let before = balances(state);
+    reference::execute(state, block(&settle));
+    let changed = before.iter().zip(balances(state)).filter(|(was, is)| **was != *is).count();
+    let due = changed * protocol::POSTING_WEIGHT as usize;
+    assert!(weight_of(&settle[0]) >= due, "known issue cpu-beyond-weight");
+}

@@ -156,6 +156,19 @@ async fn a_suspended_venue_pays_nothing_and_loses_no_id_until_it_is_resumed() {
     let refused = json!({"failed": {"suspended": {"account": 2}}});
     assert_eq!(desk.outcome(0, 11, debit.clone()), refused);
     assert_eq!(desk.json("account 2")["suspended"], true);
+    let (mut next, last) = (1, desk.json("account 2")["height"].as_u64().unwrap());
+    while next <= last {
+        let page = desk.ask(&format!("GET /v1/log?from_height={next}&wait_ms=1000"), "json", "");
+        let page: Value = serde_json::from_slice(&page).unwrap();
+        for height in page["heights"].as_array().unwrap() {
+            let mut ordered = height["batches"].as_array().unwrap().iter();
+            assert!(
+                ordered.all(|it| it["venue"] == 0 || it["first_nonce"] == "1048576"),
+                "{height}"
+            );
+            next += 1;
+        }
+    }
     assert_eq!(desk.json("account 0")["suspended"], false);
     assert_eq!(desk.json("audit --validator 1")["council"]["suspended"], json!([1]));
     let height = desk.json("council show")["height"].take();
