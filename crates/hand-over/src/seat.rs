@@ -106,7 +106,7 @@ impl Seat<'_> {
             let closing = Remains::close(&chain, last, &[&remains]);
             unlogged = execute(&mut at.execution, &chain, &closing.heights);
         } else if !(remains.vertices.is_empty() && remains.parcels.is_empty()) {
-            state = last.map(|last| Snapshot::of(at.execution.into_state(), last.header()));
+            state = last.map(|last| Snapshot::of(at.execution, last.header()));
         }
         let highest = folder.highest().map(|it| it.certified.clone());
         let reached = at.record.as_ref().map_or(0, |it| it.height().0);

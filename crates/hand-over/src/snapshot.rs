@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_ledger::{Restore, State};
-use tidewater_types::{Chain, Digest, Header};
+use tidewater_ledger::{Gathering, Restore};
+use tidewater_types::{Batch, Chain, Digest, Header, Wire};
 use tidewater_validator::Execution;
 
 use crate::Heights;
@@ -14,17 +14,21 @@ use crate::Heights;
 pub struct Snapshot {
     /// The digest of the header that it stands at.
     header: Digest,
-    /// The manifest, and then each piece in order.
+    /// The slices that wait, the manifest, and then each piece in order. No header covers the
+    /// slices, so only their signatures are checked.
     #[serde(with = "crate::in_hex")]
     parts: Vec<Bytes>,
 }
 
 impl Snapshot {
-    pub(crate) fn of(mut state: State, header: &Header) -> Self {
+    pub(crate) fn of(mut execution: Execution, header: &Header) -> Self {
+        let waiting = execution.gathering_mut().encode();
+        let mut state = execution.into_state();
         let manifest = state.begin_checkpoint(header);
         let mut pieces = Vec::from_iter(std::iter::from_fn(|| state.next_piece()));
         pieces.sort_by_key(|(index, _)| *index);
-        let parts = [manifest].into_iter().chain(pieces.into_iter().map(|(_, bytes)| bytes));
+        let parts =
+            [waiting, manifest].into_iter().chain(pieces.into_iter().map(|(_, bytes)| bytes));
         Self { header: header.digest(), parts: parts.collect() }
     }
 
@@ -36,13 +40,16 @@ impl Snapshot {
     /// The ledger at the last of `heights`, unless this is false or is not of one of them.
     pub(crate) fn advance(&self, chain: &Chain, heights: &Heights) -> Option<Execution> {
         let (own, later) = heights.all()[self.place_in(heights)?..].split_first()?;
-        let (manifest, pieces) = self.parts.split_first()?;
+        let ([waiting, manifest], pieces) = self.parts.split_first_chunk()?;
+        let waiting = Gathering::decode(waiting).ok()?;
+        Batch::verify_all(&waiting.slices(), &chain.in_epoch(own.header().epoch())?).ok()?;
         let mut restore = Restore::of_checkpoint(chain, own.header(), manifest).ok()?;
         for index in 0..restore.piece_count() {
             restore.add(index, pieces.get(index as usize)?).ok()?;
         }
         let state = restore.finish().ok()?;
-        let mut execution = Execution::new(chain.latest().into(), 1, state, Some(*own.header()));
+        let mut execution = Execution::new(chain.latest().into(), 1, state, Some(own));
+        *execution.gathering_mut() = waiting;
         for record in later {
             record.verify_unanchored(chain).ok()?;
             execution.replay(record).ok()?;

@@ -3,13 +3,16 @@
 //! The ledger commits a net's slices only if one height has them all, in order. They are ordered
 //! like any batches, by any carriers and in any heights, so a height's list is completed from here.
 //!
-//! Invariant: what waits follows from the heights since the last checkpoint or change of epoch, and
-//! from nothing else. Every validator has run those heights, so nothing here is ever stored.
+//! Invariant: what waits follows from the heights since the last checkpoint, that one included, and
+//! from nothing else. Every validator has those heights, so nothing here is ever stored.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_types::protocol::slices::{MAX_SLICES, WAITING_HEIGHTS, WAITING_SLICES};
-use tidewater_types::{Batch, Digest, DropReason, Nonce, Slice, Time, VenueId};
+use tidewater_types::{
+    Batch, DecodeError, Digest, DropReason, HeightRecord, Nonce, Reader, Slice, Time, VenueId, Wire,
+};
 
 use crate::{Block, State};
 
@@ -36,11 +39,37 @@ struct Waiting {
 pub struct Gathering(BTreeMap<Name, Waiting>);
 
 impl Gathering {
+    /// What waits at a checkpoint, whose height is `record` and whose ledger is `state`.
+    pub fn after(record: &HeightRecord, state: &State) -> Self {
+        let mut gathering = Self::default();
+        gathering.note(Block::of(record), state, || true, &mut Vec::new());
+        gathering
+    }
+
+    /// Every slice that waits.
+    pub fn slices(&self) -> Vec<Batch> {
+        self.0.values().flat_map(|net| net.slices.values().cloned()).collect()
+    }
+
     /// The list of batches for the height that follows `state`, and has `ordered` these. Each net
     /// that they complete stands whole where the first of them stood.
-    pub fn complete(&self, ordered: Vec<Batch>, state: &State, now: Time) -> Vec<Batch> {
+    ///
+    /// If the height `repeats` what waits, as a checkpoint must to keep it, that comes last.
+    pub fn complete(
+        &self,
+        mut ordered: Vec<Batch>,
+        state: &State,
+        now: Time,
+        repeats: impl FnOnce() -> bool,
+    ) -> Vec<Batch> {
         let mut whole = self.extended_by(&ordered, state, now);
         whole.retain(|name, slices| name.is_whole(slices, state));
+        if !self.0.is_empty() && repeats() {
+            // Only a height that orders something may pay anything.
+            let nets = self.0.iter().filter(|(name, net)| !name.is_whole(&net.slices, state));
+            let waiting = nets.flat_map(|(_, net)| net.slices.values());
+            ordered.extend(waiting.filter(|slice| is_live(slice, state, now)).cloned());
+        }
         if whole.is_empty() {
             return ordered;
         }
@@ -54,8 +83,8 @@ impl Gathering {
         batches
     }
 
-    /// Keeps the slices of a `block` that has just led to `state`, or lets go of everything if its
-    /// height `is_checkpoint`.
+    /// Keeps the slices of a `block` that has just led to `state`. If its height `is_checkpoint`,
+    /// it keeps no others.
     ///
     /// Venues send again what is `dropped`. So that loses the slices that wait, and gains those that
     /// no longer do.
@@ -69,12 +98,18 @@ impl Gathering {
         self.0
             .values_mut()
             .for_each(|net| net.slices.retain(|_, it| is_live(it, state, block.time)));
-        let waited = Vec::from_iter(self.0.values().flat_map(|net| net.slices.values().cloned()));
+        let waited = self.slices();
         self.0.retain(|_, net| {
             net.idle_heights += 1;
             !net.slices.is_empty() && net.idle_heights < WAITING_HEIGHTS
         });
-        for (name, slices) in self.extended_by(block.batches, state, block.time) {
+        if !self.0.is_empty() && is_checkpoint() {
+            self.0.clear();
+        }
+        // The fullest first, so that a checkpoint costs no net its places.
+        let mut nets = Vec::from_iter(self.extended_by(block.batches, state, block.time));
+        nets.sort_by_key(|(_, slices)| Reverse(slices.len()));
+        for (name, slices) in nets {
             if name.is_whole(&slices, state) {
                 // The ledger has dropped it for some other reason.
                 self.0.remove(&name);
@@ -84,14 +119,12 @@ impl Gathering {
                 self.0.insert(name, Waiting { slices, idle_heights });
             }
         }
-        if !self.0.is_empty() && is_checkpoint() {
-            self.0.clear();
-        }
         assert!(self.places_of(|_| true) <= WAITING_SLICES);
 
         let waits = |batch: &&Batch| {
-            Name::of(batch).is_some_and(|(name, _)| self.0.contains_key(&name))
-                && is_live(batch, state, block.time)
+            Name::of(batch).is_some_and(|(name, index)| {
+                self.0.get(&name).is_some_and(|net| net.slices.contains_key(&index))
+            }) && is_live(batch, state, block.time)
         };
         let waiting = BTreeSet::from_iter(block.batches.iter().filter(waits).map(Batch::digest));
         dropped.retain(|(digest, _)| !waiting.contains(digest));
@@ -141,6 +174,32 @@ impl Gathering {
 
     fn places_of(&self, counts: impl Fn(VenueId) -> bool) -> usize {
         self.0.keys().filter(|name| counts(name.venue)).map(|name| usize::from(name.count)).sum()
+    }
+}
+
+/// Each slice, with its net's idle heights. A hand-over passes this on beside a ledger that is of
+/// no checkpoint.
+impl Wire for Gathering {
+    fn put(&self, out: &mut Vec<u8>) {
+        let each = self
+            .0
+            .values()
+            .flat_map(|net| net.slices.values().map(|it| (net.idle_heights, it.clone())));
+        Vec::from_iter(each).put(out);
+    }
+
+    fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        const INVALID: DecodeError = DecodeError::Invalid("list of waiting slices");
+        let mut gathering = Self::default();
+        let slices: Vec<(u64, Batch)> = reader.list(WAITING_SLICES, "number of waiting slices")?;
+        for (idle_heights, slice) in slices {
+            let (name, index) =
+                Name::of(&slice).filter(|_| idle_heights < WAITING_HEIGHTS).ok_or(INVALID)?;
+            let net =
+                gathering.0.entry(name).or_insert(Waiting { slices: Slices::new(), idle_heights });
+            net.slices.insert(index, slice);
+        }
+        (gathering.places_of(|_| true) <= WAITING_SLICES).then_some(gathering).ok_or(INVALID)
     }
 }
 

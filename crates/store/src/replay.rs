@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_ledger::{Restore, State};
 use tidewater_types::state::CouncilState;
-use tidewater_types::{Chain, Halt, Header, Height, HeightRecord, Round, UsedNonces, VenueId};
+use tidewater_types::{Chain, Halt, Height, HeightRecord, Round, UsedNonces, VenueId};
 
 use crate::blocks::BlockReader;
 use crate::checkpoint::Checkpoint;
@@ -21,8 +21,8 @@ use crate::{Options, StoreError, StoreReader};
 
 /// Whatever executes the logged heights at a start.
 pub trait Replay {
-    /// Starts from `state`, which stands at `header`, or at the genesis if there is none.
-    fn start(options: &Options, state: State, header: Option<Header>) -> Self;
+    /// Starts from `state`, which is of the checkpoint at `record`, or of the genesis if there is none.
+    fn start(options: &Options, state: State, record: Option<&HeightRecord>) -> Self;
 
     /// Executes the next height, and checks its results.
     fn replay(&mut self, record: &HeightRecord) -> Result<(), Halt>;
@@ -55,7 +55,7 @@ pub(crate) fn replay<X: Replay>(
     options: &Options,
 ) -> Result<(X, Reached), StoreError> {
     let header = reached.as_ref().map(|(record, _)| *record.header());
-    let mut execution = X::start(options, state, header);
+    let mut execution = X::start(options, state, reached.as_ref().map(|(record, _)| &**record));
     let mut next = header.map_or(Height(1), |header| header.height + 1);
     let mut rebuilt = None;
     while next <= last

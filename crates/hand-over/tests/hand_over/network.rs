@@ -11,8 +11,9 @@ use tidewater_hand_over::{Applied, Consent, Draft, Proposal, Refusal, Report, Se
 use tidewater_ledger::State;
 use tidewater_store::{Disk, Options, Retention, SimulatedDisk, StoreError, initialise};
 use tidewater_types::{
-    Batch, BatchTerms, Chain, Council, Genesis, Height, HeightRecord, Nonce, Preview, Protocol,
-    SecretKey, Timestamp, Transaction, ValidatorEntry, ValidatorId, VenueId, Verified, Wire,
+    AccountId, Batch, BatchTerms, Chain, Council, Genesis, Height, HeightRecord, Instruction, Net,
+    Nonce, Posting, Preview, Protocol, SecretKey, Slice, Timestamp, Transaction, ValidatorEntry,
+    ValidatorId, VenueId, Verified, Wire,
 };
 use tidewater_validator::{
     Config, Effect, Message, Now, Output, Status, Store, Tuning, Validator, Witness, serve,
@@ -235,6 +236,18 @@ impl Network {
             return self.validator(id).carry(venue, &tidewater_types::Wire::encode(piece)).unwrap();
         }
         self.validator(id).submit(Verified::vouch(batch), Duration::ZERO).unwrap();
+    }
+
+    /// Submits one of the two slices of a net whose nonces begin at `first`.
+    pub fn submit_slice(&mut self, id: u16, first: Nonce, index: u8) {
+        let posting = |(account, delta)| Posting { account: AccountId(account), delta };
+        let trade = Instruction::from(Transaction::Settle([(0, -1), (1, 1)].map(posting).into()));
+        let net = [Transaction::from(Net::try_from(vec![trade]).unwrap())];
+        let (first_nonce, after) = (first + u64::from(index), (index > 0).then_some(first));
+        let terms = BatchTerms { chain: self.chain.id(), first_nonce, after, ..Default::default() };
+        let place = (None, Some(Slice { index, count: 2 }));
+        let slice = Batch::of_slice(0, &self.chain, &key(VENUE), terms, place, &[], &net).unwrap();
+        self.validator(id).submit(Verified::vouch(slice), Duration::ZERO).unwrap();
     }
 
     /// Submits a nonce, and gives the height that then pays it.

@@ -6,7 +6,7 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 use tidewater_hand_over::{Draft, Heights, Proposal, Report};
 use tidewater_store::Disk;
-use tidewater_types::{CertifiedHeader, Height, HeightRecord, Preview};
+use tidewater_types::{CertifiedHeader, Height, HeightRecord, Nonce, Preview};
 
 use crate::network::{Network, code};
 
@@ -205,4 +205,22 @@ fn heights_beyond_damage_in_one_log_are_joined_to_those_of_another() {
     network.hand_over(&ALL, true);
     assert!(network.goes_on());
     assert_eq!(network.logged(0, receipt.height()).unwrap().header(), receipt.header());
+}
+
+#[test]
+fn an_unlogged_receipt_is_kept_although_its_nets_first_slice_was_ordered_long_before() {
+    let mut network = Network::of(4, Preview::NONE, 0);
+    network.pay(0, 0);
+    network.submit_slice(0, Nonce(1), 0);
+    network.run_ms(5000);
+    network.submit_slice(0, Nonce(1), 1);
+    let receipt = |it: &Network| it.certified.iter().find(|it| it.results.len() == 2).cloned();
+    assert!(network.runs_until(10_000, |it| receipt(it).is_some()));
+    network.stop_all();
+    (2..4).for_each(|id| network.wipe(id));
+    let mut proposal = network.draft(&ALL, true).unwrap();
+    assert!(proposal.heights.last().unwrap().height < receipt(&network).unwrap().height());
+    network.enact(&mut proposal, &ALL);
+    network.apply(0, &proposal).unwrap();
+    assert_keeps_every_receipt(&network, &proposal, 0, "a net");
 }

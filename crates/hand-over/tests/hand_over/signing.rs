@@ -146,14 +146,14 @@ fn a_base_that_is_not_certified_is_not_signed() {
 
 #[test]
 fn a_hand_over_needs_a_quorum_and_leave_to_lack_more_than_is_safe() {
-    for (core, with_five) in [(Preview::NONE, "ok"), (Preview::CORE, "too_many_absent")] {
+    for (core, with_absent) in [(Preview::NONE, "ok"), (Preview::CORE, "too_many_absent")] {
         let mut network = Network::drained(7, core);
         let mut proposal = network.draft(&Vec::from_iter(0..7), false).unwrap();
-        let codes = Vec::from_iter((0..6).map(|id| {
+        let codes = Vec::from_iter((0..7).map(|id| {
             network.seat(id).sign(&mut proposal).unwrap();
             code(proposal.enact(&network.chain.afresh(), false))
         }));
-        assert_eq!(codes[3..], ["too_few", with_five, "ok"]);
+        assert_eq!(codes[3..], ["too_few", with_absent, with_absent, "ok"]);
     }
 }
 

@@ -18,7 +18,7 @@ impl Heights {
     }
 
     fn order(&mut self, ordered: &[Batch]) -> Executed {
-        let batches = self.1.complete(ordered.into(), &self.0, NOW.into());
+        let batches = self.1.complete(ordered.into(), &self.0, NOW.into(), || false);
         let mut executed = reference::execute(&mut self.0, block(&batches));
         self.1.note(block(&batches), &self.0, || false, &mut executed.dropped);
         executed

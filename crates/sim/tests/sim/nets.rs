@@ -18,6 +18,7 @@ fn every_validator_nets_alike_through_power_cuts_and_a_lost_disk() {
 fn every_validator_gathers_slices_alike_through_checkpoints_power_cuts_and_a_lost_disk() {
     validators(4)
         .with_slices()
+        .protocol(|it| it.checkpoint_heights = 8)
         .pruning()
         .during(500..8000, [1], harm(Harm::Wipe))
         .during(12_000..12_500, 0..4, power_cut(Moment::Now))

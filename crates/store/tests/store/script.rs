@@ -105,8 +105,8 @@ pub struct Serial {
 }
 
 impl Replay for Serial {
-    fn start(_: &Options, state: State, header: Option<Header>) -> Self {
-        Self { state, header }
+    fn start(_: &Options, state: State, record: Option<&HeightRecord>) -> Self {
+        Self { state, header: record.map(|record| *record.header()) }
     }
 
     fn replay(&mut self, record: &HeightRecord) -> Result<(), Halt> {

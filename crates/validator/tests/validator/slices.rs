@@ -50,3 +50,15 @@ fn slices_that_wait_through_restarts_absences_and_checkpoints_commit_in_one_heig
     network.run_ms(3000);
     assert!((0..4).all(|id| network.height(id) > reached));
 }
+
+#[test]
+fn slices_that_are_each_sent_once_wait_through_many_checkpoints() {
+    let protocol = Protocol { checkpoint_heights: 8, ..Protocol::default() };
+    let mut network = Network::with_protocol(4, protocol);
+    (0..4).for_each(|id| network.start(id));
+    for slice in slices(&network, 0, 3) {
+        network.submit(0, &slice, 0);
+        network.run_ms(3000);
+    }
+    assert_eq!(network.records(0).map(|record| record.results.len()).max(), Some(3));
+}
