@@ -266,7 +266,7 @@ impl Draft {
     ) -> Option<(Heights, Option<ValidatorId>)> {
         let copy = |(id, reported): (&ValidatorId, &Reported)| {
             let find = |it: &Unlogged| {
-                reported.unlogged.get(it.height).filter(|record| it.is_ordered_in(record.header()))
+                reported.unlogged.get(it.height).filter(|record| it.is_ordered_in(record))
             };
             let heights = Heights::from_iter(ordered.iter().map_while(find));
             heights.check_after(last).is_ok().then_some((heights, Some(*id)))

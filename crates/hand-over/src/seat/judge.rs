@@ -152,7 +152,7 @@ impl Seat<'_> {
         let ordered = Remains::close(&chain, last, &all).heights;
 
         let rebuilt = proposal.rebuilt.iter().flat_map(|it| it.heights.all());
-        let kept = ordered.iter().zip(rebuilt).take_while(|(it, of)| it.is_ordered_in(of.header()));
+        let kept = ordered.iter().zip(rebuilt).take_while(|(it, of)| it.is_ordered_in(of));
         let left_out = &ordered[kept.count()..];
         let whole = left_out.iter().take_while(|it| it.batches.is_some()).count();
         let highest = |of: &[Unlogged]| of.iter().rfind(|it| it.may_pay()).map(|it| it.height);
