@@ -71,6 +71,14 @@ pub enum JournalError {
         /// The least that it should be.
         written: u64,
     },
+    /// One of those two, after some whole entries.
+    #[error("{flaw}. Its earlier entries are whole, and are now in the journal {}, which can take its place", copy.display())]
+    Salvaged {
+        /// What is wrong with the file.
+        flaw: Box<JournalError>,
+        /// The journal that has those entries.
+        copy: std::path::PathBuf,
+    },
     /// The system refused a read or a write.
     #[error(transparent)]
     Io(#[from] io::Error),
@@ -83,7 +91,10 @@ impl JournalError {
             Self::Busy => "journal_busy",
             Self::Version { .. } => "journal_version",
             Self::Foreign { .. } | Self::OtherHistory => "foreign_journal",
-            Self::NotAJournal | Self::Damaged { .. } | Self::CutShort { .. } => "damaged_journal",
+            Self::NotAJournal
+            | Self::Damaged { .. }
+            | Self::CutShort { .. }
+            | Self::Salvaged { .. } => "damaged_journal",
             Self::Io(_) => "bad_journal",
         }
     }

@@ -123,6 +123,16 @@ fn every_flipped_bit_and_every_truncation_is_refused() {
 }
 
 #[test]
+fn the_entries_before_a_flaw_are_saved_as_an_older_journal() {
+    let (_folder, path) = written();
+    let size = fs::metadata(&path).unwrap().len();
+    Journal::open(&path, OWNER).unwrap().sign(8, &[batch(8 << 20, 5)]).unwrap();
+    File::options().write(true).open(&path).unwrap().set_len(size).unwrap();
+    let JournalError::Salvaged { copy, .. } = refusal(&path, OWNER) else { panic!("no copy") };
+    assert_eq!(Journal::open(&copy, OWNER).unwrap().unfinished(), UNFINISHED);
+}
+
+#[test]
 fn damage_after_opening_is_refused_too() {
     let (_folder, path) = written();
     let mut journal = Journal::open(&path, OWNER).unwrap();
