@@ -65,6 +65,8 @@ impl fmt::Display for Party {
 pub(super) struct Policy {
     pub strangers_may_read: bool,
     pub strangers_may_submit: bool,
+    /// Whether they also see the heights of a private chain. That is never a default.
+    pub strangers_see_private: bool,
 }
 
 impl Policy {
@@ -72,6 +74,7 @@ impl Policy {
         let is_test = chain.genesis().test;
         Self {
             strangers_may_read: config.strangers_may_read.unwrap_or(is_test),
+            strangers_see_private: is_test && config.strangers_may_read == Some(true),
             strangers_may_submit: config.strangers_may_submit.unwrap_or(is_test),
         }
     }

@@ -9,7 +9,7 @@ use tempfile::TempDir;
 use tidewater_cli::testnet::{Founding, LocalNetwork};
 use tidewater_client::{Client, Options, Relay};
 use tidewater_node::{KeyFile, NodeConfig};
-use tidewater_types::api::Awaited;
+use tidewater_types::api::{Awaited, Code};
 use tidewater_types::{Chain, Height, Preview, Protocol, ValidatorId, VenueId, Wire};
 
 use super::council::signer;
@@ -244,6 +244,16 @@ async fn books_go_on_when_a_chain_becomes_private_and_a_revoked_auditor_reads_no
     assert_eq!(status().await, 401);
     desk.write("orders.jsonl", r#"{"set": {"private": 0}}"#);
     assert!(!desk.run("council draft orders.jsonl --out reopen").0);
+}
+
+#[tokio::test]
+async fn a_caller_with_no_key_sees_nothing_of_any_venue_by_default() {
+    let desk = Desk::of_three_venues(true).await;
+    desk.send(0, 1, json!({"settle": [[0, -1], [2, 1]]}));
+    let client = Client::unsurveyed(desk.network.testnet.chain().clone(), Options::default());
+    let stranger = client.unwrap().validator(ValidatorId(0));
+    let log = stranger.log(tidewater_client::LogStart::Height(Height(1)), Duration::ZERO).await;
+    assert_eq!(log.err().and_then(|it| it.code()), Some(Code::NotPermitted));
 }
 
 /// A statement would ask who keeps that height's accounts, and miss those that are opened later.

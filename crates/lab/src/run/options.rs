@@ -84,6 +84,8 @@ impl Options {
             retention_mb: retention_mb.clamp(1, usual.retention_mb),
             execution_threads: tidewater_settings::execution_threads(sharing),
             fast_signatures: sharing > 1,
+            // The run is checked against the whole log, which is read with no key.
+            strangers_may_read: Some(true),
             emulation,
             ..usual
         };
