@@ -60,7 +60,9 @@ func (s *State) refusesDebits(id uint64) bool {
 
 // actor is the signer on whose right an account moves.
 func (s *State) actor(signers []uint64, id uint64) wire.Option {
-	if slices.Contains(signers, s.controller(id)) {
+	keeper := s.profiles[id].Keeper
+	isWithheld := s.charter.Version >= 11 && s.controller(id) != keeper && slices.Contains(signers, keeper)
+	if at := slices.Index(signers, s.controller(id)); at == 0 || at > 0 && !isWithheld {
 		return wire.Some(s.controller(id))
 	}
 	if first := slices.IndexFunc(signers, s.profiles[id].HasMandate); first >= 0 && !s.isPledged(id) {

@@ -29,6 +29,18 @@ impl Signers {
         self.venue == venue || self.cosigners.contains(&venue)
     }
 
+    /// Whether they would have the rights of `controller` over an account that `keeper` keeps.
+    ///
+    /// A cosigner takes a debit of another signer's account for that signer's payment, and cannot
+    /// know whether the account will be pledged to it by then. So from protocol 11 it lends no such
+    /// right. A pledgee that means to release collateral sends the batch itself.
+    #[inline]
+    pub fn control(&self, controller: VenueId, keeper: VenueId, version: u32) -> bool {
+        self.venue == controller
+            || self.cosigners.contains(&controller)
+                && (controller == keeper || !self.contains(keeper) || version < 11)
+    }
+
     /// Whether a batch of `venue` may name these: at most 15 others, in rising order.
     pub fn are_well_formed(venue: VenueId, cosigners: &[VenueId]) -> bool {
         cosigners.len() <= MAX_COSIGNERS

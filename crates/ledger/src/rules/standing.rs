@@ -11,6 +11,7 @@ use tidewater_types::{AccountId, Administration, Failure, Signers, Timestamp, Ve
 #[derive(Clone, Default)]
 pub struct Standing {
     pub(crate) now: Timestamp,
+    version: u32,
     suspended: VenueSet,
     /// In rising order of venue.
     administrations: Vec<Administration>,
@@ -47,6 +48,7 @@ impl Bar {
 
 impl Standing {
     pub(crate) fn follow(&mut self, council: &CouncilState) {
+        self.version = council.charter.version;
         self.suspended = council.suspended.clone();
         self.administrations = council.administrations.clone();
     }
@@ -87,7 +89,7 @@ impl Standing {
 
     #[inline]
     fn right(&self, profile: &Profile, signers: &Signers) -> Option<Right> {
-        if signers.contains(self.controller(profile)) {
+        if signers.control(self.controller(profile), profile.venue, self.version) {
             Some(Right::Control)
         } else if self.restriction(profile).pledge().is_some() {
             None

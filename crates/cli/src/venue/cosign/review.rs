@@ -1,7 +1,7 @@
 //! A draft in plain words, for the venue that is asked to sign it.
 //!
 //! Its drafter may be hostile. So every word comes from the signed bytes, the genesis or a proof,
-//! and a debit is shown as somebody else's only if it is proved to be on another signer's account.
+//! and a debit is shown as somebody else's only if the ledger cannot make it by the reader's right.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -17,7 +17,7 @@ use tidewater_types::{
     Transaction, VenueId,
 };
 
-use super::totals::{Total, totals};
+use super::totals::{Stake, Total, is_pledged_to, totals};
 use crate::venue::assets::Assets;
 use crate::venue::words;
 
@@ -39,15 +39,22 @@ pub struct Review {
     signers: Signers,
     #[serde(skip)]
     reader: VenueId,
+    /// The protocol's, which can only rise before the batch runs.
+    #[serde(skip)]
+    version: u32,
     #[serde(skip)]
     assets: Assets,
 }
 
-/// What never changes about an account. A proof of anything else may be out of date.
 #[derive(Clone, Copy, Serialize)]
 struct Described {
     asset: AssetId,
     venue: VenueId,
+    #[serde(skip)]
+    stake: Stake,
+    /// This may be out of date.
+    #[serde(skip)]
+    is_pledged_to_reader: bool,
 }
 
 /// When a batch can no longer commit. Nothing in it comes from this machine's clock.
@@ -97,6 +104,7 @@ impl Review {
             signed: draft.batch().clone(),
             signers,
             reader,
+            version: chain.latest().charter().version,
             assets: Assets::new(&chain),
         };
         review.describe(draft.accounts(&chain)?);
@@ -121,12 +129,18 @@ impl Review {
 
     /// Takes in accounts that have been verified.
     pub fn describe(&mut self, accounts: impl IntoIterator<Item = (AccountId, Account)>) {
-        for (id, Account { asset, venue, meter_of, .. }) in accounts {
-            self.accounts.extend(meter_of.is_none().then_some((id, Described { asset, venue })));
-            self.assets.learn(id, asset);
+        for (id, account) in accounts {
+            let described = Described {
+                asset: account.asset,
+                venue: account.venue,
+                stake: Stake::of(self.reader, &account, &self.signers, self.version),
+                is_pledged_to_reader: is_pledged_to(self.reader, &account),
+            };
+            self.accounts.extend(account.meter_of.is_none().then_some((id, described)));
+            self.assets.learn(id, account.asset);
         }
-        let describe = |id| self.accounts.get(&id).map(|one| (one.asset, one.venue));
-        self.totals = totals(&self.signed, self.reader, describe);
+        let describe = |id| self.accounts.get(&id).map(|one| (one.asset, one.stake));
+        self.totals = totals(&self.signed, describe);
     }
 
     /// Who can sit on the signed batch, and for how long.
@@ -188,12 +202,22 @@ impl Review {
                 "YOU MAY PAY MORE than any total, from accounts that are not proved."
             );
         };
-        let [pay, get] = [total.pay, total.get].map(|sum| match self.assets.get(number) {
-            Some(asset) => asset.display(sum).to_string(),
-            None => format!("{sum} of the smallest unit of asset {number}"),
-        });
-        let more = if total.swept { " AND ALL THAT IS SWEPT" } else { "" };
-        writeln!(f, "In all YOU CAN PAY {pay}{more}, and get {get} if everything settles.")
+        let [pay, get, released] =
+            [total.pay, total.get, total.pay_if_pledged].map(|sum| match self.assets.get(number) {
+                Some(asset) => asset.display(sum).to_string(),
+                None => format!("{sum} of the smallest unit of asset {number}"),
+            });
+        let [more, more_released] = [total.swept, total.swept_if_pledged]
+            .map(|is_swept| if is_swept { " AND ALL THAT IS SWEPT" } else { "" });
+        writeln!(f, "In all YOU CAN PAY {pay}{more}, and get {get} if everything settles.")?;
+        if total.pay_if_pledged > 0 || total.swept_if_pledged {
+            writeln!(
+                f,
+                "YOU ALSO RELEASE up to {released}{more_released}, if the other signers' accounts are \
+                 by then pledged to you or administered by you."
+            )?;
+        }
+        Ok(())
     }
 
     fn amount(&self, account: AccountId, amount: i64) -> String {
@@ -202,16 +226,25 @@ impl Review {
 
     fn debit(&self, f: &mut fmt::Formatter<'_>, account: AccountId, amount: &str) -> fmt::Result {
         let source = format!("{amount} from account {account}");
-        match self.accounts.get(&account).map(|known| known.venue) {
-            Some(keeper) if keeper == self.reader => writeln!(f, "   YOU PAY {source}"),
-            Some(keeper) if self.signers.contains(keeper) => {
-                writeln!(f, "   venue {keeper} pays {source}")
+        let Some(&Described { venue: keeper, stake, is_pledged_to_reader, .. }) =
+            self.accounts.get(&account)
+        else {
+            return writeln!(f, "   YOU MAY PAY {source}: the draft does not prove whose that is");
+        };
+        match stake {
+            Stake::Own => writeln!(f, "   YOU PAY {source}"),
+            Stake::Pledged => {
+                writeln!(f, "   YOU PAY {source}, which venue {keeper} has pledged to you")
             }
-            Some(keeper) => writeln!(
+            Stake::None if is_pledged_to_reader => writeln!(
+                f,
+                "   venue {keeper} pays {source}, which FAILS while that is pledged to you"
+            ),
+            Stake::None | Stake::IfPledged => writeln!(f, "   venue {keeper} pays {source}"),
+            Stake::Lent => writeln!(
                 f,
                 "   YOU MAY PAY {source}, by your mandate on it: its keeper, venue {keeper}, does not sign"
             ),
-            None => writeln!(f, "   YOU MAY PAY {source}: the draft does not prove whose that is"),
         }
     }
 
