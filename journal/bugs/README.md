@@ -9,6 +9,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 
 |  | What happened | State | What the fix cost |
 | --- | --- | --- | --- |
+| A3 | [Two restored backups of four undid a receipt](disks/A3-old-backup-forks.md) | partly mended | availability: a folder that is moved to another file system counts as a lost disk, as does one with a damaged watermark, and a start takes 2 s more while any peer is silent, or up to ten minutes after a long outage. A receipt of a history that was given up halts the chain until its operators say so |
 | B3 | [Liars that led every third round halted the chain](ordering/B3-liars-lead-every-third-round.md) | partly mended | protocol: the ordering state holds a drawn seed. The graph may hold 294 rounds at 150 validators, and not 192. In a stall every vertex is echoed. |
 | C5 | [Liars can make a cycle wait for longer than 6 s](ordering/C5-waits-over-six-seconds.md) | partly mended | none beyond that of lockstep |
 | D4 | [Liars could take a validator past 800 MB through its links](ordering/D4-link-memory.md) | partly mended | version 5 of the links; a message of over 218 KiB may wait for another lane's; an answer may be dropped when peers leave 32 MiB unread; the advice is 8 GiB for everything, and no longer 2 GB |
@@ -19,19 +20,21 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Hostile venues make an honest venue's reads take many times as long](api/reads-wait-beside-hostile-venues.md) | partly mended | one more thread, which took 2 to 7 MB; the API can now take about 1.4 cores and not one, beside its workers; speed: forty venues that read as fast as they could got a third fewer answers on an overloaded machine |
 |  | [A submit with a replaced key waits out its timeout](clients/a-replaced-key-waits.md) | open | none yet |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](disks/convicts-beside-a-lost-disk.md) | partly mended | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
-|  | [A liar that alone holds certified heights can stretch a start by 30 s for each](disks/dripped-heights.md) | open | none |
+|  | [A `settle` can cost far more than its weight](ledger/cpu-beyond-weight.md) | open | none yet |
 |  | [With coded parcels, liars and a hostile venue take a validator past its bound on memory](mempool/a-hostile-venue-fills-coded-memory.md) | open | none yet |
 |  | [With coded parcels, a small cycle can wait behind its venue's large ones](mempool/a-small-cycle-waits-for-the-window.md) | open | none yet |
 |  | [With coded parcels, one venue's false stripes take all of every ordering thread](mempool/false-stripes-cost-nothing.md) | open | none yet |
 |  | [Liars that hold many of a venue's batches can use up its rate limit](mempool/liars-use-up-a-venues-limit.md) | partly mended | all carriers together may send one `venue_window_mb` of a venue's in 64 rounds although it is over its limit; for 1,024 rounds after a lapse a flood gets up to about 20% more in a model, and on a full chain it can have twice as much under way |
 |  | [A venue can put honest carriers in debt by handing the same batch to all of them](mempool/one-batch-indebts-every-carrier.md) | open | none yet |
-|  | [No batch is ordered if every parcel takes seconds longer than a vertex](mempool/slow-parcels-lapse.md) | open | none yet |
 |  | [With coded parcels, nine hostile venues fill a carrier's queue](mempool/stuck-pieces-fill-the-queue.md) | open | none yet |
 |  | [With coded parcels, one venue's unfinished stripes push out the others' pieces](mempool/unfinished-stripes-flush-the-rings.md) | open | none yet |
+|  | [Lost councillors' keys end every later recovery](operations/lost-council-ends-recovery.md) | open | none |
+|  | [Signers who split between two plans have no safe way on](operations/split-signers-stay-sealed.md) | open | none |
+|  | [A validator's key cannot be replaced](operations/validator-key-for-good.md) | open | none |
 |  | [On the next core, one lying leader can outlast the simulator's bound on a quick network](ordering/a-lying-leader-outlasts-the-bound.md) | open | none yet |
-|  | [A stall of weeks in which rounds go on ended the chain](ordering/stall-uses-up-the-graph.md) | partly mended | memory: a stall of a year adds about 115 rounds to the graph, and none adds more than 352 |
 |  | [One vertex can cite more twins than an answer's sure part holds](ordering/twins-outgrow-the-sure-part.md) | partly mended | none was seen |
-|  | [Liars and one far validator keep every draft out](time/far-validator-keeps-drafts-out.md) | partly mended | that of a time that heals |
+|  | [A draft that came in time stays undecided through a stall](time/draft-undecided-in-a-stall.md) | open | none yet |
+|  | [Liars and one far validator keep every draft out](time/far-validator-keeps-drafts-out.md) | partly mended | protocol 11. At `n = 3f + 1`, an overdue parcel may have one honest holder while `f` are absent and `f` more lie |
 
 ## Closed: api
 
@@ -47,13 +50,49 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [On a private chain, a lapsed pledge still showed the balance](api/a-lapsed-pledge-shows-the-balance.md) | mended | none |
 |  | [A long wait for the other API thread could make a spent credential good again](api/a-wait-for-a-lock-revives-a-credential.md) | mended | none |
 |  | [On a private chain, one liar could make a statement omit lines](api/a-whole-height-in-place-of-a-view.md) | mended | none |
+|  | [Behind the documented proxy, one stranger kept venues out](api/one-stranger-behind-the-proxy.md) | mended | an operator with a proxy changes one line of each config; one more dependency |
+|  | [A private chain showed everything to a caller with no key](api/private-open-to-strangers.md) | mended | a private test chain's page, status and metrics need an auditor's key or `operator_listen` |
 |  | [Eight venues could keep every new address out, with connections that did nothing](api/remembered-addresses-fill-every-place.md) | mended | once remembered addresses hold over half of the strangers' places, they lose connections among themselves |
 |  | [A flood of dials that said nothing made a venue's open connection wait for seconds](api/silent-dials-stall-open-connections.md) | mended | the API accepts 16 connections between two turns of its other work, and not 128, so in a flood of 30,000 dials a second a new connection more often waits a second or two |
+|  | [A validator with a very slow disk served no read after a restart](api/slow-disk-never-serves-reads.md) | mended | none |
 |  | [A venue that had lately used the API's workers much got none while others kept them busy](api/small-users-starve-a-large-venue.md) | mended | while the API's workers are all busy, one job in four goes by arrival, so a light user may wait for one more job |
+|  | [When validators lost their links, no balance could be read](api/stall-refuses-every-read.md) | mended | execution notes 16 bytes for each change of a balance, and what it overwrites, until the height is certified |
+|  | [A stranger wrote 1,000 warnings a second into the log](api/stranger-floods-the-log.md) | mended | none |
 |  | [Sixty venues took 2.5 GB by leaving large heights unread](api/unread-heights-outweigh-the-pool.md) | mended | speed: while the memory for unread responses is short, a height of over 2 MiB is read again for each piece, so 10.6 MB of JSON took 0.8 s for 0.2; the sum of memory counts 800 MB more |
 |  | [HTTP/2 streams that nobody read took a gigabyte, which no limit counted](api/unread-refusals-fill-memory.md) | mended | a party with about 3,000 HTTP/2 streams open, or 256 once others have filled the pool, has further ones reset where it got 429; a stranger is assured only one for each connection |
 |  | [Twelve venues that asked for large heights made another's cycles wait over four times as long](api/venues-crowd-the-workers.md) | mended | while the API's workers are all busy, a party that has lately used them much, such as a reader of old heights, goes last, three times in four |
 |  | [Three venues together could fill the thread that serves a validator's API](api/venues-fill-the-api-thread.md) | mended | speed: all venues and readers together get 40% of that thread, where one could have half and several all of it, so one validator answers about 8,000 small requests a second and not 20,000; a thousand new connections a second, where many addresses could have 4,000; each task of a member reads the thread's clock twice when it runs |
+|  | [Reads that waited for one height filled a validator's memory](api/waiting-reads-fill-memory.md) | mended | a party with about 32 MiB of large answers under way is told `retry_later` sooner |
+
+## Closed: books
+
+|  | What happened | State | What the fix cost |
+| --- | --- | --- | --- |
+|  | [`books reference` said `ok` for a net whose trades had failed](books/a-nets-reference-said-ok.md) | mended | None. |
+|  | [Cursors and `verify` believed a hand-over that had lost payments](books/a-refuted-hand-over-was-believed.md) | mended | None. |
+|  | [PostgreSQL never vacuumed the books](books/autovacuum-never-runs.md) | mended | The indexer needs two connections. |
+|  | [The manual's backup never ended](books/backup-never-ends.md) | mended | None. |
+|  | [Booking times depended on where the indexer stopped](books/booking-time-depends-on-stops.md) | mended | Books that were misdated in this way stay so, until they are rebuilt. |
+|  | [`books verify` passed books that lacked accounts](books/books-verify-skips-pages.md) | mended | It reads every page that can hold an account of the venue. On a private chain each takes one commit. |
+|  | [A good cursor failed, and the error's advice skipped payments](books/cursor-below-base-given-up.md) | mended | A cursor has about 200 characters. Crossing a hand-over reads up to two more headers. |
+|  | [On a narrow link, `/events` never passed a large height](books/events-stuck-at-a-large-height.md) | mended | A liar that sends over 20 kbit/s is waited for 35 s at once, and not 7 s at first. While it goes on, up to the largest frame, it also delays the answer `not_held`. |
+|  | [Books made from an export took a false leap for a real one](books/history-hides-a-setback.md) | mended | `index --history` may ask validators for headers. Books that leapt with none in reach can later fail with `books_ahead`. |
+|  | [A symbolic link got round the lock on SQLite books](books/lock-by-another-name.md) | mended | None. |
+|  | [A lost machine kept PostgreSQL books locked for two hours](books/lock-outlives-the-machine.md) | mended | An indexer that is paused for 45 s loses its lock, and fails at its next commit. |
+|  | [One member id in 97 was written as an IBAN](books/member-id-taken-for-iban.md) | mended | One more dependency. An IBAN of a country that it does not know is written as another id. |
+|  | [Statements `--to now` deadlocked on a pooler](books/now-deadlocks-the-pool.md) | mended | The server plans each statement anew. |
+|  | [A later decree changed a final camt.053 statement](books/old-camt-changes-currency.md) | mended | None. |
+|  | [A cursor of an earlier chain skipped its successor's first payments](books/old-chains-cursor-skips.md) | mended | None. |
+|  | [The first release said that a settled trade was not found](books/old-program-reads-new-books.md) | mended | Earlier programs refuse books that this one has indexed. |
+|  | [A venue's own table `trades` spoiled its books](books/own-table-trades.md) | mended | In such books our table is called `tidewater_trades`. |
+|  | [`PGPORT` was ignored, so the books went to another server](books/pgport-ignored.md) | mended | Books that were kept on port 5432 by this mistake need that port in their URL. |
+|  | [Certificates made by PostgreSQL's own recipes were refused](books/postgres-manual-certificates.md) | mended | One more dependency, and about 100 lines that check a path. |
+|  | [A publication for logical replication stopped the indexer](books/publication-stops-the-indexer.md) | mended | None. |
+|  | [Python's statement said "nothing new" after a payment was given up](books/python-until-hides-give-up.md) | mended | A poll with nothing to read may wait for the epoch to be confirmed. |
+|  | [One query with `sqlite3` locked read-only users out](books/read-only-user-locked-out.md) | mended | Such a query fails, and must be repeated, if an indexer starts and changes the file during one of its statements. |
+|  | [A restored backup lost payments in silence](books/restore-beside-old-log.md) | mended | Version 3 of the books. Each commit and each query makes a dozen more lookups, and the indexer counts up to one period's rows as it starts. |
+|  | [A revoked certificate of PostgreSQL was accepted](books/revoked-certificate-accepted.md) | mended | A variable that cannot be obeyed, such as `PGSERVICE`, now stops the command. |
+|  | [A payment was in neither of two consecutive statements](books/statement-gap-at-hand-over.md) | mended | A bare height is refused if the books had it before a hand-over, and the new epoch has paid at or below it. |
 
 ## Closed: catching-up
 
@@ -71,9 +110,13 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [One liar's false offer could throw away a checkpoint that was nearly fetched, again and again](catching-up/a-late-offer-throws-away-a-download.md) | mended | a turn can now be longer, for liars too: twice the time that a download ran with no rival or no doubt, and it stays long until a checkpoint is complete |
 |  | [Liars kept a returning validator from asking honest peers for a height, and so halted the heights](catching-up/a-peer-that-once-lacked-a-height.md) | mended | while the next height does not come, a peer that has pruned it is asked again every 10 s |
 |  | [Liars kept a validator on their own checkpoint, though all the honest offered the one that it needed](catching-up/an-ordered-checkpoint-is-no-rival.md) | mended | none |
+|  | [An archive never caught up, though its peers held all from `archive_from_height` on](catching-up/archive-from-height-never-returns.md) | mended | none |
+|  | [An archive asked for heights that were gone, while its peers pruned those that it needed](catching-up/archive-mends-too-late.md) | mended | none |
 |  | [Validators that had yet to reach a height were taken to have pruned it](catching-up/behind-is-taken-for-pruned.md) | mended | the refusal of a lookup has a new field |
 |  | [Over a narrow link, copies of a large height kept each other from arriving](catching-up/copies-of-a-height-crowd-each-other.md) | mended | none; in Rust, a call that needs another signing's batch now waits for it as it does for a receipt, and no longer ends after `read_timeout` |
+|  | [The default archives halted the chain after one long outage and one lost disk](catching-up/default-archives-halt-the-chain.md) | mended | such an archive checks the heights of its gap by their certificates and links, and does not execute them |
 |  | [A liar that drips pruned heights puts off the checkpoint that all the honest offer](catching-up/dripped-heights-put-off-a-checkpoint.md) | mended | none yet |
+|  | [One venue's flood kept a restarted validator behind](catching-up/flood-holds-return.md) | mended | while a peer catches up, or pretends to, a lone venue's steady flood gets only the share that it would have on a busy chain, which is about a window in 2.6 s |
 |  | [After a bad network a returning validator asked only the liars, who kept it behind](catching-up/liars-are-asked-alone.md) | mended | while at most `f` of the peers that have the next height owe nothing, peers are simply asked in turn, as they were before |
 |  | [Liars could fill the queue of the thread that serves history](catching-up/liars-fill-the-history-queue.md) | mended | a request that still waits when its peer sends the next is not answered |
 |  | [Liars that knew a validator's clock won every lot for its fetches, and so halted the heights](catching-up/liars-foresee-the-lot.md) | mended | none seen |
@@ -89,6 +132,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Liars and a bad network can leave a height in no honest log, and an archive then never catches up](catching-up/no-honest-validator-logs-a-height.md) | mended | 64 more heights on disk, and new links |
 |  | [One liar that held all the history kept an archive behind for ever](catching-up/one-liar-keeps-an-archive-behind.md) | mended | an archive that is behind may fetch a slice twice |
 |  | [A caller that asked for more than its share of the API got nothing at all](catching-up/overasking-starves-the-asker.md) | mended | for as long as a caller asks for too much, its submissions and reads may take their whole rate on top of what it costs to hear it, and the connections that have waited longest are read last |
+|  | [With `min_round_ms = 0`, a distant validator never caught up](catching-up/quick-rounds-keep-a-far-validator-out.md) | mended | while a linked peer is over 8 rounds behind, or says so, rounds take at least the default 50 ms |
 |  | [Two liars could keep a returning validator on their checkpoint for ever](catching-up/two-liars-keep-their-turn.md) | mended | a peer whose link goes during two requests, with no good piece between, has failed that download; if all have, it begins again |
 |  | [A start or a compaction threw away sound heights that it could not read just then](catching-up/unread-heights-are-thrown-away.md) | mended | availability: a validator does not start while its disk refuses over 16 blocks of a file that the start needs |
 |  | [An upgrade halted a chain that had just pruned, and needed a laggard](catching-up/upgrade-beside-an-unripe-checkpoint.md) | mended | none |
@@ -131,6 +175,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [The books said that a venue which does not exist held nothing](clients/books-of-an-unknown-venue.md) | mended | one more column in the table `books`. In books that were started without it, a real venue gets the error too if neither it nor a later one has had an account |
 |  | [A journal that had been closed stayed `journal_busy` while another thread started a child process](clients/closed-journal-stays-busy.md) | mended | none |
 |  | [A draft with a damaged account number passed `cosign review`, and said less than it had](clients/damaged-draft-passes-review.md) | mended | none |
+|  | [`--directory` counted a listed asset in another's decimals](clients/directory-pays-times-100.md) | mended | offline, an amount on an unproved later account is shown in smallest units even on a chain with one asset |
 |  | [An honest validator took batches, and answered with an empty body](clients/empty-response-to-a-submission.md) | mended | a party can pass its share of open requests by one piece of each response to a submission |
 |  | [The example venues once withdrew from a deal in a test](clients/example-deals-on-a-starved-machine.md) | no bug | none |
 |  | [The example seller said that a deal had not settled, after it was paid](clients/example-seller-denies-a-payment.md) | mended | none |
@@ -138,7 +183,14 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Liars' false draws kept Python from a receipt, at every new start](clients/false-draws-hold-up-python.md) | mended | Python reads each true result twice, first without its draws |
 |  | [Liars' false meters used up the patience of Python's reads, and false draws still cost seconds](clients/false-meters-hold-up-python.md) | mended | Python reads each true page of profiles twice, first without its meters |
 |  | [The Python package could not draft a trade on a machine whose clock was fast](clients/fast-clock-cannot-draft.md) | mended | none; `draft` no longer waits for a commit |
+|  | [The gateway ignored unknown parameters on some routes](clients/gateway-ignores-parameters.md) | mended | none |
 |  | [A height that was given up seems pruned](clients/given-up-seems-pruned.md) | mended | A read of pruned history takes one more round trip to a quorum. |
+|  | [`keygen --pkcs11` said to back up a file that holds no key](clients/hsm-backup-advice.md) | mended | none |
+|  | [With a key in an HSM, Python died at its exit](clients/hsm-exit-segfaults.md) | mended | an exit waits for a signature that is under way |
+|  | [With a key in an HSM, a forked Python child hung or died](clients/hsm-fork-hangs.md) | mended | a fork waits for a signature that is under way |
+|  | [Idle connections locked everyone out of the gateway](clients/idle-callers-lock-the-gateway.md) | mended | none |
+|  | [A backup of a busy journal gave none of its receipts](clients/journal-backup-is-damaged.md) | mended | a damaged journal leaves one more file |
+|  | [A cycle that was sent as one JSON array ended the gateway](clients/json-array-kills-gateway.md) | mended | a line has at most 8 MiB |
 |  | [Python never finished reading a large height on a busy machine](clients/large-height-is-never-read.md) | mended | a Python client verifies one height at a time, and a validator that is silent holds up a search of history for 5 s and not 2 s; a reader of `log` now parses a batch's transactions itself, when it first looks at them |
 |  | [Python drafted a trade that Rust refused as too large](clients/largest-trade-differs.md) | mended | a trade in Python may have 69 bytes less for each cosigner |
 |  | [Liars could make the Rust client hold gigabytes](clients/liar-bloats-the-client.md) | mended | none |
@@ -151,19 +203,23 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [One dropped connection to the only archive ended Python's log at once](clients/one-dropped-connection-ends-the-log.md) | mended | a page that nobody holds again takes the whole patience to fail, and each validator is asked for it up to once a second meanwhile |
 |  | [One dropped connection to the only archive had Python say `used_before`](clients/one-dropped-connection-hides-a-receipt.md) | mended | a read of a pruned height takes up to 5 s longer if some validator refuses connections, as it already did in Rust |
 |  | [One liar could keep a reader of the log waiting for ever](clients/one-liar-holds-a-reader-for-ever.md) | mended | none |
+|  | [The gateway believed a token's file that anyone could write](clients/open-token-file-is-believed.md) | mended | a token's file of mode 644 must be given 600 or 440 |
 |  | [A mistyped `--out` replaced the venue's key or journal](clients/output-replaces-a-key.md) | mended | a file of another kind at `--out` or `--save` must now be removed first |
 |  | [In a large committee, a pruned id had no answer in time](clients/pruned-id-in-a-large-committee.md) | mended | each `not_held` has a part sent to two more validators and not one, but to no more than `n` in all |
 |  | [A repeated id whose height was pruned had no answer until its batch expired](clients/pruned-id-waits-for-expiry.md) | mended | one read of a venue's leaf for each request that has waited 2 s |
 |  | [Beside liars that stalled, Python's log did not find the only archive](clients/python-misses-the-only-archive.md) | mended | each page that a validator calls pruned may be asked of all the others |
 |  | [Without a quorum, a read passed for the chain's](clients/reads-had-no-mark.md) | mended | none |
+|  | [`cosign review` hid that a signature released the reader's collateral](clients/review-hides-pledged-collateral.md) | mended | in protocol 11, a co-signed trade that releases a signer's pledge must be drafted by the pledgee |
 |  | [Keys, receipts and cursors could be lost with the power, and a file that could not be looked at was replaced](clients/saved-files-not-synced.md) | mended | two syncs for each receipt that is saved, and up to three for each cursor |
 |  | [Shares called `ALL` were written as a currency](clients/shares-were-written-as-a-currency.md) | mended | a currency outside the 18 that CLS settles must be named with `--currencies` |
 |  | [`used_before` was said though an archive had the receipt, if it was slow or busy](clients/slow-archive-is-passed-over.md) | mended | a read of a pruned height takes up to 5 s longer if some validator is down, busy or silent |
 |  | [Python said that its key was refused, when the validators' clocks had only been set back](clients/stale-credential-taken-for-a-bad-key.md) | mended | none |
+|  | [In a stall, "the highest height on offer" was below confirmed receipts](clients/stalled-export-loses-receipts.md) | mended | none |
 |  | [`submit` could hide a failure, and named none by its line](clients/submit-hid-a-failure.md) | mended | the report has a line for every failure, however many there are |
 |  | [The command ignored `--timeout` for an id of which its journal had only one receipt](clients/timeout-ignored-after-id-reused.md) | mended | none |
 |  | [Two machines that saved one receipt in one folder could spoil it](clients/two-machines-tear-a-receipt.md) | mended | a command that is killed while it writes can leave a small hidden file, which no later run replaces |
 |  | [`used_before` ended an ordered cycle whose last batch was still unpaid](clients/used-before-leaves-a-batch-unpaid.md) | mended | none |
+|  | [`verify` passed a receipt whose hand-over was edited](clients/verify-passes-edited-hand-overs.md) | mended | `verify` checks each hand-over's signatures twice |
 |  | [An empty cycle under a withdrawn id was called committed](clients/withdrawal-pays-an-empty-cycle.md) | mended | none |
 
 ## Closed: disks
@@ -171,7 +227,6 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | What happened | State | What the fix cost |
 | --- | --- | --- | --- |
 | A2 | [One wiped disk beside f liars forked the chain](disks/A2-lost-disk-forks.md) | mended | availability: when `n = 3f + 1`, a wiped validator waits for as long as `f` peers neither answer it nor sign vertices |
-| A3 | [Two restored backups of four undid a receipt](disks/A3-old-backup-forks.md) | mended | availability: a folder that is moved to another file system counts as a lost disk, as does one with a damaged watermark, and a start takes 2 s more while any peer is silent. A receipt of a history that was given up halts the chain until its operators say so |
 | A4 | [Proof that a disk was old was ignored if it came after a quorum of answers](disks/A4-late-proof-ignored.md) | mended | availability: a start takes 2 s more while any peer is down or silent |
 | A6 | [A recovery found a second payment, hid it, and advised a third](disks/A6-hidden-conflict.md) | mended | none beyond those of A1 |
 | A8 | [Damage to restored history was never reported or mended](disks/A8-restored-heights-rot.md) | mended | none |
@@ -182,6 +237,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | P12 | [Damage to the last write, with a loss of power, passed for an old disk](disks/P12-damaged-last-write.md) | mended | speed: each proposal waits for a second `fdatasync`, which took 0.9 ms beside the log's 1.7 on a busy virtual disk |
 | P13 | [More than f lost disks stop the chain, and the override could contradict receipts](disks/P13-more-than-f-lost-disks.md) | mended | none beyond that of A4 |
 | R9 | [A validator that an old disk image led to sign twins served no reads for minutes](disks/R9-convicted-serves-no-reads.md) | mended | none |
+|  | [A checkpoint could pass a witness, which was then dropped unseen](disks/a-checkpoint-drops-a-witness.md) | mended | none |
 |  | [A peer on an old image, beside f liars, made a convict serve old reads](disks/a-convict-believes-an-old-peer.md) | mended | none |
 |  | [One dropped challenge kept a validator that is never cited from serving reads](disks/a-dropped-challenge-keeps-reads-shut.md) | mended | a challenge of a few bytes each second to a linked peer that has not answered, or has forgotten |
 |  | [A start took a failed call to the disk for an answer](disks/a-failed-call-passes-for-an-answer.md) | mended | availability: a validator whose `watermark` has a bad sector does not start until that file is removed, and any start ends with `disk_failed` if a read of the last segment fails and then works |
@@ -199,21 +255,39 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Three kinds of copied folder passed for the validator's own](disks/copies-pass-for-images.md) | mended | speed: each sync also makes a file and syncs the folder, which added 1.4 to 10 ms in a script of those calls, on a busy virtual disk, and 24 to 44 ms to a cycle's p99 at 31 validators, and about 240 ms at 150 on one disk, which takes it past a second; availability: a real chain's validator refuses a file system with no times of birth, and a folder that is moved to another file system before its first start counts as a lost disk |
 |  | [Three more kinds of copied folder passed for the validator's own](disks/copies-without-a-birth-pass.md) | mended | availability: on a real chain, a watermark that is missing, or whose note of its birth is damaged, counts as a lost disk, and so does a crash in the first sync after hard links were made |
 |  | [Damage to both the end of the log and the watermark passed for a torn tail](disks/damaged-tail-and-watermark.md) | mended | availability: a validator whose watermark is damaged or removed just after a loss of power may count as a damaged disk |
+|  | [A liar that alone holds certified heights can stretch a start by 30 s for each](disks/dripped-heights.md) | no bug | none |
 |  | [A liar that shows lost rounds one by one delays the override by five minutes for each](disks/dripped-rounds.md) | mended | none |
+|  | [The repair of a fork erased the archives' earlier history](disks/fork-repair-erases-the-archives.md) | mended | An archive whose fork nothing places needs `--shared-to`. |
+|  | [`--give-up` discarded receipts that intact disks could rebuild](disks/give-up-loses-receipts.md) | mended | An undrained folder's report holds its whole state, and so does the plan if some folder has none. Batches that were in flight may be paid. |
+|  | [An intact validator signed away its payments, and was told after it was sealed](disks/give-up-signed-unwarned.md) | mended | One more flag for a signer on the lost side of a fork. |
+|  | [Going back an epoch undid anchored receipts that a disk still held](disks/going-back-gives-up-anchored.md) | mended | One more flag, if a validator gives no report. |
 |  | [A wiped validator read its opening accounts while a checkpoint was coming](disks/height-1-overtook-a-checkpoint.md) | mended | If no checkpoint comes after all, height 1 waits for a few seconds, once. |
 |  | [Old images forked beside a peer that held later heights, and none of their vertices](disks/images-contradict-a-peer-without-vertices.md) | mended | availability: a start waits up to 2 s for heights that any peer claims; a true certificate whose heights are held back delays it by 30 s, if it is over 16 heights above its own; one that far behind catches up before it is cleared to sign |
+|  | [Old images that were shown the newest receipt halted as forked](disks/images-halt.md) | mended | a start waits for a height that it was shown and that no disk in reach leads to, until its holder returns or a hand-over is made |
+|  | [Validators went on after a hand-over of old images was refuted](disks/images-migrate.md) | mended | Whoever holds such a receipt, or a rival hand-over, can halt the chain until the next hand-over. |
 |  | [Liars that echoed a lone peer's height cut the wait for it to 2 s](disks/liars-echo-a-lone-peer.md) | mended | availability: any validator that starts over 16 heights behind is cleared to sign only once it has the heights that it was shown, or none has come for 30 s |
 |  | [Liars could still use up the override's wait for the only disk](disks/liars-use-up-the-wait-for-the-only-disk.md) | mended | none, since a later fix has replaced this one |
-|  | [A power cut on Btrfs could pass for a restored backup](disks/lost-time-of-birth.md) | mended | a copy whose time of birth is over ten years from the original's passes for an image |
+|  | [A missing segment was never noticed](disks/lost-segment-never-fetched.md) | mended | a gap that a checkpoint left beside a removed segment is fetched too |
+|  | [A power cut on Btrfs could pass for a restored backup](disks/lost-time-of-birth.md) | mended | on Btrfs, a copy that was born in 1970 or over ten years later passes for an image |
 |  | [A liar could keep a start from ending, by showing each new certificate](disks/new-certificates-stretch-a-start.md) | mended | none |
 |  | [`history restore` takes another history if it has nothing to hold it against](disks/restore-across-a-gap.md) | mended | files that do not join an archive's heights need `--across-gap`, so after a checkpoint a restore must wait until the export has reached it. A validator stops if a height that it logs does not join its neighbours, and may read two heights to see that |
 |  | [`history restore` took the files of another history for the archive's own](disks/restore-takes-another-history.md) | mended | a restore reads and verifies its files twice |
+|  | [One flipped bit on each validator halted the chain](disks/scattered-damage-halts.md) | mended | a stalled validator looks in its own log every 600 ms |
 |  | [Each start scrubbed from the oldest segment, so most of a large archive was never read](disks/scrubbing-starts-again.md) | mended | one more file in the data folder, of 8 bytes, which may be lost |
+|  | [After a backup was copied over its folder, a validator served one height as another](disks/stale-index-serves-wrong-height.md) | mended | a start opens each segment for its size, and scans again any that was cut short |
 |  | [The override took three heights a second from the only disk](disks/the-only-disk-is-read-slowly.md) | mended | none |
 |  | [The override could contradict the only disk that was left, if that had pruned](disks/the-override-contradicts-a-pruned-disk.md) | mended | availability: an archive under the override may skip heights, and fetch them later |
 |  | [The override for lost disks often did not restart the chain](disks/the-override-stalls.md) | mended | availability: a peer that falsely claims to be further on delays the override, by five minutes at each step that waits for it |
 |  | [Time alone ended the override's wait for the only disk](disks/time-ends-the-wait-for-the-only-disk.md) | mended | availability: a liar that shows a true certificate and holds its height back stops the override until the operators set `wait_for_height`; two new messages; a validator whose override was left on signs nothing until it has each height that it is shown |
 |  | [A start that could read neither the watermark nor the end of its log cut off synced blocks](disks/unread-tail-is-cut-off.md) | mended | availability: such a start ends with `disk_failed`, or, if only a few sectors are bad, counts as a damaged disk |
+|  | [A backup that was restored by a machine with an unset clock passed for the folder itself](disks/unset-clock-hides-a-backup.md) | mended | none |
+
+## Closed: ledger
+
+|  | What happened | State | What the fix cost |
+| --- | --- | --- | --- |
+|  | [A net drew on the funder of a member with no net shortfall](ledger/net-draws-beyond-the-shortfall.md) | mended | protocol 11 |
+|  | [A large net failed trades that it covered](ledger/net-in-slices.md) | mended | protocol 11, and that of slices that wait. A net of over 20 MiB of weight needs `--in-parts` |
 
 ## Closed: mempool
 
@@ -234,7 +308,9 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Liars kept a batch from ever being ordered, by keeping f honest validators from being cited](mempool/shunning-keeps-a-batch-out.md) | mended | speed: at `n = 3f + 1` with `f` absent, echoes while a parcel has waited six rounds for one of them. Liars can bring that about. |
 |  | [Six hostile venues fill every queue, and shut out all the others](mempool/six-venues-fill-the-queue.md) | mended | memory: each venue can pass the queue's size by 256 KiB and one batch |
 |  | [An honest holder of parcels that had once been down was never asked again](mempool/slow-holders-in-one-order.md) | mended | none |
+|  | [No batch is ordered if every parcel takes seconds longer than a vertex](mempool/slow-parcels-lapse.md) | mended | after five lapses in a row, every second try of a carrier names a far round, and is wasted if the cause was another |
 |  | [While an honest validator was a suspect, a liar could keep parcels from being ordered](mempool/suspects-leave-a-parcel-short.md) | mended | speed: at `n = 3f + 1`, `f` liars that are suspects can have themselves cited, by showing a parcel to just `f + 1` honest validators. That was not measured. At 150 that takes a parcel with a draft. |
+|  | [A suspended key still used its venue's share of the chain](mempool/suspended-uses-share.md) | mended | none |
 |  | [On the next core, parcels that are never ordered delay the rest](mempool/unorderable-parcels-delay-the-rest.md) | mended | none |
 
 ## Closed: operations
@@ -253,16 +329,35 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [SIGTERM during a start did not end a validator with 0](operations/a-signal-during-the-start.md) | mended | none |
 |  | [SIGTERM was ignored while a SIGHUP waited for the genesis](operations/a-stuck-sighup-blocks-sigterm.md) | mended | none |
 |  | [A wiped archive was healthy before it had its history](operations/a-wiped-archive-seemed-whole.md) | mended | An archive whose first heights are lost for good needs `archive_from_height`. |
+|  | [Liars could hide a payment in a plain hand-over](operations/allow-absent-hides-payment.md) | mended | A validator that lacks an ordered parcel is undrained until the chain has run a little longer. |
 |  | [A validator hung when nobody read its log](operations/an-unread-log-hangs-a-validator.md) | mended | a reader that is 1 MiB behind loses lines, a kill loses those still queued, and an exit or a panic waits up to 4 s for a stuck reader |
+|  | [`audit --api` called every real genesis altered](operations/audit-api-bad-genesis.md) | mended | none |
 |  | [A file's name made `audit` panic](operations/audit-panics-at-a-name.md) | mended | none |
 |  | [Balances and trades were written for any user of the machine to read](operations/balances-that-anyone-may-read.md) | mended | a backup of exported history must run as the user who exports it |
 |  | [`genesis confirm` does not show that a genesis names protocol 9](operations/confirm-hides-the-protocol.md) | mended | none |
+|  | [An archive that knew of lost heights passed `/health`](operations/damaged-archive-passes-health.md) | mended | an archive fails `/health` until a damaged height is back, which usually takes a second or two |
+|  | [`draft --height` reached back only 256 heights](operations/draft-height-out-of-reach.md) | mended | none |
+|  | [After a fork, `draft --height` took the side that was not chosen](operations/draft-takes-the-other-side.md) | mended | none |
+|  | [A drafter could free a venue's ids](operations/drafter-frees-ids.md) | mended | A plan that changes the charter must be drafted by this release to be signed by it. |
+|  | [`apply` took from an epochs file what it refused as signed plans](operations/epochs-file-skips-allow-absent.md) | mended | none |
 |  | [An export that wrote nothing said that history was exported](operations/export-claims-what-it-lacks.md) | mended | none |
+|  | [A `--give-up` below a suspension let a thief empty the account](operations/give-up-drops-suspension.md) | mended | A plan that suspends a venue has a new field, which earlier releases cannot read. |
+|  | [A hand-over could leave nobody to submit a decree](operations/last-venue-removed.md) | mended | none |
+|  | [A leftover plan made a later re-key do nothing](operations/leftover-plan-swallows-orders.md) | mended | none |
+|  | [Another member's file could redraw the terminal](operations/members-files-redraw-the-terminal.md) | mended | none |
 |  | [A chain with the default set-up could never be exported once it had pruned](operations/no-archive-by-default.md) | mended | up to three validators of a new real chain keep all history, unless their operators say no |
+|  | [One liar's copy of the plan left the honest without the base](operations/one-signed-copy-loses-the-base.md) | mended | none |
+|  | [After a hand-over, a validator's reads went back](operations/read-back-after-hand-over.md) | mended | After a hand-over, reads wait for about eight heights, and for as many more as the validator lost. |
+|  | [`history restore` before `migrate apply` led to a false `diverged`](operations/restore-without-epochs-diverges.md) | mended | none |
+|  | [`migrate review` showed a repeated entry once](operations/review-hides-repeats.md) | mended | none |
 |  | [`keygen` and `setup` succeeded where the validator could never start](operations/set-up-where-no-start-can-be.md) | mended | a real validator's key cannot be made on a file system with no times of birth, even to be moved later |
 |  | [`setup --archive` succeeded, and left a validator that prunes](operations/setup-ignores-archive.md) | mended | none |
 |  | [Running `setup` again put back the addresses that a validator had left](operations/setup-undoes-a-move.md) | mended | none |
+|  | [A plain `migrate all` carried out a cancelled `--give-up`](operations/stale-give-up-plan-undoes-receipts.md) | mended | none |
+|  | [A hand-over admitted a replaced key as a new venue](operations/stolen-key-readmitted.md) | mended | none |
+|  | [A successor chain undid the council's decisions](operations/successor-undoes-the-council.md) | mended | an export with decisions has one more column, which earlier releases refuse; a successor with a suspended venue needs a council |
 |  | [Hostile callers took a validator past its bound on memory, with under half of it in use](operations/the-heap-keeps-every-peak.md) | mended | speed: a heap of over 48 MiB, and 2 more for each validator, gives back what is freed and must touch it again; under `pests` and `standard` at 4 that took no more processor time than runs differ by, and at 150 it had under 0.01% of a profile |
+|  | [A suspended thief kept its key from being replaced](operations/thief-blocks-its-own-rekey.md) | mended | none |
 
 ## Closed: ordering
 
@@ -307,6 +402,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [On the next core, secret proofs stop a lying winner's timers](ordering/secret-proofs-spare-a-liar.md) | mended | none was seen |
 |  | [Liars kept a validator that had come back from ever serving reads](ordering/shunned-serves-no-reads.md) | mended | none |
 |  | [Slow validators made the waits grow to 11 s, and a lying leader then used them up](ordering/slow-leaders-earn-a-liar-long-waits.md) | mended | on a network that needs waits of over 1.4 s, 1.2 to 2.3 times as many anchors are skipped, while batches wait about as long |
+|  | [A stall of weeks in which rounds go on ended the chain](ordering/stall-uses-up-the-graph.md) | mended | memory: a stall of eight hours adds about 130 rounds to the graph, and none adds more than 688 |
 |  | [Liars kept a returning validator from asking for vertices, and so halted the heights](ordering/unread-relays-stop-the-asking.md) | mended | an answer holds back further requests for 64 steps at most, so a validator that reads one for longer may fetch some vertices twice |
 
 ## Closed: time
@@ -330,10 +426,14 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Books whose time was ahead omitted payments in silence](time/books-stayed-ahead.md) | mended | Books stop while the chain's time and their own clock are both over a day slow. |
 |  | [A clock that was put right kept its validator silent for 30 s](time/clock-put-right.md) | mended | none |
 |  | [Validators that had been cut off helped liars to settle an old draft](time/cut-off-validators-take-an-old-draft.md) | mended | protocol and format change: up to three more bytes in the acknowledgement of a draft; availability: a draft needs `n − f` validators that acknowledge it, where `f + 2` could be enough, so liars and one far validator keep it out; speed: a draft waits for those, drafts and plain batches take turns at a carrier, and liars that carry a draft can have suspects cited and echoed at any size of committee (up to 52 ms more at the median, at 7 and 13 validators; larger ones were not measured) |
+|  | [With fast validators' clocks, a balance from before a receipt was called current](time/fast-chain-stale-present.md) | mended | a read of the present asks `f + 1` validators twice, and needs that many whose vertices are being ordered |
+|  | [A cycle was paid after its cut-off when a minority of machines had been paused](time/late-slow-clocks.md) | mended | protocol 11. A batch with a deadline needs a majority's acknowledgements |
 |  | [A short leap of the clocks could escape its trial](time/leap-without-trial.md) | mended | availability: after a quorum's clocks leap by less than 34 s, the chain waits up to 4 s longer |
 |  | [Liars could end every draft by making one validator skip rounds](time/liars-end-drafts-by-skipped-rounds.md) | mended | none |
+|  | [A minority of fast clocks moved the chain's time after a pause](time/minority-clocks-leap-after-a-pause.md) | mended | while no linked majority's clocks agree, a validator waits up to 2 s, once, for each peer that returns |
 |  | [A liar and a fast clock end every draft, if the other clocks differ a little](time/skewed-clocks-end-drafts.md) | mended | that of a time that heals |
 |  | [Validators that start together end good drafts](time/starts-end-good-drafts.md) | mended | that of a time that heals |
+|  | [The trading page said that a stall ends open drafts](time/trading-page-false-guarantee.md) | mended | none |
 |  | [After a restart, co-signed batches that were signed later expired over and over](time/undated-batches-seem-old.md) | mended | that of a time that heals |
 
 ## Closed: tools

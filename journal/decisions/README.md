@@ -42,6 +42,10 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 118 | [A client holds a lease on the newest epoch](118-a-lease-on-the-newest-epoch.md) | A quorum's signatures on a random challenge confirm the newest epoch for ten seconds. Clients renew that in the background, and a hand-over that gives up waits it out. Archives give paths for ended epochs. | in force |
 | 120 | [Ordinary networks, hosted databases, and keys in a token](120-ordinary-networks-and-keys-in-a-token.md) | The client dials with hyper's connectors, the books hold their PostgreSQL connection in a transaction, and a key file may name a key in a PKCS #11 token. | in force |
 | 124 | [A venue's tools stay on its own side](124-a-venues-tools.md) | Cut-offs, names and the check of the books need no rule of the ledger. The one new thing that a validator serves is a proof of whole pages of accounts. | in force |
+| 156 | [Reads use an undo log for the past, and a read index for the present](156-reads-of-the-past-and-the-present.md) | Execution can wind its state back to the last certified height for one read. A client takes a height for the present only if `f + 1` validators have each seen one decided after its request. | in force |
+| 160 | [A reader keeps marks, and asks what became of them](160-a-reader-keeps-marks.md) | A cursor holds the digests of two headers, and `Chain::fate` checks a hand-over's claim against them. | in force |
+| 161 | [The books notice a bad restore](161-books-that-notice-a-bad-restore.md) | Each commit notes each table's last key, and how far SQLite's main file had got. Opening checks both. | in force |
+| 162 | [PostgreSQL as it is run](162-postgresql-as-it-is-run.md) | Connections hold no state between transactions, the lock is a lease on a second one, and one table covers every setting of `psql`. | in force |
 | 014 | [Escaping a validator that sits on a batch](014-escaping-a-validator.md) | A venue sends each batch to a near validator and to three near standbys. | superseded by [076](076-quiet-validators.md) |
 | 018 | [A client written from the documents](018-the-python-package.md) | The Python package is a second client, written from the documents alone. | superseded by [087](087-python-is-a-binding.md) |
 | 026 | [Never paying twice](026-never-paying-twice.md) | A cycle has an id, which a journal ties to its signed batches and their answers. | superseded by [080](080-paying-once-by-number.md) |
@@ -61,6 +65,8 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 085 | [Witnesses, and checkpoints that must ripen](085-witnesses-and-ripe-checkpoints.md) | A validator signs no header below a certified one that it is shown, halts if that contradicts its own, and orders at most 64 heights past its synced log. A checkpoint is taken or pruned to only once a header 64 heights above it is certified. | in force |
 | 112 | [A sync blows a fuse](112-fuses.md) | Each sync of the log names an empty file that was made beforehand, and destroys the one before. A vertex waits for two syncs, where it waited for three and a new file. | in force |
 | 127 | [A hand-over may go back into an earlier epoch](127-a-hand-over-may-go-back.md) | A plan that gives heights up may have its base in an earlier epoch. An ended epoch is cut at the lowest base of any later hand-over. | in force |
+| 140 | [A hand-over reads the graphs, and certifies the heights that no log holds](140-a-hand-over-reads-the-graphs.md) | The drafter joins the reports' graphs, orders them by the closing rule, and executes the result on a reported state. Each signer does so again, and signs those headers with the plan. | in force |
+| 157 | [After a long outage a start waits up to ten minutes for the silent](157-waiting-after-an-outage.md) | If a validator's last vertex is over a minute old, and at most `f` peers answer that they are signing, it waits for every silent peer. It waits as long as that vertex is old, and at most ten minutes. SIGUSR1 ends the wait. | in force |
 
 ## Ledger
 
@@ -78,8 +84,9 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 111 | [Issuers, pledges and administrators](111-issuers-pledges-and-administrators.md) | Each account has one controller: its pledgee, else its keeper's administrator, else its keeper. A batch with an `issue` or a `redeem` runs serially, in the ledger's own crate. | in force |
 | 116 | [Each venue gets a salted leaf at every height](116-privacy-between-venues.md) | A private height commits to one salted view for every venue, and blinds every venue's nonces afresh. A venue reads an account through a question that all validators answer. An open chain keeps every byte. | on test chains |
 | 117 | [Guessing that a credit covers it](117-guessing-that-a-credit-covers-it.md) | Speculation guesses that an account which its window credits is not short, and a window runs in order unless guessing has lately paid. | in force |
-| 123 | [A cycle's slices join in the ledger](123-slices-join-in-the-ledger.md) | No batch grows. The ledger nets as one all the chained nets that commit back to back, and coded parcels order such a cycle whole. | in force |
+| 123 | [A cycle's slices join in the ledger](123-slices-join-in-the-ledger.md) | No batch grows. The ledger nets as one all the chained nets that commit back to back, and coded parcels order such a cycle whole. | partly superseded by [151](151-slices-wait-beside-the-ledger.md) |
 | 125 | [Towards three million a second, on four validators of two cores](125-three-million-a-second.md) | A checkpoint keeps an undo log, packets are sealed with AES-GCM, the API keeps the last second's heights, and the limits that bound the rate follow from `uplink_mbit`. | in force |
+| 151 | [A net's slices wait beside the ledger](151-slices-wait-beside-the-ledger.md) | The ledger commits a net's slices only together. Execution keeps those that are ordered early, and adds them to the height that orders the last. | in force |
 
 ## Links
 
@@ -123,6 +130,8 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 083 | [Exports from a checkpoint, and archives by default](083-exports-from-a-checkpoint-and-archives-by-default.md) | An export starts from a validator's newest certified checkpoint, and the first `f + 1` validators of a real chain, at most three, are set up as archives. | in force |
 | 104 | [The offline hand-over renames a folder, and replaces the override](104-the-offline-hand-over.md) | Stopped validators seal their folders and sign one base. `apply` renames the files, rewrites only the end of the log, and leaves a checkpoint at the base. The override for lost disks is deleted. | in force |
 | 129 | [A real chain changes its venues in an offline hand-over](129-venues-change-in-a-hand-over.md) | An offline hand-over that the council signs may admit, re-key and remove venues, and replace the council. | in force |
+| 141 | [A signer consents to a named height](141-consent-to-a-named-height.md) | Before it seals, a signer refuses any loss that another plan might avoid, until its operator names the height with `--discard-to`. | in force |
+| 142 | [A plan carries its orders, and its signers check them as a decree](142-a-plan-carries-its-orders.md) | A proposal holds its orders and signed contributions. The drafter, `review` and every signer derive the charter from them, by the code that checks a decree. | in force |
 
 ## Ordering
 
@@ -157,6 +166,8 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 121 | [An epoch ends in the ledger, and only the core starts again](121-changing-the-epoch-while-the-chain-runs.md) | A quorum's `ready` notes end an epoch. Validators sign the hand-over, and start a new core in the same process, with the same links, log, time and queued batches. | in force |
 | 128 | [Tickets travel alone, leaders always ping, laggards vote, and links are signed](128-mending-the-third-attack.md) | The next core sends a ticket outside the rounds, and signs a proof's links. It loses its exceptions for a resting leader, a validator that is left behind, and a padded proof. | on test chains |
 | 130 | [The default core stays, and the next one is a preview](130-the-default-core-stays.md) | The next core did not pass its gate, so real chains keep the released core and its standbys. The next core, last mended at `1189ee40`, stays as a preview for test chains. | in force |
+| 150 | [One program runs protocols 10 and 11](150-one-program-runs-two-protocols.md) | Every rule that changed asks for its epoch's version. A validator runs either, and any hand-over raises a chain to 11. | in force |
+| 152 | [A minority of clocks decides nothing](152-a-minority-of-clocks-decides-nothing.md) | A batch with a deadline needs timely acknowledgements from a majority. A validator keeps its peers' clock readings until better ones come. | in force |
 | 021 | [How many anchors, and which](021-anchor-schedule.md) | Each round has four anchors, drawn from the best placed third of the validators. | superseded by [047](047-lineups.md) |
 | 023 | [The first second of a fault](023-the-first-second-of-a-fault.md) | Validators shun peers that make them fetch, to shorten the first second of a fault. | superseded by [038](038-doubts.md) |
 | 044 | [A bench of anchors, and one deadline](044-the-bench.md) | A small bench of anchors keeps its seats until they fail, and a round has one deadline. | superseded by [047](047-lineups.md) |
@@ -170,6 +181,12 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 035 | [What a false signature may cost](035-what-a-false-signature-may-cost.md) | Signatures are checked in groups that stand or fall whole, so no pattern of false ones costs more than two passes. | in force |
 | 050 | [Checking signatures from tables](050-tables-of-multiples.md) | Signatures are checked from precomputed tables, on Fiat Cryptography's field arithmetic. | partly superseded by [064](064-a-mature-library.md) |
 | 064 | [A mature library for real chains](064-a-mature-library.md) | A real chain signs and checks with ed25519-zebra alone, and only a test chain may use the quicker, unreviewed ways. | in force |
+
+## Storage
+
+|  | Page | Decision | State |
+| --- | --- | --- | --- |
+| 155 | [One function says what a folder lacks](155-what-a-folder-lacks.md) | `StoreReader::lacking` gives the damaged heights, and on an archive the missing ones from `archive_from_height` on. Repair, health and the metrics read it. Catching up reads none of it, since missing history must not keep a validator from voting. | in force |
 
 ## Tools
 
