@@ -86,7 +86,9 @@ func (d *driver) deliver(b *wire.Batch) wire.Fate {
 		for range 2 {
 			r := <-replies
 			if r.fate != wire.NotFinal {
-				d.locked(func() { d.finished = append(d.finished, b) })
+				if !d.rekeys || b.Venue != uint64(d.Venues) { // A replaced key's batch cannot be sent again.
+					d.locked(func() { d.finished = append(d.finished, b) })
+				}
 				return r.fate
 			}
 			if r.pending {

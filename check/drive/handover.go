@@ -1,9 +1,9 @@
 package drive
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"log"
-	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -34,7 +34,7 @@ func (d *driver) stopVenues(kind record.HandOver) {
 }
 
 // handOver has the stopped validators end their epoch. From then on they run the new program.
-func (d *driver) handOver(kind record.HandOver) {
+func (d *driver) handOver(kind record.HandOver, order string) {
 	d.isMigrated.Store(true)
 	words := []string{"migrate", "all"}
 	for _, v := range d.all() {
@@ -43,24 +43,39 @@ func (d *driver) handOver(kind record.HandOver) {
 	if kind == record.GivingUp {
 		words = append(words, "--give-up")
 	}
-	d.tidewater(append(words, d.changeMembers()...)...)
+	if order != "" {
+		words = append(words, d.changeMembers(order)...)
+	}
+	d.tidewater(words...)
 }
 
-// changeMembers gives the arguments with which the first hand-over founds a council, and each later
-// one admits a venue.
-func (d *driver) changeMembers() []string {
-	ended, arguments := len(d.verifier.HandOvers()), []string{"--orders", "orders.jsonl"}
-	order := `{"council": {"threshold": 1, "size": 1}, "files": ["chair/councillor.toml"]}`
-	if ended == 0 {
+// changeMembers gives the arguments with which a hand-over founds a council of one, or has that
+// council admit a venue or give scatter's venue a new key.
+func (d *driver) changeMembers(order string) []string {
+	arguments := []string{"--orders", "orders.jsonl"}
+	if order == "council" {
 		d.tidewater("keygen", "councillor", "chair")
-	} else {
-		number := len(d.verifier.HandOvers()[ended-1].Charter.Venues)
-		d.tidewater("keygen", "venue", fmt.Sprint("admitted-", number))
-		order = fmt.Sprintf(`{"admit": %d, "files": ["admitted-%[1]d/venue.toml"]}`, number)
-		arguments = append(arguments, "--key", "chair/councillor.key")
+		d.write("orders.jsonl", `{"council": {"threshold": 1, "size": 1}, "files": ["chair/councillor.toml"]}`)
+		return arguments
 	}
-	must(os.WriteFile(filepath.Join(d.Dir, "orders.jsonl"), []byte(order), 0o644))
-	return arguments
+	venue := map[string]int{"admit": len(d.keys), "rekey": d.Venues}[order]
+	d.tidewater("keygen", "venue", order)
+	d.write("orders.jsonl", fmt.Sprintf(`{%q: %d, "files": ["%[1]s/venue.toml"]}`, order, venue))
+	return append(arguments, "--key", "chair/councillor.key")
+}
+
+// tryBothKeys has the replaced key refused by each validator. The new one then asks for a nonce that
+// scatter used, and for one that it left.
+func (d *driver) tryBothKeys() {
+	old := d.sign(noop(d.Venues, 1<<63+3), forever).Encode()
+	each(d.honest(), func(v int) {
+		d.exchange(record.Exchange{Ask: record.BadInput, Validator: v, Expect: "422 bad_signature", Batches: [][]byte{old}},
+			request{client: d.http1, path: "/v1/batches", accept: binaryType, contentType: binaryType, timeout: wait, body: wire.Request(old)})
+	})
+	d.keys[d.Venues] = ed25519.NewKeyFromSeed(d.secret("rekey", "venue.key"))
+	for nonce := range uint64(2) {
+		d.settle(d.sign(noop(d.Venues, 1<<63+nonce), forever))
+	}
 }
 
 // unknownVenue is the lowest number that no venue has at any time in the run.

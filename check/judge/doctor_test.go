@@ -142,6 +142,31 @@ func (d doctor) wiped() int {
 	return d.Faults[i].Validators[0]
 }
 
+// setBack declares a setback of an hour, from a busy height on.
+func (d doctor) setBack() {
+	height := d.receipted().Answers[0].Receipt.Height
+	d.forget(func(s *Seen) bool { return s.Ask != record.Log && s.Ask != record.Submit })
+	d.silence(func(*Seen) bool { return true })
+	for _, s := range d.Seen {
+		for _, entry := range s.Entries {
+			if entry.Height >= height {
+				entry.Setbacks++
+				entry.Timestamp -= 3_600_000
+				d.certify(entry.Certified)
+			}
+		}
+	}
+}
+
+// slowClocks says that so many clocks were slow until some time, the liar's first.
+func (d doctor) slowClocks(count int, until record.Time) {
+	i := slices.IndexFunc(d.Faults, func(f record.Fault) bool { return f.Harm == record.Lying })
+	for step := range count {
+		v := (d.Faults[i].Validators[0] + step) % len(d.Genesis.Validators)
+		d.SlowClocks = append(d.SlowClocks, record.SlowClock{Validator: v, From: min(0, until), Until: until})
+	}
+}
+
 // handOver ends the epoch at height 20, in the last episode, whose operators asked for that kind.
 func (d doctor) handOver(asked record.HandOver, givesUp bool) *wire.HandOver {
 	h := &wire.HandOver{Previous: d.Genesis.ChainID(), Charter: d.Genesis.FirstCharter(), GivesUp: givesUp}

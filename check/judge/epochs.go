@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"slices"
 	"time"
 
 	"tidewater/check/record"
@@ -30,15 +31,29 @@ func (t *trial) follow() {
 			t.count("hand-overs", "online")
 		} else if t.hold(OneLog, epoch < len(t.endings), "nobody made the hand-over to epoch %d", epoch+1) {
 			t.count("hand-overs", string(t.endings[epoch].HandOver))
-			t.hold(ReceiptsAreFinal, !h.GivesUp || t.mayLose(uint64(epoch)), "epoch %d gives heights up unasked", epoch+1)
+			t.hold(ReceiptsAreFinal, !h.GivesUp || t.endings[epoch].HandOver == record.GivingUp, "epoch %d gives heights up unasked", epoch+1)
 		}
 	}
 }
 
-// mayLose says whether the operators chose to give up receipts of an epoch, and said so in the open.
+// mayLose says whether the operators chose to give up receipts of an epoch, said so in the open, and
+// had too few disks left to keep them: see docs/operators/recovering.md.
 func (t *trial) mayLose(epoch uint64) bool {
 	return epoch < uint64(len(t.endings)) && t.endings[epoch].HandOver == record.GivingUp &&
-		t.verifier.HandOvers()[epoch].GivesUp
+		t.verifier.HandOvers()[epoch].GivesUp && t.lostOrLying(t.endings[epoch].From) > t.Genesis.MaxFaulty()+1
+}
+
+// lostOrLying counts the validators whose reports may lack what they had synced.
+func (t *trial) lostOrLying(at record.Time) (count int) {
+	losses := []record.Harm{record.Wiped, record.Damaged, record.RolledBack}
+	for v := range t.Genesis.Validators {
+		if t.suffered(record.Lying, v, at) || slices.ContainsFunc(t.Faults, func(f record.Fault) bool {
+			return slices.Contains(losses, f.Harm) && f.From <= at && at <= f.Until && slices.Contains(f.Validators, v)
+		}) {
+			count++
+		}
+	}
+	return count
 }
 
 // isLost says whether all that rests on a header was rightly given up.
