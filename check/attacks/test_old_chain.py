@@ -75,8 +75,9 @@ async def test_an_id_that_was_paid_on_the_old_chain_is_repeated_on_the_new(
 
 # On a real chain North would send nothing to a stand-in that lacks the validator's key.
 @pytest.mark.parametrize("old", ["--test"], indirect=True)
+@pytest.mark.parametrize("ordered", [True, False])
 async def test_a_cycle_that_the_old_chain_paid_in_part_is_finished_on_the_new(
-    workspace: Workspace, old: str
+    workspace: Workspace, old: str, ordered: bool
 ) -> None:
     # North is told that the validator has moved, to where its batches are kept. Only the first goes on.
     key, keeper = Key.load(workspace.folder / "north/venue.key"), Keeper(())
@@ -86,7 +87,8 @@ async def test_a_cycle_that_the_old_chain_paid_in_part_is_finished_on_the_new(
         workspace.run("genesis update kept.toml moved.toml")
         async with Client(workspace.genesis("kept.toml")) as client:
             with Venue(client, key, workspace.folder / "old.journal") as north:
-                kept = await keeper.interrupt(north.settle(7, [Settle({0: -1, 1: 1})] * 1030), 7)
+                cycle = [Settle({0: -1, 1: 1})] * 1030
+                kept = await keeper.interrupt(north.settle(7, cycle, ordered=ordered), 7)
     async with Client(workspace.genesis("old.toml"), key=key) as client:
         await client.submit(kept[:1])
     new = move(workspace, old)
@@ -94,8 +96,9 @@ async def test_a_cycle_that_the_old_chain_paid_in_part_is_finished_on_the_new(
 
     for name, amount in ("other", 2), ("same", 1):
         workspace.write(name, (json.dumps({"settle": [[0, -amount], [1, amount]]}) + "\n") * 1030)
-    assert workspace.error_code(f"submit other {new} --journal new.journal --id 7") == "id_reused"
+    desk = f"{new} --journal new.journal --id 7{'' if ordered else ' --unordered'}"
+    assert workspace.error_code(f"submit other {desk}") == "id_reused"
     assert paid(workspace, new) == 1024
     for _ in range(2):
-        assert workspace.error_code(f"submit same {new} --journal new.journal --id 7") == "used_before"
+        assert workspace.error_code(f"submit same {desk}") == "used_before"
         assert paid(workspace, new) == 1030

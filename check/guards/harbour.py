@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from collections.abc import Iterable
 from itertools import count
 from pathlib import Path
 from typing import Any
@@ -21,10 +22,16 @@ class Harbour(Consortium):
         self.ids = count(1)
 
     def found_from(self, ledger: str = LEDGER, *accounts: object) -> None:
-        """It makes a key for each member that has none."""
+        self.set_up(self.assemble(ledger, *accounts), *accounts)
+
+    def make_validator(self, v: int) -> None:
+        peers, api = (f"127.0.0.1:{self.first_port + 3 * v + k}" for k in (0, 1))
+        self.run("keygen", "validator", f"v{v}", "--address", peers, "--api", api)
+
+    def assemble(self, ledger: str, *flags: object) -> str:
+        """It makes a key for each member that has none, and gives the chain id."""
         for v in EVERYONE:
-            peers, api = (f"127.0.0.1:{self.first_port + 3 * v + k}" for k in (0, 1))
-            self.run("keygen", "validator", f"v{v}", "--address", peers, "--api", api)
+            self.make_validator(v)
         for venue in VENUES:
             if not (self.home / venue).exists():
                 self.run("keygen", "venue", Path(venue).parent)
@@ -32,9 +39,11 @@ class Harbour(Consortium):
         (self.home / "ledger.toml").write_text(ledger)
         members = [*(f"v{v}/validator.toml" for v in EVERYONE), *VENUES, "chair/councillor.toml"]
         terms = ["--name", "harbour", "--ledger", "ledger.toml", "--threshold", 1]
-        chain_id = self.run("genesis", "assemble", *terms, *accounts, *members)["chain_id"]
-        for v in EVERYONE:
-            self.run("setup", f"v{v}", "--genesis", "genesis.toml", "--chain-id", chain_id, *accounts)
+        return str(self.run("genesis", "assemble", *terms, *flags, *members)["chain_id"])
+
+    def set_up(self, chain_id: str, *flags: object, validators: Iterable[int] = EVERYONE) -> None:
+        for v in validators:
+            self.run("setup", f"v{v}", "--genesis", "genesis.toml", "--chain-id", chain_id, *flags)
             operator = f"operator_listen = '{self.operator(v)}'"
             self.edit(f"v{v}/config.toml", "retention_mb = 16384", f"execution_threads = 1\n{operator}")
 
