@@ -477,3 +477,31 @@ async fn a_draft_or_a_receipt_replaces_no_file_but_one_of_its_kind() {
         }
     }
 }
+
+#[tokio::test]
+async fn the_rest_of_a_cycle_is_found_without_references_and_a_nets_own_names_its_trades() {
+    let desk = Desk::open().await;
+    let pay =
+        |amount: i64| json!({"settle": [[0, (-amount).to_string()], [2, amount.to_string()]]});
+    let net = json!({"net": [pay(2), pay(5000)], "ref": "N"});
+    desk.write("cycle.jsonl", &format!("{}\r{net}\r", pay(1)));
+    assert_eq!(desk.submit("1")["failures"][0]["ref"], "N");
+    desk.write("longer", &format!("{}\r\r\n{net}\r\r\n{}", pay(1), pay(1)));
+    let paid = |id| {
+        desk.json(&format!("paid --cycle longer --key venues/venue-0.key --journal j --id {id}"))
+    };
+    assert_eq!(paid(1)["settled"], json!(["N"]));
+    assert_eq!(paid(1)["unpaid"], json!([{"net": [pay(5000)], "ref": "N"}, pay(1)]));
+    assert!(paid(2)["unpaid"].is_null(), "any line may yet be paid under an open id");
+}
+
+#[tokio::test]
+async fn a_saved_receipt_of_another_chain_is_not_replaced() {
+    let desk = Desk::open().await;
+    desk.submit("0 --receipts .");
+    let ours = fs::read_to_string(desk.path("0-0.json")).unwrap();
+    let theirs = ours.replace(&desk.network.testnet.chain().id().to_string(), &"7".repeat(64));
+    desk.write("0-0.json", &theirs);
+    assert_eq!(desk.submit("0 --receipts .")["error"]["code"], "unwritable_file");
+    assert_eq!(fs::read_to_string(desk.path("0-0.json")).unwrap(), theirs);
+}

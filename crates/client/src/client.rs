@@ -61,6 +61,8 @@ pub(crate) struct Shared {
     /// The caller's own floor for reads, which no hand-over lowers.
     raised_height: AtomicU64,
     verified_setbacks: AtomicU64,
+    /// How much of the log it has ever received.
+    pub(crate) log_bytes: AtomicU64,
 }
 
 impl Client {
@@ -123,6 +125,7 @@ impl Client {
             verified: Mutex::default(),
             raised_height: AtomicU64::new(0),
             verified_setbacks: AtomicU64::new(0),
+            log_bytes: AtomicU64::new(0),
         })))
     }
 

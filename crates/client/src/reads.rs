@@ -12,7 +12,6 @@ use tidewater_types::{
 use tokio::time::timeout;
 
 use crate::keepers::Kept;
-use crate::remote::MAX_DOUBLINGS;
 use crate::{Client, Cursor, Error, Fault, LogStart, Proved, Remote, Views};
 
 /// Time to ask every validator for a height, and to learn that it is pruned. A longer
@@ -81,12 +80,17 @@ impl Client {
     pub(crate) async fn record(&self, height: Height) -> Result<Seen, Error> {
         let (venue, start) = (self.confined_to(), LogStart::Height(height));
         let senders = &Mutex::new(Vec::new());
-        let fetch = |remote: Remote, doublings| async move {
+        let fetch = |remote: Remote, is_alone| async move {
             let mut heights = remote.heights(venue, start, Some(1), Duration::from_secs(1)).await?;
             senders.lock().expect("no panic under the lock").push(remote);
-            heights.next_patiently(doublings).await?.ok_or(Fault::TimedOut)
+            let next = match is_alone {
+                true => heights.next_while_arriving().await,
+                false => heights.next_seen().await,
+            };
+            next?.ok_or(Fault::TimedOut)
         };
-        match timeout(FETCH_TOGETHER_FOR, self.ask(Height(0), |remote| fetch(remote, 0))).await {
+        match timeout(FETCH_TOGETHER_FOR, self.ask(Height(0), |remote| fetch(remote, false))).await
+        {
             Err(_) | Ok(Err(Error::Unanswered { .. })) => {
                 Views::new(self.clone(), venue, Cursor::at(self.chain(), height).into())
                     .next()
@@ -96,7 +100,7 @@ impl Client {
             Ok(Err(Error::NotHeld)) => {
                 let senders = take(&mut *senders.lock().expect("no panic under the lock"));
                 let drawn = senders.into_iter().min_by_key(|_| rand::random::<u64>());
-                fetch(drawn.ok_or(Error::NotHeld)?, MAX_DOUBLINGS).await.map_err(|_| Error::NotHeld)
+                fetch(drawn.ok_or(Error::NotHeld)?, true).await.map_err(|_| Error::NotHeld)
             }
             Ok(answer) => answer,
         }

@@ -37,6 +37,8 @@ const LEAST_OUT_BYTES: usize = 512 << 10;
 const HALVED_ONCE_IN: Duration = Duration::from_secs(1);
 /// A cycle of up to this size takes the small lane.
 const SMALL_CYCLE_BYTES: usize = 64 << 10;
+/// The most parts that are out in one lane. Each is a request at several validators, however small.
+const MOST_PARTS: usize = 1024;
 /// The two lanes.
 const LARGE: usize = 0;
 const SMALL: usize = 1;
@@ -53,6 +55,7 @@ struct State {
     /// By lane.
     uploading_bytes: [usize; 2],
     out_bytes: [usize; 2],
+    out_parts: [usize; 2],
     upload_limit: usize,
     /// When a stuck part last lowered that.
     cut_at: Option<Instant>,
@@ -103,6 +106,7 @@ impl Default for State {
         Self {
             uploading_bytes: [0; 2],
             out_bytes: [0; 2],
+            out_parts: [0; 2],
             upload_limit: FIRST_UPLOAD_BYTES,
             cut_at: None,
             uploaded_bytes: 0,
@@ -136,6 +140,7 @@ impl Window {
         let (all_bytes, is_uploading, admitted_at) = (bytes * copies, true, Instant::now());
         state.uploading_bytes[lane] += all_bytes;
         state.out_bytes[lane] += bytes;
+        state.out_parts[lane] += 1;
         Pass { window: self, lane, count, goes_alone, bytes, all_bytes, is_uploading, admitted_at }
     }
 
@@ -161,7 +166,8 @@ impl Window {
 impl State {
     fn is_full(&self, lane: usize, is_awaited: bool) -> bool {
         self.uploading_bytes[lane] >= self.upload_limit
-            || !is_awaited && self.out_bytes[lane] >= self.out_limit
+            || !is_awaited
+                && (self.out_bytes[lane] >= self.out_limit || self.out_parts[lane] >= MOST_PARTS)
     }
 
     fn set_upload_limit(&mut self, bytes: usize) {
@@ -239,6 +245,7 @@ impl Drop for Pass<'_> {
             state.uploading_bytes[self.lane] -= self.all_bytes;
         }
         state.out_bytes[self.lane] -= self.bytes;
+        state.out_parts[self.lane] -= 1;
         self.window.wake();
     }
 }
@@ -265,6 +272,15 @@ mod tests {
         let mut queued = Box::pin(window.admit(offer(false)));
         assert!((&mut queued).now_or_never().is_none());
         assert!(window.admit(offer(true)).now_or_never().is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn tiny_cycles_wait_here_before_they_fill_a_validators_requests() {
+        let window = Window::default();
+        let offer = || Offer { sizes: &[150], cycle_bytes: 150, copies: 5, is_awaited: false };
+        let admit = || tokio::task::unconstrained(window.admit(offer())).now_or_never();
+        let out = Vec::from_iter(std::iter::from_fn(admit));
+        assert!((500..4096).contains(&out.len()), "{}", out.len());
     }
 
     /// Admits parts that upload at once, and are not answered.

@@ -4,7 +4,7 @@ use std::mem::take;
 
 use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::types::{PyDict, PyList};
+use pyo3::types::{PyBool, PyDict, PyList};
 use tidewater_types::{AccountId, Instruction, Posting, Reference, Transaction};
 
 use crate::errors::invalid;
@@ -62,6 +62,9 @@ fn sound_settle(settle: &Bound<'_, PyAny>) -> Option<Instruction> {
     let deltas = settle.getattr(intern!(py, "postings")).ok()?.cast_into::<PyDict>().ok()?;
     let mut postings = Vec::with_capacity(deltas.len());
     for (account, delta) in deltas {
+        if account.is_instance_of::<PyBool>() || delta.is_instance_of::<PyBool>() {
+            return None;
+        }
         let (account, delta) = (AccountId(account.extract().ok()?), delta.extract().ok()?);
         postings.push(Posting { account, delta });
     }

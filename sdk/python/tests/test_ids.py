@@ -415,3 +415,14 @@ async def test_a_height_that_takes_14_seconds_is_read_within_the_usual_patience(
                 statement = reader.statement(0, after=height - 1)
                 receipts, (_, movements) = await asyncio.gather(venue.withdraw(1), anext(statement))
     assert (receipts, [movement.delta for movement in movements]) == ([paid], [-1, 1])
+
+
+async def test_a_spent_generator_or_a_flag_for_an_amount_uses_no_id(network: Network, tmp_path: Path) -> None:
+    spent = (one for one in [PAYMENT])
+    assert list(spent)
+    async with Client(network.genesis) as client:
+        with Venue(client, network.keys[0], tmp_path / "journal") as venue:
+            for cycle in spent, [Settle({0: -1, 1: True})], None:
+                with pytest.raises(InvalidError):
+                    await venue.settle(1, cycle)  # type: ignore[arg-type]
+            assert len(await venue.settle(1, (one for one in [PAYMENT]))) == 1

@@ -55,9 +55,15 @@ impl ReceiptFile {
 pub fn save(path: &Path, receipt: SavedReceipt, batch: &Batch) -> Result<(), Failure> {
     replace_only("a saved receipt", br#"{"certified":"#, path)?;
     let file = ReceiptFile::new(receipt, Some(batch));
-    let written =
-        serde_json::to_vec(&file).map_err(Into::into).and_then(|json| fs::write(path, json));
-    written.map_err(|why| unwritable(path, why))
+    let json = serde_json::to_vec(&file).expect("it holds only text, numbers and lists");
+    if !path.symlink_metadata().is_ok_and(|found| found.is_file()) {
+        return fs::write(path, json).map_err(|why| unwritable(path, why));
+    }
+    // A full disk must not spoil the receipt that is there.
+    super::write_whole(path, &json, |fresh, old| {
+        fs::set_permissions(fresh, old.metadata()?.permissions())?;
+        tidewater_settings::publish(fresh, old)
+    })
 }
 
 /// Makes a saved file durable. A pipe, such as `/dev/stdout` may be, needs nothing.
@@ -180,8 +186,14 @@ impl Summary {
         let is_net = self.is_net();
         let asked = LazyCell::new(|| {
             let all = Vec::from_iter(self.batch.iter().flat_map(Batch::instructions));
-            match all.first().map(|first| &first.transaction) {
-                Some(Transaction::Net(net)) => net.trades().map(Trade::to_instruction).collect(),
+            match all.first() {
+                Some(Instruction { transaction: Transaction::Net(net), reference }) => {
+                    let named = |trade: Instruction| Instruction {
+                        reference: trade.reference.or(reference.clone()),
+                        ..trade
+                    };
+                    net.trades().map(Trade::to_instruction).map(named).collect()
+                }
                 _ => all,
             }
         });

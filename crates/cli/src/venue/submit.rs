@@ -11,6 +11,7 @@ use std::{fmt, fs};
 
 use futures_util::future::join_all;
 use serde::Serialize;
+use serde_json::Value;
 use tidewater_books::Moment;
 use tidewater_client::{Client, Cycle, Settled, Stage};
 use tidewater_settings::{create_folder, publish};
@@ -279,8 +280,15 @@ impl Fate {
 fn save(folder: &Path, saved: SavedReceipt, batch: &Batch) -> Result<(), Failure> {
     fs::create_dir_all(folder).map_err(|why| unwritable(folder, why))?;
     let name = format!("{}-{}.json", saved.receipt.result.venue, saved.receipt.result.first_nonce);
+    let path = folder.join(name);
+    let found = fs::read(&path).ok().and_then(|it| serde_json::from_slice::<Value>(&it).ok());
+    let chain = found.as_ref().and_then(|found| found["batch"]["chain"].as_str());
+    if chain.is_some_and(|chain| chain != batch.terms().chain.to_string()) {
+        let why = "it is a receipt of another chain, so name another folder";
+        return Err(unwritable(&path, std::io::Error::other(why)));
+    }
     let json = serde_json::to_vec(&ReceiptFile::new(saved, Some(batch)));
-    write_whole(&folder.join(name), &json.expect("it holds only text, numbers and lists"), publish)
+    write_whole(&path, &json.expect("it holds only text, numbers and lists"), publish)
 }
 
 impl fmt::Display for Report {

@@ -92,6 +92,7 @@ async fn a_receipt_from_the_lost_side_of_a_pruned_fork_is_refuted_by_the_leaf() 
     let new = lost.fork_at(2).idle(10).hand_over_at(12, true).idle(1);
     new.prune_below(8);
     stage.serve(&new);
+    assert_eq!(stage.venue().await.unfinished().await, [1]);
     let paid = headers(in_time(stage.venue().await.settle(1, payments(1))).await);
     assert_eq!(paid[0].epoch(), Epoch(1));
 }

@@ -204,6 +204,12 @@ impl Journal {
         by_age.into_values().collect()
     }
 
+    /// Each finished id, with the epoch of its latest receipt.
+    pub fn finished(&self) -> impl Iterator<Item = (u64, Epoch)> {
+        let finished = self.index.ids.iter().filter(|(_, places)| places.answered.is_some());
+        finished.map(|(&id, places)| (id, places.latest.0))
+    }
+
     /// What was last signed under `id`, and every taker that it has ever had, the newest first.
     pub fn read(&mut self, id: u64) -> Result<Recorded, JournalError> {
         let mut recorded = self.signed(id)?;
@@ -240,8 +246,7 @@ impl Journal {
     }
 
     pub fn set_cut_off(&mut self, id: u64, cut_off: Timestamp) -> Result<(), JournalError> {
-        self.follow_path()?;
-        if self.cut_off(id) == Some(cut_off) {
+        if self.cut_off(id)? == Some(cut_off) {
             return Ok(());
         }
         self.file.upgrade();
@@ -249,8 +254,9 @@ impl Journal {
     }
 
     /// The last cut-off that `id` was given here.
-    pub fn cut_off(&self, id: u64) -> Option<Timestamp> {
-        self.index.cut_offs.get(&id).copied()
+    pub fn cut_off(&mut self, id: u64) -> Result<Option<Timestamp>, JournalError> {
+        self.follow_path()?;
+        Ok(self.index.cut_offs.get(&id).copied())
     }
 
     pub fn answer(&mut self, id: u64, takers: &[Taker]) -> Result<(), JournalError> {

@@ -2,7 +2,7 @@
 
 mod cursor;
 mod rotation;
-mod straggler;
+pub(crate) mod straggler;
 mod sweep;
 
 use std::mem::take;

@@ -15,7 +15,7 @@ use super::sweep::Found;
 use crate::{Fault, Heights};
 
 /// A transfer makes progress if each time limit, of 7 s, brings this much. That is about 20 kbit/s.
-const PROGRESS_BYTES: u64 = 16 << 10;
+pub(crate) const PROGRESS_BYTES: u64 = 16 << 10;
 /// It has the link to itself for this long, since each further copy of the height slows it.
 const HEAD_START: Duration = Duration::from_secs(35);
 

@@ -3,7 +3,7 @@
 //! Invariant: a receipt in the journal counts until there is proof that it was given up.
 
 use tidewater_types::api::Lookup;
-use tidewater_types::{Fate, Header, Nonce, ProofError, UsedNonces};
+use tidewater_types::{Epoch, Fate, Header, Nonce, ProofError, UsedNonces};
 use tokio::time::timeout;
 
 use super::Venue;
@@ -136,6 +136,22 @@ impl Venue {
         let within = *all.start().max(nonces.start())..=*all.end().min(nonces.end());
         pruned.used.contains_all(within)
             || !self.client().chain().latest().charter().honours(self.id(), id, pruned.from.epoch())
+    }
+
+    /// The finished ids whose nonces are unused again, or `None` if no validator can say.
+    pub(super) async fn lost_in_forks(&self) -> Option<Vec<u64>> {
+        let (chain, venue) = (self.client().chain().latest(), self.id());
+        let last = chain.hand_overs().into_iter().rfind(|it| it.plan.gives_up)?;
+        let is_in_doubt = |&(id, epoch): &(u64, Epoch)| {
+            epoch < last.plan.epoch() && chain.charter().honours(venue, id, epoch)
+        };
+        let ids = Vec::from_iter(self.0.journal.lock().await.finished().filter(is_in_doubt));
+        ids.first()?;
+        let read = self.client().at_least(last.plan.base.height).used_nonces(venue);
+        let used = timeout(GRACE, read).await.ok()?.ok()?.value;
+        Some(
+            ids.iter().map(|it| it.0).filter(|&id| !used.contains_all(Nonce::all_of(id))).collect(),
+        )
     }
 
     /// Adds the hand-overs that the journal lacks, so that it can verify its receipts offline, and

@@ -4,17 +4,25 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
-use std::time::Instant;
+use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tidewater_types::api::{Answer, NonceRead};
 use tidewater_types::state::VenueState;
-use tidewater_types::{Batch, Digest, Instruction, Nonce, Receipt, Transaction, VenueId};
+use tidewater_types::{
+    Batch, Digest, Height, Instruction, Nonce, Receipt, Seen, Transaction, VenueId,
+};
+use tokio::time::timeout;
 
 use super::Venue;
 use crate::journal::Taker;
+use crate::log::straggler::PROGRESS_BYTES;
 use crate::{Cycle, Error, Settled};
 
+/// How often a download is looked at for progress.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// The digest in a batch that uses up ids under which no cycle has begun, as a trade does.
 pub(super) const NO_CYCLE: Digest = Digest([0; 32]);
 
@@ -69,7 +77,7 @@ impl Venue {
         let mut takers = Vec::new();
         for receipt in receipts {
             if !known.contains_key(&receipt.result.batch) {
-                let record = self.client().record(receipt.certified.header.height).await?;
+                let record = Box::pin(self.record(id, receipt.certified.header.height)).await?;
                 self.note_fetched(id);
                 let of_id = |batch: &&Batch| {
                     batch.signers().contains(self.id())
@@ -82,11 +90,26 @@ impl Venue {
                     known.insert(batch.digest(), copy);
                 }
             }
-            let batch = known.get(&receipt.result.batch);
-            let batch = batch.expect("a certified height has the batch of each of its results");
+            // It is missing only if a hand-over has just given the height's number to another.
+            let batch = known.get(&receipt.result.batch).ok_or(Error::NotHeld)?;
             takers.push(Taker { batch: batch.clone(), receipt });
         }
         Ok(takers)
+    }
+
+    /// One height of the log. A large one counts as progress for `id` while it arrives.
+    async fn record(&self, id: u64, height: Height) -> Result<Seen, Error> {
+        let received = || self.client().0.log_bytes.load(Relaxed);
+        let (mut record, mut noted) = (pin!(self.client().record(height)), received());
+        loop {
+            if let Ok(record) = timeout(LOOK_EVERY, &mut record).await {
+                return record;
+            }
+            if received() >= noted + PROGRESS_BYTES {
+                noted = received();
+                self.note_fetched(id);
+            }
+        }
     }
 
     /// Sorts takers by their nonces. Of two that share one, the earlier in the list is kept.

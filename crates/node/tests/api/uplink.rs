@@ -17,6 +17,13 @@ const PAYMENTS: usize = 40_000;
 
 /// The chain as a venue sees it whose connections share one uplink of 4 Mbit/s.
 fn behind_a_thin_uplink(network: &Network) -> Arc<Chain> {
+    behind(network, |near, far, free_at| relay(near, far, free_at, BYTES_PER_S))
+}
+
+fn behind<F: Future<Output = ()> + Send + 'static>(
+    network: &Network,
+    relay: fn(TcpStream, TcpStream, Arc<Mutex<Instant>>) -> F,
+) -> Arc<Chain> {
     let (mut genesis, free_at) =
         (network.chain.genesis().clone(), Arc::new(Mutex::new(Instant::now())));
     for (id, validator) in (0..).zip(&mut genesis.validators) {
@@ -35,14 +42,19 @@ fn behind_a_thin_uplink(network: &Network) -> Arc<Chain> {
     Arc::new(Chain::new(genesis).unwrap())
 }
 
-async fn relay(mut near: TcpStream, mut far: TcpStream, free_at: Arc<Mutex<Instant>>) {
+async fn relay(
+    mut near: TcpStream,
+    mut far: TcpStream,
+    free_at: Arc<Mutex<Instant>>,
+    bytes_per_s: f64,
+) {
     let ((mut from_near, mut to_near), (mut from_far, mut to_far)) = (near.split(), far.split());
     let up = async {
         let mut bytes = vec![0; 8 << 10];
         while let Ok(length @ 1..) = from_near.read(&mut bytes).await {
             let mut free_at = free_at.lock().await;
             *free_at =
-                Instant::now().max(*free_at) + Duration::from_secs_f64(length as f64 / BYTES_PER_S);
+                Instant::now().max(*free_at) + Duration::from_secs_f64(length as f64 / bytes_per_s);
             sleep_until(*free_at).await;
             _ = to_far.write_all(&bytes[..length]).await;
         }
@@ -101,4 +113,25 @@ async fn a_venue_whose_round_trip_is_1_6_s_connects_by_tls() {
     let options = Options { delays, read_timeout: PATIENCE, ..Options::default() };
     let venue = network.venue(0, options).await;
     venue.client().header_of_an_honest_validator().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_height_that_comes_slowly_counts_as_progress_while_it_comes() {
+    let network = Network::start().await;
+    let open = |client, journal| {
+        Venue::open(client, VenueId(0), venue_key(0), &network.folder().join(journal)).unwrap()
+    };
+    let payment = pay(0, 1, 1).with_reference(Reference::new(&"x".repeat(64)).unwrap());
+    let mut net = Net::default();
+    (0..3000).for_each(|_| net.push(&payment).unwrap());
+    let cycle = Cycle::new(vec![Transaction::from(net)]);
+    open(network.client().await, "first").settle(1, cycle).await.unwrap();
+
+    let thin = behind(&network, |near, far, free_at| relay(far, near, free_at, 150_000.0));
+    let standby = open(Client::connect(thin, Options::default()).await.unwrap(), "standby");
+    let (mut paid, mut moments) = (Box::pin(standby.paid(1)), std::collections::BTreeSet::new());
+    while timeout(Duration::from_millis(10), &mut paid).await.map(Result::unwrap).is_err() {
+        moments.extend(standby.fetched_at());
+    }
+    assert!(moments.len() > 2, "only the receipt and the whole height counted");
 }

@@ -4,6 +4,7 @@ Each reaches the library in the JSON form that a cycle's file has, and the libra
 """
 
 import asyncio
+import inspect
 import json
 import operator
 from collections.abc import Iterable, Mapping
@@ -252,15 +253,26 @@ def from_json(form: dict[str, Any]) -> Transaction:
     return transaction
 
 
+def _listed(transactions: Iterable[Given]) -> list[Given]:
+    # A repeat with a spent generator would be an empty cycle, which ends the id and pays nothing.
+    if inspect.isgenerator(transactions) and inspect.getgeneratorstate(transactions) == inspect.GEN_CLOSED:
+        raise InvalidError("this generator has been read already; pass a list, which a repeat can read again")
+    try:
+        each = iter(transactions)
+    except TypeError:
+        raise InvalidError("a cycle is a list of transactions") from None
+    return list(each)
+
+
 def gathered(transactions: Iterable[Given]) -> _native.Transactions:
     whole = _native.Transactions()
-    whole.extend(list(transactions))
+    whole.extend(_listed(transactions))
     return whole
 
 
 async def gathered_in_turns(transactions: Iterable[Given]) -> _native.Transactions:
     """The same, but a large cycle does not hold up the event loop."""
-    given, whole = list(transactions), _native.Transactions()
+    given, whole = _listed(transactions), _native.Transactions()
     for start in range(0, len(given), AT_ONCE):
         if start:
             await asyncio.sleep(0)
