@@ -2,8 +2,8 @@
 
 use axum::response::Response;
 use serde::Deserialize;
-use tidewater_types::api::Code;
-use tidewater_types::{Epoch, Nonce, VenueId};
+use tidewater_types::api::{ApiError, Code};
+use tidewater_types::{Epoch, Nonce, Receipt, VenueId};
 use utoipa::IntoParams;
 
 use super::extract::{Format, Path, Query};
@@ -54,13 +54,13 @@ pub(super) async fn earlier_use(
     let epochs = Epoch(wanted.first_epoch)..=Epoch(wanted.last_epoch);
     let nonces = Nonce(wanted.first_nonce)..=Nonce(wanted.last_nonce);
     if epochs.is_empty() || nonces.is_empty() {
-        return Err(Refusal::new(Code::BadRequest, "no first may be above its last"));
+        return Ok(format.respond(&api.quota, None::<Receipt>).await);
     }
     let (chain, store) = (api.node.chain(), api.node.store().clone());
     let (Some(first), Some(base)) = (chain.in_epoch(*epochs.start()), chain.end_of(*epochs.end()))
     else {
-        let message = "this validator knows of no hand-over that ended `last_epoch`";
-        return Err(Refusal::new(Code::BadRequest, message));
+        let message = "this validator knows of no hand-over that ended `last_epoch` yet";
+        return Err(ApiError { behind: true, ..ApiError::new(Code::NotHeld, message) }.into());
     };
     let stored = api.stored_height();
     if stored < base.height {

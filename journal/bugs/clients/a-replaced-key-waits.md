@@ -1,20 +1,22 @@
-# A submit with a replaced key waits out its timeout
+# A submit with a replaced key waited out its timeout
 
-**State:** open
-**Cost:** none yet
+**State:** mended
+**Cost:** none
 
 ## How it showed
 
-In [an independent check](../../reviews/the-check-at-97e22ac3.md) it ended as `unanswered`, with the advice to run it again. Nothing is paid twice.
+In [an independent check](../../reviews/the-check-at-97e22ac3.md) it ended as `unanswered`, with the advice to run it
+again. A later test of the clients found the same for a `Venue` whose client had a read key.
 
 ## The cause
 
-A delivery takes no refusal of the key as final.
+A delivery took no refusal of the key as final.
 
-## What was tried
+## The fix
 
-A canvass at the timeout, to see whether a quorum refuses the key. The test still failed, probably because a test chain serves strangers. The client could instead hold its key against the newest charter.
+It now ends when a quorum refuses the caller. That alone had been tried, and failed, because a test chain serves
+strangers. So a refused signature also has the client ask for hand-overs, and hold its key against the newest charter.
 
 ## The test
 
-`a_venue_whose_key_has_been_replaced_is_told_so` in `crates/cli`, which is expected to fail.
+`a_venue_whose_key_has_been_replaced_is_told_so` in `crates/cli/tests/venue`, and `test_venues.py` in `check/guards`.

@@ -102,3 +102,14 @@ async fn a_freed_id_whose_history_is_gone_is_paid_only_on_the_callers_word() {
     assert_eq!([1, 2].map(|id| trusting(id)["run"].take()), ["repeated", "new"]);
     assert_eq!(desk.json("account 2")["account"]["balance"], "2");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue a-freed-range-forgets-its-withdrawal")]
+async fn an_id_of_a_range_that_the_venue_ended_itself_stays_ended_without_its_journal() {
+    let desk = Desk::before_a_theft(NodeConfig::default()).await;
+    desk.json(&format!("withdraw {} --through 9", signer(0, 2)));
+    desk.free_every_id();
+    let answer = desk.with_new_key("submit pay", "empty", 2)["batches"][0]["answer"].take();
+    assert!(answer.is_string());
+    assert_eq!(answer, "superseded", "known issue a-freed-range-forgets-its-withdrawal");
+}
