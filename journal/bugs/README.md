@@ -17,10 +17,14 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | H13 | [Beyond its capacity, a chain that is short of CPU commits less](mempool/H13-overload-collapses.md) | partly mended | while 4 MiB are under way, liars can add 16 rounds to the wait of a batch that they sit on, or 32 with a hostile venue; at 200,000 tx/s among 13, `smother` took p99 from 2.1 to 3.2 s, and at 40,000 nothing changed |
 | S5 | [A flood from many addresses can keep a venue's new connections out](api/S5-floods-from-many-addresses.md) | partly mended | while over 256 addresses hold strangers' connections, one from a new address waits in line, about 2 ms for each address ahead of it |
 |  | [On a private chain with coded parcels, a venue can time which ids another has used](api/answers-time-another-venues-ids.md) | open | none yet |
+|  | [A private chain shows a venue some facts about the others](api/lesser-leaks.md) | open | none yet |
 |  | [Hostile venues make an honest venue's reads take many times as long](api/reads-wait-beside-hostile-venues.md) | partly mended | one more thread, which took 2 to 7 MB; the API can now take about 1.4 cores and not one, beside its workers; speed: forty venues that read as fast as they could got a third fewer answers on an overloaded machine |
-|  | [A submit with a replaced key waits out its timeout](clients/a-replaced-key-waits.md) | open | none yet |
+|  | [A suspended key still reads everything](api/suspended-key-reads.md) | open | none yet |
+|  | [Too low a `--free-from` reopens a range that the venue had ended itself](clients/a-freed-range-forgets-its-withdrawal.md) | open | none yet |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](disks/convicts-beside-a-lost-disk.md) | partly mended | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
 |  | [A `settle` can cost far more than its weight](ledger/cpu-beyond-weight.md) | open | none yet |
+|  | [On a private chain, a mandate shows the balance of the account's funder](ledger/mandate-shows-funder.md) | open | none yet |
+|  | [A thief can use up its venue's quota of accounts for good](ledger/thief-uses-up-the-quota.md) | open | none yet |
 |  | [With coded parcels, liars and a hostile venue take a validator past its bound on memory](mempool/a-hostile-venue-fills-coded-memory.md) | open | none yet |
 |  | [With coded parcels, a small cycle can wait behind its venue's large ones](mempool/a-small-cycle-waits-for-the-window.md) | open | none yet |
 |  | [With coded parcels, one venue's false stripes take all of every ordering thread](mempool/false-stripes-cost-nothing.md) | open | none yet |
@@ -28,7 +32,9 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A venue can put honest carriers in debt by handing the same batch to all of them](mempool/one-batch-indebts-every-carrier.md) | open | none yet |
 |  | [With coded parcels, nine hostile venues fill a carrier's queue](mempool/stuck-pieces-fill-the-queue.md) | open | none yet |
 |  | [With coded parcels, one venue's unfinished stripes push out the others' pieces](mempool/unfinished-stripes-flush-the-rings.md) | open | none yet |
+|  | [A private chain's genesis confirms a guess at the opening balances](operations/genesis-shows-balances.md) | open | none yet |
 |  | [Lost councillors' keys end every later recovery](operations/lost-council-ends-recovery.md) | open | none |
+|  | [After an offline hand-over, a new validator of the next core stops](operations/newcomer-epoch-ended.md) | open | none yet |
 |  | [Signers who split between two plans have no safe way on](operations/split-signers-stay-sealed.md) | open | none |
 |  | [A validator's key cannot be replaced](operations/validator-key-for-good.md) | open | none |
 |  | [On the next core, one lying leader can outlast the simulator's bound on a quick network](ordering/a-lying-leader-outlasts-the-bound.md) | open | none yet |
@@ -164,8 +170,10 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [By a slow clock, a given-up receipt vouched for its own epoch](clients/a-receipt-vouched-for-its-own-epoch.md) | mended | none |
 |  | [A cycle was paid after its cut-off](clients/a-repeat-lost-the-cut-off.md) | mended | One more sync for a cycle with a cut-off. |
 |  | [A large ordered cycle took minutes to repeat without its journal](clients/a-repeated-cycle-was-sent-over-and-over.md) | mended | one read of the venue's leaf, and a lookup for each batch that is paid |
+|  | [A submit with a replaced key waited out its timeout](clients/a-replaced-key-waits.md) | mended | none |
 |  | [A client that started in an outage missed the validators' restart](clients/a-start-in-the-outage-missed-the-restart.md) | mended | none |
 |  | [A large cycle on a thin uplink was part paid, and then stopped](clients/a-thin-uplink-stopped-a-cycle.md) | mended | on a thin uplink a large cycle has no standbys, so a carrier that sits on it costs 2 s for each part |
+|  | [Older venues' commands refused to name an admitted venue](clients/admitted-venue-unknown-to-others.md) | mended | none |
 |  | [An empty cycle file used up its id](clients/an-empty-file-used-up-its-id.md) | mended | a script that submits empty files on purpose must write one `noop` |
 |  | [An id that had ended seemed open, in other ways in each language](clients/an-ended-id-seems-open.md) | mended | none |
 |  | [`tidewater nonce` seemed to say that a paid id was unused](clients/an-id-taken-for-a-nonce.md) | mended | none |
@@ -173,18 +181,27 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [`used_before` was said while an archive's receipt was on its way](clients/archive-answers-too-late.md) | mended | `used_before` takes up to 5 s longer in Rust if some validator is silent |
 |  | [A day's balances carried another day's date](clients/balances-had-another-days-date.md) | mended | a statement's times are in the caller's offset, and not always in UTC |
 |  | [The books said that a venue which does not exist held nothing](clients/books-of-an-unknown-venue.md) | mended | one more column in the table `books`. In books that were started without it, a real venue gets the error too if neither it nor a later one has had an account |
+|  | [Ids that a range had ended stayed `unfinished`](clients/closed-ids-stay-unfinished.md) | mended | a lookup for each such id |
 |  | [A journal that had been closed stayed `journal_busy` while another thread started a child process](clients/closed-journal-stays-busy.md) | mended | none |
 |  | [A draft with a damaged account number passed `cosign review`, and said less than it had](clients/damaged-draft-passes-review.md) | mended | none |
 |  | [`--directory` counted a listed asset in another's decimals](clients/directory-pays-times-100.md) | mended | offline, an amount on an unproved later account is shown in smallest units even on a chain with one asset |
+|  | [A venue with a round trip of 1.6 s never connected](clients/distant-venue-never-connects.md) | mended | a validator that stalls a handshake holds a request for up to 5 s more |
 |  | [An honest validator took batches, and answered with an empty body](clients/empty-response-to-a-submission.md) | mended | a party can pass its share of open requests by one piece of each response to a submission |
 |  | [The example venues once withdrew from a deal in a test](clients/example-deals-on-a-starved-machine.md) | no bug | none |
 |  | [The example seller said that a deal had not settled, after it was paid](clients/example-seller-denies-a-payment.md) | mended | none |
 |  | [The example seller said that a deal had settled, when another trade had its id](clients/example-seller-takes-another-trade.md) | mended | the example seller needs the chain to repeat a deal that its journal has, as the buyer always did |
+|  | [`grant_capped` called an open id withdrawn](clients/expired-grant-called-withdrawn.md) | mended | none |
 |  | [Liars' false draws kept Python from a receipt, at every new start](clients/false-draws-hold-up-python.md) | mended | Python reads each true result twice, first without its draws |
 |  | [Liars' false meters used up the patience of Python's reads, and false draws still cost seconds](clients/false-meters-hold-up-python.md) | mended | Python reads each true page of profiles twice, first without its meters |
 |  | [The Python package could not draft a trade on a machine whose clock was fast](clients/fast-clock-cannot-draft.md) | mended | none; `draft` no longer waits for a commit |
+|  | [A freed id was paid again](clients/free-from-repays.md) | mended | a search of history before a freed id is used, which needs an archive or `--trust-free-from` |
 |  | [The gateway ignored unknown parameters on some routes](clients/gateway-ignores-parameters.md) | mended | none |
+|  | [After a `--give-up`, a repeat dropped good receipts from the journal](clients/give-up-drops-good-receipts.md) | mended | a lookup and a read for a pruned id; a read for `unfinished` in a journal from before a `--give-up` |
+|  | [A `--give-up` between the two cycles of `mandate` left a mandate with no cap](clients/give-up-uncaps-a-mandate.md) | mended | the mandate's batch has a deadline, and is signed again after a hand-over |
 |  | [A height that was given up seems pruned](clients/given-up-seems-pruned.md) | mended | A read of pruned history takes one more round trip to a quorum. |
+|  | [After a `--give-up`, a withdrawn id was paid beside its replacement](clients/given-up-withdrawal-pays-twice.md) | mended | none |
+|  | [A new client could not follow about 200 hand-overs](clients/hand-overs-over-4-mib.md) | mended | a long binary list of hand-overs comes in pages |
+|  | [Hanging up on the gateway could cancel a whole request](clients/hanging-up-cancels.md) | mended | none |
 |  | [`keygen --pkcs11` said to back up a file that holds no key](clients/hsm-backup-advice.md) | mended | none |
 |  | [With a key in an HSM, Python died at its exit](clients/hsm-exit-segfaults.md) | mended | an exit waits for a signature that is under way |
 |  | [With a key in an HSM, a forked Python child hung or died](clients/hsm-fork-hangs.md) | mended | a fork waits for a signature that is under way |
@@ -195,7 +212,9 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Python drafted a trade that Rust refused as too large](clients/largest-trade-differs.md) | mended | a trade in Python may have 69 bytes less for each cosigner |
 |  | [Liars could make the Rust client hold gigabytes](clients/liar-bloats-the-client.md) | mended | none |
 |  | [A validator that lied in HTTP itself could take a client's thread, sockets and memory](clients/liar-in-http2.md) | mended | the Rust client reads 16 kB a second of what answers nothing, and shows 500 plain characters of a refusal; the Python package takes 4 KiB of a response's headers |
+|  | [50,000 small cycles jammed a client](clients/many-cycles-jam.md) | mended | a venue has at most 1,024 cycles under way, and a client 1,024 parts in each lane |
 |  | [Near liars that stalled kept Python from reading or drafting, at every try](clients/near-liars-stall-every-read.md) | mended | after one validator has failed a read, the next may be a far one |
+|  | [In an outage, a new key failed at once as `unknown_venue`](clients/new-key-unknown-in-outage.md) | mended | a wrong key is refused only once a quorum has answered |
 |  | [Offline checks passed the lost side of a fork](clients/offline-checks-read-no-anchor.md) | mended | A true proof from an epoch that gave heights up fails offline as `unanchored`, unless it comes with its anchor. |
 |  | [One near liar kept a venue from hearing `too_many_runs`](clients/old-leaf-hides-a-full-one.md) | mended | `f + 1` reads every 8 s while a cycle is being dropped |
 |  | [One liar could keep a venue with a slow clock from settling](clients/old-proof-of-expiry.md) | mended | one read of `f + 1` validators before a batch is signed again |
@@ -205,22 +224,38 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [One liar could keep a reader of the log waiting for ever](clients/one-liar-holds-a-reader-for-ever.md) | mended | none |
 |  | [The gateway believed a token's file that anyone could write](clients/open-token-file-is-believed.md) | mended | a token's file of mode 644 must be given 600 or 440 |
 |  | [A mistyped `--out` replaced the venue's key or journal](clients/output-replaces-a-key.md) | mended | a file of another kind at `--out` or `--save` must now be removed first |
+|  | [`paid` called a committed cycle withdrawn](clients/paid-cycle-called-withdrawn.md) | mended | none |
+|  | [A gateway called a paid trade unpaid](clients/paid-trade-is-404.md) | mended | concluding with no draft reads the present, and so fails in a stall |
 |  | [In a large committee, a pruned id had no answer in time](clients/pruned-id-in-a-large-committee.md) | mended | each `not_held` has a part sent to two more validators and not one, but to no more than `n` in all |
 |  | [A repeated id whose height was pruned had no answer until its batch expired](clients/pruned-id-waits-for-expiry.md) | mended | one read of a venue's leaf for each request that has waited 2 s |
 |  | [Beside liars that stalled, Python's log did not find the only archive](clients/python-misses-the-only-archive.md) | mended | each page that a validator calls pruned may be asked of all the others |
 |  | [Without a quorum, a read passed for the chain's](clients/reads-had-no-mark.md) | mended | none |
+|  | [A receipt that refuted a plain hand-over was dropped, and paid again](clients/refuted-hand-over-pays-again.md) | mended | the id is `forked` until a hand-over admits the loss |
+|  | [After a restart of all validators, clients said that history was pruned](clients/restart-is-called-pruned.md) | mended | a read of a height that never comes waits out its timeout |
 |  | [`cosign review` hid that a signature released the reader's collateral](clients/review-hides-pledged-collateral.md) | mended | in protocol 11, a co-signed trade that releases a signer's pledge must be drafted by the pledgee |
 |  | [Keys, receipts and cursors could be lost with the power, and a file that could not be looked at was replaced](clients/saved-files-not-synced.md) | mended | two syncs for each receipt that is saved, and up to three for each cursor |
+|  | [Saving a receipt could destroy an earlier one](clients/saving-spoils-a-receipt.md) | mended | none |
 |  | [Shares called `ALL` were written as a currency](clients/shares-were-written-as-a-currency.md) | mended | a currency outside the 18 that CLS settles must be named with `--currencies` |
 |  | [`used_before` was said though an archive had the receipt, if it was slow or busy](clients/slow-archive-is-passed-over.md) | mended | a read of a pruned height takes up to 5 s longer if some validator is down, busy or silent |
+|  | [In Python, a spent generator ended an id and `True` was an amount](clients/spent-generator-ends-an-id.md) | mended | none |
 |  | [Python said that its key was refused, when the validators' clocks had only been set back](clients/stale-credential-taken-for-a-bad-key.md) | mended | none |
 |  | [In a stall, "the highest height on offer" was below confirmed receipts](clients/stalled-export-loses-receipts.md) | mended | none |
+|  | [The manual's recipe after `id_reused` paid lines twice](clients/standby-recipe-pays-twice.md) | mended | none |
 |  | [`submit` could hide a failure, and named none by its line](clients/submit-hid-a-failure.md) | mended | the report has a line for every failure, however many there are |
+|  | [A sweep from a number to a name kept 100 times too much](clients/sweep-keep-times-100.md) | mended | such a sweep is refused unless it keeps zero |
 |  | [The command ignored `--timeout` for an id of which its journal had only one receipt](clients/timeout-ignored-after-id-reused.md) | mended | none |
+|  | [A call's time limit followed other ids' receipts, and not its own download](clients/timeouts-follow-the-wrong-progress.md) | mended | none |
+|  | [A cycle was withdrawn as `too_late` hours before its cut-off](clients/too-late-before-the-cut-off.md) | mended | none |
 |  | [Two machines that saved one receipt in one folder could spoil it](clients/two-machines-tear-a-receipt.md) | mended | a command that is killed while it writes can leave a small hidden file, which no later run replaces |
+|  | [A chain that was not migrated refused a good key as `credential_required`](clients/unmigrated-asks-for-key.md) | mended | none |
+|  | [A venue whose clock read 1970 was told that every validator was an impostor](clients/unset-clock-locks-a-venue-out.md) | mended | none |
+|  | [`paid` said that a half-paid id could not be paid again](clients/used-before-is-still-payable.md) | mended | none |
 |  | [`used_before` ended an ordered cycle whose last batch was still unpaid](clients/used-before-leaves-a-batch-unpaid.md) | mended | none |
 |  | [`verify` passed a receipt whose hand-over was edited](clients/verify-passes-edited-hand-overs.md) | mended | `verify` checks each hand-over's signatures twice |
+|  | [A cycle that waited through a `--give-up` returned receipts that were undone](clients/waiting-cycle-keeps-given-up-receipts.md) | mended | such a call begins again |
+|  | [With no validator in reach, `withdraw` said "never" of a paid id](clients/withdraw-has-no-anchored-mark.md) | mended | that answer needs a validator, even if the journal has it |
 |  | [An empty cycle under a withdrawn id was called committed](clients/withdrawal-pays-an-empty-cycle.md) | mended | none |
+|  | [With CR CR LF line ends, `failures` named the wrong line](clients/wrong-line-pays-twice.md) | mended | a file that ends some lines in LF, and others in CR alone, is refused |
 
 ## Closed: disks
 
@@ -358,6 +393,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A successor chain undid the council's decisions](operations/successor-undoes-the-council.md) | mended | an export with decisions has one more column, which earlier releases refuse; a successor with a suspended venue needs a council |
 |  | [Hostile callers took a validator past its bound on memory, with under half of it in use](operations/the-heap-keeps-every-peak.md) | mended | speed: a heap of over 48 MiB, and 2 more for each validator, gives back what is freed and must touch it again; under `pests` and `standard` at 4 that took no more processor time than runs differ by, and at 150 it had under 0.01% of a profile |
 |  | [A suspended thief kept its key from being replaced](operations/thief-blocks-its-own-rekey.md) | mended | none |
+|  | [A thief's pledges outlasted the manual's recovery](operations/thiefs-pledges-outlast-recovery.md) | mended | one more order in the decree. The council trusts the venue to leave its true pledges alone. |
 
 ## Closed: ordering
 

@@ -42,6 +42,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 118 | [A client holds a lease on the newest epoch](118-a-lease-on-the-newest-epoch.md) | A quorum's signatures on a random challenge confirm the newest epoch for ten seconds. Clients renew that in the background, and a hand-over that gives up waits it out. Archives give paths for ended epochs. | in force |
 | 120 | [Ordinary networks, hosted databases, and keys in a token](120-ordinary-networks-and-keys-in-a-token.md) | The client dials with hyper's connectors, the books hold their PostgreSQL connection in a transaction, and a key file may name a key in a PKCS #11 token. | in force |
 | 124 | [A venue's tools stay on its own side](124-a-venues-tools.md) | Cut-offs, names and the check of the books need no rule of the ledger. The one new thing that a validator serves is a proof of whole pages of accounts. | in force |
+| 145 | [A freed id is looked up before it is used](145-a-freed-id-is-looked-up-first.md) | Before it uses an id that a new key has freed, a client searches the journal and history for its earlier uses. It pays nothing if nobody holds that history, unless the caller vouches for the freeing. | in force |
 | 156 | [Reads use an undo log for the past, and a read index for the present](156-reads-of-the-past-and-the-present.md) | Execution can wind its state back to the last certified height for one read. A client takes a height for the present only if `f + 1` validators have each seen one decided after its request. | in force |
 | 160 | [A reader keeps marks, and asks what became of them](160-a-reader-keeps-marks.md) | A cursor holds the digests of two headers, and `Chain::fate` checks a hand-over's claim against them. | in force |
 | 161 | [The books notice a bad restore](161-books-that-notice-a-bad-restore.md) | Each commit notes each table's last key, and how far SQLite's main file had got. Opening checks both. | in force |
