@@ -8,9 +8,10 @@
 
 use std::sync::Arc;
 
-use tidewater_types::state::{CouncilProof, CouncilState, Profile};
+use tidewater_types::state::{CouncilProof, CouncilState, Profile, VenueState};
 use tidewater_types::{
-    AccountId, AssetId, Chain, Decree, Digest, Failure, Note, Outcome, Time, Timestamp, ValidatorId,
+    AccountId, AssetId, Chain, Decree, Digest, DropReason, Failure, Nonce, Note, Outcome, Time,
+    Timestamp, ValidatorId, VenueId,
 };
 
 use crate::State;
@@ -61,6 +62,13 @@ impl State {
         self.take_charter(
             council.next_epoch(decree, hand_over).expect("it was tried when it passed"),
         );
+    }
+
+    /// For an export only: uses up all of a venue's `id`, unless some of it is used already.
+    pub fn end_id(&mut self, venue: VenueId, id: u64) -> Result<(), DropReason> {
+        let unused = |leaf: &&mut VenueState| !leaf.used.overlaps(Nonce::all_of(id));
+        let leaf = self.venues.get_mut(venue).filter(unused);
+        leaf.map_or(Ok(()), |leaf| leaf.used.insert(Nonce::all_of(id)))
     }
 
     /// Frees the ids and adds the venues that the next epoch's charter brings.

@@ -17,6 +17,9 @@ The ledger forgets a freed id, and the client treated its receipt as given up.
 The client [searches the earlier uses of a freed id first](../../decisions/145-a-freed-id-is-looked-up-first.md). [One
 case is left](a-freed-range-forgets-its-withdrawal.md).
 
+A later test found that a successor chain, which has no such history, paid them again. An export now replays from the
+genesis if any id was freed, and carries those ids over as used.
+
 ## The test
 
-The first two tests of `crates/cli/tests/venue/freed_ids.rs`.
+Those of `crates/cli/tests/venue/freed_ids.rs`.

@@ -113,3 +113,15 @@ async fn an_id_of_a_range_that_the_venue_ended_itself_stays_ended_without_its_jo
     assert!(answer.is_string());
     assert_eq!(answer, "superseded", "known issue a-freed-range-forgets-its-withdrawal");
 }
+
+#[tokio::test]
+async fn a_successor_is_given_the_freed_ids_that_had_been_paid_and_not_a_thiefs_range() {
+    let desk = Desk::before_a_theft(NodeConfig::default()).await;
+    desk.json(&format!("withdraw {} --through 1000", signer(0, 2)));
+    desk.free_every_id();
+    desk.json("export-accounts accounts.csv --validator 0");
+    let accounts = std::fs::read_to_string(desk.path("accounts.csv")).unwrap();
+    let used =
+        accounts.lines().filter_map(|line| Some(line.strip_prefix(",,0,")?.trim_matches(',')));
+    assert_eq!(Vec::from_iter(used), ["1048576-2097151"]);
+}

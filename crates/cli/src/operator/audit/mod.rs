@@ -61,7 +61,7 @@ pub struct Options {
     #[arg(long, value_name = "FOLDER", conflicts_with = "validator")]
     history: Option<PathBuf>,
     /// Where the replay starts. By default an audit starts from the genesis, and an export from a
-    /// checkpoint.
+    /// checkpoint unless a new key has freed ids.
     #[arg(long, value_name = "START", conflicts_with = "history")]
     from: Option<Start>,
     /// The last height to check, which a validator is waited for. By default it is the present,
@@ -155,7 +155,7 @@ fn audit(options: &Options, export_to: Option<&Path>) -> Result<Passed, Failure>
     export_to.map_or(Ok(()), refuse_to_replace)?;
     let chain = options.known.tell(load_chain(&options.genesis)?)?;
     let last = options.to_height.map(Height);
-    let (auditor, is_confirmed) = if let Some(folder) = &options.history {
+    let (mut auditor, is_confirmed) = if let Some(folder) = &options.history {
         let mut auditor = from_genesis(&chain, options)?;
         audit_files(&mut auditor, &chain, folder, last)?;
         (auditor, true)
@@ -166,6 +166,11 @@ fn audit(options: &Options, export_to: Option<&Path>) -> Result<Passed, Failure>
         let runtime = runtime.map_err(|error| Failure::new("system", error))?;
         runtime.block_on(audit_validator(&chain, id, options.from.unwrap_or(usual), options))?
     };
+    if let Some(Err(venue)) = export_to.map(|_| auditor.end_freed_ids()) {
+        let message =
+            format!("venue {venue} has too many gaps to carry its freed ids over; close some");
+        return Err(Failure::new("too_many_runs", message));
+    }
     let council = Decided::of(&chain, auditor.state());
     let export = |path| {
         let decisions = council.as_ref().map_or(&[][..], |decided| &decided.in_force);
@@ -248,6 +253,10 @@ async fn audit_validator<'a>(
     let to_height = options.to_height.map(Height);
     let mut auditor = match opening {
         Some(auditor) => auditor,
+        // No checkpoint shows what an id paid before it was freed.
+        None if options.from.is_none() && !chain.latest().charter().series.is_empty() => {
+            from_genesis(chain, options)?
+        }
         None => match checkpoint::fetch(&remote, chain, to_height).await {
             Ok(Some((header, state))) => Auditor::after(chain, header, state),
             Ok(None) => from_genesis(chain, options)?,
