@@ -229,6 +229,22 @@ impl Handle {
         call(&self.0.earlier_reads, send).await
     }
 
+    /// Reads the state if it is at `height`, even while this validator may not serve reads. It may
+    /// have served a later height before it started, so this is only for what never changes.
+    pub(crate) async fn read_stale<T: Send + 'static>(
+        &self,
+        height: Height,
+        read: impl FnOnce(&State) -> T + Send + 'static,
+    ) -> Result<Option<T>, Stopped> {
+        let send = |reply: Reply<_>| {
+            self.0.backend.read(Box::new(move |execution: &mut Execution| {
+                let is_there = execution.height() == height && execution.settle().is_ok();
+                reply.send(is_there.then(|| read(execution.state())));
+            }));
+        };
+        call(&self.0.earlier_reads, send).await
+    }
+
     /// The peers that have no link because they have another version.
     pub(crate) fn incompatible_peers(&self) -> Vec<IncompatiblePeer> {
         self.0.backend.incompatible_peers()

@@ -19,7 +19,7 @@ use tidewater_books::{Books, Moment};
 use tidewater_cli::testnet::{LocalNetwork, Ports};
 use tidewater_client::{Cycle, Options, Sender};
 use tidewater_node::DelayProfile;
-use tidewater_types::{AccountId, Height, Instruction, VenueId};
+use tidewater_types::{AccountId, Height, Instruction, ValidatorId, VenueId};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
 const LEDGER: &str = "
@@ -391,4 +391,24 @@ async fn a_nets_own_reference_does_not_call_a_failed_trade_ok() {
     run(&folder, "index --until now");
     let found = run(&folder, "books reference N-1 --csv");
     assert!(found.contains("insufficient_funds,,22,") && !found.contains(",ok,"), "{found}");
+}
+
+#[tokio::test]
+async fn a_statement_up_to_a_height_needs_no_validator_to_have_rejoined() {
+    let folder = TempDir::new().unwrap();
+    let (mut network, venue) = network(&folder).await;
+    settle(&venue, json!([{"open": {"asset": 0}}])).await;
+    let paid = settle(&venue, json!([{"settle": [[0, -5], [ACCOUNTS, 5]], "ref": "T-1"}])).await;
+    let all = [0, 1, 2, 3].map(ValidatorId);
+    for id in all {
+        while venue.client().validator(id).header(paid + 20).await.is_err() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+    network.fleet.kill(&all);
+    for &id in &all[..2] {
+        let command = network.testnet.node_command(Path::new(PROGRAM), id);
+        network.fleet.start(id, &command, &network.testnet.home(id).join("log.txt")).unwrap();
+    }
+    assert_eq!(run(&folder, &format!("statement 0 --until {paid}")).matches("T-1").count(), 2);
 }

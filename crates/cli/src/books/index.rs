@@ -16,12 +16,12 @@ use tidewater_types::{CertifiedHeader, Chain, HandOver, Height, Seen, Timestamp}
 
 use super::Where;
 use crate::booking::Booking;
-use crate::epochs::upholds;
+use crate::epochs::{client_of, upholds};
 use crate::feed::{Feed, Sink, across_hand_overs};
 use crate::operator::history::follow_epochs;
 use crate::output::{Failure, Format};
 use crate::progress::{self, start_logging};
-use crate::venue::{Caller, Genesis};
+use crate::venue::{Caller, Genesis, block_on};
 use crate::when::When;
 
 /// Each commit rewrites most pages of the open period's entries, so they should not be many.
@@ -134,9 +134,22 @@ fn index_known_epochs(
         booking,
     };
     let has_passed = matches!(options.until, Some(When::At(until)) if keeper.has_passed(until));
-    let is_confirmed = has_passed || feed.pour(&mut keeper, COMMIT_AFTER)?.holds();
+    let is_confirmed = match has_passed {
+        true => options.history.is_some() || knows_newest_epoch(&chain, identity.clone())?,
+        false => feed.pour(&mut keeper, COMMIT_AFTER)?.holds(),
+    };
     let height = keeper.height();
     Ok(Ending { height, anchored: check_anchor(keeper, &chain, identity)? && is_confirmed })
+}
+
+/// Whether no hand-over beyond those that are known can be hidden.
+fn knows_newest_epoch(chain: &Arc<Chain>, identity: Option<Identity>) -> Result<bool, Failure> {
+    let known = chain.latest().epoch();
+    block_on(async {
+        let client = client_of(chain, identity)?;
+        client.follow_epochs().await?;
+        Ok(client.knows_newest_epoch() && chain.latest().epoch() == known)
+    })
 }
 
 /// Books that stop short of a base have not met the height that would show them to be on the lost

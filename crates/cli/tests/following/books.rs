@@ -110,3 +110,13 @@ async fn books_below_a_base_that_lacks_their_payment_answer_no_more() {
     stage.fails("index --until 3", "given_up").await;
     stage.fails("books statement 0", "given_up").await;
 }
+
+#[tokio::test]
+async fn books_that_need_no_height_are_anchored_only_if_a_quorum_confirms_their_epoch() {
+    let (stage, branch) = Stage::start().await;
+    for _ in 0..2 {
+        assert_eq!(stage.succeeds("index --until 2").await["anchored"], true);
+    }
+    (0..2).for_each(|validator| stage.cast(validator, Role::Replays(branch.clone())));
+    assert_eq!(stage.succeeds("index --until 2").await["anchored"], false);
+}

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use tidewater_node::wall_clock;
 use tidewater_types::Time;
+use tidewater_types::protocol::VERSION;
 
 use crate::in_time;
 use crate::stage::{Role, Stage};
@@ -49,7 +50,7 @@ async fn verify_says_where_a_receipt_stands_among_the_epochs() {
     stage.succeeds(&format!("nonce 0 {} --save again.json", NONCES[0])).await;
     stage.succeeds(&format!("nonce 0 {} --save new.json", NONCES[2])).await;
     let epochs = save_epochs(&stage, "epochs.json").await;
-    let expected = json!([1, new.digest(), 10, [0, 1, 2, 3], null, 7, true]);
+    let expected = json!([1, new.digest(), VERSION, [0, 1, 2, 3], null, 7, true]);
     let keys =
         ["epoch", "digest", "protocol_version", "validators", "pending", "first_height", "current"];
     assert_eq!(json!(keys.map(|key| &epochs[key])), expected);
