@@ -229,7 +229,7 @@ impl Handle {
         call(&self.0.earlier_reads, send).await
     }
 
-    /// Reads the state if it is at `height`, even while this validator may not serve reads. It may
+    /// The same even while this validator may not serve reads. It may
     /// have served a later height before it started, so this is only for what never changes.
     pub(crate) async fn read_stale<T: Send + 'static>(
         &self,
@@ -238,8 +238,7 @@ impl Handle {
     ) -> Result<Option<T>, Stopped> {
         let send = |reply: Reply<_>| {
             self.0.backend.read(Box::new(move |execution: &mut Execution| {
-                let is_there = execution.height() == height && execution.settle().is_ok();
-                reply.send(is_there.then(|| read(execution.state())));
+                reply.send(execution.read_stale(height, read));
             }));
         };
         call(&self.0.earlier_reads, send).await

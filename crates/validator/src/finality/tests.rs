@@ -119,6 +119,7 @@ fn reads_open_with_the_first_height_that_says_so_and_stay_open() {
     assert_eq!(read_at, [None, Some(2), Some(3)]);
     let earlier = [1, 2, 3].map(|height| execution.read_at(Height(height), |_| ()).is_some());
     assert_eq!(earlier, [false, true, true]);
+    assert!(execution.read_stale(Height(1), |_| ()).is_some());
 }
 
 #[test]
