@@ -409,6 +409,6 @@ async fn a_statement_up_to_a_height_needs_no_validator_to_have_rejoined() {
     for &id in &all[..2] {
         let command = network.testnet.node_command(Path::new(PROGRAM), id);
         network.fleet.start(id, &command, &network.testnet.home(id).join("log.txt")).unwrap();
+        assert_eq!(run(&folder, &format!("statement 0 --until {paid}")).matches("T-1").count(), 2);
     }
-    assert_eq!(run(&folder, &format!("statement 0 --until {paid}")).matches("T-1").count(), 2);
 }

@@ -15,6 +15,8 @@ A statement learns who keeps an account by a read, and a validator serves none u
 
 Keepers never change, so a validator answers that one read from its last certified height.
 
+The first try took that height from the cache, which is empty after a start. It passed only when the two happened to certify one more, so the test now begins with one validator.
+
 ## The tests
 
 `a_statement_up_to_a_height_needs_no_validator_to_have_rejoined`, in `crates/cli/tests/books.rs`.
