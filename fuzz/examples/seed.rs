@@ -75,7 +75,7 @@ fn piece_scripts() -> [Bytes; 2] {
     let sent = |piece: Piece| (0, Message::Piece(piece.into()).encode());
     let request = Message::Request(vec![(stripes[1].label.id(), Supply::Common)]).encode();
     let mut order = Order::default();
-    order.next(Round(1), &[Vote { author: liar, is_timely: true, acks }], chain.committee(), 0);
+    order.next(Round(1), &[Vote { author: liar, is_timely: true, acks }], chain.committee(), 3, 0);
 
     let carried = [sent(pieces[1].clone()), (1, pieces[0].encode()), (2, stripes[1].encode())];
     let served = [(4, none()), (6, none()), (5, none()), (0, request), (7, order.encode())];
