@@ -55,29 +55,38 @@ def test_the_plan_of_a_finished_hand_over_swallows_no_orders(chain: Consortium) 
     assert not under_way.exists()
 
 
-def test_a_receipt_that_the_second_release_never_logged_outlives_two_disks(programs: Consortium) -> None:
-    chain, second_release = programs, Path(os.environ["RELEASED_10"], "tidewater")
-    chain.program = second_release
+def lose_two_disks_after_an_unlogged_receipt(chain: Consortium, program: Path) -> tuple[int, int, int]:
+    """Gives that receipt's id, height and position."""
+    chain.program = program
     chain.found()
     report = ["migrate", "report", "--config"]
     for number in range(40):  # It is nearly always the first.
-        chain.program = second_release
+        chain.program = program
         chain.start()
-        [(height, _)] = receipt = chain.pay(number)
+        [(height, position)] = chain.pay(number)
         chain.kill()
         chain.program = chain.today
         if 0 < max(chain.run(*report, CONFIGS[v], "--out", "report")["height"] for v in (0, 1)) < height:
-            break
-    else:
-        pytest.fail("no kill came before the receipt's height was synced")
+            for v in (2, 3):
+                shutil.rmtree(chain.home / f"v{v}/data")
+            return number, height, position
+    pytest.fail("no kill came before the receipt's height was synced")
 
-    for v in (2, 3):
-        shutil.rmtree(chain.home / f"v{v}/data")
+
+def test_a_receipt_that_the_second_release_never_logged_outlives_two_disks(programs: Consortium) -> None:
+    chain, second_release = programs, Path(os.environ["RELEASED_10"], "tidewater")
+    number, height, position = lose_two_disks_after_an_unlogged_receipt(chain, second_release)
     plan = chain.migrate("--give-up")
     assert plan["height"] >= height > plan["height"] - plan["rebuilt"]
     chain.start()
-    assert chain.pay(number, journal="empty-journal") == receipt
+    assert chain.pay(number, journal="empty-journal") == [(height, position)]
     assert [chain.paid(number, v, height) for v in EVERYONE] == [1] * 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue migration-reads-no-graph")
+def test_a_receipt_that_the_first_release_never_logged_outlives_two_disks(programs: Consortium) -> None:
+    _, height, _ = lose_two_disks_after_an_unlogged_receipt(programs, programs.released)
+    assert programs.migrate("--give-up")["height"] >= height
 
 
 def test_a_rival_hand_over_that_one_validator_is_shown_stops_them_all(chain: Consortium) -> None:

@@ -11,16 +11,16 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_types::state::CouncilState;
 use tidewater_types::{
-    CertifiedHeader, Chain, Digest, Header, Height, HeightRecord, Order, Plan, ProofError,
-    ValidatorId,
+    CertifiedHeader, Chain, Digest, Header, Height, Order, Plan, ProofError, ValidatorId,
 };
 use tidewater_validator::{Remains, Unlogged};
 
+use crate::pool::Pool;
 use crate::rebuilt::execute;
 use crate::{Heights, Orders, Proposal, Rebuilt, Refusal, Report, Snapshot};
 
-/// A plan in the making. It takes one report at a time, and keeps the heights and the state of
-/// only one.
+/// A plan in the making. It takes one report at a time, and keeps one copy of what they share,
+/// and one state.
 pub struct Draft {
     chain: Chain,
     wanted: Option<Height>,
@@ -28,12 +28,15 @@ pub struct Draft {
     reported: BTreeMap<ValidatorId, Reported>,
     /// With a wanted height, the first reported header at or below it, which names a fork's side.
     chosen: Option<Header>,
-    /// They end with the best logged height so far.
+    /// The best logged height so far.
+    best: Option<Header>,
+    pool: Pool,
+    /// Once all have reported, the certified heights that the plan carries.
     heights: Heights,
-    /// True heights that lie beyond a gap in some log, by the digest of the header before.
-    stranded: BTreeMap<Digest, Arc<HeightRecord>>,
-    /// A true state at one of those.
-    state: Option<Snapshot>,
+    /// The highest true state, and the header that it stands at.
+    state: Option<(Header, Snapshot)>,
+    /// The headers of the receipts that were shown.
+    receipts: Vec<Arc<CertifiedHeader>>,
     /// One copy of each vertex and parcel, which most reports share.
     shared: BTreeSet<Bytes>,
     /// Headers that are known to be certified.
@@ -66,7 +69,9 @@ impl Draft {
             reported: BTreeMap::new(),
             chosen: None,
             heights: Heights::default(),
-            stranded: BTreeMap::new(),
+            best: None,
+            pool: Pool::default(),
+            receipts: Vec::new(),
             state: None,
             shared: BTreeSet::new(),
             certified: Vec::new(),
@@ -105,31 +110,32 @@ impl Draft {
         self.chosen = self.chosen.or(last.filter(|_| self.wanted.is_some()));
         let is_on_side = self.chosen.is_none_or(|chosen| !heights.contradict(&chosen));
         let offered = self.wanted.or(last.map(|last| last.height));
-        let best = self.heights.last().map(|base| base.height);
-        if is_on_side && offered > best && offered >= Some(report.replays_from) {
-            self.heights =
-                Heights::up_to(offered.and_then(|at| heights.get(at)), |at| heights.get(at));
-            let verified =
-                self.heights.all().iter().try_for_each(|it| it.verify_unanchored(&self.chain));
-            verified.map_err(|why| bad(&format!("is false: {why}")))?;
-        }
-        let place = |state: &Option<Snapshot>| state.as_ref()?.place_in(&self.heights);
-        if place(&report.state) > place(&self.state) {
-            let state = report.state.filter(|it| it.advance(&self.chain, &self.heights).is_some());
-            self.state = Some(state.ok_or_else(|| bad("is false: its state is not certified"))?);
-        }
-        for record in report.stranded.all().iter().filter(|_| self.wanted.is_none()) {
-            let previous = record.header().previous;
-            if !self.stranded.contains_key(&previous)
-                && record.verify_unanchored(&self.chain).is_ok()
-            {
-                self.stranded.insert(previous, record.clone());
+        for record in heights.all().iter().chain(report.stranded.all()) {
+            // A folder of an ended epoch may be of a side that was given up.
+            match self.pool.add(record, &self.chain) {
+                Ok(()) | Err(ProofError::GivenUp { .. }) => {}
+                Err(why) => return Err(bad(&format!("is false: {why}"))),
             }
         }
+        let offer = offered.and_then(|at| self.pool.down_from(heights.get(at)?.header()).next());
+        if is_on_side
+            && offered > self.best.map(|it| it.height)
+            && offered >= Some(report.replays_from)
+        {
+            self.best = offer.map(|it| *it.header()).or(self.best);
+        }
+        if let Some((own, state)) = heights.last().zip(report.state).filter(|_| !passes_wanted)
+            && self.state.as_ref().is_none_or(|(other, _)| own.height > other.height)
+        {
+            let verified = state.advance(&self.chain, &self.pool.down_from(own).take(1).collect());
+            verified.ok_or_else(|| bad("is false: its state is not certified"))?;
+            self.state = Some((*own, state));
+        }
+        self.pool.add_guesses(&unlogged);
         // A folder of an ended epoch may hold certificates that were given up long ago.
-        report.certificates.iter().for_each(|certified| _ = self.show(certified));
+        report.certificates.iter().for_each(|certified| _ = self.note(certified));
         if let Some((certified, proof)) = report.council
-            && let Ok(state) = self.show(&certified).and(proof.verify(certified.header.state))
+            && let Ok(state) = self.note(&certified).and(proof.verify(certified.header.state))
         {
             self.councils.push((certified.header, state.clone()));
         }
@@ -148,6 +154,11 @@ impl Draft {
 
     /// Takes the header of a receipt. A plan that leaves it out is refused, or says so.
     pub fn show(&mut self, certified: &CertifiedHeader) -> Result<(), ProofError> {
+        certified.refuse_fork(&self.chain).or_else(|why| self.gives_up.then_some(()).ok_or(why))?;
+        self.note(certified).map(|()| self.receipts.push(Arc::new(certified.clone())))
+    }
+
+    fn note(&mut self, certified: &CertifiedHeader) -> Result<(), ProofError> {
         certified.verify_unanchored(&self.chain)?;
         self.certified.extend([certified.header, *certified.signed_header()]);
         Ok(())
@@ -164,10 +175,8 @@ impl Draft {
         if found < needed {
             return Err(Refusal::TooFew { what: "validators' reports", found, needed });
         }
-        let logged = *self.heights.last().ok_or(Refusal::NoBase(self.wanted))?;
-        let after = |header: &Header| self.stranded.get(&header.digest());
-        let joined = std::iter::successors(after(&logged), |it| after(it.header()));
-        self.heights = self.heights.all().iter().chain(joined).cloned().collect();
+        let logged = self.best.ok_or(Refusal::NoBase(self.wanted))?;
+        self.join_heights(&logged);
         let all_reach = self.reported.iter().try_for_each(|(id, it)| self.reaches(*id, it.last));
         let all_reach = if self.gives_up { all_reach.is_ok() } else { all_reach.map(|()| true)? };
         let rebuilt = self.rebuild(all_reach);
@@ -179,6 +188,8 @@ impl Draft {
         if let Some(height) = leaves_out.filter(|_| !self.gives_up) {
             return Err(Refusal::Refuted(height));
         }
+        self.receipts
+            .retain(|it| kept.get(it.header.height).is_none() && it.header.height < base.height);
         let (undone, below): (Vec<_>, Vec<_>) =
             self.councils.iter().partition(|(header, _)| kept.leave_out_payments_of(header));
         for venue in undone.iter().flat_map(|(_, council)| council.suspended_keys.iter()) {
@@ -198,8 +209,9 @@ impl Draft {
         if let Some(held) = heights_held.min().flatten().filter(|_| !self.gives_up) {
             self.heights.drop_batches_up_to(held);
         }
-        let Self { chain, gives_up, reported, heights, state, .. } = self;
-        let state = state.filter(|_| rebuilt.is_some() && !all_reach);
+        let Self { chain, gives_up, reported, heights, state, receipts, .. } = self;
+        let state =
+            state.map(|(_, it)| it).filter(|it| !all_reach && it.place_in(&heights).is_some());
         let tokens = reported.into_iter().map(|(validator, it)| (validator, it.token)).collect();
         let plan = Plan { gives_up, tokens, charter, suspends, ..Plan::after(&chain, base) };
         plan.check(&chain)?;
@@ -209,8 +221,29 @@ impl Draft {
             landmarks,
             orders,
             leaves_out,
+            receipts,
             ..Proposal::new(plan, heights)
         })
+    }
+
+    /// Chooses the certified heights: those up to `best`, and any that damage had cut off from it.
+    fn join_heights(&mut self, best: &Header) {
+        let own = self.state.as_ref().map(|(own, _)| *own);
+        let to_state = |pool: &Pool| pool.down_from(best).position(|it| Some(*it.header()) == own);
+        // A liar may report the newest height alone. The graphs then give those between.
+        if let Some((own, state)) = self.state.as_ref().filter(|_| to_state(&self.pool).is_none()) {
+            let start = Heights::from_iter(self.pool.down_from(own).take(1));
+            let all = Vec::from_iter(self.reported.values().map(|it| &it.remains));
+            let closing = Remains::close(&self.chain, start.all().last().map(|it| &**it), &all);
+            let mut execution = state.advance(&self.chain, &start).expect("it was verified");
+            self.pool.add_guesses(&execute(&mut execution, &self.chain, &closing.heights));
+        }
+        let line = Vec::from_iter(self.pool.down_from(best));
+        let find = |height| line.get(best.height.since(height) as usize).cloned();
+        let usual = Heights::up_to(find(best.height), find).all().len();
+        let count = usual.max(to_state(&self.pool).map_or(0, |at| at + 1));
+        let later = self.pool.after(best).take_while(|_| self.wanted.is_none());
+        self.heights = line[..count].iter().rev().cloned().chain(later).collect();
     }
 
     /// Refuses a reporter whose folder, which ends at `last`, does not lead to the best height.
@@ -246,7 +279,8 @@ impl Draft {
         let count = 1 + closing.heights[..whole].iter().rposition(is_due)?;
         closing.heights.truncate(count);
 
-        let execution = self.state.as_ref().and_then(|it| it.advance(&self.chain, &self.heights));
+        let execution =
+            self.state.as_ref().and_then(|(_, it)| it.advance(&self.chain, &self.heights));
         let (heights, copied_from) = match execution {
             Some(mut execution) => (execute(&mut execution, &self.chain, &closing.heights), None),
             None if all_reach => self.best_copy(last.header(), &closing.heights)?,

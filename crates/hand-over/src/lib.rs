@@ -20,6 +20,7 @@ mod draft;
 mod heights;
 mod in_hex;
 mod orders;
+mod pool;
 mod proposal;
 mod rebuilt;
 mod refusal;

@@ -101,7 +101,9 @@ fn check(
 fn state_in(ending: &Chain, at_base: Option<&CouncilState>) -> Result<CouncilState, Flaw> {
     let genesis = ending.genesis();
     let first = || CouncilState::first(genesis, &vec![0; genesis.assets.len()]);
-    let state = at_base.cloned().unwrap_or_else(first);
+    let Some(state) = at_base.cloned() else {
+        return first().under(ending.charter().clone(), ending.epoch_id());
+    };
     let mut later = ending.hand_overs().into_iter().take(ending.epoch().0 as usize);
     let from = state.charter.epoch;
     later.try_fold(state, |state, it| match it.plan.epoch() > from {

@@ -1,12 +1,13 @@
 //! A plan on its way round the signers.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::state::CouncilState;
 use tidewater_types::{
-    Chain, Claim, Digest, HandOver, Height, Kind, Plan, ProofError, PublicKey, SecretKey,
-    Signature, ValidatorId,
+    CertifiedHeader, Chain, Claim, Digest, HandOver, Height, Kind, Plan, ProofError, PublicKey,
+    SecretKey, Signature, ValidatorId,
 };
 use tidewater_validator::Remains;
 
@@ -22,7 +23,7 @@ pub struct Proposal {
     /// The heights up to the base that no log holds, if there are any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rebuilt: Option<Rebuilt>,
-    /// A state at one of `heights` to execute those on, if some reporter's folder has none.
+    /// A state at one of `heights`, if some reporter's folder has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub state: Option<Snapshot>,
     /// The digests of some earlier headers, by which a folder finds where its fork began.
@@ -35,6 +36,10 @@ pub struct Proposal {
     /// warning: each signer judges by its own folder.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub leaves_out: Option<Height>,
+    /// Receipts that the plan is meant to keep, and that lie below `heights`. Only a signer whose
+    /// log reaches back to one can check it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub receipts: Vec<Arc<CertifiedHeader>>,
 }
 
 impl Proposal {
@@ -47,6 +52,7 @@ impl Proposal {
             landmarks: Vec::new(),
             orders: Orders::default(),
             leaves_out: None,
+            receipts: Vec::new(),
         }
     }
 

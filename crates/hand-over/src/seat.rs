@@ -173,6 +173,11 @@ impl Seat<'_> {
         self.last_to_keep(&folder, &kept, shared_to, leads_to_base).map(drop)
     }
 
+    /// Whether the folder holds any header of `height`.
+    pub fn holds(&self, height: Height) -> bool {
+        self.open().is_ok_and(|folder| folder.height(height).is_some())
+    }
+
     /// Whether `base` descends from `header`, if this folder holds every height between them.
     pub fn joins(&self, header: &Header, base: &Header) -> Option<bool> {
         if header.height >= base.height {

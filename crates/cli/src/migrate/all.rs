@@ -162,6 +162,14 @@ fn agree(options: &Options, homes: &[Home]) -> Result<Proposal, Failure> {
             ask_folders,
         )?;
     }
+    let mut heights = std::mem::take(&mut proposal.receipts).into_iter().map(|it| it.header.height);
+    if let Some(height) = heights.find(|it| !homes.iter().any(|home| home.seat.holds(*it))) {
+        let message = format!(
+            "no folder holds height {height} any longer, so its receipt cannot be checked. Add an \
+             archive's config, or leave that receipt out"
+        );
+        return Err(Failure::new("bad_receipt", message));
+    }
     Ok(proposal)
 }
 

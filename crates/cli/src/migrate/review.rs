@@ -62,6 +62,9 @@ pub struct Review {
     /// The highest height with payments that the drafter knew to be left out.
     #[serde(skip_serializing_if = "Option::is_none")]
     leaves_out: Option<Height>,
+    /// The heights of receipts that were given to the drafter, and that only a signer can check.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    unchecked_receipts: Vec<Height>,
     /// The base's epoch, if the base is below that of the last hand-over.
     #[serde(skip_serializing_if = "Option::is_none")]
     goes_back_to: Option<Epoch>,
@@ -108,6 +111,7 @@ impl Review {
             gives_up: plan.gives_up,
             rebuilt: proposal.heights.last().map_or(0, |it| plan.base.height.since(it.height)),
             leaves_out: proposal.leaves_out,
+            unchecked_receipts: proposal.receipts.iter().map(|it| it.header.height).collect(),
             goes_back_to: (plan.base.height < ending.base_height()).then(|| plan.base.epoch()),
             parameters,
             venues: plan.suspends.iter().map(suspension).chain(venue_changes(old, new)).collect(),
@@ -160,6 +164,10 @@ impl fmt::Display for Review {
         }
         if let Some(height) = self.leaves_out {
             writeln!(f, "It UNDOES PAYMENTS that are certified, up to height {height}.")?;
+        }
+        if let Some(height) = self.unchecked_receipts.iter().min() {
+            let advice = "A signer checks those that its log reaches, so let an archive sign first";
+            writeln!(f, "Receipts as old as height {height} are NOT YET CHECKED. {advice}.")?;
         }
         if self.gives_up {
             writeln!(f, "It GIVES UP every receipt that does not lead to that header.")?;

@@ -1,7 +1,9 @@
 //! Every reason for which a validator refuses a plan. They all come before the seal.
 
+use std::sync::Arc;
+
 use tidewater_store::{Replayed, Stopped};
-use tidewater_types::{Height, Plan};
+use tidewater_types::{CertifiedHeader, Height, Plan};
 use tidewater_validator::{Execution, Remains, Unlogged};
 
 use super::Seat;
@@ -42,11 +44,19 @@ impl Seat<'_> {
         proposal.check_orders(&chain, council.map(|it| &**it))?;
 
         let logged = logged_and_left_out(&folder, &plan.base, keeps);
+        let is_lacking = |it: &&Arc<CertifiedHeader>| {
+            let own = folder.height(it.header.height).filter(|own| own.height() <= keeps);
+            own.is_some_and(|own| *own.header() != it.header)
+                && it.verify_unanchored(&chain).is_ok()
+        };
+        let lacking = proposal.receipts.iter().filter(is_lacking).map(|it| it.header.height).max();
         let shown = shown_and_left_out(&folder, &plan.base)?;
         let above = folder.highest().map(|it| it.height()).filter(|height| *height > keeps);
         let problem = self.undrained(&folder, &at)?;
         if !plan.gives_up {
-            if let Some(height) = shown.max(above) {
+            if let Some(height) = lacking {
+                return Err(Refusal::Refuted(height));
+            } else if let Some(height) = shown.max(above) {
                 return Err(Refusal::WouldGiveUp { validator, height });
             } else if let Some(problem) = problem {
                 return Err(Refusal::NotDrained { validator, problem });
@@ -65,7 +75,8 @@ impl Seat<'_> {
         };
         // Clients have been told that all below the last hand-over's base is anchored.
         let anchored = ending.base().filter(|it| it.next_position() > plan.base.next_position());
-        let held = logged.max(unlogged.held);
+        // No review could name the loss of an old receipt, so that too needs consent.
+        let held = logged.max(unlogged.held).max(lacking);
         let known = shown.max(unlogged.known).max(anchored.map(|base| base.height));
         // What no reporter holds is gone, whatever the plan. But an absent validator may hold it.
         let avoidable = held.max(known.filter(|_| !proposal.absent(&ending).is_empty()));

@@ -88,6 +88,9 @@ fn a_receipt_that_migrated_images_lack_halts_them_all_until_it_is_given_up() {
         all.into_iter().for_each(|id| images.start(id));
     }
     images.stop_all();
+    let shown =
+        tidewater_hand_over::Draft::new(&images.chain, None, false).show(&receipt.certified);
+    assert_eq!(shown.unwrap_err().hand_over_code(), Some("forked"));
     let mut plain = images.draft(&all, false).unwrap();
     assert_eq!(code(images.seat(1).sign(&mut plain)), "would_give_up");
     images.forked = None;
@@ -108,5 +111,20 @@ fn a_peer_that_shows_a_rival_hand_over_stops_a_validator_only_if_a_quorum_signed
         images.validator(0).receive(ValidatorId(3), Message::HandOver(shown.into()).encode());
         images.run_ms(100);
         assert_eq!(images.forked.as_ref().unwrap().len(), stopped);
+    }
+}
+
+#[test]
+fn a_receipt_of_the_other_side_is_noticed_however_far_below_the_base_it_lies() {
+    let Fork { mut network, shared, kept } = long_fork();
+    let lost = network.open(0).unwrap().reader.height(kept.height()).unwrap();
+    for gives_up in [false, true] {
+        for (receipt, expected) in [(&lost, "would_give_up"), (&shared, "ok")] {
+            let mut draft = tidewater_hand_over::Draft::new(&network.chain, None, gives_up);
+            draft.show(&receipt.certified).unwrap();
+            (1..4).for_each(|id| draft.add(network.report(id).unwrap()).unwrap());
+            let proposal = draft.finish().unwrap();
+            assert_eq!(code(network.seat(1).consider(&proposal, None, None, |_| None)), expected);
+        }
     }
 }

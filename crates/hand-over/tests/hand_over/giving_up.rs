@@ -62,6 +62,10 @@ fn the_chain_restarts_whatever_the_disks_have_lost_and_keeps_every_height_that_i
                 assert!(made.all(|it| it.header() == rebuilt.header()), "{size}, seed {seed}");
             }
             let base = proposal.plan().base;
+            let last_certified = proposal.heights.last().unwrap();
+            assert!(network.certified.iter().any(|it| it.header() == last_certified));
+            let rebuilt = proposal.rebuilt.as_ref().map_or(0, |it| it.heights.all().len());
+            assert_eq!(base.height, last_certified.height + rebuilt as u64);
             for _ in 0..network.rng.random_range(0..4) {
                 let (id, ms) =
                     (network.rng.random_range(0..size), network.rng.random_range(0..500));

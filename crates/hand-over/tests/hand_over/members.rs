@@ -55,13 +55,18 @@ fn two_venues() -> Network {
 
 /// The council suspends venue 1.
 fn suspend(network: &mut Network) {
+    pass(network, Order::Suspend(VenueId(1)));
+}
+
+/// The council passes its first decree.
+fn pass(network: &mut Network, order: Order) {
     let chain = network.chain.latest();
     let mut decree = Decree {
         chain: chain.id(),
         serial: 1,
         hand_over: chain.epoch_id(),
         deadline: Time::MAX,
-        orders: vec![Order::Suspend(VenueId(1))],
+        orders: vec![order],
         contributions: Vec::new(),
         signatures: Vec::new(),
     };
@@ -188,4 +193,16 @@ fn a_hand_over_replaces_a_validators_stolen_key() {
         contributions: vec![Contribution::sign(&key(4), KeyUse::Test, role)],
     };
     assert!(draft(&mut network, None, replacing).is_ok(), "known issue validator-key-for-good");
+}
+
+#[test]
+fn a_venue_that_a_plan_suspended_and_a_decree_resumed_can_carry_the_next_decree() {
+    let mut network = two_venues();
+    drain(&mut network);
+    let suspending = draft(&mut network, None, orders(&[Order::Suspend(VenueId(1))], &[])).unwrap();
+    carry_out(&mut network, suspending);
+    pass(&mut network, Order::Resume(VenueId(1)));
+    drain(&mut network);
+    let removing = draft(&mut network, None, orders(&[Order::Remove(VenueId(0))], &[])).unwrap();
+    carry_out(&mut network, removing);
 }

@@ -308,10 +308,14 @@ impl Network {
         proposal.enact(&self.chain, true).unwrap();
     }
 
-    /// The same, with their operators' consent to undo any payment.
+    /// The same, with their operators' consent to just the height that each refusal names.
     pub fn enact_discarding(&self, proposal: &mut Proposal, ids: &[u16]) {
         for id in ids {
-            self.seat(*id).sign_discarding(proposal, Some(Height(u64::MAX))).unwrap();
+            let named = match self.seat(*id).sign(proposal) {
+                Err(Refusal::NeedsConsent { height, .. }) => Some(height),
+                _ => None,
+            };
+            self.seat(*id).sign_discarding(proposal, named).unwrap();
         }
         proposal.enact(&self.chain, true).unwrap();
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use rand::seq::SliceRandom;
-use tidewater_hand_over::{Draft, Heights, Proposal, Report};
+use tidewater_hand_over::{Draft, Heights, Proposal, Refusal, Report};
 use tidewater_store::Disk;
 use tidewater_types::{CertifiedHeader, Height, HeightRecord, Nonce, Preview};
 
@@ -223,4 +223,45 @@ fn an_unlogged_receipt_is_kept_although_its_nets_first_slice_was_ordered_long_be
     network.enact(&mut proposal, &ALL);
     network.apply(0, &proposal).unwrap();
     assert_keeps_every_receipt(&network, &proposal, 0, "a net");
+}
+
+/// Validator 3 lies, and 2 has lost its disk. The chain is cut until no honest log nears the top.
+#[test]
+fn a_liar_that_reports_only_the_newest_height_strands_nobody() {
+    for is_loaded in [true, false] {
+        let cut = |seed| {
+            let mut network = Network::of(4, Preview::NONE, seed);
+            network.stall_percent = 80;
+            network.run_ms(2000);
+            match is_loaded {
+                true => cut_under_load(&mut network, 0, true),
+                false => network.stop_all(),
+            }
+            let logged =
+                [0, 1].map(|id| network.report(id).unwrap().heights.last().unwrap().height);
+            logged.iter().all(|it| *it + 2 <= network.highest()).then_some(network)
+        };
+        let mut network = (0..200).find_map(cut).unwrap();
+        network.wipe(2);
+        let newest = network.certified.iter().max_by_key(|it| it.height()).cloned();
+        let mut draft = Draft::new(&network.chain, None, true);
+        let lie = hiding(network.report(3).unwrap());
+        draft.add(Report { heights: newest.into_iter().collect(), ..lie }).unwrap();
+        (0..3).for_each(|id| draft.add(network.report(id).unwrap()).unwrap());
+        let mut proposal = draft.finish().unwrap();
+        network.enact(&mut proposal, &[0, 1, 2]);
+        assert!((0..3).all(|id| network.apply(id, &proposal).unwrap().unwrap().has_base));
+        assert_keeps_every_receipt(&network, &proposal, 0, &is_loaded.to_string());
+    }
+}
+
+/// Two of four disks hold too few certificates to decide the last height, so later rounds could
+/// decide it otherwise if the plan were abandoned.
+#[test]
+fn a_plain_plan_certifies_no_height_that_only_the_closing_rule_gives() {
+    let (mut network, _) = with_an_unlogged_receipt(10);
+    [2, 3].into_iter().for_each(|id| network.wipe(id));
+    let mut proposal = network.draft(&ALL, true).unwrap();
+    proposal.hand_over.plan.gives_up = false;
+    assert!(matches!(network.seat(0).sign(&mut proposal), Err(Refusal::FalselyRebuilt(_))));
 }
