@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from consortium import EVERYONE, Consortium, until
+from consortium import EVERYONE, PATIENCE_S, Consortium, until
 
 CONFIGS = [f"v{v}/config.toml" for v in EVERYONE]
 
@@ -105,3 +105,23 @@ def test_a_rival_hand_over_that_one_validator_is_shown_stops_them_all(chain: Con
         urllib.request.build_opener(urllib.request.ProxyHandler({})).open(showing)
     until("all have stopped", lambda: all(node.poll() == 1 for node in chain.nodes.values()))
     assert all((chain.home / f"v{v}/epochs.json.rival").exists() for v in EVERYONE)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue give-up-renumbers-accounts")
+def test_a_given_up_accounts_number_goes_to_no_other_venue(programs: Consortium) -> None:
+    def opened_by(venue: int) -> object:
+        who = ["--key", f"w{venue}/venue.key", "--journal", f"journal-{venue}", "--timeout", PATIENCE_S]
+        return chain.run("submit", "opening", "--id", 1, *who)["batches"][0]["outcomes"][0]["opened"]
+
+    chain = programs
+    chain.program = chain.today
+    (chain.home / "opening").write_text(json.dumps({"open": {"asset": 0}}))
+    chain.found()
+    chain.start()
+    [(before, _)] = chain.pay(0)
+    given_up = opened_by(0)
+    chain.await_rounds(20)
+    chain.kill()
+    chain.migrate("--give-up", "--height", before)
+    chain.start()
+    assert opened_by(1) != given_up
