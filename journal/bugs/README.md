@@ -75,7 +75,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | What happened | State | What the fix cost |
 | --- | --- | --- | --- |
 |  | [`books reference` said `ok` for a net whose trades had failed](books/a-nets-reference-said-ok.md) | mended | None. |
-|  | [Cursors and `verify` believed a hand-over that had lost payments](books/a-refuted-hand-over-was-believed.md) | mended | None. |
+|  | [Cursors and `verify` believed a hand-over that had lost payments](books/lost-side-still-verifies.md) | mended | None. |
 |  | [PostgreSQL never vacuumed the books](books/autovacuum-never-runs.md) | mended | The indexer needs two connections. |
 |  | [The manual's backup never ended](books/backup-never-ends.md) | mended | None. |
 |  | [Booking times depended on where the indexer stopped](books/booking-time-depends-on-stops.md) | mended | Books that were misdated in this way stay so, until they are rebuilt. |

@@ -6,7 +6,7 @@
 **Cost:** A cursor has about 200 characters, and earlier programs cannot read it.
 
 ## The problem
-A cursor was an epoch and a height, so it had to trust `gives_up`. It [went on after a lost payment](../bugs/books/a-refuted-hand-over-was-believed.md) without the flag, and [failed after none](../bugs/books/cursor-below-base-given-up.md) with it. A running log had better rules, which ended with its process.
+A cursor was an epoch and a height, so it had to trust `gives_up`. It [went on after a lost payment](../bugs/books/lost-side-still-verifies.md) without the flag, and [failed after none](../bugs/books/cursor-below-base-given-up.md) with it. A running log had better rules, which ended with its process.
 
 ## Options
 Only the last was built.

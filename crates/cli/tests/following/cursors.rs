@@ -177,3 +177,15 @@ async fn a_cursor_of_another_chain_is_refused_before_its_height_is_reached() {
     let cursor = Cursor::after(&Chain::new(earlier).unwrap(), Epoch(0), mark);
     assert_eq!(page(&stage, cursor).await.unwrap_err().code(), "bad_cursor");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue lost-side-still-verifies")]
+async fn a_receipt_from_far_down_the_lost_side_of_an_unnoticed_fork_fails_offline() {
+    let (stage, lost) = Stage::start().await;
+    lost.pay(1);
+    stage.succeeds("nonce 0 1048576 --save lost.json").await;
+    stage.serve(&lost.fork_at(2).pay(2).idle(6).hand_over_at(9, false).idle(1));
+    fs::write(stage.path("epochs"), stage.succeeds("epochs").await.to_string()).unwrap();
+    let report = stage.run("verify lost.json --epochs epochs").await;
+    assert_ne!(report["anchored"], true, "known issue lost-side-still-verifies");
+}

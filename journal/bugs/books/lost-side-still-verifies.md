@@ -1,6 +1,6 @@
 # Cursors and `verify` believed a hand-over that had lost payments
 
-**State:** mended
+**State:** partly mended
 **Cost:** None.
 
 ## How it showed
@@ -19,4 +19,4 @@ Offline, a lost receipt still verifies if it is two or more heights below the ba
 
 ## The tests
 
-`crates/cli/tests/following/cursors.rs`.
+`crates/cli/tests/following/cursors.rs`. The last is expected to fail.
