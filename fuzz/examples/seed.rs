@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use tidewater_consensus::{Draft, Equivocation, Slot, Vertex};
 use tidewater_fuzz::council::{STORY, Step};
+use tidewater_fuzz::privacy::PRIVATE;
 use tidewater_fuzz::world::{ACCOUNT, SALT, WORLD, key};
 use tidewater_fuzz::{folder, join};
 use tidewater_store::{SimulatedDisk, initialise, open};
@@ -59,6 +60,28 @@ fn main() {
     write("validator", scripts());
     write("ordering", ordering_scripts());
     write("pieces", piece_scripts());
+    write("proofs", proofs());
+    PRIVATE.views.iter().for_each(|view| view.verify_parts(&PRIVATE.chain).unwrap());
+    let views = PRIVATE.views.iter().map(Wire::encode);
+    write("views", views.chain(PRIVATE.answers.iter().map(Wire::encode)));
+    let converting = [None, Some((Height(3), Some(Digest([2; 32]))))];
+    write("seal", converting.map(|converting| ((Epoch(1), Digest([1; 32])), converting).encode()));
+}
+
+fn proofs() -> Vec<Bytes> {
+    let (chain, last, page) = (&WORLD.chain, WORLD.last().header(), WORLD.history_page());
+    Paging::of(chain, last).unwrap().verify(0, &page).unwrap();
+    WORLD.pages.verify(last.state, &[0]).unwrap();
+    let mut confirmation = Confirmation::sign(chain, &key(0), chain.id(), Digest::default());
+    confirmation.hand_overs.push(WORLD.hand_over());
+    let cursor = tidewater_client::Cursor::after(chain, Epoch(0), last.into()).to_string();
+    let council = STORY.iter().map(|step| {
+        let (header, certificate) = (Header { state: step.root, ..*last }, Certificate::default());
+        let certified = Arc::new(CertifiedHeader { header, certificate });
+        CouncilRead { certified, proof: step.proof.clone() }.encode()
+    });
+    let others = [page.encode(), WORLD.pages.encode(), confirmation.encode(), cursor.into()];
+    council.chain(others).collect()
 }
 
 /// A parcel that is carried, acknowledged, ordered and served, and the same one repaired.

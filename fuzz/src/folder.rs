@@ -14,8 +14,13 @@ const HEADER_BYTES: usize = 12;
 /// Set in a part's tag to leave its checksum wrong. The low bits choose its file.
 const DAMAGED: u8 = 0x80;
 
-fn names() -> [String; 6] {
+/// The name of a file in a data folder.
+pub fn name(stem: &str) -> String {
     let (data_folder, protocol) = (Versions::OURS.data_folder, Versions::PROTOCOL_IN_NAMES);
+    format!("{stem}.f{data_folder}.p{protocol}")
+}
+
+fn names() -> [String; 6] {
     [
         "log-000000000001".into(),
         "index-000000000001".into(),
@@ -24,7 +29,7 @@ fn names() -> [String; 6] {
         "log-000000000003".into(),
         format!("checkpoint-{:012}", WORLD.last().height().0),
     ]
-    .map(|stem: String| format!("{stem}.f{data_folder}.p{protocol}"))
+    .map(|stem: String| name(&stem))
 }
 
 /// The folder that an input stands for.

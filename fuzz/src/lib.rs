@@ -3,6 +3,7 @@
 pub mod council;
 pub mod folder;
 pub mod ordering;
+pub mod privacy;
 pub mod world;
 
 use std::fmt::Debug;

@@ -33,6 +33,7 @@ pub struct World {
     pub pieces: Vec<(u32, Bytes)>,
     pub account: AccountRead,
     pub nonces: NonceRead,
+    pub pages: state::PagesProof,
 }
 
 /// The key of a validator.
@@ -196,6 +197,7 @@ impl World {
             vertices: graph.upwards_from(Round(1)).map(hinted).collect(),
             account: AccountRead { certified: certified(), proof: state.prove_account(ACCOUNT) },
             nonces: NonceRead { certified: certified(), proof: state.prove_nonces(VENUE).unwrap() },
+            pages: state.prove_pages(&[0]),
             manifest: state.begin_checkpoint(&certified().header),
             pieces: std::iter::from_fn(|| state.next_piece()).collect(),
             chain,
@@ -216,6 +218,12 @@ impl World {
         let sign = |id: ValidatorId| (id, plan.sign(&self.chain, &key(id.0)));
         let validators = self.chain.committee().members().map(sign).collect();
         Arc::new(HandOver { plan, validators, councillors: Vec::new() })
+    }
+
+    /// The one page of the last header's history.
+    pub fn history_page(&self) -> HistoryPage {
+        let digests = self.records[1..].iter().map(|record| record.header().previous).collect();
+        HistoryPage { digests, path: MerklePath::default() }
     }
 
     pub fn last(&self) -> &Arc<HeightRecord> {
