@@ -1,6 +1,7 @@
 //! The thread that appends to the log and syncs it, so that ordering never waits for the disk.
 
 use std::io;
+use std::iter::once;
 use std::mem;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::time::{Duration, Instant};
@@ -84,17 +85,90 @@ pub(crate) fn run(
     metrics: &Metrics,
     save_epochs: impl Fn() -> io::Result<()>,
 ) -> io::Result<()> {
-    for Chunk { records, unsent } in chunks {
-        if records.iter().any(|record| matches!(record, Record::Epoch(..))) {
-            save_epochs()?;
+    for first in chunks {
+        // Group commit: one sync serves all that waits, or a disk that had hung would owe hundreds.
+        let mut waiting = Vec::new();
+        for Chunk { records, unsent } in once(first).chain(chunks.try_iter().take(CHUNKS_IN_FLIGHT))
+        {
+            if records.iter().any(|record| matches!(record, Record::Epoch(..))) {
+                save_epochs()?;
+            }
+            records.into_iter().try_for_each(|record| log.append(record))?;
+            waiting.extend(unsent);
         }
-        records.into_iter().try_for_each(|record| log.append(record))?;
-        if let Some(unsent) = unsent {
+        if !waiting.is_empty() {
             let started = Instant::now();
-            ordering.send(Input::Synced(unsent.sync(&mut log)?));
+            Unsent::sync_all(waiting, &mut log)?.for_each(|it| ordering.send(Input::Synced(it)));
             metrics.fsync_seconds.observe(started.elapsed().as_secs_f64());
             log.prepare_sync()?;
         }
     }
     log.sync()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tidewater_store::SimulatedDisk;
+    use tidewater_transport::Greeter;
+    use tidewater_types::{Chain, Genesis, SecretKey, ValidatorEntry, ValidatorId, Versions};
+    use tidewater_validator::{Config, Effect, Store, Validator};
+
+    use super::*;
+    use crate::NodeConfig;
+    use crate::clock::Clock;
+
+    fn config() -> Config {
+        let key = SecretKey::from_seed([1; 32]);
+        let genesis = Genesis {
+            name: "log".into(),
+            test: true,
+            assets: vec!["USD".into()],
+            venues: vec![SecretKey::from_seed([2; 32]).public()],
+            validators: vec![ValidatorEntry {
+                key: key.public(),
+                address: "".into(),
+                api: "".into(),
+            }],
+            ..Genesis::default()
+        };
+        Config {
+            chain: Arc::new(Chain::new(genesis).unwrap()),
+            id: ValidatorId(0),
+            key,
+            salt: [0; 8],
+            tuning: Default::default(),
+            shares: Default::default(),
+            archive: false,
+            lift_history_bound: false,
+        }
+    }
+
+    #[test]
+    fn a_hundred_syncs_that_wait_for_the_disk_take_it_a_few_operations() {
+        let (config, settings, disk) = (config(), NodeConfig::default(), SimulatedDisk::default());
+        let options = crate::store_options(&settings, config.chain.clone(), config.id);
+        let open = |disk| -> Store { tidewater_store::open(Arc::new(disk), &options).unwrap() };
+        let (mut queue, chunks) = LogQueue::new();
+        // A validator on an empty disk logs that it has forgotten, and asks for a sync.
+        for _ in 0..100 {
+            let (recovered, now) = (open(SimulatedDisk::default()).recovered, Clock::start().now());
+            for effect in Validator::new(config.clone(), recovered, now).step(now) {
+                match effect {
+                    Effect::Append(record) => queue.append(record, Instant::now()),
+                    Effect::Sync(unsent) => queue.sync(unsent),
+                    _ => {}
+                }
+            }
+        }
+        drop(queue);
+
+        let (log, poll) = (open(disk.clone()).log, mio::Poll::new().unwrap());
+        let (inbox, inputs) = Inbox::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap());
+        let metrics = Metrics::new(&settings, &config.chain, Greeter::new(Versions::OURS));
+        disk.fail_after(20);
+        run(log, &chunks, &inbox, &metrics, || Ok(())).unwrap();
+        assert_eq!(std::iter::from_fn(|| inputs.next()).count(), 100);
+    }
 }

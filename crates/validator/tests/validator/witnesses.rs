@@ -17,7 +17,10 @@ fn tip(network: &Network, id: u16) -> Arc<CertifiedHeader> {
 /// to images from before the chain began, 2 starts, and 3 is out of reach. Nobody lies. Returns the
 /// header of the receipt, and a rival for its nonce.
 fn on_old_images(ms: u64) -> (Network, Arc<CertifiedHeader>, Batch) {
-    let mut network = Network::of(4);
+    on_old_images_in(Network::of(4), ms)
+}
+
+fn on_old_images_in(mut network: Network, ms: u64) -> (Network, Arc<CertifiedHeader>, Batch) {
     network.tuning.hear_all_within = Tuning::default().hear_all_within;
     (network.keeps_logs, network.may_fork) = (true, true);
     let [paid, rival] = [1, 2].map(|amount| payment(&network, amount));
@@ -116,6 +119,16 @@ fn old_images_that_are_shown_a_receipt_sign_nothing_and_then_take_its_history() 
     network.run_ms(10_000);
     assert!((0..4).all(|id| network.status(id).fork.is_none()));
     assert!((0..4).all(|id| *network.record(id, receipt.header.height).header() == receipt.header));
+}
+
+#[test]
+#[should_panic(expected = "known issue core-images-halt")]
+fn old_images_that_are_shown_a_receipt_do_not_halt_on_the_next_core() {
+    let (mut network, receipt, rival) = on_old_images_in(Network::next(4), 3000);
+    (0..3).for_each(|id| network.witness(id, &receipt));
+    network.submit(2, &rival, 0);
+    network.run_ms(30_000);
+    assert!((0..3).all(|id| network.status(id).fork.is_none()), "known issue core-images-halt");
 }
 
 /// Nothing tells this start from a first one beside a dead validator.
