@@ -21,7 +21,7 @@ A peer answers that it is signing only once its own start is over. Any `f + 1` s
 We first overlooked that vertices are hours apart in a long stall, so a restart with `hurry_after_start` waited too. In such a stall that setting now ends the wait.
 
 ## A cost that a sweep found
-If most clocks jump forward while nearly all validators are down, that looks just like a long outage. Beside a dead validator the chain then waits too. `tidewater-lab sim --validators 5 --seeds 923119` drew that when this was written, and failed the simulator's bound of 60 s on progress. That bound is unchanged, so a large sweep may show it again.
+If most clocks jump forward while nearly all validators are down, that looks just like a long outage. Beside a dead validator the chain then waits too. Two of 3,120 fresh seeds drew that when this was written: 923119 at 5 validators, and 920984 at 6. Both failed the simulator's bound of 60 s on progress. That bound is unchanged, so a large sweep may show it again.
 
 ## What it does not cover
 An image that is under a minute old by the validators' clocks, or that has signed nothing in its epoch, gets the 2 s. A machine that is resumed with its memory makes no start at all.

@@ -68,15 +68,18 @@ pub(super) async fn earlier_use(
     }
     let sought = nonces.clone();
     let search = move || {
+        // Heights may be mended or pruned during the search, so only those held throughout count.
+        let held_from = || store.retained().map(|held| *held.start());
+        let before = held_from();
         let (height, seeks) = store.height_of_nonces_in(venue, sought, epochs);
-        // Read after the search, so that nothing was pruned during it.
-        ((height, store.retained()), seeks * SEEK_WEIGHT)
+        ((height, before.max(held_from())), seeks * SEEK_WEIGHT)
     };
     let lacking = || Refusal::not_held("all of those epochs");
     let receipt = match api.quota.work(usize::MAX, search).await {
-        (None, Some(held)) if *held.start() <= first.base_height() + 1 => None,
+        (Ok(None), Some(held_from)) if held_from <= first.base_height() + 1 => None,
         (height, _) => {
-            let certified = api.height(height.ok_or_else(lacking)?).await.ok_or_else(lacking)?;
+            let height = height.ok().flatten().ok_or_else(lacking)?;
+            let certified = api.height(height).await.ok_or_else(lacking)?;
             let mut results = certified.record.results.iter();
             let at = results.position(|one| one.took(venue, nonces.clone()));
             Some(certified.receipt(at.ok_or_else(lacking)?))

@@ -54,6 +54,8 @@ fn old_images_that_are_shown_a_receipt_certify_nothing_else_while_the_current_di
         network.submit(2, &rival, 0);
         network.run_ms(30_000);
         assert!(have_certified_nothing(&network), "{ms}");
+        let have_signed_nothing = (0..3).all(|id| network.status(id).proposals == 0);
+        assert!(!is_near || have_signed_nothing || have_halted(&network, 0..3), "{ms}");
         let may_halt = is_near && network.is_next();
         assert!(may_halt || (0..3).all(|id| network.status(id).fork.is_none()), "{ms}");
     }
