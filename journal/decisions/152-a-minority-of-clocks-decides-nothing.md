@@ -20,7 +20,7 @@ A majority said what time it was, but `f + 1` could say that a batch [had come i
 | **The earlier of two middle stamps** | Chosen. With the majority rule a time that is behind only delays. At five validators no minority can now raise the time, even unheard. |
 
 ## What cannot be had
-Among four, with one dead, two slow clocks beside a right one are the same run as two right clocks beside a fast one. The batch is late in the first and good in the second, so it must wait in both.
+Among four, with one dead, two slow clocks beside a right one are the same run as two right clocks beside a fast one. The batch is late in the first and good in the second, so one of the two must give. [It waits in both](../bugs/time/one-fast-clock-stops-deadlines.md).
 
 Among seven, three fast validators that start while two right ones are out of reach see three clocks against two. That is the same run as three right clocks, two liars and two that are slow to answer, in which the time must follow the three.
 So a wrong clock that has never heard the right majority still counts. The setback that follows ends open deadlines early, and lets nothing commit late.

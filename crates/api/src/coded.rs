@@ -1,5 +1,7 @@
 //! The routes of a chain that previews coded parcels. A venue hands its pieces to their carriers,
 //! and asks any validator for the answers. Both are in binary only.
+//!
+//! Any open chain gives such answers too, for the slices of a net.
 
 use axum::body::Body;
 use axum::response::Response;
@@ -81,6 +83,11 @@ pub(super) async fn answers(
     Query(options): Query<Options>,
     body: Body,
 ) -> Result<Response, Refusal> {
+    // How long it takes can show which nonces another venue has used.
+    let chain = api.node.chain().latest();
+    if chain.is_private() && !chain.protocol().preview.parcels {
+        return Err(api.forbid("submit a batch to have its answer"));
+    }
     let wait = millis("wait_ms", options.wait_ms, MAX_WAIT_MS)?;
     let (body, reserved) = receive(&api, body).await?;
     let length = body.len();

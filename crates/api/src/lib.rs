@@ -107,8 +107,8 @@ pub fn routes(node: Handle, config: &NodeConfig, interface: Interface) -> Router
     routes.add("/v1/checkpoints/latest", Auditors, history(get(checkpoints::latest_checkpoint)));
     let piece = history(get(checkpoints::checkpoint_piece));
     routes.add("/v1/checkpoints/{height}/pieces/{index}", Auditors, piece);
+    routes.add("/v1/answers", BySight, unforked(post(coded::answers)));
     if node.chain().protocol().preview.parcels {
-        routes.add("/v1/answers", BySight, unforked(post(coded::answers)));
         routes.add("/v1/pieces", Submitters, unforked(post(coded::carry)));
     }
     routes.add("/v1/batches", Submitters, unforked(post(submit::submit)));

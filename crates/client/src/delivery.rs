@@ -18,13 +18,12 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::denials::{Denials, WAIT_FOR_THE_REST};
 use crate::routing::{Escape, Part, Recipient, Recipients, Setback};
+use crate::slices::Slices;
 use crate::window::{Mark, Pass, SPAN};
 use crate::{Client, Error, Fault, Observation, Replies, Settled};
 
 /// How long each validator is asked to wait for the answers.
 const WAIT: Duration = Duration::from_secs(10);
-/// A slice's answer waits for its whole net, and a copy that is sent meanwhile would slow the rest.
-const WAIT_FOR_OTHER_SLICES: Duration = Duration::from_secs(4);
 
 /// News of a cycle's batches, for a caller who may not want to wait for all their answers.
 #[derive(Default)]
@@ -82,6 +81,11 @@ struct Delivery<'a> {
     /// Requests for hand-overs. Each gives the validator that has answered it.
     following: FuturesUnordered<BoxFuture<'static, Option<ValidatorId>>>,
     news: Arc<News>,
+    /// The slices of its cycle, and how many of its own have yet to be read by any validator.
+    slices: Arc<Slices>,
+    unsent_slices: usize,
+    /// Whether a validator has read the part, and none has since said that it needs sending again.
+    is_handed_in: bool,
 }
 
 /// Sends a part's batches to its first recipients, and then to whoever it takes. It gives
@@ -93,15 +97,13 @@ pub(crate) async fn deliver(
     pass: Pass<'_>,
     coder: Option<VenueId>,
     news: &Arc<News>,
+    slices: &Arc<Slices>,
 ) -> Result<Option<Vec<Settled>>, Error> {
     assert_eq!(batches.len(), pass.count);
     let mut escape = client.options().escape;
     if pass.goes_alone {
         // Its upload may take two spans, and copies that were sent meanwhile would slow it further.
         escape = Escape { standbys: 0, overdue: escape.overdue + 2 * SPAN, ..escape };
-    }
-    if coder.is_none() && batches.iter().any(|batch| batch.slice().is_some()) {
-        escape.overdue += WAIT_FOR_OTHER_SLICES;
     }
     let delivery = Delivery {
         pass,
@@ -118,6 +120,9 @@ pub(crate) async fn deliver(
         lacking: vec![ValidatorSet::default(); batches.len()],
         forbidding: Denials::default(),
         unanswered: batches.len(),
+        slices: slices.clone(),
+        unsent_slices: batches.iter().filter(|batch| batch.slice().is_some()).count(),
+        is_handed_in: false,
         batches,
         uploading: FuturesUnordered::new(),
         listening: FuturesUnordered::new(),
@@ -199,7 +204,14 @@ impl Delivery<'_> {
         if let Some(venue) = self.coder {
             self.client.uploader(venue).submit(batches.clone(), validator, &self.client);
         }
-        let is_coded = self.coder.is_some();
+        let is_sliced = batches.iter().all(|batch| batch.slice().is_some());
+        let only_asks = self.coder.is_some()
+            || is_sliced
+                && self.is_handed_in
+                && !self.client.chain().is_private()
+                && self.slices.are_on_their_way();
+        let is_thin_copy = is_sliced && self.unsent_slices == 0 && self.pass.goes_alone;
+        let slices = self.slices.clone();
         self.client.observe(Observation::Sent { validator, batches: &batches, hold });
         self.client.ranking().health.sending(validator, request_sizes(self.coder, &batches).sum());
         self.client.0.wakes_survey.notify_one();
@@ -208,9 +220,10 @@ impl Delivery<'_> {
             (Attempt { validator, places, holds_all: true }, self.client.validator(validator));
         let mark = self.pass.mark();
         let request = async move {
-            let replies = if is_coded {
+            let replies = if only_asks {
                 remote.listen(batches, WAIT).await
             } else {
+                let _turn = if is_thin_copy { slices.copying.acquire().await.ok() } else { None };
                 remote.submit(batches, hold, WAIT).await
             };
             (attempt, mark, replies)
@@ -221,6 +234,12 @@ impl Delivery<'_> {
     fn taken(&mut self, (attempt, mark, replies): Taken) {
         if replies.as_ref().err().is_none_or(|fault| fault.code() == Some(Code::RetryLater)) {
             self.pass.uploaded(mark);
+            self.is_handed_in |= replies.is_ok();
+            if self.unsent_slices > 0 {
+                // A net has no receipt until its end, so this is its only sign of progress.
+                self.news.note_receipt();
+                self.slices.uploaded(std::mem::take(&mut self.unsent_slices));
+            }
             self.read_less_timed_out += 1;
         } else if matches!(replies, Err(Fault::TimedOut)) {
             self.read_less_timed_out -= 1;
@@ -361,6 +380,7 @@ impl Delivery<'_> {
                 }
                 self.client.0.uploader.get().inspect(|it| it.dropped(&self.batches[place]));
                 self.news.dropped.notify_one();
+                self.is_handed_in = false;
                 self.set_back(attempt, Setback::Dropped);
             }
             Progress::RetryLater => {

@@ -60,6 +60,7 @@ mod remote;
 mod route;
 pub mod routing;
 mod sender;
+mod slices;
 mod statement;
 mod survey;
 mod thin;

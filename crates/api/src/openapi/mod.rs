@@ -88,7 +88,7 @@ pub(super) async fn description(api: Api) -> Response {
 fn describe(policy: Policy, is_coded: bool) -> Value {
     let mut description = json!(Description::openapi());
     let paths = description["paths"].as_object_mut().expect("there are paths");
-    paths.retain(|path, _| is_coded || !["/v1/pieces", "/v1/answers"].contains(&path.as_str()));
+    paths.retain(|path, _| is_coded || path != "/v1/pieces");
     declare_authentication(&mut description, policy);
     description["components"]["schemas"] = schemas();
     description

@@ -16,6 +16,7 @@ use super::is_chained;
 use super::obstacle::lasts;
 use crate::delivery::{News, deliver, request_sizes};
 use crate::routing::{Part, Route};
+use crate::slices::Slices;
 use crate::window::Offer;
 use crate::{Client, Error, Settled};
 
@@ -69,6 +70,7 @@ impl Client {
             }
             false => route.parts(&sizes).into_iter().map(load).collect(),
         };
+        let uploads = &Arc::new(Slices::new(slices));
         let copies = course.via.len().max(1) + self.options().escape.standbys;
         let (mut under_way, mut answers) = (FuturesUnordered::new(), vec![None; batches.len()]);
         while !(waiting.is_empty() && under_way.is_empty()) {
@@ -90,7 +92,7 @@ impl Client {
                     let load = take_first(&mut waiting, pass.count);
                     let (batches, part) = (batches[load.places.clone()].to_vec(), load.part.clone());
                     under_way.push(async move {
-                        (load, deliver(self, batches, part, pass, coder, &course.news).await)
+                        (load, deliver(self, batches, part, pass, coder, &course.news, uploads).await)
                     });
                 }
             }

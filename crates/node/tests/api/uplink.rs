@@ -101,6 +101,19 @@ async fn an_unordered_cycle_gets_through_a_thin_uplink() {
     a_large_cycle_is_paid_once_and_a_small_one_passes_it(Network::start().await, false).await;
 }
 
+/// The first slices wait for longer than a request does, and their copies would crowd out the last.
+#[tokio::test]
+async fn a_net_in_slices_gets_through_a_thin_uplink() {
+    let network = Network::start().await;
+    let client = Client::connect(behind_a_thin_uplink(&network), Options::default()).await.unwrap();
+    let venue = Venue::open(client, VenueId(0), venue_key(0), &network.folder().join("journal"));
+    let reference = Reference::new(&"r".repeat(64)).unwrap();
+    let trade = |n: u32| pay(n % 2, 1 - n % 2, 1).with_reference(reference.clone());
+    let trades = Vec::from_iter((0..100_000).map(trade));
+    let netting = timeout(2 * PATIENCE, venue.unwrap().net(1, &trades)).await.unwrap().unwrap();
+    assert!(netting.outcomes().iter().all(|outcome| *outcome == Some(Outcome::Ok)));
+}
+
 #[tokio::test]
 async fn coded_parcels_get_through_a_thin_uplink() {
     a_large_cycle_is_paid_once_and_a_small_one_passes_it(crate::coded::start().await, true).await;

@@ -1,0 +1,51 @@
+//! What the deliveries of one net's slices know of each other.
+//!
+//! No slice is answered until all have come. On a thin uplink, copies of the early ones would keep
+//! the rest from ever leaving. So while any is on its way, the others only ask for their answers.
+
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+
+/// A net is given this long to commit after the last of its slices has been uploaded.
+const TIME_TO_COMMIT: Duration = Duration::from_secs(4);
+/// Two, so that one validator that stalls holds up nothing.
+const COPIES_AT_ONCE: usize = 2;
+
+pub(crate) struct Slices {
+    uploads: Mutex<Uploads>,
+    /// Leave to upload a further copy over a thin uplink.
+    pub copying: Semaphore,
+}
+
+struct Uploads {
+    /// How many slices no validator has read yet.
+    unsent: usize,
+    last_at: Option<Instant>,
+}
+
+impl Slices {
+    pub fn new(count: usize) -> Self {
+        let uploads = Mutex::new(Uploads { unsent: count, last_at: None });
+        Self { uploads, copying: Semaphore::new(COPIES_AT_ONCE) }
+    }
+
+    /// Notes that so many slices have been read for the first time.
+    pub fn uploaded(&self, count: usize) {
+        let mut uploads = self.uploads();
+        *uploads =
+            Uploads { unsent: uploads.unsent.saturating_sub(count), last_at: Some(Instant::now()) };
+    }
+
+    /// Whether it is too early for any of them to have an answer.
+    pub fn are_on_their_way(&self) -> bool {
+        let Uploads { unsent, last_at } = *self.uploads();
+        unsent > 0 || last_at.is_some_and(|at| at.elapsed() < TIME_TO_COMMIT)
+    }
+
+    fn uploads(&self) -> MutexGuard<'_, Uploads> {
+        self.uploads.lock().expect("no panic under the lock")
+    }
+}
