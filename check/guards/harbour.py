@@ -76,7 +76,7 @@ class Harbour(Consortium):
         for name in "d", "d.0":
             (self.home / name).unlink()
 
-    def hand_over(self) -> None:
+    def hand_over(self, *flags: object) -> None:
         self.drain()
-        self.migrate("--key", "chair/councillor.key")
+        self.migrate("--key", "chair/councillor.key", *flags)
         self.start()

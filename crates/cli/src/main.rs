@@ -110,7 +110,7 @@ enum Command {
     History(operator::history::Step),
     /// Replays the whole log on one thread, and names the first difference.
     Audit(operator::audit::Options),
-    /// Audits the log up to a height, and writes every account as it then was.
+    /// Writes every account as it was at a height, which it audits from a checkpoint.
     ExportAccounts(operator::audit::Export),
 }
 

@@ -21,20 +21,26 @@ pub enum Decision {
     },
     /// A suspended venue has an administrator.
     Administered(Administration),
+    /// A venue that is not suspended has lost this key.
+    Removed(VenueId, PublicKey),
 }
 
 impl Decision {
-    /// All that are in force, in the order in which they are carried over.
-    pub fn in_force(genesis: &Genesis, council: &CouncilState) -> Vec<Self> {
+    /// All that are in force, in the order in which they are carried over. Any asset that is not as
+    /// it was `founded` counts as one.
+    pub fn in_force(founded: &[Asset], council: &CouncilState) -> Vec<Self> {
         let assets = (0..=u16::MAX).map(AssetId).zip(council.assets.iter().map(|it| it.asset()));
-        let changed = assets.filter(|(id, asset)| genesis.assets.get(id.index()) != Some(asset));
-        let suspension = |venue| {
-            let key = council.charter.venue_key(venue).cloned();
-            Self::Suspended { venue, key: key.filter(|_| council.suspended_keys.contains(venue)) }
+        let changed = assets.filter(|(id, asset)| founded.get(id.index()) != Some(asset));
+        let last_key = |venue: VenueId| council.charter.venues[venue.index()].key.clone();
+        let suspension = |venue| Self::Suspended {
+            venue,
+            key: (!council.has_working_key(venue)).then(|| last_key(venue)),
         };
+        let removed = council.charter.removed.iter().filter(|&it| !council.suspended.contains(it));
         (changed.map(|(id, asset)| Self::Asset(id, asset)))
             .chain(council.suspended.iter().map(suspension))
             .chain(council.administrations.iter().copied().map(Self::Administered))
+            .chain(removed.map(|venue| Self::Removed(venue, last_key(venue))))
             .collect()
     }
 
@@ -66,7 +72,8 @@ impl Decision {
                     "a venue is suspended, and this chain has no council to resume it",
                 )?;
                 council.suspended = council.suspended.iter().chain([venue]).collect();
-                if key.as_ref() == council.charter.venue_key(venue) {
+                if let Some(holder) = key.and_then(|key| holder_of(&key, council)) {
+                    require(holder == venue, "a suspended venue's key has another venue's number")?;
                     council.suspended_keys = council.suspended_keys.iter().chain([venue]).collect();
                 }
                 require(
@@ -74,6 +81,10 @@ impl Decision {
                     "every venue's key is suspended",
                 )
             }
+            Self::Removed(_, key) => require(
+                holder_of(&key, council).is_none(),
+                "the genesis has a removed venue's key; make a new key for that number",
+            ),
             Self::Administered(new) => {
                 let is_next = council.administrations.last().is_none_or(|it| it.venue < new.venue);
                 council.administrations.push(new);
@@ -84,4 +95,8 @@ impl Decision {
             }
         }
     }
+}
+
+fn holder_of(key: &PublicKey, council: &CouncilState) -> Option<VenueId> {
+    council.charter.venues.iter().position(|it| it.key == *key).map(|at| VenueId(at as u16))
 }

@@ -611,7 +611,7 @@ fn an_administrator_takes_a_suspended_keepers_place_and_its_pledges_only_if_they
 impl Ledger {
     /// A chain with the same genesis, which starts from this one's accounts and decisions.
     fn successor(&self) -> Self {
-        let decisions = Decision::in_force(&self.genesis, self.council());
+        let decisions = Decision::in_force(&self.genesis.assets, self.council());
         let file = AccountsFile { digest: Digest::default(), count: self.state.account_count() };
         let mut genesis =
             Genesis { accounts: Vec::new(), accounts_file: Some(file), ..self.genesis.clone() };

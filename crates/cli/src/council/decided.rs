@@ -22,11 +22,14 @@ impl Decided {
         let council = state.council().filter(|_| chain.has_council())?;
         let assets = (0..=u16::MAX).map(AssetId).zip(council.assets.iter().cloned());
         let listed = assets.skip(chain.genesis().assets.len()).collect();
+        // A genesis with a file of accounts may have had its assets from an earlier council.
+        let genesis = chain.genesis();
+        let founded = if genesis.accounts_file.is_some() { &[] } else { &genesis.assets[..] };
         Some(Self {
             decrees: council.serial,
             listed,
             suspended: council.suspended.clone(),
-            in_force: Decision::in_force(chain.genesis(), council),
+            in_force: Decision::in_force(founded, council),
         })
     }
 }
@@ -52,6 +55,7 @@ pub fn decision_in_words(decision: &Decision) -> String {
             format!("{issuer} can issue the {kind} {:?}, number {number}", asset.name)
         }
         Decision::Suspended { venue, .. } => format!("venue {venue} is SUSPENDED"),
+        Decision::Removed(venue, _) => format!("venue {venue} was REMOVED"),
         Decision::Administered(Administration { venue, by, void_pledges }) => {
             let pledges = if *void_pledges { ", whose pledges are void" } else { "" };
             format!("venue {by} ADMINISTERS venue {venue}{pledges}")

@@ -136,7 +136,7 @@ impl Summary {
             council: genesis.council.clone(),
             names: genesis.names.clone(),
             decided: (opening.and_then(State::council))
-                .map_or_else(Vec::new, |council| Decision::in_force(genesis, council)),
+                .map_or_else(Vec::new, |council| Decision::in_force(&genesis.assets, council)),
             you: None,
         }
     }

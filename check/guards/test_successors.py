@@ -1,0 +1,89 @@
+"""A chain that is founded from another's export, as docs/operators/starting.md shows."""
+
+import shutil
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from typing import Any
+
+import pytest
+
+from harbour import ASSETS, Harbour
+
+
+@contextmanager
+def successor_of(chain: Harbour) -> Iterator[Harbour]:
+    """It runs with the venues' present keys, and the first chain's `ledger.toml`."""
+    (chain.home / "next").mkdir()
+    chain.run("export-accounts", "next/accounts.csv", "--validator", 0, "--key", "w0/venue.key")
+    chain.kill()
+    with closing(Harbour(chain.home / "next", chain.program)) as successor:
+        successor.ids = chain.ids
+        for venue in range(3):
+            shutil.copytree(chain.home / f"w{venue}", successor.home / f"w{venue}")
+        successor.found_from(ASSETS, "--accounts", "accounts.csv")
+        successor.start()
+        yield successor
+
+
+def rights(chain: Harbour) -> list[Any]:
+    """What each venue gets when it issues, and when it debits each venue's first account."""
+    issue = {"issue": {"account": 201, "amount": 1}}
+    debits = [{"settle": [[account, -1], [201, 1]]} for account in (0, 100, 200)]
+    suspended = chain.refusal("submit", chain.write_lines("one", [issue]), *chain.desk(1))
+    return [suspended, *(chain.outcomes(venue, [issue, *debits]) for venue in (0, 2))]
+
+
+def test_a_successor_keeps_what_the_council_decided(chain: Harbour) -> None:
+    pledge = {"pledged": {"venue": 2, "until": 2**50}}
+    chain.outcomes(1, [{"restrict": {"account": 100, "to": pledge}}])
+    chain.decree(
+        [
+            {"asset": {"asset": 0, "issuer": 0}},
+            {"list": {"name": '=E,"U"', "decimals": 2, "venue": 0, "supply": 7}},
+            {"suspend": 1},
+            {"administer": {"venue": 1, "by": 0, "void_pledges": True}},
+        ]
+    )
+    before = rights(chain)
+    assert before[0] == "suspended"
+    assert [outcome == "ok" for outcome in before[2]] == [False, False, False, True]
+    with successor_of(chain) as second:
+        summary = second.words("genesis", "confirm", "genesis.toml", "--accounts", "accounts.csv")
+        assert "venue 1 is SUSPENDED" in summary
+        assert rights(second) == before
+        with successor_of(second) as third:
+            assert rights(third) == before
+            third.decree([{"resume": 1}])
+            assert third.outcomes(1, [{"settle": [[101, -1], [201, 1]]}]) == ["ok"]
+            third.run("audit", "--validator", 0, "--key", "w0/venue.key")
+
+
+def test_a_key_that_was_suspended_and_removed_stays_dead(chain: Harbour) -> None:
+    chain.decree([{"suspend": 1}])
+    chain.hand_over("--orders", chain.write_lines("changes", [{"remove": 1}]))
+    with successor_of(chain) as successor:
+        assert rights(successor)[0] == "suspended"
+
+
+def test_a_key_that_was_removed_founds_no_successor(chain: Harbour) -> None:
+    chain.hand_over("--orders", chain.write_lines("changes", [{"remove": 1}]))
+    with pytest.raises(AssertionError, match="a removed venue"), successor_of(chain):
+        pass
+
+
+class PaidTwiceError(Exception):
+    """So that no other failure passes for the expected one."""
+
+
+@pytest.mark.xfail(strict=True, raises=PaidTwiceError, reason="known issue successor-repays-freed-ids")
+def test_a_paid_id_that_was_freed_is_not_paid_again(chain: Harbour) -> None:
+    payment = [{"settle": [[100, -1], [101, 1]]}]
+    chain.run("submit", chain.write_lines("cycle", payment), *chain.desk(1, 7))
+    shutil.rmtree(chain.home / "w1")
+    chain.run("keygen", "venue", "w1", "--free-from", 7)
+    rekey = {"rekey": 1, "files": ["w1/venue.toml"]}
+    chain.hand_over("--orders", chain.write_lines("changes", [rekey]))
+    with successor_of(chain) as successor:
+        successor.attempt("submit", successor.write_lines("cycle", payment), *successor.desk(1, 7))
+        if successor.run("account", 101, "--key", "w0/venue.key")["account"]["balance"] != "1001":
+            raise PaidTwiceError
