@@ -45,7 +45,18 @@ def test_idle_connections_keep_nobody_out(chain: Chain, monkeypatch: pytest.Monk
     limited.chmod(0o700)
     monkeypatch.setattr(chain, "program", limited)
     gateway = Gateway(chain, 0, "idle")
+    gateway.ok("PUT", "/cycles/7", pay(2, 3, 1, "r" * 64) * 200_000)
+    unread = gateway.send("GET", "/cycles/7/receipts")
+    answer = unread.getresponse()
     with ExitStack() as idle:
         for _ in range(200):
             idle.enter_context(socket.create_connection(("127.0.0.1", gateway.port)))
         gateway.ok("PUT", "/cycles/6", pay(0, 1, 1))
+    assert len(answer.read()) > 1 << 20
+
+
+def test_the_gateway_speaks_http2(chain: Chain) -> None:
+    settings = b"\0\0\0\4\0\0\0\0\0"
+    with socket.create_connection(("127.0.0.1", Gateway(chain, 0, "http2").port)) as link:
+        link.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + settings)
+        assert link.recv(9, socket.MSG_WAITALL)[3:] == settings[3:]

@@ -1,7 +1,8 @@
 //! Serves HTTP to the programs on a venue's machine, for the gateway and the proxy.
 //!
 //! Invariant: idle connections never keep a new caller out. When there is no room for another, the
-//! one that has been idle for longest is closed. One with a request under way is never closed.
+//! one that has been idle for longest is closed. One whose answer is still being sent goes last, and
+//! one that waits for an answer is never closed.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -10,9 +11,11 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::serve::Listener;
-use hyper::server::conn::http1;
+use bytes::Bytes;
+use http_body_util::BodyExt;
 use hyper::service::{Service, service_fn};
-use hyper_util::rt::TokioIo;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpStream};
@@ -48,28 +51,37 @@ pub async fn serve(mut listener: TcpListener, router: Router) -> Infallible {
     }
 }
 
-/// What closes each idle connection, in the order in which they fell idle.
+/// What closes each connection that has no request under way, in the order in which they go.
 #[derive(Default)]
 struct Idle(Mutex<Line>);
 
 #[derive(Default)]
 struct Line {
-    last_ticket: u64,
-    closers: BTreeMap<u64, Arc<Notify>>,
+    arrivals: u64,
+    closers: BTreeMap<Ticket, Arc<Notify>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Ticket {
+    has_unsent_answer: bool,
+    arrival: u64,
 }
 
 const POISONED: &str = "nothing panics under the lock";
 
 impl Idle {
-    fn join(&self, closer: Arc<Notify>) -> u64 {
+    fn join(&self, closer: Arc<Notify>, has_unsent_answer: bool) -> Ticket {
         let line = &mut *self.0.lock().expect(POISONED);
-        line.last_ticket += 1;
-        line.closers.insert(line.last_ticket, closer);
-        line.last_ticket
+        line.arrivals += 1;
+        let ticket = Ticket { has_unsent_answer, arrival: line.arrivals };
+        line.closers.insert(ticket, closer);
+        ticket
     }
 
-    fn leave(&self, ticket: u64) {
-        self.0.lock().expect(POISONED).closers.remove(&ticket);
+    fn leave(&self, ticket: Option<Ticket>) {
+        if let Some(ticket) = ticket {
+            self.0.lock().expect(POISONED).closers.remove(&ticket);
+        }
     }
 
     fn close_oldest(&self) {
@@ -82,37 +94,90 @@ impl Idle {
 struct Connection {
     idle: Arc<Idle>,
     closer: Arc<Notify>,
-    ticket: Mutex<u64>,
+    work: Mutex<Work>,
+}
+
+#[derive(Default)]
+struct Work {
+    /// How many of its requests are at each [`Stage`].
+    requests: [usize; 2],
+    ticket: Option<Ticket>,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    Answering,
+    Sending,
+}
+
+/// Counts a request at one stage, until it is dropped.
+struct UnderWay(Arc<Connection>, Stage);
+
+/// A piece of an answer, which is dropped once it has been written.
+struct Unsent {
+    bytes: Bytes,
+    _sending: Arc<UnderWay>,
 }
 
 impl Connection {
-    fn new(idle: Arc<Idle>) -> Self {
-        let closer = Arc::<Notify>::default();
-        Self { ticket: idle.join(closer.clone()).into(), idle, closer }
+    fn new(idle: Arc<Idle>) -> Arc<Self> {
+        let connection = Arc::new(Self { idle, closer: Arc::default(), work: Mutex::default() });
+        connection.count(Stage::Answering, 0);
+        connection
     }
 
-    async fn converse(&self, socket: TcpStream, router: Router) {
+    /// Changes a count, and takes the place in the line that follows from that.
+    fn count(&self, stage: Stage, change: isize) {
+        let Work { requests, ticket } = &mut *self.work.lock().expect(POISONED);
+        requests[stage as usize] = requests[stage as usize].strict_add_signed(change);
+        let [answering, sending] = *requests;
+        self.idle.leave(*ticket);
+        *ticket = (answering == 0).then(|| self.idle.join(self.closer.clone(), sending > 0));
+    }
+
+    fn begin(self: &Arc<Self>, stage: Stage) -> UnderWay {
+        self.count(stage, 1);
+        UnderWay(self.clone(), stage)
+    }
+
+    async fn converse(self: Arc<Self>, socket: TcpStream, router: Router) {
         _ = socket.set_nodelay(true);
-        let router = &TowerToHyperService::new(router);
-        let service = service_fn(|request| async move {
-            self.idle.leave(*self.ticket.lock().expect(POISONED));
-            let response = router.call(request).await;
-            *self.ticket.lock().expect(POISONED) = self.idle.join(self.closer.clone());
-            response
+        let router = TowerToHyperService::new(router);
+        let service = service_fn(|request| {
+            let (answering, response) = (self.begin(Stage::Answering), router.call(request));
+            async move {
+                let Ok(response) = response.await;
+                let sending = Arc::new(answering.0.begin(Stage::Sending));
+                let hold =
+                    move |bytes| Bytes::from_owner(Unsent { bytes, _sending: sending.clone() });
+                Ok::<_, Infallible>(response.map(|it| it.map_frame(move |it| it.map_data(&hold))))
+            }
         });
+        let mut builder = auto::Builder::new(TokioExecutor::new());
         // A whole request is carried out, even if its caller has hung up.
-        let conversation =
-            http1::Builder::new().half_close(true).serve_connection(TokioIo::new(socket), service);
+        builder.http1().half_close(true);
         tokio::select! {
             biased;
             () = self.closer.notified() => {}
-            _ = conversation => {}
+            _ = builder.serve_connection(TokioIo::new(socket), service) => {}
         }
     }
 }
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        self.idle.leave(*self.ticket.lock().expect(POISONED));
+        self.idle.leave(self.work.lock().expect(POISONED).ticket);
+    }
+}
+
+impl Drop for UnderWay {
+    fn drop(&mut self) {
+        self.0.count(self.1, -1);
+    }
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
     }
 }
