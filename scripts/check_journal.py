@@ -4,7 +4,8 @@
     scripts/check_journal.py [--write]
 
 A bug that is not wholly mended must be among the known issues, and have a test that is expected to
-fail. No other bug may have either. `--write` first makes the indexes of the bugs and the decisions.
+fail. No other bug may have either. `--write` first makes the indexes of the bugs and the decisions, and
+the README's list of known issues.
 """
 
 import re
@@ -125,6 +126,18 @@ def index_of_decisions(decisions: list[Decision]) -> str:
     )
 
 
+def readme() -> str:
+    """The README, with the first sentence of each row of the known issues as its list of them."""
+    lines = ""
+    for row in (ROOT / "docs/known-issues.md").read_text().split("\n| ")[1:]:
+        who, what = row.split(" | ")[:2]
+        if who not in ("Who", "Preview", "---"):
+            preview = f"Preview {who}: " if who.startswith("`") else ""
+            lines += f"- {preview}{unlinked(what).split('. ')[0].removesuffix('.')}.\n"
+    listed = r"(\n## Known issues\n\n.+\n\n)(?:- .+\n)+"
+    return re.sub(listed, lambda found: found[1] + lines, (ROOT / "README.md").read_text())
+
+
 def problems(bugs: list[Bug], decisions: list[Decision], indexes: dict[Path, str]) -> Iterator[str]:
     for path, index in indexes.items():
         if path.read_text() != index:
@@ -151,6 +164,7 @@ def problems(bugs: list[Bug], decisions: list[Decision], indexes: dict[Path, str
 def main() -> None:
     bugs, decisions = list(read_bugs()), list(read_decisions())
     indexes = {BUGS / "README.md": index_of_bugs(bugs), DECISIONS / "README.md": index_of_decisions(decisions)}
+    indexes[ROOT / "README.md"] = readme()
     if sys.argv[1:] == ["--write"]:
         for path, index in indexes.items():
             path.write_text(index)

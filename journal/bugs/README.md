@@ -36,6 +36,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Lost councillors' keys end every later recovery](operations/lost-council-ends-recovery.md) | open | none |
 |  | [After an offline hand-over, a new validator of the next core stops](operations/newcomer-epoch-ended.md) | open | none yet |
 |  | [Signers who split between two plans have no safe way on](operations/split-signers-stay-sealed.md) | open | none |
+|  | [A successor pays a freed id again](operations/successor-repays-freed-ids.md) | open | none yet |
 |  | [A validator's key cannot be replaced](operations/validator-key-for-good.md) | open | none |
 |  | [On the next core, one lying leader can outlast the simulator's bound on a quick network](ordering/a-lying-leader-outlasts-the-bound.md) | open | none yet |
 |  | [One vertex can cite more twins than an answer's sure part holds](ordering/twins-outgrow-the-sure-part.md) | partly mended | none was seen |
@@ -385,11 +386,13 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [After a hand-over, a validator's reads went back](operations/read-back-after-hand-over.md) | mended | After a hand-over, reads wait for about eight heights, and for as many more as the validator lost. |
 |  | [`history restore` before `migrate apply` led to a false `diverged`](operations/restore-without-epochs-diverges.md) | mended | none |
 |  | [`migrate review` showed a repeated entry once](operations/review-hides-repeats.md) | mended | none |
+|  | [A successor's successor revived a dismissed issuer](operations/second-successor-revives-an-issuer.md) | mended | such a chain's exports always have the column `decided` |
 |  | [`keygen` and `setup` succeeded where the validator could never start](operations/set-up-where-no-start-can-be.md) | mended | a real validator's key cannot be made on a file system with no times of birth, even to be moved later |
 |  | [`setup --archive` succeeded, and left a validator that prunes](operations/setup-ignores-archive.md) | mended | none |
 |  | [Running `setup` again put back the addresses that a validator had left](operations/setup-undoes-a-move.md) | mended | none |
 |  | [A plain `migrate all` carried out a cancelled `--give-up`](operations/stale-give-up-plan-undoes-receipts.md) | mended | none |
 |  | [A hand-over admitted a replaced key as a new venue](operations/stolen-key-readmitted.md) | mended | none |
+|  | [A removed venue's key worked again on a successor](operations/successor-revives-a-removed-key.md) | mended | none |
 |  | [A successor chain undid the council's decisions](operations/successor-undoes-the-council.md) | mended | an export with decisions has one more column, which earlier releases refuse; a successor with a suspended venue needs a council |
 |  | [Hostile callers took a validator past its bound on memory, with under half of it in use](operations/the-heap-keeps-every-peak.md) | mended | speed: a heap of over 48 MiB, and 2 more for each validator, gives back what is freed and must touch it again; under `pests` and `standard` at 4 that took no more processor time than runs differ by, and at 150 it had under 0.01% of a profile |
 |  | [A suspended thief kept its key from being replaced](operations/thief-blocks-its-own-rekey.md) | mended | none |
