@@ -22,6 +22,8 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A suspended key still reads everything](api/suspended-key-reads.md) | open | none yet |
 |  | [Too low a `--free-from` reopens a range that the venue had ended itself](clients/a-freed-range-forgets-its-withdrawal.md) | open | none yet |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](disks/convicts-beside-a-lost-disk.md) | partly mended | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
+|  | [After a `--give-up`, a repeated id can pay another venue's account](disks/give-up-renumbers-accounts.md) | open | none |
+|  | [A migration from the first release can lose its newest receipts](disks/migration-reads-no-graph.md) | open | none |
 |  | [A `settle` can cost far more than its weight](ledger/cpu-beyond-weight.md) | open | none yet |
 |  | [On a private chain, a mandate shows the balance of the account's funder](ledger/mandate-shows-funder.md) | open | none yet |
 |  | [A thief can use up its venue's quota of accounts for good](ledger/thief-uses-up-the-quota.md) | open | none yet |
@@ -84,6 +86,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A good cursor failed, and the error's advice skipped payments](books/cursor-below-base-given-up.md) | mended | A cursor has about 200 characters. Crossing a hand-over reads up to two more headers. |
 |  | [On a narrow link, `/events` never passed a large height](books/events-stuck-at-a-large-height.md) | mended | A liar that sends over 20 kbit/s is waited for 35 s at once, and not 7 s at first. While it goes on, up to the largest frame, it also delays the answer `not_held`. |
 |  | [Books made from an export took a false leap for a real one](books/history-hides-a-setback.md) | mended | `index --history` may ask validators for headers. Books that leapt with none in reach can later fail with `books_ahead`. |
+|  | [`index` called books anchored with no validator in reach](books/index-said-anchored-unasked.md) | mended | A run with nothing to enter asks the validators once more. |
 |  | [A symbolic link got round the lock on SQLite books](books/lock-by-another-name.md) | mended | None. |
 |  | [A lost machine kept PostgreSQL books locked for two hours](books/lock-outlives-the-machine.md) | mended | An indexer that is paused for 45 s loses its lock, and fails at its next commit. |
 |  | [One member id in 97 was written as an IBAN](books/member-id-taken-for-iban.md) | mended | One more dependency. An IBAN of a country that it does not know is written as another id. |
@@ -99,6 +102,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [One query with `sqlite3` locked read-only users out](books/read-only-user-locked-out.md) | mended | Such a query fails, and must be repeated, if an indexer starts and changes the file during one of its statements. |
 |  | [A restored backup lost payments in silence](books/restore-beside-old-log.md) | mended | Version 3 of the books. Each commit and each query makes a dozen more lookups, and the indexer counts up to one period's rows as it starts. |
 |  | [A revoked certificate of PostgreSQL was accepted](books/revoked-certificate-accepted.md) | mended | A variable that cannot be obeyed, such as `PGSERVICE`, now stops the command. |
+|  | [In a stall, `statement` failed though it was given a height](books/statement-fails-in-a-stall.md) | mended | One kind of read, `as=page` in binary, can be of a lower height than before a restart. |
 |  | [A payment was in neither of two consecutive statements](books/statement-gap-at-hand-over.md) | mended | A bare height is refused if the books had it before a hand-over, and the new epoch has paid at or below it. |
 
 ## Closed: catching-up
@@ -303,6 +307,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Validators went on after a hand-over of old images was refuted](disks/images-migrate.md) | mended | Whoever holds such a receipt, or a rival hand-over, can halt the chain until the next hand-over. |
 |  | [Liars that echoed a lone peer's height cut the wait for it to 2 s](disks/liars-echo-a-lone-peer.md) | mended | availability: any validator that starts over 16 heights behind is cleared to sign only once it has the heights that it was shown, or none has come for 30 s |
 |  | [Liars could still use up the override's wait for the only disk](disks/liars-use-up-the-wait-for-the-only-disk.md) | mended | none, since a later fix has replaced this one |
+|  | [One liar's report made all sign a base that no folder could reach](disks/lone-height-strands-a-recovery.md) | mended | The drafter keeps one copy of every reported height, and not only the best report's. |
 |  | [A missing segment was never noticed](disks/lost-segment-never-fetched.md) | mended | a gap that a checkpoint left beside a removed segment is fetched too |
 |  | [A power cut on Btrfs could pass for a restored backup](disks/lost-time-of-birth.md) | mended | on Btrfs, a copy that was born in 1970 or over ten years later passes for an image |
 |  | [A liar could keep a start from ending, by showing each new certificate](disks/new-certificates-stretch-a-start.md) | mended | none |
@@ -384,7 +389,9 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A chain with the default set-up could never be exported once it had pruned](operations/no-archive-by-default.md) | mended | up to three validators of a new real chain keep all history, unless their operators say no |
 |  | [One liar's copy of the plan left the honest without the base](operations/one-signed-copy-loses-the-base.md) | mended | none |
 |  | [After a hand-over, a validator's reads went back](operations/read-back-after-hand-over.md) | mended | After a hand-over, reads wait for about eight heights, and for as many more as the validator lost. |
+|  | [`--receipt` passed a base that lacked an old receipt](operations/receipt-flag-misses-an-old-fork.md) | mended | none |
 |  | [`history restore` before `migrate apply` led to a false `diverged`](operations/restore-without-epochs-diverges.md) | mended | none |
+|  | [A venue that a plan had once suspended blocked later plans](operations/resumed-venue-blocks-a-recovery.md) | mended | none |
 |  | [`migrate review` showed a repeated entry once](operations/review-hides-repeats.md) | mended | none |
 |  | [A successor's successor revived a dismissed issuer](operations/second-successor-revives-an-issuer.md) | mended | such a chain's exports always have the column `decided` |
 |  | [`keygen` and `setup` succeeded where the validator could never start](operations/set-up-where-no-start-can-be.md) | mended | a real validator's key cannot be made on a file system with no times of birth, even to be moved later |
