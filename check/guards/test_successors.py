@@ -83,6 +83,8 @@ def test_a_paid_id_that_was_freed_is_not_paid_again(chain: Harbour) -> None:
     chain.run("keygen", "venue", "w1", "--free-from", 7)
     rekey = {"rekey": 1, "files": ["w1/venue.toml"]}
     chain.hand_over("--orders", chain.write_lines("changes", [rekey]))
+    shutil.rmtree(chain.home / "w1")
+    chain.run("keygen", "venue", "w1")
     with successor_of(chain) as successor:
         successor.attempt("submit", successor.write_lines("cycle", payment), *successor.desk(1, 7))
         if successor.run("account", 101, "--key", "w0/venue.key")["account"]["balance"] != "1001":
