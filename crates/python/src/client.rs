@@ -17,7 +17,7 @@ use crate::files::{Genesis, Key};
 use crate::history::{History, Source};
 use crate::values::{Read, Verified};
 
-/// How often a call that may run out of patience looks for progress.
+/// How often a call that may run out of patience looks for progress, at first.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 /// A client that finds its validators when it is first used, since Python makes it outside any loop.
@@ -52,8 +52,11 @@ impl Connection {
         let client = self.ready().await;
         let look = || (client.verified_height(), progress());
         let (mut work, mut seen, mut since) = (pin!(work), look(), Instant::now());
+        let began = Instant::now();
         loop {
-            if let Ok(result) = timeout(LOOK_EVERY, &mut work).await {
+            // Thousands of calls may wait for room, and their looks must not starve those that work.
+            let pause = (began.elapsed() / 2).min(self.patience / 10).max(LOOK_EVERY);
+            if let Ok(result) = timeout(pause, &mut work).await {
                 return Ok(result?);
             }
             client.check_unforked()?;

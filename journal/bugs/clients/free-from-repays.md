@@ -20,6 +20,10 @@ case is left](a-freed-range-forgets-its-withdrawal.md).
 A later test found that a successor chain, which has no such history, paid them again. An export now replays from the
 genesis if any id was freed, and carries those ids over as used.
 
+A test of the fix found three more. With no draft, a thief's old trade was given as the venue's: now a draft is demanded.
+`paid --cycle` ignored the earlier series once the id had been paid since: now it takes them all out. And a `mandate`
+waited for ever behind a cap whose id was freed: now that id is used up first.
+
 ## The test
 
 Those of `crates/cli/tests/venue/freed_ids.rs`.

@@ -19,6 +19,9 @@ others.
 A call waits for room before it signs, and takes little memory until then. The window also counts parts. Unused locks
 are swept only when their table is full.
 
+That was not enough on an overloaded machine, where 3,073 cycles were paid in 120 s against the control's 10,149. Each of
+Python's waiting calls woke four times a second. They now wake less often as they wait.
+
 ## The test
 
 `the_first_of_very_many_cycles_is_answered_before_most_are_begun` in `crates/node/tests/api`, and

@@ -70,8 +70,10 @@ fn look_up(options: &Options) -> Result<Standing, Failure> {
     let file = options.cycle.as_deref().map(read).transpose()?;
     signer.online(async |open| {
         let paid = open.in_time(open.venue.paid(open.id)).await?;
-        // Until the id has ended, any line may yet be paid under it.
-        let unpaid = file.filter(|_| paid.is_final).map(|file| paid.unpaid_of(file.transactions));
+        let unpaid = match file.filter(|_| paid.is_final) {
+            Some(file) => open.in_time(open.venue.unpaid(open.id, &file.transactions)).await?,
+            None => None,
+        };
         Ok(Standing { unpaid, ..Standing::new(&open, paid, options.receipts.as_deref())? })
     })
 }

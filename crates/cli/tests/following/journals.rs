@@ -47,6 +47,7 @@ async fn every_given_up_id_is_unfinished_again_and_resuming_repeats_a_withdrawal
     assert_eq!(venue.unfinished().await, [1, 2]);
     assert!(in_time(venue.resume(2)).await.unwrap().is_empty());
     assert!(in_time(venue.paid(2)).await.unwrap().is_withdrawn);
+    assert_eq!(in_time(venue.settle(1, payments(2))).await.unwrap_err().code(), "id_reused");
     in_time(venue.settle(1, Cycle::new(vec![payment()]))).await.unwrap();
     assert!(venue.unfinished().await.is_empty());
 }

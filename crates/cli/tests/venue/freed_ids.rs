@@ -47,10 +47,12 @@ async fn a_freed_id_repeats_no_payment_trade_or_withdrawal_and_the_thiefs_ids_ar
         let line = format!("cosign draft pay --cosigner 0:3 --valid-for 600 {}", signer(1, id));
         let digest = desk.json(&format!("{line} --out draft"))["digest"].take();
         let digest = digest.as_str().unwrap();
-        format!("cosign sign draft --max-valid-for 600 --agree {digest} --out draft")
+        format!("cosign sign draft --max-valid-for 600 --agree {digest} --out signed")
     };
     desk.json(&format!("{} {}", draft(1), signer(0, 3)));
     let traded = desk.json(&format!("cosign settle {}", signer(0, 3)))["height"].take();
+    desk.write("cap", r#"{"cap": {"account": 0, "venue": 1}}"#);
+    desk.json(&format!("submit cap {}", signer(0, 2000)));
     desk.write("loot", r#"{"settle": [[1, -7], [3, 7]]}"#);
     let thief = "--key venues/venue-0.key --journal thief";
     desk.json(&format!("submit loot {thief} --id 4"));
@@ -60,6 +62,8 @@ async fn a_freed_id_repeats_no_payment_trade_or_withdrawal_and_the_thiefs_ids_ar
     let sign_again = draft(2);
     desk.write("longer", &[PAYMENT; 2].join("\n"));
     assert_eq!(desk.with_new_key("submit longer", "standby", 1)["error"]["code"], "id_reused");
+    // With no draft, nothing shows whose the old trade was.
+    assert_eq!(desk.with_new_key("cosign settle", "standby", 3)["error"]["code"], "bad_cycle");
     for journal in ["0.journal", "empty"] {
         let run = |command, id| desk.with_new_key(command, journal, id);
         for command in ["paid", "submit pay"] {
@@ -67,7 +71,7 @@ async fn a_freed_id_repeats_no_payment_trade_or_withdrawal_and_the_thiefs_ids_ar
         }
         assert_eq!(run("paid", 1)["state"], "committed");
         assert_eq!(run(&sign_again, 3)["error"]["code"], "bad_draft");
-        assert_eq!(run("cosign settle", 3)["height"], traded);
+        assert_eq!(run("cosign settle signed", 3)["height"], traded);
     }
     for journal in ["empty", "0.journal"] {
         let run = |command, id| desk.with_new_key(command, journal, id);
@@ -80,6 +84,9 @@ async fn a_freed_id_repeats_no_payment_trade_or_withdrawal_and_the_thiefs_ids_ar
         assert_eq!((&report["run"], &report["unfinished"]), (&json!("new"), &json!([])));
     }
     assert_eq!(desk.json("account 2")["account"]["balance"], "5");
+    assert_eq!(desk.with_new_key("paid --cycle loot", "0.journal", 4)["unpaid"], json!([]));
+    let grant = "mandate 0 --venue 1 --room 5 --second-id 2001";
+    assert_eq!(desk.with_new_key(grant, "0.journal", 2000)["meter"], 4);
 }
 
 #[tokio::test]

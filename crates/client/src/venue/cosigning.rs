@@ -203,9 +203,12 @@ impl Venue {
         // That this journal has no draft says nothing: another machine may have signed one.
         if recorded.signed.is_empty() && drafts.is_empty() {
             Box::pin(self.learn_takers(id, &mut recorded)).await?;
-            let mut earlier = self.before_freeing(id, &recorded).await?.into_iter();
-            if let Some(trade) = earlier.find(|series| series[0].batch.signature_count() > 1) {
-                recorded.takers = trade;
+            let earlier = self.before_freeing(id, &recorded).await?;
+            if earlier.iter().any(|series| series[0].batch.signature_count() > 1) {
+                return Err(Error::BadCycle(
+                    "a trade was paid under this id before a new key freed it, perhaps a thief's; \
+                     give any draft of yours to compare",
+                ));
             }
         }
         if let (None, [], [taker, ..]) = (recorded.draft(), drafts, &recorded.takers[..]) {

@@ -54,10 +54,19 @@ impl Venue {
         id: u64,
         recorded: &Recorded,
     ) -> Result<Vec<Vec<Taker>>, Error> {
-        let mut earlier = Vec::new();
         if !recorded.takers.iter().all(Taker::is_withdrawal) {
-            return Ok(earlier);
+            return Ok(Vec::new());
         }
+        self.every_earlier_use(id, recorded).await
+    }
+
+    /// The same, whatever has been paid since.
+    pub(super) async fn every_earlier_use(
+        &self,
+        id: u64,
+        recorded: &Recorded,
+    ) -> Result<Vec<Vec<Taker>>, Error> {
+        let mut earlier = Vec::new();
         for epochs in self.earlier_series(id).into_iter().rev() {
             let is_within = |it: &&Taker| epochs.contains(&it.receipt.certified.header.epoch());
             let mut takers =

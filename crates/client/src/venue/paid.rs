@@ -1,6 +1,6 @@
 //! Finding what has been paid under an id, by any machine, without signing anything.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
@@ -29,11 +29,7 @@ pub struct Paid {
 }
 
 impl Paid {
-    /// What is left of `cycle` once everything that was paid, and did not fail, is taken out.
-    ///
-    /// It compares whole transactions, with each trade of a `net` as one, and counts repeats. So it
-    /// needs no references, and `cycle` may be another file than the one that was paid.
-    pub fn unpaid_of(&self, cycle: Vec<Instruction>) -> Vec<Instruction> {
+    fn unpaid_of(&self, cycle: Vec<Instruction>) -> Vec<Instruction> {
         let mut settled = HashMap::<Bytes, VecDeque<bool>>::new();
         for (item, has_settled) in self.items() {
             settled.entry(item.encode()).or_default().push_back(has_settled);
@@ -84,6 +80,28 @@ impl Venue {
             let mut recorded = self.recall(id).await?;
             self.learn_takers(id, &mut recorded).await?;
             self.sum_up(id, &recorded).await
+        };
+        self.client().in_one_history(look_up).await
+    }
+
+    /// What is left of `cycle` once all that `id` has ever paid, without failing, is taken out. It is
+    /// `None` until the id has ended, since any line may yet be paid under it.
+    ///
+    /// It compares whole transactions, with each trade of a `net` as one, and counts repeats. So it
+    /// needs no references, and `cycle` may be another file than the one that was paid.
+    pub async fn unpaid(
+        &self,
+        id: u64,
+        cycle: &[Instruction],
+    ) -> Result<Option<Vec<Instruction>>, Error> {
+        let look_up = || async {
+            let mut paid = self.paid(id).await?;
+            let listed: HashSet<_> = paid.batches.iter().map(|one| one.batch.digest()).collect();
+            for series in self.every_earlier_use(id, &self.recall(id).await?).await? {
+                let more = payments(&series).into_iter();
+                paid.batches.extend(more.filter(|one| !listed.contains(&one.batch.digest())));
+            }
+            Ok(paid.is_final.then(|| paid.unpaid_of(cycle.to_vec())))
         };
         self.client().in_one_history(look_up).await
     }

@@ -53,8 +53,9 @@ impl Venue {
         self.record_hand_overs().await?;
         if !self.have_all_of(id, &recorded.takers) {
             Box::pin(self.refuse_fork(&lost)).await?;
-            let earlier = self.in_order([lost, recorded.takers.clone()].concat());
+            let earlier = self.in_order([&lost[..], &recorded.takers].concat());
             recorded.was_withdrawn = payments(&earlier).len() < earlier.len();
+            recorded.given_up = lost;
         }
         Ok(recorded)
     }

@@ -695,13 +695,15 @@ async fn what_is_left_to_pay_needs_no_references_and_counts_equal_lines() {
     let lines = |amounts: &[i64]| Cycle::new(amounts.iter().map(|&it| pay(0, 1, it)).collect());
     let most = BALANCE as i64 * 2 / 3;
     machine.pay(1, lines(&[1, most, 2, most, 1])).await;
-    let paid = machine.venue.paid(1).await.unwrap();
-    let left = |amounts: &[i64]| paid.unpaid_of(lines(amounts).transactions);
-    assert_eq!(left(&[1, most, 2, most, 1]), lines(&[most]).transactions);
-    assert_eq!(left(&[2, 1, 3, 1, most, 1]), lines(&[3, 1]).transactions);
-    let netted =
-        |amounts: &[i64]| Cycle::netting(&lines(amounts).transactions).unwrap().transactions;
-    assert_eq!(paid.unpaid_of(netted(&[2, 3, 2])), netted(&[3, 2]));
+    let netted = |amounts: &[i64]| Cycle::netting(&lines(amounts).transactions).unwrap();
+    for (cycle, rest) in [
+        (lines(&[1, most, 2, most, 1]), lines(&[most])),
+        (lines(&[2, 1, 3, 1, most, 1]), lines(&[3, 1])),
+        (netted(&[2, 3, 2]), netted(&[3, 2])),
+    ] {
+        let left = machine.venue.unpaid(1, &cycle.transactions).await.unwrap();
+        assert_eq!(left, Some(rest.transactions));
+    }
 }
 
 #[tokio::test]
