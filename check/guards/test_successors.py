@@ -71,11 +71,6 @@ def test_a_key_that_was_removed_founds_no_successor(chain: Harbour) -> None:
         pass
 
 
-class PaidTwiceError(Exception):
-    """So that no other failure passes for the expected one."""
-
-
-@pytest.mark.xfail(strict=True, raises=PaidTwiceError, reason="known issue successor-repays-freed-ids")
 def test_a_paid_id_that_was_freed_is_not_paid_again(chain: Harbour) -> None:
     payment = [{"settle": [[100, -1], [101, 1]]}]
     chain.run("submit", chain.write_lines("cycle", payment), *chain.desk(1, 7))
@@ -87,5 +82,4 @@ def test_a_paid_id_that_was_freed_is_not_paid_again(chain: Harbour) -> None:
     chain.run("keygen", "venue", "w1")
     with successor_of(chain) as successor:
         successor.attempt("submit", successor.write_lines("cycle", payment), *successor.desk(1, 7))
-        if successor.run("account", 101, "--key", "w0/venue.key")["account"]["balance"] != "1001":
-            raise PaidTwiceError
+        assert successor.run("account", 101, "--key", "w0/venue.key")["account"]["balance"] == "1001"

@@ -20,8 +20,11 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A private chain shows a venue some facts about the others](api/lesser-leaks.md) | open | none yet |
 |  | [Hostile venues make an honest venue's reads take many times as long](api/reads-wait-beside-hostile-venues.md) | partly mended | one more thread, which took 2 to 7 MB; the API can now take about 1.4 cores and not one, beside its workers; speed: forty venues that read as fast as they could got a third fewer answers on an overloaded machine |
 |  | [A suspended key still reads everything](api/suspended-key-reads.md) | open | none yet |
+|  | [Cursors and `verify` believed a hand-over that had lost payments](books/lost-side-still-verifies.md) | partly mended | None. |
 |  | [Too low a `--free-from` reopens a range that the venue had ended itself](clients/a-freed-range-forgets-its-withdrawal.md) | open | none yet |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](disks/convicts-beside-a-lost-disk.md) | partly mended | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
+|  | [On the next core, old images that are shown a receipt halt as forked](disks/core-images-halt.md) | open | none |
+|  | [On the next core, liars that sign and do not answer keep a validator that lost its disk out](disks/core-wiped-kept-out.md) | open | none |
 |  | [After a `--give-up`, a repeated id can pay another venue's account](disks/give-up-renumbers-accounts.md) | open | none |
 |  | [A migration from the first release can lose its newest receipts](disks/migration-reads-no-graph.md) | open | none |
 |  | [A `settle` can cost far more than its weight](ledger/cpu-beyond-weight.md) | open | none yet |
@@ -38,12 +41,12 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Lost councillors' keys end every later recovery](operations/lost-council-ends-recovery.md) | open | none |
 |  | [After an offline hand-over, a new validator of the next core stops](operations/newcomer-epoch-ended.md) | open | none yet |
 |  | [Signers who split between two plans have no safe way on](operations/split-signers-stay-sealed.md) | open | none |
-|  | [A successor pays a freed id again](operations/successor-repays-freed-ids.md) | open | none yet |
 |  | [A validator's key cannot be replaced](operations/validator-key-for-good.md) | open | none |
 |  | [On the next core, one lying leader can outlast the simulator's bound on a quick network](ordering/a-lying-leader-outlasts-the-bound.md) | open | none yet |
 |  | [One vertex can cite more twins than an answer's sure part holds](ordering/twins-outgrow-the-sure-part.md) | partly mended | none was seen |
 |  | [A draft that came in time stays undecided through a stall](time/draft-undecided-in-a-stall.md) | open | none yet |
 |  | [Liars and one far validator keep every draft out](time/far-validator-keeps-drafts-out.md) | partly mended | protocol 11. At `n = 3f + 1`, an overdue parcel may have one honest holder while `f` are absent and `f` more lie |
+|  | [One fast clock beside one dead validator of four keeps out every batch with a deadline](time/one-fast-clock-stops-deadlines.md) | open | none yet |
 
 ## Closed: api
 
@@ -78,7 +81,6 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | What happened | State | What the fix cost |
 | --- | --- | --- | --- |
 |  | [`books reference` said `ok` for a net whose trades had failed](books/a-nets-reference-said-ok.md) | mended | None. |
-|  | [Cursors and `verify` believed a hand-over that had lost payments](books/lost-side-still-verifies.md) | mended | None. |
 |  | [PostgreSQL never vacuumed the books](books/autovacuum-never-runs.md) | mended | The indexer needs two connections. |
 |  | [The manual's backup never ended](books/backup-never-ends.md) | mended | None. |
 |  | [Booking times depended on where the indexer stopped](books/booking-time-depends-on-stops.md) | mended | Books that were misdated in this way stay so, until they are rebuilt. |
@@ -203,6 +205,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [The gateway ignored unknown parameters on some routes](clients/gateway-ignores-parameters.md) | mended | none |
 |  | [After a `--give-up`, a repeat dropped good receipts from the journal](clients/give-up-drops-good-receipts.md) | mended | a lookup and a read for a pruned id; a read for `unfinished` in a journal from before a `--give-up` |
 |  | [A `--give-up` between the two cycles of `mandate` left a mandate with no cap](clients/give-up-uncaps-a-mandate.md) | mended | the mandate's batch has a deadline, and is signed again after a hand-over |
+|  | [After a `--give-up`, a cycle that had got `id_reused` was paid beside its remainder](clients/given-up-id-reused-pays-twice.md) | mended | none |
 |  | [A height that was given up seems pruned](clients/given-up-seems-pruned.md) | mended | A read of pruned history takes one more round trip to a quorum. |
 |  | [After a `--give-up`, a withdrawn id was paid beside its replacement](clients/given-up-withdrawal-pays-twice.md) | mended | none |
 |  | [A new client could not follow about 200 hand-overs](clients/hand-overs-over-4-mib.md) | mended | a long binary list of hand-overs comes in pages |
@@ -242,6 +245,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Saving a receipt could destroy an earlier one](clients/saving-spoils-a-receipt.md) | mended | none |
 |  | [Shares called `ALL` were written as a currency](clients/shares-were-written-as-a-currency.md) | mended | a currency outside the 18 that CLS settles must be named with `--currencies` |
 |  | [`used_before` was said though an archive had the receipt, if it was slow or busy](clients/slow-archive-is-passed-over.md) | mended | a read of a pruned height takes up to 5 s longer if some validator is down, busy or silent |
+|  | [A large net did not commit over an uplink of a few Mbit/s](clients/slow-uplink-stops-a-net.md) | mended | every open chain serves `POST /v1/answers` |
 |  | [In Python, a spent generator ended an id and `True` was an amount](clients/spent-generator-ends-an-id.md) | mended | none |
 |  | [Python said that its key was refused, when the validators' clocks had only been set back](clients/stale-credential-taken-for-a-bad-key.md) | mended | none |
 |  | [In a stall, "the highest height on offer" was below confirmed receipts](clients/stalled-export-loses-receipts.md) | mended | none |
@@ -294,6 +298,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A conversion trusted a folder that it could not place](disks/apply-trusted-an-old-folder.md) | mended | After a hand-over that gives up, a folder that is far behind waits for a peer to run. A validator that gave no report needs a quorum of others to start. |
 |  | [Three kinds of copied folder passed for the validator's own](disks/copies-pass-for-images.md) | mended | speed: each sync also makes a file and syncs the folder, which added 1.4 to 10 ms in a script of those calls, on a busy virtual disk, and 24 to 44 ms to a cycle's p99 at 31 validators, and about 240 ms at 150 on one disk, which takes it past a second; availability: a real chain's validator refuses a file system with no times of birth, and a folder that is moved to another file system before its first start counts as a lost disk |
 |  | [Three more kinds of copied folder passed for the validator's own](disks/copies-without-a-birth-pass.md) | mended | availability: on a real chain, a watermark that is missing, or whose note of its birth is damaged, counts as a lost disk, and so does a crash in the first sync after hard links were made |
+|  | [One flipped bit in the only archive's index had a freed id paid twice](disks/damaged-index-repays-a-freed-id.md) | mended | none |
 |  | [Damage to both the end of the log and the watermark passed for a torn tail](disks/damaged-tail-and-watermark.md) | mended | availability: a validator whose watermark is damaged or removed just after a loss of power may count as a damaged disk |
 |  | [A liar that alone holds certified heights can stretch a start by 30 s for each](disks/dripped-heights.md) | no bug | none |
 |  | [A liar that shows lost rounds one by one delays the override by five minutes for each](disks/dripped-rounds.md) | mended | none |
@@ -315,6 +320,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [`history restore` took the files of another history for the archive's own](disks/restore-takes-another-history.md) | mended | a restore reads and verifies its files twice |
 |  | [One flipped bit on each validator halted the chain](disks/scattered-damage-halts.md) | mended | a stalled validator looks in its own log every 600 ms |
 |  | [Each start scrubbed from the oldest segment, so most of a large archive was never read](disks/scrubbing-starts-again.md) | mended | one more file in the data folder, of 8 bytes, which may be lost |
+|  | [After a disk had hung, its validator worked through stale syncs for minutes](disks/slow-disk-backlog-stalls.md) | mended | none |
 |  | [After a backup was copied over its folder, a validator served one height as another](disks/stale-index-serves-wrong-height.md) | mended | a start opens each segment for its size, and scans again any that was cut short |
 |  | [The override took three heights a second from the only disk](disks/the-only-disk-is-read-slowly.md) | mended | none |
 |  | [The override could contradict the only disk that was left, if that had pruned](disks/the-override-contradicts-a-pruned-disk.md) | mended | availability: an archive under the override may skip heights, and fetch them later |
@@ -399,6 +405,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Running `setup` again put back the addresses that a validator had left](operations/setup-undoes-a-move.md) | mended | none |
 |  | [A plain `migrate all` carried out a cancelled `--give-up`](operations/stale-give-up-plan-undoes-receipts.md) | mended | none |
 |  | [A hand-over admitted a replaced key as a new venue](operations/stolen-key-readmitted.md) | mended | none |
+|  | [A successor paid a freed id again](operations/successor-repays-freed-ids.md) | mended | such an export needs an archive |
 |  | [A removed venue's key worked again on a successor](operations/successor-revives-a-removed-key.md) | mended | none |
 |  | [A successor chain undid the council's decisions](operations/successor-undoes-the-council.md) | mended | an export with decisions has one more column, which earlier releases refuse; a successor with a suspended venue needs a council |
 |  | [Hostile callers took a validator past its bound on memory, with under half of it in use](operations/the-heap-keeps-every-peak.md) | mended | speed: a heap of over 48 MiB, and 2 more for each validator, gives back what is freed and must touch it again; under `pests` and `standard` at 4 that took no more processor time than runs differ by, and at 150 it had under 0.01% of a profile |
