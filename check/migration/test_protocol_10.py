@@ -60,6 +60,8 @@ def test_a_chain_keeps_its_rules_until_a_hand_over_and_audits_across_it(ten: Con
     assert needless_draws(chain, 110)
     assert chain.refusal(*ring, 30) == "bad_cycle"
     chain.run(*ring, 30, "--in-parts")
+    standby = [word if word != "journal" else "standby" for word in ring]
+    assert chain.run(*standby, 30)["run"] == "repeated"
 
     assert chain.upgrade()["protocol_version"] == 11
     assert chain.run(*ring, 31, "--receipts", "new")["failures"] == []

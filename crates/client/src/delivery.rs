@@ -104,6 +104,10 @@ pub(crate) async fn deliver(
     if pass.goes_alone {
         // Its upload may take two spans, and copies that were sent meanwhile would slow it further.
         escape = Escape { standbys: 0, overdue: escape.overdue + 2 * SPAN, ..escape };
+        // A slice cannot be cut to fit a span, and its answer is not due before the others have gone.
+        if batches.iter().any(|batch| batch.slice().is_some()) {
+            escape.overdue += WAIT;
+        }
     }
     let delivery = Delivery {
         pass,

@@ -192,6 +192,17 @@ impl Sender {
         Ok(())
     }
 
+    /// Refuses a cycle with a net that the chain cannot commit whole.
+    pub(crate) async fn check_whole(&self, cycle: &Cycle) -> Result<(), Error> {
+        cycle.check_size()?;
+        if cycle.check_slices(self.client().chain()).is_err() {
+            // The chain may have been migrated.
+            self.client().latest_header().await?;
+            cycle.check_slices(self.client().chain())?;
+        }
+        Ok(())
+    }
+
     /// Signs every cut of a cycle. With a `digest`, they are its parts, and use up its whole id.
     pub(crate) async fn sign_all(
         &self,
@@ -200,12 +211,7 @@ impl Sender {
         first_nonce: Nonce,
         digest: Option<Digest>,
     ) -> Result<Vec<Batch>, Error> {
-        cycle.check_size()?;
-        if cycle.check_slices(self.client().chain()).is_err() {
-            // The chain may have been migrated.
-            self.client().latest_header().await?;
-            cycle.check_slices(self.client().chain())?;
-        }
+        self.check_whole(&cycle).await?;
         let terms = self.terms(first_nonce, self.deadline(cycle.not_after).await?);
         // An id may be signed on several machines, and each must see whether its own signing paid.
         let signing = digest.map_or(0, |_| new_signing());

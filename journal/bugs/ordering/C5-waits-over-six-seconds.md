@@ -49,3 +49,6 @@ Two seeds of a sweep at `84c5047` passed the simulator's bound in these ways. Wi
 the whole leader set of three signed twins, and a batch waited over 2.1 s on a quick network.
 [Later sweeps](../../measurements/ten-thousand-seeds.md) found more of both kinds, and four changes to the growing wait did not end them. A lying leader that only stays quiet can use up 3 s of that wait, so fewer than three turns can pass 6 s.
 At `06cb2c21`, seed 9800024 with 28 validators and `--rigour cargo` [passed its bound in that way](../../decisions/101-the-version-belongs-to-an-epoch.md#what-the-switch-showed), and so failed `seeds_that_once_waited_too_long_keep_their_bound`. Nothing mended that: later formats only draw the seed again.
+
+Protocol 11 changed every simulated chain's id, and so its leaders, and three tests then failed. The attack `links-10-0` made a cycle wait 5.6 s where 4.5 s is allowed, and `spoil` at 31 validators 5.03 s where 5 s is.
+In the third, `lead-twins` on the next core led to no conviction. None was traced, and nothing was mended: simulated chains were given their earlier ids back, and with those draws all three pass under the new rules.
