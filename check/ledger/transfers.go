@@ -95,7 +95,7 @@ func (s *State) allow(signers []uint64, legs []leg) wire.Outcome {
 	}
 	for _, l := range legs {
 		_, isAdministered := s.administrations[s.profiles[l.Account].Keeper]
-		if l.debit && s.isSuspended(l.Account) && !(isAdministered && slices.Contains(signers, s.controller(l.Account))) {
+		if l.debit && s.isSuspended(l.Account) && !(isAdministered && s.actor(signers, l.Account) == wire.Some(s.controller(l.Account))) {
 			return naming(wire.Suspended, l.Account)
 		}
 	}
