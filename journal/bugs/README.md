@@ -22,6 +22,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A suspended key still reads everything](api/suspended-key-reads.md) | open | none yet |
 |  | [Cursors and `verify` believed a hand-over that had lost payments](books/lost-side-still-verifies.md) | partly mended | None. |
 |  | [Too low a `--free-from` reopens a range that the venue had ended itself](clients/a-freed-range-forgets-its-withdrawal.md) | open | none yet |
+|  | [While every honest archive is down, one liar can hide what a freed id paid](clients/a-liar-hides-a-freed-payment.md) | open | none yet |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](disks/convicts-beside-a-lost-disk.md) | partly mended | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
 |  | [On the next core, old images that are shown a receipt halt as forked](disks/core-images-halt.md) | open | none |
 |  | [On the next core, liars that sign and do not answer keep a validator that lost its disk out](disks/core-wiped-kept-out.md) | open | none |

@@ -40,13 +40,17 @@ impl Client {
             }
             self.check_unforked()?;
             match failure.filter(|_| denying + lacking < committee.quorum()) {
-                None if denying > 0 => return Ok(None),
-                None => return Err(Error::NotHeld),
+                None => return believe_few(denying).map(|()| None),
                 Some(failure) if Instant::now() >= deadline => return Err(failure),
                 Some(_) => sleep(READ_PAUSE).await,
             }
         }
     }
+}
+
+/// The verdict if a quorum has answered, and no more than `f` hold the history and deny any use.
+fn believe_few(denying: usize) -> Result<(), Error> {
+    if denying > 0 { Ok(()) } else { Err(Error::NotHeld) }
 }
 
 impl Remote {
@@ -73,5 +77,14 @@ impl Remote {
             return Err(ProofError::Irrelevant("is of other nonces or another epoch").into());
         }
         Ok(Some(receipt))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    #[should_panic(expected = "known issue a-liar-hides-a-freed-payment")]
+    fn one_validators_word_does_not_show_a_freed_id_unused() {
+        assert!(super::believe_few(1).is_err(), "known issue a-liar-hides-a-freed-payment");
     }
 }
