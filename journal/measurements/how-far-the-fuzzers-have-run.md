@@ -1,7 +1,7 @@
 # How far the fuzzers have run
 
 `fuzz/` has targets for most decoders of bytes from a peer, a venue or the disk.
-[Several newer ones have none](../reviews/trying-to-starve-a-venue.md#fuzzing), and 17 targets have no recorded run on protocol 10. Each starts from
+Each starts from
 valid inputs, and fails on a panic or an arithmetic overflow. Each decoder also fails if it takes
 more memory than four times its input and a fixed allowance, or 100 times for JSON and for a
 program's own files. `.ci/run` checks that they compile.
@@ -50,6 +50,18 @@ A hostile review came before those, and its findings are in [the journal](../rev
 asks a validator that has stopped, so it covers parsing and not answering, and `validator` executes
 no height. TLS, HTTP and TOML are left to their libraries, and the store's watermark to its
 own tests.
+
+## On protocol 11
+
+These ran at `opt-level` 1 with coverage and assertions, on one core each of a busy machine. None found a fault.
+
+| Target | Reads | Time | Inputs |
+| --- | --- | ---: | ---: |
+| `proofs` | `HistoryPage`, `Confirmation`, `PagesProof`, `CouncilRead` and cursors | 600 s | 15,785,704 |
+| `views` | `View`, `Answered` and `Awaited` | 600 s | 32,452,236 |
+| `seal` | `Seal` and `Converting`, as a folder is opened | 600 s | 7,387,014 |
+| `check/gateway/test_malformed.py`, with `FUZZ_SEED=1` | Edited requests, by a real gateway | 258 s | 24,998 |
+| Each of the 22 older targets | | 45 s | 10,399 to 5,954,764 |
 
 ## Rust and Go against each other
 

@@ -3,7 +3,10 @@
 //! Invariant: a moment that these books have answered for means the same transactions for ever, or
 //! is refused. That takes care, since a hand-over may drop empty heights and use their numbers again.
 
-use tidewater_types::{Epoch, Height, Position, Timestamp};
+use std::sync::Arc;
+
+use tidewater_client::MOST_DROPPED;
+use tidewater_types::{Epoch, HandOver, Height, Position, Timestamp};
 
 use crate::books::Summary;
 use crate::database::{Database, row};
@@ -41,6 +44,27 @@ impl Summary {
                 now: Moment::HeightIn(cut.height, cut.epoch),
             }),
         }
+    }
+
+    /// Refuses to go on from a bare height that other books may have answered for before a hand-over,
+    /// as those that these were restored from. Books that dropped heights there know better.
+    pub fn check_start(&self, database: &mut dyn Database, from: Cut) -> Result<(), Error> {
+        for HandOver { plan, .. } in hand_overs::recorded(database)?.iter().map(Arc::as_ref) {
+            let (ended, above) = (plan.epoch() - 1, from.height.since(plan.base.height));
+            let may_have_dropped = plan.gives_up || plan.online.is_none() && above <= MOST_DROPPED;
+            if may_have_dropped
+                && from.epoch > ended
+                && from.position > plan.base.next_position()
+                && self.notes.dropped.iter().all(|old| old.epoch != ended)
+            {
+                return Err(Error::Ambiguous {
+                    asked: Moment::Height(from.height),
+                    before: Moment::HeightIn(from.height, ended),
+                    now: Moment::HeightIn(from.height, from.epoch),
+                });
+            }
+        }
+        Ok(())
     }
 
     /// The last height that is left of those up to `height` in `epoch`, if the books have that epoch.

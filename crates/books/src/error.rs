@@ -63,8 +63,8 @@ pub enum Error {
     },
     /// The books have answered for a moment, and a hand-over has since put transactions before it.
     #[error(
-        "{asked} has two meanings, since a hand-over dropped empty heights that these books had. \
-         To go on from an answer that they gave before it, write {before}. Otherwise write {now}"
+        "{asked} has two meanings, since a hand-over may have dropped heights up to it. \
+         To go on from an answer that was given before it, write {before}. Otherwise write {now}"
     )]
     Ambiguous {
         /// What was asked for.

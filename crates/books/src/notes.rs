@@ -22,9 +22,9 @@ pub(crate) struct Notes {
     pub unconfirmed: Vec<Range<Timestamp>>,
     /// The height that has shown such a leap to be false. The books are then closed for good.
     pub misdated: Option<Height>,
-    /// How often the row has been written.
+    /// It rises whenever the row is written.
     commits: u64,
-    /// How many of those commits SQLite had moved from its log to its main file, before the last.
+    /// What that number was in SQLite's main file, without its log, at the last commit.
     checkpointed: u64,
 }
 
@@ -55,8 +55,9 @@ impl Notes {
 
     /// Replaces the row, within the caller's transaction.
     pub fn write(&mut self, database: &mut dyn Database) -> Result<(), Error> {
-        self.commits += 1;
         self.checkpointed = checkpointed(database).unwrap_or(self.checkpointed);
+        // The file is ahead if it is of version 2, or if the log holds a restore of older books.
+        self.commits = self.commits.max(self.checkpointed) + 1;
         let json = [serde_json::to_string(&self.certified), serde_json::to_string(self)];
         let [certified, notes] = json.map(|json| json.expect("it is plain data"));
         let sql = "UPDATE last_certified SET certified = $1, notes = $2";
@@ -64,9 +65,12 @@ impl Notes {
     }
 }
 
-/// How many commits the database has without its log, if that can be told.
+/// The database's [`Notes::commits`] without its log, if that can be told. Version 2 has no such
+/// number, so its height stands in.
 fn checkpointed(database: &mut dyn Database) -> Option<u64> {
-    let row = database.texts_without_log("SELECT * FROM last_certified")?;
-    // The file is of version 2 if it lacks the column.
-    row.get(1).map_or(Some(0), |notes| Some(serde_json::from_str::<Notes>(notes).ok()?.commits))
+    if let Some(row) = database.texts_without_log("SELECT notes FROM last_certified") {
+        return Some(serde_json::from_str::<Notes>(row.first()?).ok()?.commits);
+    }
+    let sql = "SELECT height || '' FROM books WHERE version = 2";
+    database.texts_without_log(sql)?.first()?.parse().ok()
 }

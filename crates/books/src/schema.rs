@@ -6,6 +6,7 @@
 use tidewater_types::Chain;
 
 use crate::database::{Database, Renamed, row};
+use crate::notes::Notes;
 use crate::{Error, wholeness};
 
 pub(crate) const VERSION: u64 = 3;
@@ -31,7 +32,8 @@ pub(crate) fn with_own_names(mut database: Box<dyn Database>) -> Result<Box<dyn 
             columns if name == "last_certified" => columns.trim_end_matches(" notes") == ours,
             columns => columns == ours,
         };
-        found.contains_key(&Renamed::prefixed(name)) || !found.get(name).is_none_or(is_ours)
+        let has_prefixed = found.get(&Renamed::prefixed(name)).is_some_and(is_ours);
+        found.get(name).map_or(has_prefixed, |columns| !is_ours(columns))
     };
     let taken = Vec::from_iter(LATER_TABLES.into_iter().filter(is_taken).map(|(name, _)| name));
     Ok(if taken.is_empty() { database } else { Box::new(Renamed::new(database, &taken)) })
@@ -54,6 +56,7 @@ pub(crate) fn upgrade(database: &mut dyn Database, chain: &Chain) -> Result<(), 
         database.all("UPDATE books SET venues = $1", &row![venues])?;
     }
     database.create_tables(include_str!("version_3.sql"))?;
+    Notes::read(database)?.write(database)?;
     wholeness::note_last_rows(database)
 }
 

@@ -73,7 +73,11 @@ impl Books {
     ) -> Result<Statement, Error> {
         const BEGAN: &str = "SELECT MIN(timestamp) FROM heights WHERE timestamp > 0";
         let ends_before_its_time = matches!(to, Moment::Time(_));
+        let starts_at_bare_height = matches!(from, Moment::Height(Height(1..)));
         let (from, to) = (self.cut(from)?, self.cut(to)?);
+        if starts_at_bare_height {
+            self.summary.check_start(&mut *self.database, from)?;
+        }
         if (to.height, to.time) < (from.height, from.time) {
             return Err(Error::Backwards);
         }

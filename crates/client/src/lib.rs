@@ -79,7 +79,7 @@ pub use draft::{Consent, Draft, DraftError};
 pub use error::{Error, Fault};
 pub use id::parse_id;
 pub use journal::{JournalError, Stage};
-pub use log::{Cursor, Log, LogStart, Trail, Views};
+pub use log::{Cursor, Log, LogStart, MOST_DROPPED, Trail, Views};
 pub use observer::{Observation, Observer};
 pub use options::Options;
 pub use outage::Outages;

@@ -17,4 +17,4 @@ Such a certificate gets a second check, against authorities that the user has na
 
 ## The tests
 
-`crates/books/tests/books/certificates.rs` gives `psql` and the books the same 20 cases.
+`crates/books/tests/books/certificates.rs` gives `psql` and the books the same cases.

@@ -15,6 +15,8 @@ SQLite laid the dead indexer's log over the older file. That gave the new height
 
 Each commit notes the last key of each table, and how far the main file had got without its log. Every reader and writer checks both, and fails with `books_damaged`. The manual says how to restore. See [decision 161](../../decisions/161-books-that-notice-a-bad-restore.md).
 
+An independent test of the fix found two holes. Every file of version 2 counted as equally old, so its height now stands in. And after SQLite's own `.restore` the count could fall below the file's, which condemned sound books, so it now always passes that.
+
 ## The tests
 
 `crates/books/tests/books/restoring.rs`, and the manual's own steps.

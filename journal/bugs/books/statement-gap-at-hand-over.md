@@ -15,7 +15,7 @@ The books deleted the dropped heights, and kept no note of having answered for t
 
 They note each drop, and refuse a moment whose two meanings differ by a transaction. `height:235@0` says which is meant, and answers name their epoch.
 
-Rebuilt books never had the dropped heights, and take a bare number for the chain's own. To refuse every height just above a base, as a bare cursor must, would refuse the height of the first receipt after each migration.
+Restored or rebuilt books never had the dropped heights, and an independent test of the fix showed the gap there. They now refuse a bare `--from` wherever a bare cursor is refused above a base. They still take a bare `--to` or `--at` for the chain's own height, or the height of the first receipt after each migration would be refused.
 
 ## The tests
 

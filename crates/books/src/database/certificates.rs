@@ -14,7 +14,6 @@ use rustls::pki_types::{
 };
 use rustls::server::ParsedCertificate;
 use rustls::{DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
-use x509_parser::oid_registry::{OID_PKCS1_SHA1WITHRSA, OID_SHA1_WITH_RSA};
 use x509_parser::prelude::{
     ASN1Time, CertificateRevocationList, FromDer, GeneralName, ParsedExtension, X509Certificate,
     X509Version,
@@ -53,17 +52,30 @@ impl ServerCertVerifier for Verifier {
             verify_server_cert_signed_by_trust_anchor(&server, &store, intermediates, now, all)?;
             verify_server_name(&server, name)
         });
-        let path = path_to_root(server, intermediates, roots);
+        let is_named = matches!(self.authorities, Authorities::Named(_));
+        let path = path_to_root(server, intermediates, roots, &self.algorithms);
         if let Err(refusal) = by_the_webs_rules {
             let parsed = parse(server)?;
             let is_plain = roots.contains(server) || parsed.subject_alternative_name() == Ok(None);
-            if !is_plain || matches!(self.authorities, Authorities::System(_)) {
+            if !is_plain || !is_named {
                 return Err(refusal);
             }
-            check_plain(&path.clone()?, name)?;
+            // Only the web's rules check an authority's constraints on names.
+            let is_free = path.clone()?.iter().all(|it| it.name_constraints() == Ok(None));
+            if !is_free || !has_name(&parsed, name) {
+                return Err(CertificateError::NotValidForName.into());
+            }
+        }
+        // The web's rules take an authority as it is, whatever its dates and uses.
+        if is_named {
+            path.clone()?.iter().try_for_each(check_dates_and_uses)?;
         }
         if let Some(lists) = &self.revocations {
-            path?.windows(2).try_for_each(|pair| check_unrevoked(&pair[0], &pair[1], lists))?;
+            let path = path?;
+            let root = path.last().filter(|root| is_self_issued(root));
+            for (certificate, issuer) in path.iter().zip(path[1..].iter().chain(root)) {
+                check_unrevoked(certificate, issuer, lists, &self.algorithms)?;
+            }
         }
         Ok(ServerCertVerified::assertion())
     }
@@ -108,64 +120,82 @@ pub(super) fn public_key<'a>(
     Ok(parse(der)?.tbs_certificate.subject_pki.raw.into())
 }
 
-/// The server's certificate, and then the authority that signed each, up to one of `roots`.
+fn is_self_issued(certificate: &X509Certificate) -> bool {
+    certificate.subject().as_raw() == certificate.issuer().as_raw()
+}
+
+fn has_signed(
+    issuer: &X509Certificate,
+    (message, signature): (&[u8], &[u8]),
+    algorithms: &WebPkiSupportedAlgorithms,
+) -> bool {
+    let key = SubjectPublicKeyInfoDer::from(issuer.public_key().raw);
+    webpki::RawPublicKeyEntity::try_from(&key).is_ok_and(|key| {
+        algorithms.all.iter().any(|&it| key.verify_signature(it, message, signature).is_ok())
+    })
+}
+
+/// The server's certificate, and then the authority that signed each, up to the highest of `roots`
+/// on the way. A file of roots often holds their intermediates too.
 fn path_to_root<'a>(
     server: &'a CertificateDer<'_>,
     intermediates: &'a [CertificateDer<'_>],
     roots: &'a [CertificateDer<'_>],
+    algorithms: &WebPkiSupportedAlgorithms,
 ) -> Result<Vec<X509Certificate<'a>>, CertificateError> {
-    let mut path = vec![parse(server)?];
+    let (mut path, mut trusted_length) = (vec![parse(server)?], None);
     for below in 0..=MOST_INTERMEDIATES {
         let child = &path[below];
-        let has_signed = |issuer: &X509Certificate| {
+        let is_issuer = |issuer: &X509Certificate| {
+            let signed = (child.tbs_certificate.as_ref(), child.signature_value.as_ref());
             issuer.subject().as_raw() == child.issuer().as_raw()
-                && child.verify_signature(Some(issuer.public_key())).is_ok()
+                && has_signed(issuer, signed, algorithms)
         };
+        let usage = |it: &X509Certificate| Some(it.key_usage().ok()??.value.key_cert_sign());
         let may_sign = |issuer: &X509Certificate| {
             let limits = issuer.basic_constraints().ok().flatten().map(|it| it.value);
             let is_deep_enough = |most| below <= most as usize;
             limits.is_some_and(|it| it.ca && it.path_len_constraint.is_none_or(is_deep_enough))
-                && issuer.key_usage().is_ok_and(|it| it.is_none_or(|it| it.value.key_cert_sign()))
+                && usage(issuer) != Some(false)
         };
         let is_root = |root: &X509Certificate| {
-            may_sign(root) || root.version() == X509Version::V1 || root == child
+            let is_old = root.version() == X509Version::V1 || usage(root) == Some(true);
+            let is_old = is_old && is_self_issued(root) && root.basic_constraints() == Ok(None);
+            may_sign(root) || is_old || root == child
         };
-        let signers = |among: &'a [CertificateDer]| among.iter().flat_map(parse).filter(has_signed);
+        let issuers = |among: &'a [CertificateDer]| among.iter().flat_map(parse).filter(is_issuer);
         // A file may hold both an authority's expired certificate and its renewed one.
-        if let Some(root) = signers(roots).filter(is_root).max_by_key(|it| it.validity().is_valid())
-        {
-            path.push(root);
-            return Ok(path);
+        let root = issuers(roots).filter(is_root).max_by_key(|it| it.validity().is_valid());
+        let is_last = root.as_ref().is_some_and(is_self_issued);
+        if root.is_some() {
+            trusted_length = Some(path.len() + 1);
         }
-        let next = signers(intermediates).find(|it| may_sign(it) && it.validity().is_valid());
-        path.push(next.ok_or(UnknownIssuer)?);
+        let other = || issuers(intermediates).find(|it| may_sign(it) && it.validity().is_valid());
+        let Some(next) = root.or_else(other) else { break };
+        path.push(next);
+        if is_last {
+            break;
+        }
     }
-    Err(UnknownIssuer)
+    path.truncate(trusted_length.ok_or(UnknownIssuer)?);
+    Ok(path)
 }
 
-/// Checks a path's dates, uses and name. It refuses any restriction that it does not itself check.
-fn check_plain(path: &[X509Certificate], name: &ServerName) -> Result<(), CertificateError> {
-    for (at, certificate) in path.iter().enumerate() {
-        if !certificate.validity().is_valid() {
-            return Err(CertificateError::Expired);
-        }
-        let weak = [OID_PKCS1_SHA1WITHRSA, OID_SHA1_WITH_RSA];
-        if at + 1 < path.len() && weak.contains(&certificate.signature_algorithm.algorithm) {
-            return Err(BadSignature);
-        }
-        let allows = certificate.extensions().iter().all(|it| match it.parsed_extension() {
-            ParsedExtension::ExtendedKeyUsage(usage) => usage.server_auth,
-            ParsedExtension::BasicConstraints(_)
-            | ParsedExtension::KeyUsage(_)
-            | ParsedExtension::SubjectAlternativeName(_) => true,
-            ParsedExtension::NameConstraints(_) | ParsedExtension::ParseError { .. } => false,
-            _ => !it.critical,
-        });
-        if !allows {
-            return Err(CertificateError::InvalidPurpose);
-        }
+/// It also refuses any critical extension that nothing here checks.
+fn check_dates_and_uses(certificate: &X509Certificate) -> Result<(), CertificateError> {
+    if !certificate.validity().is_valid() {
+        return Err(CertificateError::Expired);
     }
-    has_name(&path[0], name).then_some(()).ok_or(CertificateError::NotValidForName)
+    let allows = certificate.extensions().iter().all(|it| match it.parsed_extension() {
+        ParsedExtension::ExtendedKeyUsage(usage) => usage.server_auth,
+        ParsedExtension::BasicConstraints(_)
+        | ParsedExtension::CertificatePolicies(_)
+        | ParsedExtension::KeyUsage(_)
+        | ParsedExtension::NameConstraints(_)
+        | ParsedExtension::SubjectAlternativeName(_) => true,
+        _ => !it.critical,
+    });
+    allows.then_some(()).ok_or(CertificateError::InvalidPurpose)
 }
 
 /// The subject's common name counts only in a certificate with no alternative names.
@@ -194,21 +224,49 @@ fn check_unrevoked(
     certificate: &X509Certificate,
     issuer: &X509Certificate,
     lists: &[CertificateRevocationListDer],
+    algorithms: &WebPkiSupportedAlgorithms,
 ) -> Result<(), CertificateError> {
     let (now, mut verdict) = (ASN1Time::now(), Err(CertificateError::UnknownRevocationStatus));
     for list in lists {
         let (_, list) = CertificateRevocationList::from_der(list).or(Err(BadEncoding))?;
+        let signed = (list.tbs_cert_list.as_ref(), list.signature_value.as_ref());
         if list.issuer().as_raw() != issuer.subject().as_raw()
-            || list.verify_signature(issuer.public_key()).is_err()
+            || !has_signed(issuer, signed, algorithms)
         {
             continue;
         }
         if list.iter_revoked_certificates().any(|it| *it.serial() == certificate.serial) {
             return Err(CertificateError::Revoked);
         }
+        let may_list = issuer.key_usage().is_ok_and(|it| it.is_none_or(|it| it.value.crl_sign()));
+        if !may_list || !covers(&list, certificate) {
+            continue;
+        }
         let is_current = list.last_update() <= now && list.next_update().is_none_or(|it| now <= it);
         verdict =
             verdict.or(is_current.then_some(()).ok_or(CertificateError::ExpiredRevocationList));
     }
     verdict
+}
+
+/// Whether the list would name the certificate if that were revoked. An authority may divide its lists.
+fn covers(list: &CertificateRevocationList, certificate: &X509Certificate) -> bool {
+    let is_listed_at = |place| {
+        certificate.extensions().iter().any(|it| {
+            matches!(it.parsed_extension(), ParsedExtension::CRLDistributionPoints(places)
+                if places.iter().any(|it| it.distribution_point.as_ref() == Some(place)))
+        })
+    };
+    list.extensions().iter().all(|it| match it.parsed_extension() {
+        ParsedExtension::IssuingDistributionPoint(scope) => {
+            let is_of_others = match certificate.is_ca() {
+                true => scope.only_contains_user_certs,
+                false => scope.only_contains_ca_certs,
+            };
+            !(is_of_others || scope.only_contains_attribute_certs || scope.indirect_crl)
+                && scope.only_some_reasons.is_none()
+                && scope.distribution_point.as_ref().is_none_or(is_listed_at)
+        }
+        _ => !it.critical,
+    })
 }

@@ -129,7 +129,7 @@ impl Target {
             Some(0) => return Err(invalid("call_timeout")),
             seconds => Duration::from_secs(seconds.unwrap_or(DEFAULT_CALL_TIMEOUT_S).into()),
         };
-        let tls = wants_tls.then(|| Tls::new(settings, variable("HOME")));
+        let tls = wants_tls.then(|| Tls::new(settings, std::env::home_dir()));
         Ok(Self { config, tls, call_timeout })
     }
 }

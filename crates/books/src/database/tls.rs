@@ -18,11 +18,11 @@ use crate::Error;
 
 pub(super) struct Tls {
     settings: Settings,
-    home: Option<String>,
+    home: Option<PathBuf>,
 }
 
 impl Tls {
-    pub fn new(settings: Settings, home: Option<String>) -> Self {
+    pub fn new(settings: Settings, home: Option<PathBuf>) -> Self {
         Self { settings, home }
     }
 
@@ -50,7 +50,7 @@ impl Tls {
 
     /// The file that a setting names, or else the `usual` one in `~/.postgresql`, if that exists.
     fn file(&self, setting: &str, usual: &str) -> Option<PathBuf> {
-        let usual = self.home.as_ref().map(|home| Path::new(home).join(".postgresql").join(usual));
+        let usual = self.home.as_ref().map(|home| home.join(".postgresql").join(usual));
         self.settings.get(setting).map(PathBuf::from).or(usual.filter(|path| path.exists()))
     }
 

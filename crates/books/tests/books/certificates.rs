@@ -32,17 +32,29 @@ sign expired localhost root 0
 sign for-clients localhost root 9 extendedKeyUsage=clientAuth
 sign by-a-client localhost client 9
 sign by-a-namesake localhost namesake 9
-cat root.crt own.crt > trusted.crt
+sign lapsed lapsed root 0 basicConstraints=CA:TRUE
+sign pinned pinned root 9 basicConstraints=CA:FALSE
+new=${new%256}521
+sign bundled bundled root 9 basicConstraints=CA:TRUE
+new=${new%521}256
+for it in lapsed pinned bundled; do sign by-$it localhost $it 9 subjectAltName=DNS:localhost; done
+cat root.crt own.crt lapsed.crt pinned.crt bundled.crt > trusted.crt
 printf '[ca]\ndefault_ca=it\n[it]\ndatabase=index\ndefault_md=sha256\ndefault_crl_days=9\n' > ca.cnf
 : > index
 ca='openssl ca -config ca.cnf -cert root.crt -keyfile root.key'
 $ca -gencrl -out none.crl
 openssl ca -config ca.cnf -cert namesake.crt -keyfile namesake.key -gencrl -out forged.crl
+printf '[part]\nissuingDistributionPoint=critical,onlyCA:TRUE\n' >> ca.cnf
+$ca -gencrl -crlexts part -out part.crl
+openssl ca -config ca.cnf -cert bundled.crt -keyfile bundled.key -gencrl -out bundled.crl
+cat bundled.crl >> none.crl
+$ca -revoke bundled.crt
 $ca -revoke modern.crt
 $ca -revoke plain.crt
 mkdir lists
 $ca -gencrl -out lists/both.crl
 openssl rehash lists
+cat lists/both.crl bundled.crl > all.crl
 sleep 1
 "#;
 
@@ -56,13 +68,23 @@ fn postgresql_is_trusted_as_psql_trusts_it() {
     // The port stays claimed on this address, while the server comes and goes on another.
     let claim = TcpListener::bind("127.0.0.1:0").unwrap();
     let (port, folder) = (claim.local_addr().unwrap().port(), server.path().display());
-    let [none, forged, both] =
-        ["none", "forged", "lists/both"].map(|list| format!("sslcrl={folder}/{list}.crl"));
+    let [none, forged, both, part] =
+        ["none", "forged", "all", "part"].map(|list| format!("sslcrl={folder}/{list}.crl"));
     let (hashed, old) = (format!("sslcrldir={folder}/lists"), "ssl_max_protocol_version=TLSv1.2");
-    let (taken, refused): (&[&str], &[&str]) = (&["", &none, old], &[&both, &hashed, &forged]);
+    let (taken, refused): (&[&str], &[&str]) =
+        (&["", &none, old], &[&both, &hashed, &forged, &part]);
     let (always, never): (&[&str], &[&str]) = (&[""], &[]);
-    let cases = [("modern", taken, refused), ("plain", taken, refused)].into_iter();
-    let bad = ["elsewhere", "renamed", "expired", "for-clients", "by-a-client", "by-a-namesake"];
+    let cases = ["modern", "plain", "by-bundled"].map(|name| (name, taken, refused)).into_iter();
+    let bad = [
+        "elsewhere",
+        "renamed",
+        "expired",
+        "for-clients",
+        "by-a-client",
+        "by-a-namesake",
+        "by-lapsed",
+        "by-pinned",
+    ];
     let cases = cases.chain(["own", "deep"].map(|name| (name, always, never)));
     for (name, taken, refused) in cases.chain(bad.map(|name| (name, never, always))) {
         server.stop();

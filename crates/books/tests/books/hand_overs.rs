@@ -13,6 +13,7 @@ in_both_databases!(
     books_of_the_first_release_drop_empty_heights_and_gain_the_new_tables,
     books_with_a_given_up_transaction_keep_it_and_answer_no_more,
     a_users_own_tables_are_left_alone_whatever_their_names,
+    a_users_view_is_not_taken_for_a_renamed_table,
 );
 
 /// An empty height, a busy one, and eight more that are empty.
@@ -34,7 +35,7 @@ fn hand_over_at(History { chain, records, .. }: &History, base: usize) {
 const LATER_TABLES: [&str; 6] =
     ["trades", "asset_kinds", "hand_overs", "recent_headers", "given_up", "last_certified"];
 
-fn as_first_released(location: &str) {
+pub fn as_first_released(location: &str) {
     LATER_TABLES.iter().for_each(|table| _ = sql(location, &format!("DROP TABLE {table}")));
     sql(location, "ALTER TABLE entries DROP COLUMN trade");
     sql(location, "ALTER TABLE books DROP COLUMN last_rows");
@@ -65,6 +66,13 @@ fn a_users_own_tables_are_left_alone_whatever_their_names(location: &str) {
     for table in theirs() {
         assert_eq!(sql(location, &format!("SELECT * FROM {table}")), [[Some("ours".into())]]);
     }
+}
+
+fn a_users_view_is_not_taken_for_a_renamed_table(location: &str) {
+    let history = history();
+    history.enter_all(location, SETTINGS);
+    sql(location, "CREATE VIEW tidewater_trades AS SELECT reference FROM trades");
+    assert_eq!(history.keeper(location, SETTINGS).unwrap().height(), Height(10));
 }
 
 fn books_of_the_first_release_drop_empty_heights_and_gain_the_new_tables(location: &str) {

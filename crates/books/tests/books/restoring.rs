@@ -105,3 +105,30 @@ fn a_reader_that_cannot_make_the_log_reads_without_it_until_there_is_one() {
     reader.refresh().unwrap();
     assert_eq!(reader.end(), Moment::Height(Height(9)));
 }
+
+#[test]
+fn a_backup_of_version_2_is_refused_beside_the_log_of_the_upgrade() {
+    let (history, folder) = (crate::hand_overs::history(), TempDir::new().unwrap());
+    let [books, restored] = ["books", "restored"].map(|name| file(&folder, name));
+    history.enter_all(&books, SETTINGS);
+    crate::hand_overs::as_first_released(&books);
+    // The same pages as the books had, but an earlier height, which the log covers.
+    fs::copy(&books, &restored).unwrap();
+    sql(&restored, "UPDATE books SET height = 3");
+    let _running = history.keeper(&books, SETTINGS).unwrap();
+    fs::copy(format!("{books}-wal"), format!("{restored}-wal")).unwrap();
+    assert_damaged(&history, &restored, "version 2");
+}
+
+#[test]
+fn books_that_were_restored_through_the_log_go_on() {
+    let (history, folder) = (history(), TempDir::new().unwrap());
+    let books = file(&folder, "books");
+    let keeper = || history.keeper(&books, SETTINGS).unwrap();
+    history.records[..8].chunks(1).for_each(|one| drop(enter(keeper(), one)));
+    // An open connection keeps a backup's notes in the log, as it does after `.restore`.
+    let report = rusqlite::Connection::open(&books).unwrap();
+    report.execute_batch("UPDATE last_certified SET notes = '{}'").unwrap();
+    drop((enter(keeper(), &history.records[8..]), report));
+    assert_eq!(keeper().height(), Height(9));
+}

@@ -98,6 +98,10 @@ async fn no_payment_falls_between_two_statements_at_a_height_that_was_used_again
         let end = stage.succeeds("books statement 0").await["to"].take();
         assert_eq!(json!([end["height"], end["epoch"]]), json!([8, 1]));
         stage.fails("books statement 0 --to height:8@2", "books_behind").await;
+
+        stage.succeeds("index --books rebuilt.db --until 8").await;
+        stage.fails("books statement 0 --books rebuilt.db --from height:8", "bad_cursor").await;
+        assert_eq!(lines("--books rebuilt.db --from height:6 --to height:8").await, 1);
     }
 }
 

@@ -18,7 +18,7 @@ use crate::{Client, Error};
 
 /// A hand-over that gives nothing up drops fewer heights than this. No signer has logged one above
 /// the base, and validators that run together stop within 64 heights of each other.
-const MOST_DROPPED: u64 = 256;
+pub const MOST_DROPPED: u64 = 256;
 
 /// A reader's place in the log. Store it whole, as the text that it displays and parses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -15,7 +15,7 @@ use tidewater_types::{
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout_at};
 
-pub use self::cursor::{Cursor, Trail};
+pub use self::cursor::{Cursor, MOST_DROPPED, Trail};
 use self::rotation::Rotation;
 use self::straggler::Straggler;
 use self::sweep::{Found, sweep};
