@@ -234,6 +234,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [The gateway believed a token's file that anyone could write](clients/open-token-file-is-believed.md) | mended | a token's file of mode 644 must be given 600 or 440 |
 |  | [A mistyped `--out` replaced the venue's key or journal](clients/output-replaces-a-key.md) | mended | a file of another kind at `--out` or `--save` must now be removed first |
 |  | [`paid` called a committed cycle withdrawn](clients/paid-cycle-called-withdrawn.md) | mended | none |
+|  | [A large net that had been paid was refused as a cycle that cannot be sent](clients/paid-net-is-bad-cycle.md) | mended | such a refusal needs one read of the chain |
 |  | [A gateway called a paid trade unpaid](clients/paid-trade-is-404.md) | mended | concluding with no draft reads the present, and so fails in a stall |
 |  | [In a large committee, a pruned id had no answer in time](clients/pruned-id-in-a-large-committee.md) | mended | each `not_held` has a part sent to two more validators and not one, but to no more than `n` in all |
 |  | [A repeated id whose height was pruned had no answer until its batch expired](clients/pruned-id-waits-for-expiry.md) | mended | one read of a venue's leaf for each request that has waited 2 s |
@@ -263,6 +264,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [`used_before` ended an ordered cycle whose last batch was still unpaid](clients/used-before-leaves-a-batch-unpaid.md) | mended | none |
 |  | [`verify` passed a receipt whose hand-over was edited](clients/verify-passes-edited-hand-overs.md) | mended | `verify` checks each hand-over's signatures twice |
 |  | [A cycle that waited through a `--give-up` returned receipts that were undone](clients/waiting-cycle-keeps-given-up-receipts.md) | mended | such a call begins again |
+|  | [A net was netted in parts because its journal held a signing that allowed them](clients/whole-net-goes-in-parts.md) | mended | none |
 |  | [With no validator in reach, `withdraw` said "never" of a paid id](clients/withdraw-has-no-anchored-mark.md) | mended | that answer needs a validator, even if the journal has it |
 |  | [An empty cycle under a withdrawn id was called committed](clients/withdrawal-pays-an-empty-cycle.md) | mended | none |
 |  | [With CR CR LF line ends, `failures` named the wrong line](clients/wrong-line-pays-twice.md) | mended | a file that ends some lines in LF, and others in CR alone, is refused |
