@@ -25,6 +25,8 @@ pub fn epoch(size: usize, name: u64, params: Params) -> Epoch {
         LedgerFile { venues: 1, assets: vec!["USD".into()], open_quota: None, accounts: vec![] };
     let validators = (0..size).map(entry).collect();
     let genesis = ledger.test_genesis(&format!("t{name}"), vec![key(200).public()], validators);
+    // Lots are drawn from the chain id, which must not change with the version.
+    let genesis = tidewater_types::Genesis { version_in_id: Some(10), ..genesis };
     let chain = Arc::new(Chain::new(genesis).unwrap());
     Epoch { chain, first_leader: Some(id(0)), params }
 }
