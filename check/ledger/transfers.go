@@ -60,15 +60,20 @@ func (s *State) refusesDebits(id uint64) bool {
 
 // actor is the signer on whose right an account moves.
 func (s *State) actor(signers []uint64, id uint64) wire.Option {
-	keeper := s.profiles[id].Keeper
-	isWithheld := s.charter.Version >= 11 && s.controller(id) != keeper && slices.Contains(signers, keeper)
-	if at := slices.Index(signers, s.controller(id)); at == 0 || at > 0 && !isWithheld {
+	if s.controls(signers, id) {
 		return wire.Some(s.controller(id))
 	}
 	if first := slices.IndexFunc(signers, s.profiles[id].HasMandate); first >= 0 && !s.isPledged(id) {
 		return wire.Some(signers[first])
 	}
 	return wire.Option{}
+}
+
+// controls says whether a signer acts as the account's controller.
+func (s *State) controls(signers []uint64, id uint64) bool {
+	keeper, at := s.profiles[id].Keeper, slices.Index(signers, s.controller(id))
+	isWithheld := s.charter.Version >= 11 && s.controller(id) != keeper && slices.Contains(signers, keeper)
+	return at == 0 || at > 0 && !isWithheld
 }
 
 // leg is a posting, or a side of a sweep, which is a debit or a credit even if it is of nothing.
@@ -95,7 +100,7 @@ func (s *State) allow(signers []uint64, legs []leg) wire.Outcome {
 	}
 	for _, l := range legs {
 		_, isAdministered := s.administrations[s.profiles[l.Account].Keeper]
-		if l.debit && s.isSuspended(l.Account) && !(isAdministered && s.actor(signers, l.Account) == wire.Some(s.controller(l.Account))) {
+		if l.debit && s.isSuspended(l.Account) && !(isAdministered && s.controls(signers, l.Account)) {
 			return naming(wire.Suspended, l.Account)
 		}
 	}

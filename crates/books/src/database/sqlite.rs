@@ -211,9 +211,12 @@ mod tests {
     fn closed_books_are_whole_in_one_file_and_can_be_read_without_making_another() {
         let folder = tempfile::tempdir().unwrap();
         let (path, copy) = (folder.path().join("books.db"), folder.path().join("copy.db"));
-        let writer = Sqlite::open(&path, Access::Write).unwrap();
-        let work = "CREATE TABLE t AS SELECT 7 AS n; BEGIN; INSERT INTO t VALUES (1)";
-        writer.connection.execute_batch(work).unwrap();
+        let mut writer = Sqlite::open(&path, Access::Write).unwrap();
+        let work =
+            "BEGIN; CREATE TABLE t AS SELECT 7 AS n; COMMIT; BEGIN; INSERT INTO t VALUES (1)";
+        for statement in work.split("; ") {
+            writer.each(statement, &[], &mut |_| Ok(())).unwrap();
+        }
         drop(writer);
         std::fs::copy(&path, &copy).unwrap();
         let unable_to_write = format!("file:{}?mode=ro&readonly_shm=1", path.display());
