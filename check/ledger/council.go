@@ -42,6 +42,10 @@ func (s *State) Enter(h *wire.HandOver) {
 	for venue := range h.Suspends {
 		ended.suspended[venue], ended.suspendedKeys[venue] = true, true
 	}
+	for uint64(len(s.balances)) < h.Retires.Value {
+		s.add(0, &wire.Retired)
+		ended.accountLimit++
+	}
 	s.begin(ended.under(h.Charter), h.Digest())
 }
 

@@ -279,7 +279,7 @@ func (s *State) changeSupply(signers []uint64, id uint64, delta int64) wire.Outc
 
 func (s *State) room(signer, meter uint64, adds bool, amount int64) wire.Outcome {
 	switch {
-	case !s.exists(meter) || !s.profiles[meter].IsMeter:
+	case !s.exists(meter) || !s.profiles[meter].IsMeter || *s.profiles[meter] == wire.Retired:
 		return naming(wire.UnknownAccount, meter)
 	case s.profiles[s.profiles[meter].MeterOf.Account].Keeper != signer:
 		return naming(wire.NotAuthorised, meter)

@@ -6,12 +6,14 @@ import shutil
 import urllib.error
 import urllib.request
 from pathlib import Path
+from typing import Any
 
 import pytest
 
-from consortium import EVERYONE, PATIENCE_S, Consortium, until
+from consortium import ARCHIVE, EVERYONE, PATIENCE_S, Consortium, until
 
 CONFIGS = [f"v{v}/config.toml" for v in EVERYONE]
+OPEN = {"open": {"asset": 0}}
 
 
 def seals(chain: Consortium) -> list[Path]:
@@ -107,21 +109,85 @@ def test_a_rival_hand_over_that_one_validator_is_shown_stops_them_all(chain: Con
     assert all((chain.home / f"v{v}/epochs.json.rival").exists() for v in EVERYONE)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue give-up-renumbers-accounts")
-def test_a_given_up_accounts_number_goes_to_no_other_venue(programs: Consortium) -> None:
-    def opened_by(venue: int) -> object:
-        who = ["--key", f"w{venue}/venue.key", "--journal", f"journal-{venue}", "--timeout", PATIENCE_S]
-        return chain.run("submit", "opening", "--id", 1, *who)["batches"][0]["outcomes"][0]["opened"]
+def outcome(chain: Consortium, venue: int, number: int, transaction: object) -> Any:
+    (chain.home / "cycle").write_text(json.dumps(transaction))
+    who = ["--key", f"w{venue}/venue.key", "--journal", f"journal-{venue}", "--timeout", PATIENCE_S]
+    return chain.attempt("submit", "cycle", "--id", number, "--receipts", "saved", *who)["batches"][0][
+        "outcomes"
+    ][0]
 
+
+def test_the_numbers_that_a_discarded_height_gave_out_are_retired(programs: Consortium) -> None:
     chain = programs
     chain.program = chain.today
-    (chain.home / "opening").write_text(json.dumps({"open": {"asset": 0}}))
     chain.found()
     chain.start()
     [(before, _)] = chain.pay(0)
-    given_up = opened_by(0)
+    account = outcome(chain, 0, 1, OPEN)["opened"]
+    meter = outcome(chain, 0, 2, {"cap": {"account": 0, "venue": 1}})["metered"]
     chain.await_rounds(20)
+    unlogged = outcome(chain, 0, 3, OPEN)["opened"]
     chain.kill()
-    chain.migrate("--give-up", "--height", before)
+
+    reports = [f"report-{v}" for v in EVERYONE]
+    for config, report in zip(CONFIGS, reports, strict=True):
+        chain.run("migrate", "report", "--config", config, "--height", before, "--out", report)
+    chain.run("migrate", "draft", *reports, "--give-up", "--height", before, "--out", "plan")
+    plan = json.loads((chain.home / "plan").read_text())
+    del plan["hand_over"]["plan"]["retires_below"]
+    (chain.home / "plan").write_text(json.dumps(plan))
+    agree = ["--agree", chain.run("migrate", "review", "plan")["digest"], "--discard-to", 10**6]
+    refused = chain.attempt("migrate", "sign", "plan", "--config", CONFIGS[0], "--out", "signed", *agree)
+    assert "number out again" in refused["error"]["message"]
+
+    end = chain.migrate("--give-up", "--height", before)["retires_below"]
     chain.start()
-    assert opened_by(1) != given_up
+    assert outcome(chain, 1, 1, OPEN)["opened"] == end > unlogged
+    assert outcome(chain, 0, 4, {"cap": {"account": 1, "venue": 1}})["metered"] > end
+    assert "unknown_account" in str(outcome(chain, 0, 5, {"settle": [[0, -1], [account, 1]]}))
+    assert "unknown_account" in str(outcome(chain, 0, 6, {"room": {"meter": meter, "set": 9}}))
+
+    [(last, _)], reader = chain.pay(7), ["--key", "w0/venue.key"]
+    chain.run("audit", "--validator", ARCHIVE, *reader, "--to-height", last)
+    chain.run("index", *reader, "--until", f"height:{last}")
+    assert chain.run("books", "verify", 0, *reader)["differences"] == []
+    chain.run("export-accounts", "accounts.csv", "--validator", ARCHIVE, *reader)
+    (chain.home / "next.toml").write_text("venues = 2\nassets = ['USD']")
+    members = [f"v{v}/validator.toml" for v in EVERYONE] + ["w0/venue.toml", "w1/venue.toml"]
+    successor = [
+        "--name",
+        "next",
+        "--ledger",
+        "next.toml",
+        "--accounts",
+        "accounts.csv",
+        "--out",
+        "next-genesis.toml",
+    ]
+    chain.run("genesis", "assemble", *successor, *members)
+
+
+UNKNOWN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue give-up-renumbers-accounts"
+)
+
+
+@pytest.mark.parametrize("is_shown", [True, pytest.param(False, marks=UNKNOWN)])
+def test_a_number_that_no_disk_remembers_goes_to_no_other_venue(programs: Consortium, is_shown: bool) -> None:
+    chain = programs
+    chain.program = chain.today
+    chain.found()
+    chain.start()
+    chain.pay(0)
+    chain.drain()
+    for v in EVERYONE:
+        shutil.copytree(chain.home / f"v{v}/data", chain.home / f"backup{v}")
+    chain.start()
+    given_up = outcome(chain, 0, 1, OPEN)["opened"]
+    chain.kill()
+    for v in EVERYONE:
+        shutil.rmtree(chain.home / f"v{v}/data")
+        shutil.move(chain.home / f"backup{v}", chain.home / f"v{v}/data")
+    chain.migrate("--give-up", *["--receipt", f"saved/0-{1 << 20}.json"] * is_shown)
+    chain.start()
+    assert outcome(chain, 1, 1, OPEN)["opened"] > given_up

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 )
 
@@ -14,6 +15,7 @@ type HandOver struct {
 	Charter  *Charter
 	Preview  []string
 	Suspends Numbers
+	Retires  Option // the account numbers below this that the base has not given out
 	GivesUp  bool
 	Online   *Online // nil if stopped validators made it
 	Tokens   []Token
@@ -45,6 +47,9 @@ func (h *HandOver) Digest() Digest {
 	if len(h.Suspends) > 0 {
 		w = w.Uint(3).Set(h.Suspends)
 	}
+	if h.Retires.Set {
+		w = w.Uint(4).Uint(h.Retires.Value)
+	}
 	if h.Online != nil {
 		w = w.Uint(2).Decree(h.Online.Decree).Uint(h.Online.Leader)
 	} else {
@@ -64,6 +69,9 @@ func ReadHandOvers(r *Reader) []*HandOver {
 		manner := r.byte()
 		if manner == 3 {
 			h.Suspends, manner = readVenues(r), r.byte()
+		}
+		if manner == 4 {
+			h.Retires, manner = Option{Set: true, Value: r.u32()}, r.byte()
 		}
 		switch manner {
 		case 0, 1:
@@ -188,6 +196,8 @@ func (v *Verifier) checkHandOver(h *HandOver) error {
 		return errors.New("has a base outside the epoch that it ends")
 	case !areSigned(message, h.Validators, old.seats(), len(old.Validators)-old.MaxFaulty()):
 		return errors.New("is not signed by a quorum")
+	case h.Retires.Set && (!h.GivesUp || next.Version < 11 || h.Retires.Value > v.mostToRetire(old, next)):
+		return errors.New("retires account numbers that it may not")
 	case h.Online != nil:
 		return v.checkOnline(h, ending)
 	case !maps.Equal(next.Validators, old.Validators):
@@ -203,6 +213,23 @@ func (v *Verifier) checkHandOver(h *HandOver) error {
 		return errors.New("is not signed by enough councillors")
 	}
 	return nil
+}
+
+// mostToRetire is the most account numbers that can have been given out, if every quota still fits above them.
+func (v *Verifier) mostToRetire(old, next *Charter) uint64 {
+	const assets, numbers = 1 << 16, math.MaxUint32 - 1<<16
+	var used uint64
+	for _, accounts := range v.Genesis.Accounts {
+		used += accounts.Count
+	}
+	for _, earlier := range v.HandOvers()[:old.Epoch] {
+		used = max(used, earlier.Retires.Value)
+	}
+	if len(old.Councillors) > 0 {
+		used += assets
+	}
+	quota := v.Genesis.OpenQuota
+	return min(used+quota*uint64(len(old.Venues)), numbers-min(numbers, quota*uint64(len(next.Venues))))
 }
 
 // mayGoBack says whether a hand-over gives heights up, and has a base in an earlier epoch that only

@@ -54,6 +54,9 @@ type Profile struct {
 	MeterOf       Capped
 }
 
+// Retired is the profile of a number that a hand-over has retired: a meter on no account.
+var Retired = Profile{IsMeter: true, MeterOf: Capped{Account: math.MaxUint32}}
+
 func (w Writer) profile(p Profile) Writer {
 	w = w.Uint(p.Asset).Uint(p.Keeper).Option(p.Funder).Bytes([]byte(p.Mandates)).restriction(p.Restriction, p.Pledge)
 	switch {

@@ -26,7 +26,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](disks/convicts-beside-a-lost-disk.md) | partly mended | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
 |  | [On the next core, old images that are shown a receipt halt as forked](disks/core-images-halt.md) | open | none |
 |  | [On the next core, liars that sign and do not answer keep a validator that lost its disk out](disks/core-wiped-kept-out.md) | open | none |
-|  | [After a `--give-up`, a repeated id can pay another venue's account](disks/give-up-renumbers-accounts.md) | open | none |
+|  | [After a `--give-up`, a repeated id can pay another venue's account](disks/give-up-renumbers-accounts.md) | partly mended | A field in the plan. A repeated payment to a discarded account fails, even if its keeper would have got the same number. After a loss that no folder holds, numbers jump by up to every venue's quota, and an export lists each. |
 |  | [A migration from the first release can lose its newest receipts](disks/migration-reads-no-graph.md) | open | none |
 |  | [A `settle` can cost far more than its weight](ledger/cpu-beyond-weight.md) | open | none yet |
 |  | [On a private chain, a mandate shows the balance of the account's funder](ledger/mandate-shows-funder.md) | open | none yet |

@@ -11,13 +11,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_types::state::CouncilState;
 use tidewater_types::{
-    CertifiedHeader, Chain, Digest, Header, Height, Order, Plan, ProofError, ValidatorId,
+    AccountId, CertifiedHeader, Chain, Digest, Header, Height, Order, Plan, Position, ProofError,
+    ValidatorId,
 };
-use tidewater_validator::{Remains, Unlogged};
+use tidewater_validator::{Closing, Remains, Unlogged};
 
 use crate::pool::Pool;
 use crate::rebuilt::execute;
-use crate::{Heights, Orders, Proposal, Rebuilt, Refusal, Report, Snapshot};
+use crate::{Heights, Numbers, Orders, Proposal, Rebuilt, Refusal, Report, Snapshot};
 
 /// A plan in the making. It takes one report at a time, and keeps one copy of what they share,
 /// and one state.
@@ -54,6 +55,7 @@ struct Reported {
     landmarks: Vec<(Height, Digest)>,
     remains: Remains,
     unlogged: Heights,
+    numbers: Option<Numbers>,
 }
 
 impl Draft {
@@ -145,9 +147,10 @@ impl Draft {
                 None => _ = self.shared.insert(bytes.clone()),
             }
         }
+        let numbers = report.numbers;
         self.reported.insert(
             validator,
-            Reported { token, last, passes_wanted, landmarks, remains, unlogged },
+            Reported { token, last, passes_wanted, landmarks, remains, unlogged, numbers },
         );
         Ok(())
     }
@@ -179,7 +182,9 @@ impl Draft {
         self.join_heights(&logged);
         let all_reach = self.reported.iter().try_for_each(|(id, it)| self.reaches(*id, it.last));
         let all_reach = if self.gives_up { all_reach.is_ok() } else { all_reach.map(|()| true)? };
-        let rebuilt = self.rebuild(all_reach);
+        let closing = self.close().unwrap_or_default();
+        let lacks_a_parcel = closing.heights.iter().any(|it| it.batches.is_none());
+        let rebuilt = self.rebuild(closing, all_reach);
 
         let kept = self.heights.followed_by(rebuilt.as_ref());
         let base = *kept.last().unwrap_or(&logged);
@@ -201,6 +206,8 @@ impl Draft {
         let council = below.iter().find(|(it, _)| it.next_position() == base.next_position());
         let (charter, suspends) = orders.carry_out(&self.chain, council.map(|it| &*it.1))?;
 
+        let given = self.numbers_given(&kept, lacks_a_parcel);
+
         let on_side = self.reported.iter().filter(|(id, it)| self.reaches(**id, it.last).is_ok());
         let landmarks = on_side.map(|(_, it)| &it.landmarks).filter(|it| !it.is_empty());
         let landmarks = landmarks.min_by_key(|it| it[0].0).cloned().unwrap_or_default();
@@ -213,7 +220,11 @@ impl Draft {
         let state =
             state.map(|(_, it)| it).filter(|it| !all_reach && it.place_in(&heights).is_some());
         let tokens = reported.into_iter().map(|(validator, it)| (validator, it.token)).collect();
-        let plan = Plan { gives_up, tokens, charter, suspends, ..Plan::after(&chain, base) };
+        let mut plan = Plan { gives_up, tokens, charter, suspends, ..Plan::after(&chain, base) };
+        let end = given.min(plan.most_to_retire(&chain).into());
+        if gives_up && end > chain.fewest_accounts() {
+            plan.retires_below = Some(AccountId(end as u32));
+        }
         plan.check(&chain)?;
         Ok(Proposal {
             rebuilt,
@@ -224,6 +235,22 @@ impl Draft {
             receipts,
             ..Proposal::new(plan, heights)
         })
+    }
+
+    /// The most account numbers that any known history which `kept` leaves out can have given.
+    fn numbers_given(&self, kept: &Heights, lacks_a_parcel: bool) -> u64 {
+        if lacks_a_parcel {
+            return self.chain.most_accounts(Position(u64::MAX));
+        }
+        let cut = (self.reported.iter())
+            .filter(|(id, it)| it.passes_wanted || self.reaches(**id, it.last).is_err());
+        let mut cut = Vec::from_iter(cut.filter_map(|(_, it)| it.numbers));
+        if self.ends_at_wanted() {
+            cut = self.reported.values().filter_map(|it| it.numbers).collect();
+        }
+        let known = self.certified.iter().chain(self.chain.base());
+        let left_out = Vec::from_iter(known.filter(|it| kept.leave_out_payments_of(it)).copied());
+        Numbers::most(&cut, &left_out, &self.pool, &self.chain)
     }
 
     /// Chooses the certified heights: those up to `best`, and any that damage had cut off from it.
@@ -259,20 +286,26 @@ impl Draft {
         }
     }
 
-    /// The heights above the logged ones that anyone may have seen, as far as they can be made.
-    fn rebuild(&self, all_reach: bool) -> Option<Rebuilt> {
-        let last = self.heights.all().last()?;
+    /// A chosen height is the base. But if it is the last that its side of a fork has logged, it
+    /// names that side, whose later payments are then kept.
+    fn ends_at_wanted(&self) -> bool {
+        self.reported.values().any(|it| it.passes_wanted && it.last.as_ref() == self.heights.last())
+    }
+
+    /// What the graphs order above the logged heights, if the plan goes on from those.
+    fn close(&self) -> Option<Closing> {
+        let last = self.heights.all().last().filter(|_| !self.ends_at_wanted())?;
         // A folder that is higher, or of a fork's other side, has no say in what follows `last`.
         let is_on_side = |it: &&Reported| {
             it.last.is_none_or(|own| own.height <= last.height() && !self.heights.contradict(&own))
         };
         let side = Vec::from_iter(self.reported.values().filter(is_on_side).map(|it| &it.remains));
-        // A chosen height is the base. But if it is the last that its side of a fork has logged,
-        // it names that side, whose later payments are then kept.
-        if self.reported.values().any(|it| it.passes_wanted && it.last == Some(*last.header())) {
-            return None;
-        }
-        let mut closing = Remains::close(&self.chain, Some(last), &side);
+        Some(Remains::close(&self.chain, Some(last), &side))
+    }
+
+    /// The heights above the logged ones that anyone may have seen, as far as they can be made.
+    fn rebuild(&self, mut closing: Closing, all_reach: bool) -> Option<Rebuilt> {
+        let last = self.heights.all().last()?;
         let whole = closing.heights.iter().take_while(|it| it.batches.is_some()).count();
         let is_due =
             |it: &Unlogged| it.is_decided && self.wanted.is_none() || self.gives_up && it.may_pay();

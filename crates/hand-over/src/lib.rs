@@ -19,6 +19,7 @@
 mod draft;
 mod heights;
 mod in_hex;
+mod numbers;
 mod orders;
 mod pool;
 mod proposal;
@@ -30,6 +31,7 @@ mod snapshot;
 
 pub use draft::Draft;
 pub use heights::Heights;
+pub use numbers::Numbers;
 pub use orders::Orders;
 pub use proposal::Proposal;
 pub use rebuilt::Rebuilt;

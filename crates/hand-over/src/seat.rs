@@ -21,7 +21,7 @@ use tidewater_validator::{Execution, Remains};
 use self::place::{Kept, landmarks, logged_and_left_out, shown_and_left_out};
 use crate::proposal::merge;
 use crate::rebuilt::execute;
-use crate::{Heights, Proposal, Refusal, Report, Snapshot};
+use crate::{Heights, Numbers, Proposal, Refusal, Report, Snapshot};
 
 /// A validator syncs its log in every round, so it has served reads at about two heights that its
 /// log lacks. This allows for a slow disk.
@@ -96,8 +96,10 @@ impl Seat<'_> {
         let is_passed = |it: &Height| at.record.as_ref().is_some_and(|last| *it < last.height());
         let lower = height.filter(is_passed).and_then(|height| folder.height(height));
         let problem = self.undrained(&folder, &at)?;
-        let remains =
-            if lower.is_none() { self.remains(&folder, &at)? } else { Remains::default() };
+        let remains = self.remains(&folder, &at)?;
+        let numbers =
+            at.record.as_ref().map(|it| Numbers::of(*it.header(), &at.execution, &remains));
+        let remains = if lower.is_none() { remains } else { Remains::default() };
 
         let last = at.record.as_deref();
         let council = last.map(|it| it.certified.clone()).zip(at.execution.state().prove_council());
@@ -127,6 +129,7 @@ impl Seat<'_> {
             state,
             certificates: highest.into_iter().chain(folder.witness()?.map(|it| it.shown)).collect(),
             council,
+            numbers,
             token: folder.new_token(random)?,
         })
     }

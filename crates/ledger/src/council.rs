@@ -102,11 +102,18 @@ impl State {
             }
             return;
         }
-        let ended = match self.council() {
+        let mut ended = match self.council() {
             Some(council) => CouncilState::clone(council),
             None => CouncilState::first(chain.genesis(), &self.supplies()),
         };
-        let next = ended.after_hand_over(&chain.hand_overs()[chain.epoch().0 as usize - 1].plan);
+        let plan = &chain.hand_overs()[chain.epoch().0 as usize - 1].plan;
+        if let Some(end) = plan.retires_below.filter(|end| end.0 > self.account_count()) {
+            let count = end.0 - self.account_count();
+            ended.claim_numbers(count.into()).expect("a plan leaves room for every quota");
+            self.profiles.extend(count as usize, &Profile::retired());
+            self.balances.extend(count as usize, 0);
+        }
+        let next = ended.after_hand_over(plan);
         self.take_charter(next.expect("a plan admits only venues whose accounts can be numbered"));
     }
 

@@ -56,7 +56,9 @@ impl Listing {
         let mut venues = profile.mandates.iter().chain([profile.venue]).chain(pledgee);
         require(venues.all(|venue| venue.index() < self.opening.venues), "names an unknown venue")?;
         require(balance < 1 << 63, "holds 2^63 or more")?;
-        if profile.meter_of().is_some() {
+        if profile.meter_of().is_some() && *profile == Profile::retired() {
+            require(balance == 0, "is a retired number, so it must hold nothing")?;
+        } else if profile.meter_of().is_some() {
             self.attach_meter(id, profile).map_err(|problem| Unfit(id, problem))?;
         } else {
             let supply = &mut self.supplies[profile.asset.index()];

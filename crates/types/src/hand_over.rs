@@ -14,9 +14,9 @@ use crate::protocol::council::{MAX_ASSETS, MAX_COUNCILLORS, MAX_NOTICE_S};
 use crate::protocol::{OLDEST_RUNNING_VERSION, VERSION};
 use crate::state::VenueSet;
 use crate::{
-    Chain, Charter, Claim, DecodeError, Digest, Domain, Epoch, Header, Kind, MAX_VALIDATORS,
-    Member, Nonce, Online, Preview, ProofError, Protocol, PublicKey, Reader, SecretKey, Series,
-    Signature, ValidatorId, VenueId, Wire, wire_enum, wire_struct,
+    AccountId, Chain, Charter, Claim, DecodeError, Digest, Domain, Epoch, Header, Kind,
+    MAX_VALIDATORS, Member, Nonce, Online, Position, Preview, ProofError, Protocol, PublicKey,
+    Reader, SecretKey, Series, Signature, ValidatorId, VenueId, Wire, wire_enum, wire_struct,
 };
 
 const PLAN: Domain = Domain::new("tidewater/hand-over");
@@ -46,6 +46,10 @@ pub struct Plan {
     /// The venues that are suspended before the new epoch begins, as by a decree.
     #[serde(default, skip_serializing_if = "VenueSet::is_empty")]
     pub suspends: VenueSet,
+    /// Heights that are given up may have opened accounts below this number. Those numbers that the
+    /// base has not given out are [retired](crate::state::Profile::retired).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retires_below: Option<AccountId>,
     /// Its decree, if running validators make it. It then gives nothing up, and has no tokens.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub online: Option<Online>,
@@ -61,6 +65,8 @@ wire_enum!(Manner { 0 => Drained, 1 => GivenUp, 2 => Online(online) });
 
 /// Comes before the [`Manner`] of a plan that suspends venues, and is followed by those.
 const SUSPENDS: u8 = 3;
+/// Comes next in a plan that retires account numbers, and is followed by their end.
+const RETIRES: u8 = 4;
 
 impl Wire for Plan {
     fn put(&self, out: &mut Vec<u8>) {
@@ -70,6 +76,9 @@ impl Wire for Plan {
         self.preview.put(out);
         if !self.suspends.is_empty() {
             (SUSPENDS, self.suspends.clone()).put(out);
+        }
+        if let Some(end) = self.retires_below {
+            (RETIRES, end).put(out);
         }
         self.online.clone().map_or(offline, Manner::Online).put(out);
         self.tokens.put(out);
@@ -83,13 +92,27 @@ impl Wire for Plan {
                 .ok_or(DecodeError::Invalid("set of suspended venues"))?,
             _ => VenueSet::default(),
         };
+        let retires_below = match reader.peek()? {
+            RETIRES => Some(reader.take::<(u8, AccountId)>()?.1),
+            _ => None,
+        };
         let (gives_up, online) = match reader.take()? {
             Manner::Drained => (false, None),
             Manner::GivenUp => (true, None),
             Manner::Online(online) => (false, Some(online)),
         };
         let tokens = reader.list(MAX_VALIDATORS, "number of tokens")?;
-        Ok(Self { previous, base, charter, preview, gives_up, tokens, suspends, online })
+        Ok(Self {
+            previous,
+            base,
+            charter,
+            preview,
+            gives_up,
+            tokens,
+            suspends,
+            retires_below,
+            online,
+        })
     }
 }
 
@@ -110,6 +133,7 @@ impl Plan {
             gives_up: false,
             tokens: Vec::new(),
             suspends: VenueSet::default(),
+            retires_below: None,
             online: None,
         }
     }
@@ -128,6 +152,14 @@ impl Plan {
     /// A validator's or a councillor's signature on it.
     pub fn sign(&self, chain: &Chain, key: &SecretKey) -> Signature {
         key.sign_timeless(Kind::HandOver, chain.id(), self.digest())
+    }
+
+    /// The highest that `retires_below` may be. No history can have given out more numbers, and
+    /// every venue's quota must still fit above it.
+    pub fn most_to_retire(&self, ending: &Chain) -> u32 {
+        let quotas = ending.genesis().open_quota.saturating_mul(self.charter.venues.len() as u64);
+        let room = (u64::from(u32::MAX) - MAX_ASSETS as u64).saturating_sub(quotas);
+        ending.most_accounts(Position(u64::MAX)).min(room) as u32
     }
 
     /// Checks all but the signatures against the epoch that it ends, and gives the new epoch's
@@ -149,6 +181,11 @@ impl Plan {
             self.suspends.iter().all(is_allowed),
             "suspends an unknown venue, or has no council",
         )?;
+        if let Some(end) = self.retires_below {
+            let may_retire = self.gives_up && self.online.is_none() && new.version >= 11;
+            let fits = end.0 <= self.most_to_retire(ending);
+            require(may_retire && fits, "retires account numbers that it may not")?;
+        }
         if let Some(online) = &self.online {
             return self.check_online(online, ending);
         }
@@ -179,6 +216,23 @@ impl Plan {
         let may_set = ending.genesis().test || protocol.extra_acks_percent > 0;
         require(may_set, "sets `extra_acks_percent` to 0, which only a test chain may")?;
         Ok(Protocol { preview: self.preview, ..protocol })
+    }
+}
+
+impl Chain {
+    /// How many account numbers the genesis, and the hand-overs up to this epoch, have used up.
+    pub fn fewest_accounts(&self) -> u64 {
+        let earlier = self.hand_overs().into_iter().take(self.epoch().0 as usize);
+        let ends = earlier.filter_map(|it| it.plan.retires_below);
+        ends.map(|end| end.0.into()).fold(self.genesis().account_count(), u64::max)
+    }
+
+    /// The most account numbers that any history up to this epoch can have used before `position`.
+    /// A transaction takes one at most, within its venue's quota, and a council one for each asset.
+    pub fn most_accounts(&self, position: Position) -> u64 {
+        let quotas = self.genesis().open_quota.saturating_mul(self.charter().venues.len() as u64);
+        let listed = if self.charter().councillors.is_empty() { 0 } else { MAX_ASSETS as u64 };
+        self.fewest_accounts() + quotas.min(position.0) + listed
     }
 }
 
@@ -225,7 +279,7 @@ fn check_venues(ending: &Chain, new: &Charter) -> Result<(), &'static str> {
 
     // Each listed asset has an account of its own, beside the venues' quotas.
     let quotas = u128::from(genesis.open_quota) * count as u128;
-    let numbers = quotas + u128::from(genesis.account_count()) + MAX_ASSETS as u128;
+    let numbers = quotas + u128::from(ending.fewest_accounts()) + MAX_ASSETS as u128;
     let fits = count == old.venues.len() || numbers <= u32::MAX.into();
     require(fits, "allows more accounts than 32 bits can number")?;
 

@@ -36,6 +36,7 @@ impl Plan {
             preview: ending.protocol().preview,
             gives_up: false,
             suspends: Default::default(),
+            retires_below: None,
             tokens: Vec::new(),
             online: Some(online),
         })

@@ -11,7 +11,6 @@ use serde::Serialize;
 use tidewater_books::{Books, Cut};
 use tidewater_client::{Client, Cursor, pages_of};
 use tidewater_types::protocol::PAGE_ACCOUNTS;
-use tidewater_types::protocol::council::MAX_ASSETS;
 use tidewater_types::state::PagesProof;
 use tidewater_types::{AccountId, Chain, Height, Position, VenueId, amount};
 
@@ -116,8 +115,7 @@ async fn compare(
 
 /// Every page in which `venue` can have had an account before `position`, whatever the books say.
 ///
-/// A private chain proves no count of accounts. But a transaction opens one at most, within its
-/// venue's quota, and a council one for each asset.
+/// A private chain proves no count of accounts, so this goes by the most that there can be.
 fn possible_pages(chain: &Chain, venue: VenueId, position: Position) -> BTreeSet<u32> {
     let (genesis, mut spans, mut next) = (chain.genesis(), Vec::new(), 0);
     for range in &genesis.accounts {
@@ -125,9 +123,7 @@ fn possible_pages(chain: &Chain, venue: VenueId, position: Position) -> BTreeSet
         next = span.end;
         spans.extend((range.venue == venue).then_some(span));
     }
-    let quotas = genesis.open_quota.saturating_mul(chain.latest().charter().venues.len() as u64);
-    let listed = if chain.has_council() { MAX_ASSETS as u64 } else { 0 };
-    let most = genesis.account_count() + quotas.min(position.0) + listed;
+    let most = chain.latest().most_accounts(position);
     spans.push(next..most.min(u32::MAX.into()));
     let page = PAGE_ACCOUNTS as u64;
     let pages = spans.into_iter().flat_map(|span| span.start / page..span.end.div_ceil(page));

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use serde::Serialize;
 use tidewater_hand_over::Proposal;
 use tidewater_settings::{load_chain, load_epochs};
-use tidewater_types::{Chain, Digest, Epoch, Height, Member, Position, ValidatorId};
+use tidewater_types::{AccountId, Chain, Digest, Epoch, Height, Member, Position, ValidatorId};
 
 use super::files::PLAN;
 use crate::council::venue_changes;
@@ -68,6 +68,9 @@ pub struct Review {
     /// The base's epoch, if the base is below that of the last hand-over.
     #[serde(skip_serializing_if = "Option::is_none")]
     goes_back_to: Option<Epoch>,
+    /// No new account or meter gets a number below this.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    retires_below: Option<AccountId>,
     /// The parameters that change.
     parameters: BTreeMap<String, u64>,
     /// What it does to the venues, in words.
@@ -113,6 +116,7 @@ impl Review {
             leaves_out: proposal.leaves_out,
             unchecked_receipts: proposal.receipts.iter().map(|it| it.header.height).collect(),
             goes_back_to: (plan.base.height < ending.base_height()).then(|| plan.base.epoch()),
+            retires_below: plan.retires_below,
             parameters,
             venues: plan.suspends.iter().map(suspension).chain(venue_changes(old, new)).collect(),
             council: (!keeps_council).then_some(council),
@@ -164,6 +168,9 @@ impl fmt::Display for Review {
         }
         if let Some(height) = self.leaves_out {
             writeln!(f, "It UNDOES PAYMENTS that are certified, up to height {height}.")?;
+        }
+        if let Some(end) = self.retires_below {
+            writeln!(f, "It retires the unused account numbers below {end}.")?;
         }
         if let Some(height) = self.unchecked_receipts.iter().min() {
             let advice = "A signer checks those that its log reaches, so let an archive sign first";

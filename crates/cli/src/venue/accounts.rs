@@ -8,6 +8,7 @@ use std::str::FromStr;
 use serde::Serialize;
 use tidewater_client::Client;
 use tidewater_types::protocol::PAGE_ACCOUNTS;
+use tidewater_types::state::Capped;
 use tidewater_types::state::PagesProof;
 use tidewater_types::{Account, AccountId, Asset, Height};
 
@@ -86,6 +87,7 @@ impl fmt::Display for Report {
             let amount = self.assets[asset.index()].display(*balance);
             match meter_of {
                 None => writeln!(f, "account {id}: {amount}, kept by venue {venue}")?,
+                Some(Capped::NOTHING) => writeln!(f, "account {id}: retired by a hand-over")?,
                 Some(_) => writeln!(f, "meter {id}: {amount} of room")?,
             }
         }

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use tidewater_store::{Replayed, Stopped};
-use tidewater_types::{CertifiedHeader, Height, Plan};
+use tidewater_types::{CertifiedHeader, Height, Plan, ProofError};
 use tidewater_validator::{Execution, Remains, Unlogged};
 
 use super::Seat;
 use super::place::{Kept, logged_and_left_out, shown_and_left_out};
 use crate::rebuilt::has_ended;
-use crate::{Proposal, Refusal};
+use crate::{Heights, Proposal, Refusal};
 
 /// The highest heights with payments that a plan leaves out, as one folder sees them.
 #[derive(Clone, Copy, Default)]
@@ -73,6 +73,9 @@ impl Seat<'_> {
             Some(_) => self.unlogged_and_left_out(&folder, &at, proposal)?,
             None => Loss::default(),
         };
+        if is_at_base && logged.is_some() {
+            self.check_numbers(&folder, plan, at)?;
+        }
         // Clients have been told that all below the last hand-over's base is anchored.
         let anchored = ending.base().filter(|it| it.next_position() > plan.base.next_position());
         // No review could name the loss of an old receipt, so that too needs consent.
@@ -147,6 +150,31 @@ impl Seat<'_> {
             return Err(Refusal::StaleToken);
         }
         reported.and(above).map_or(Ok(()), |height| Err(Refusal::Outrun { validator, height }))
+    }
+
+    /// Refuses a plan that frees an account number which this folder has reported as given out.
+    fn check_numbers(
+        &self,
+        folder: &Stopped,
+        plan: &Plan,
+        at_base: Replayed<Execution>,
+    ) -> Result<(), Refusal> {
+        let chain = self.chain();
+        let token = folder.token()?.map(|token| (self.options.validator, token));
+        let has_reported = token.is_some_and(|token| plan.tokens.contains(&token));
+        if !has_reported || folder.epoch() != Some(chain.epoch()) {
+            return Ok(());
+        }
+        let retired = plan.retires_below.map_or(0, |end| end.0);
+        let used = at_base.execution.state().account_count().max(retired);
+        // Two states may not fit in memory.
+        drop(at_base);
+        let (top, _) = self.replay(folder, Height(u64::MAX), &Heights::default(), None)?;
+        let given = top.execution.state().account_count().min(plan.most_to_retire(&chain));
+        if given > used && u64::from(given) > chain.fewest_accounts() {
+            return Err(ProofError::BadHandOver("would give an account's number out again").into());
+        }
+        Ok(())
     }
 
     /// The payments that this folder's graph and the plan's together order, and the plan lacks.

@@ -115,6 +115,11 @@ pub struct Capped {
 }
 wire_struct!(Capped { account, venue });
 
+impl Capped {
+    /// What a [retired](Profile::retired) number caps. No account can have this number.
+    pub const NOTHING: Self = Self { account: AccountId(u32::MAX), venue: VenueId(0) };
+}
+
 /// What an account has to do with meters.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -150,6 +155,13 @@ impl Profile {
     pub fn new(asset: AssetId, keeper: VenueId) -> Self {
         let (mandates, restriction) = Default::default();
         Self { asset, venue: keeper, funder: None, mandates, restriction, metering: None }
+    }
+
+    /// The profile of a number that a hand-over has retired, because a height that it gave up may
+    /// have given that out. It is a meter on nothing, and is unknown to every transaction.
+    pub fn retired() -> Self {
+        let metering = Some(Arc::new(Metering::MeterOf(Capped::NOTHING)));
+        Self { metering, ..Self::new(AssetId(0), VenueId(0)) }
     }
 
     /// Whether `venue` keeps the account or holds a mandate on it.

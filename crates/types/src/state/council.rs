@@ -234,7 +234,8 @@ impl CouncilState {
         Ok(next)
     }
 
-    pub(super) fn claim_numbers(&mut self, count: u64) -> Result<(), Flaw> {
+    /// Raises `account_limit` by `count`.
+    pub fn claim_numbers(&mut self, count: u64) -> Result<(), Flaw> {
         let limit = u32::try_from(u64::from(self.account_limit) + count);
         let problem = "allow more accounts than 32 bits can number".into();
         self.account_limit = limit.or(Err(Flaw { key: "orders".into(), problem }))?;
