@@ -3,6 +3,7 @@ package judge
 import (
 	"math"
 	"slices"
+	"time"
 
 	"tidewater/check/ledger"
 	"tidewater/check/wire"
@@ -16,6 +17,7 @@ func (t *trial) replay() {
 		for ; epoch < entry.Epoch; epoch++ {
 			if h := t.verifier.HandOvers()[epoch]; h.Online == nil {
 				state.Enter(h)
+				t.noteSuspended(state, h.Base)
 			} else if t.hold(OneLog, state.HasEnded(), "the ledger had not ended epoch %d", epoch) {
 				state.BeginEpoch(h.Digest())
 			}
@@ -31,9 +33,7 @@ func (t *trial) replay() {
 		for _, note := range entry.Notes() {
 			state.Ready(note.Validator, note.Decree, entry.Timestamp)
 		}
-		for venue := range state.SuspendedKeys() {
-			t.suspended[venue] = true
-		}
+		t.noteSuspended(state, entry.Header)
 		for i, reason := range reasons {
 			if reason != "" {
 				t.dropped[drop{batches[i].Digest(), reason}] = true
@@ -56,6 +56,13 @@ func (t *trial) replay() {
 	supply := state.Outstanding()
 	final, fits := state.Supply()
 	t.hold(SupplyIsKept, fits && slices.Equal(supply, final), "the supply went from %v to %v", supply, final)
+}
+
+func (t *trial) noteSuspended(state *ledger.State, at wire.Header) {
+	stamped := time.UnixMilli(int64(at.Timestamp)).Sub(t.Started)
+	for venue := range state.SuspendedKeys() {
+		t.suspended = append(t.suspended, suspension{venue, at.Height, stamped})
+	}
 }
 
 func (t *trial) judgeClaim(c claim, height uint64, state *ledger.State, supply []uint64) {
