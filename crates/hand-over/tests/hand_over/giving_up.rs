@@ -255,16 +255,25 @@ fn damage_does_not_bring_back_a_height_that_was_given_up() {
     (0..4).for_each(|id| network.join(id, &proposal));
     assert!(network.goes_on());
     network.stop_all();
+    let is_lost = |it: Arc<HeightRecord>| {
+        let is_of =
+            |side: &Side| side.get(&it.height()).is_some_and(|one| one.header() == it.header());
+        is_of(&lost) && !is_of(&kept)
+    };
     let whole = network.disk(0).clone();
     for name in network.files(0).into_keys() {
         network.disks[0] = whole.copy();
         network.disk(0).remove(&name).unwrap();
         let reader = network.open(0).unwrap().reader;
-        for (height, record) in &lost {
-            let header = |it: &Arc<HeightRecord>| *it.header();
-            let is_served = reader.height(*height).as_ref().map(header) == Some(header(record));
-            assert!(!is_served || kept.get(height).map(header) == Some(header(record)), "{name}");
-        }
+        assert!(!lost.keys().filter_map(|height| reader.height(*height)).any(is_lost), "{name}");
+        drop(reader);
+        (0..4).for_each(|id| network.start(id));
+        assert!(network.goes_on(), "{name}");
+        assert!(
+            !lost.keys().filter_map(|height| network.logged(0, *height)).any(is_lost),
+            "{name}"
+        );
+        network.stop_all();
     }
 }
 
