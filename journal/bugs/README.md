@@ -25,6 +25,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [While every honest archive is down, one liar can hide what a freed id paid](clients/a-liar-hides-a-freed-payment.md) | open | none yet |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](disks/convicts-beside-a-lost-disk.md) | partly mended | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
 |  | [On the next core, old images that are shown a receipt halt as forked](disks/core-images-halt.md) | open | none |
+|  | [On the next core, liars and two lost disks can halt the chain](disks/core-two-lost-disks.md) | open | none yet |
 |  | [On the next core, liars that sign and do not answer keep a validator that lost its disk out](disks/core-wiped-kept-out.md) | open | none |
 |  | [After a `--give-up`, a repeated id can pay another venue's account](disks/give-up-renumbers-accounts.md) | partly mended | A field in the plan. A repeated payment to a discarded account fails, even if its keeper would have got the same number. After a loss that no folder holds, numbers jump by up to every venue's quota, and an export lists each. |
 |  | [A migration from the first release can lose its newest receipts](disks/migration-reads-no-graph.md) | open | none |
@@ -33,6 +34,8 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A thief can use up its venue's quota of accounts for good](ledger/thief-uses-up-the-quota.md) | open | none yet |
 |  | [With coded parcels, liars and a hostile venue take a validator past its bound on memory](mempool/a-hostile-venue-fills-coded-memory.md) | open | none yet |
 |  | [With coded parcels, a small cycle can wait behind its venue's large ones](mempool/a-small-cycle-waits-for-the-window.md) | open | none yet |
+|  | [With coded parcels, a few hostile venues crowd out the others](mempool/coded-venues-crowd-out.md) | open | none yet |
+|  | [With coded parcels, a cosigner can test any of the drafter's ids](mempool/cosigner-tests-ids.md) | open | none yet |
 |  | [With coded parcels, one venue's false stripes take all of every ordering thread](mempool/false-stripes-cost-nothing.md) | open | none yet |
 |  | [Liars that hold many of a venue's batches can use up its rate limit](mempool/liars-use-up-a-venues-limit.md) | partly mended | all carriers together may send one `venue_window_mb` of a venue's in 64 rounds although it is over its limit; for 1,024 rounds after a lapse a flood gets up to about 20% more in a model, and on a full chain it can have twice as much under way |
 |  | [A venue can put honest carriers in debt by handing the same batch to all of them](mempool/one-batch-indebts-every-carrier.md) | open | none yet |
@@ -44,6 +47,8 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Signers who split between two plans have no safe way on](operations/split-signers-stay-sealed.md) | open | none |
 |  | [A validator's key cannot be replaced](operations/validator-key-for-good.md) | open | none |
 |  | [On the next core, one lying leader can outlast the simulator's bound on a quick network](ordering/a-lying-leader-outlasts-the-bound.md) | open | none yet |
+|  | [On the next core, one far validator among abstainers stops heights until the timeout has grown](ordering/core-far-validator.md) | open | none yet |
+|  | [On the next core, memory grows with each term that commits nothing](ordering/core-terms-grow-memory.md) | open | none yet |
 |  | [One vertex can cite more twins than an answer's sure part holds](ordering/twins-outgrow-the-sure-part.md) | partly mended | none was seen |
 |  | [A draft that came in time stays undecided through a stall](time/draft-undecided-in-a-stall.md) | open | none yet |
 |  | [Liars and one far validator keep every draft out](time/far-validator-keeps-drafts-out.md) | partly mended | protocol 11. At `n = 3f + 1`, an overdue parcel may have one honest holder while `f` are absent and `f` more lie |

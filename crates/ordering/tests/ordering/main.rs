@@ -5,6 +5,7 @@ mod fixture;
 mod gang;
 mod judge;
 mod liars;
+mod lost_holders;
 mod model;
 mod pace;
 mod padding;

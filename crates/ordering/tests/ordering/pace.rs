@@ -378,3 +378,16 @@ fn one_lying_leader_keeps_a_stall_within_the_bound_soon_after_a_slow_spell() {
     let (timeout, took) = (world.status(1).timeout, longest_stall(&mut world, 30_000));
     assert!(took < 1890, "known issue a-lying-leader-outlasts-the-bound: {took} ms, {timeout:?}");
 }
+
+/// A commit takes three of the far validator's round trips at most.
+#[test]
+#[should_panic(expected = "known issue core-far-validator")]
+fn a_far_validator_among_abstainers_stops_heights_for_no_longer_than_a_commit_takes() {
+    let (mut world, _) = warm(7, 1);
+    (1..=2)
+        .for_each(|at| world.nodes[at].liar = Some(Liar::new(Lie::Abstain, ValidatorSet::EMPTY)));
+    assert!(longest_stall(&mut world, 3000) < 1000);
+    world.nodes[6].distance = ms(2000);
+    let took = longest_stall(&mut world, 60_000);
+    assert!(took < 12_000, "known issue core-far-validator: {took} ms");
+}

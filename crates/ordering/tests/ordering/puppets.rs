@@ -513,3 +513,17 @@ fn a_round_waits_for_its_leaders_vertex_but_not_for_long() {
         assert_eq!(subject.last().unwrap().round, Round(5));
     }
 }
+
+/// It leads each term for 40 rounds, and gets no vote.
+#[test]
+#[should_panic(expected = "known issue core-terms-grow-memory")]
+fn memory_levels_off_while_terms_end_with_no_commit() {
+    let mut subject = Subject::cleared(Vec::new());
+    let [sooner, later] = [1..200, 200..600].map(|rounds| {
+        rounds.for_each(|round| subject.show(&quorum(round, in_term(2 + round / 40))));
+        subject.core.status()
+    });
+    assert!(later.height == Height(0) && later.term == sooner.term + 10);
+    let [sooner, later] = [sooner.held, later.held];
+    assert!(later < sooner * 3 / 2, "known issue core-terms-grow-memory: {sooner}, then {later}");
+}

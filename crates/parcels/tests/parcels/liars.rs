@@ -308,3 +308,25 @@ fn a_venue_that_fills_every_ring_of_a_small_committee_takes_no_more_than_its_que
     }
     assert!((1 << 20..=Limits::QUEUE_BYTES).contains(&world.planes[0].gauges().piece_bytes));
 }
+
+#[test]
+#[should_panic(expected = "known issue cosigner-tests-ids")]
+fn whether_a_cosigners_parcel_is_ordered_says_nothing_of_the_drafters_other_nonces() {
+    let [of_trade, used, unused] = [9, 3, 4].map(|claimed| {
+        let mut world = World::new(4, 0, 2);
+        let (chain, cosigner) = (world.chain.clone(), VenueId(1));
+        let secret = cycle(&chain, 0, 3..4, 99);
+        world.submit(&secret);
+        world.settle(&secret[0]);
+        let terms = BatchTerms { deadline: Some(Time::default()), ..terms(&chain, 0, 9) };
+        let draft = Batch::draft(&chain, &key(0), terms, &[cosigner], &[Transaction::Noop {}]);
+        let trade = draft.unwrap().cosigned(&chain, cosigner, &key(1)).unwrap();
+        let mut probe = Stripe::pack(&[vec![trade.clone()]], cosigner, ValidatorId(0), [0; 8]);
+        probe[0].label.head.last_nonce = Nonce(claimed);
+        world.hand(&probe[0], &ids(0..4));
+        world.run(20);
+        world.committed.contains(&trade)
+    });
+    assert!(of_trade);
+    assert_eq!(used, unused, "known issue cosigner-tests-ids");
+}

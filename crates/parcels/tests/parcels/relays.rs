@@ -115,3 +115,23 @@ fn a_venue_that_wastes_a_relays_budget_delays_no_other_there() {
         assert!(world.settle(&batches[0]) <= 3);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue coded-venues-crowd-out")]
+fn four_venues_that_waste_a_relays_budget_delay_no_other_there() {
+    let [beside_one, beside_four] = [1, 4].map(|hostile| {
+        let mut world = World::new(31, 10, 5);
+        for venue in 1..=hostile {
+            let waste = Vec::from_iter((0..10).map(|nonce| doomed(&world, venue, nonce, 100_000)));
+            world.relay(0, &waste, Duration::ZERO);
+        }
+        let waits = (0..10).map(|nonce| {
+            let batches = cycle(&world.chain, 0, nonce..nonce + 1, 99);
+            world.relay(0, &batches, Duration::ZERO);
+            world.settle(&batches[0])
+        });
+        waits.max().unwrap()
+    });
+    assert!(beside_one <= 3);
+    assert!(beside_four <= 3, "known issue coded-venues-crowd-out: {beside_four} rounds");
+}
