@@ -29,6 +29,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [On the next core, liars that sign and do not answer keep a validator that lost its disk out](disks/core-wiped-kept-out.md) | open | none |
 |  | [After a `--give-up`, a repeated id can pay another venue's account](disks/give-up-renumbers-accounts.md) | partly mended | A field in the plan. A repeated payment to a discarded account fails, even if its keeper would have got the same number. After a loss that no folder holds, numbers jump by up to every venue's quota, and an export lists each. |
 |  | [A migration from the first release can lose its newest receipts](disks/migration-reads-no-graph.md) | open | none |
+|  | [An account and a parsed batch take more memory than their first bounds](ledger/accounts-and-batches-grew.md) | open | none yet |
 |  | [A `settle` can cost far more than its weight](ledger/cpu-beyond-weight.md) | open | none yet |
 |  | [On a private chain, a mandate shows the balance of the account's funder](ledger/mandate-shows-funder.md) | open | none yet |
 |  | [A thief can use up its venue's quota of accounts for good](ledger/thief-uses-up-the-quota.md) | open | none yet |
