@@ -1,4 +1,4 @@
-//! What Linux counts for a process. Each reading is `None` if the process has gone.
+//! What Linux counts for a process. Each reading is `None` if the process has gone, or not begun.
 
 use std::collections::HashMap;
 use std::fs;
@@ -19,7 +19,12 @@ pub fn totals(pid: u32) -> Option<Totals> {
     let read = |file| fs::read_to_string(format!("/proc/{pid}/{file}")).ok();
     let stat = read("stat")?;
     // The program's name comes second and may hold anything, so count from after it.
-    let mut times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).map(ticks_to_s);
+    let mut fields = stat.rsplit_once(')')?.1.split_whitespace();
+    // Spawning returns just before the child leaves its parent's memory, which is not its own.
+    if fields.nth(6)?.parse::<u32>().ok()? & libc::PF_FORKNOEXEC as u32 != 0 {
+        return None;
+    }
+    let mut times = fields.skip(4).map(ticks_to_s);
     let (user_s, system_s) = (times.next()??, times.next()??);
     Some(Totals {
         cpu_s: user_s + system_s,
