@@ -32,6 +32,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [An account and a parsed batch take more memory than their first bounds](ledger/accounts-and-batches-grew.md) | open | none yet |
 |  | [A `settle` can cost far more than its weight](ledger/cpu-beyond-weight.md) | open | none yet |
 |  | [On a private chain, a mandate shows the balance of the account's funder](ledger/mandate-shows-funder.md) | open | none yet |
+|  | [A net whose upload outlasts a checkpoint's period never commits](ledger/slow-net-never-commits.md) | open | none yet |
 |  | [A thief can use up its venue's quota of accounts for good](ledger/thief-uses-up-the-quota.md) | open | none yet |
 |  | [With coded parcels, liars and a hostile venue take a validator past its bound on memory](mempool/a-hostile-venue-fills-coded-memory.md) | open | none yet |
 |  | [With coded parcels, a small cycle can wait behind its venue's large ones](mempool/a-small-cycle-waits-for-the-window.md) | open | none yet |
@@ -46,6 +47,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Lost councillors' keys end every later recovery](operations/lost-council-ends-recovery.md) | open | none |
 |  | [After an offline hand-over, a new validator of the next core stops](operations/newcomer-epoch-ended.md) | open | none yet |
 |  | [Signers who split between two plans have no safe way on](operations/split-signers-stay-sealed.md) | open | none |
+|  | [A thief's scattered ids make an export fail](operations/thief-blocks-the-export.md) | open | none yet |
 |  | [A validator's key cannot be replaced](operations/validator-key-for-good.md) | open | none |
 |  | [On the next core, one lying leader can outlast the simulator's bound on a quick network](ordering/a-lying-leader-outlasts-the-bound.md) | open | none yet |
 |  | [On the next core, one far validator among abstainers stops heights until the timeout has grown](ordering/core-far-validator.md) | open | none yet |
@@ -70,6 +72,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A long wait for the other API thread could make a spent credential good again](api/a-wait-for-a-lock-revives-a-credential.md) | mended | none |
 |  | [On a private chain, one liar could make a statement omit lines](api/a-whole-height-in-place-of-a-view.md) | mended | none |
 |  | [Behind the documented proxy, one stranger kept venues out](api/one-stranger-behind-the-proxy.md) | mended | an operator with a proxy changes one line of each config; one more dependency |
+|  | [A binary read of a page went back after a restart](api/page-read-goes-back.md) | mended | none |
 |  | [A private chain showed everything to a caller with no key](api/private-open-to-strangers.md) | mended | a private test chain's page, status and metrics need an auditor's key or `operator_listen` |
 |  | [Eight venues could keep every new address out, with connections that did nothing](api/remembered-addresses-fill-every-place.md) | mended | once remembered addresses hold over half of the strangers' places, they lose connections among themselves |
 |  | [A flood of dials that said nothing made a venue's open connection wait for seconds](api/silent-dials-stall-open-connections.md) | mended | the API accepts 16 connections between two turns of its other work, and not 128, so in a flood of 30,000 dials a second a new connection more often waits a second or two |
@@ -215,6 +218,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [After a `--give-up`, a cycle that had got `id_reused` was paid beside its remainder](clients/given-up-id-reused-pays-twice.md) | mended | none |
 |  | [A height that was given up seems pruned](clients/given-up-seems-pruned.md) | mended | A read of pruned history takes one more round trip to a quorum. |
 |  | [After a `--give-up`, a withdrawn id was paid beside its replacement](clients/given-up-withdrawal-pays-twice.md) | mended | none |
+|  | [A net that was half paid out of order could not be finished](clients/half-paid-net-never-ends.md) | mended | none |
 |  | [A new client could not follow about 200 hand-overs](clients/hand-overs-over-4-mib.md) | mended | a long binary list of hand-overs comes in pages |
 |  | [Hanging up on the gateway could cancel a whole request](clients/hanging-up-cancels.md) | mended | none |
 |  | [`keygen --pkcs11` said to back up a file that holds no key](clients/hsm-backup-advice.md) | mended | none |
@@ -416,6 +420,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A hand-over admitted a replaced key as a new venue](operations/stolen-key-readmitted.md) | mended | none |
 |  | [A successor paid a freed id again](operations/successor-repays-freed-ids.md) | mended | such an export needs an archive |
 |  | [A removed venue's key worked again on a successor](operations/successor-revives-a-removed-key.md) | mended | none |
+|  | [A replaced key worked again on a successor](operations/successor-revives-a-stolen-key.md) | mended | none |
 |  | [A successor chain undid the council's decisions](operations/successor-undoes-the-council.md) | mended | an export with decisions has one more column, which earlier releases refuse; a successor with a suspended venue needs a council |
 |  | [Hostile callers took a validator past its bound on memory, with under half of it in use](operations/the-heap-keeps-every-peak.md) | mended | speed: a heap of over 48 MiB, and 2 more for each validator, gives back what is freed and must touch it again; under `pests` and `standard` at 4 that took no more processor time than runs differ by, and at 150 it had under 0.01% of a profile |
 |  | [A suspended thief kept its key from being replaced](operations/thief-blocks-its-own-rekey.md) | mended | none |
@@ -510,3 +515,4 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [The lab reported a duplicate share of `NaN` as a missed target](tools/lab-misses-a-share-of-nothing.md) | mended | none |
 |  | [On a busy machine, a run of the lab took more disk than `--disk-mb`](tools/lab-outgrows-its-disk.md) | mended | a run whose history does not fit its disk makes more checkpoints |
 |  | [A test of memory counted another test's backtrace](tools/memory-test-counts-a-backtrace.md) | mended | none |
+|  | [The lab could take its own memory for a starting validator's](tools/the-lab-measured-its-own-memory.md) | mended | none |

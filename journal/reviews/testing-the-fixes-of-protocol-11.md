@@ -201,3 +201,28 @@ Booking times under wrong clocks, narrow links (`straggler.rs`, `/events`), curs
 - In an outage, the libraries still need `epochs` for a key that the genesis lacks.
 - A whole net has not been shown to pass an uplink of 0.5 Mbit/s.
 - `crates/sim` draws no hand-over, and the planted faults were not run.
+
+## The later fixes
+
+The last test of `test_late.py` is not quick: it takes 160 s.
+
+### What held
+- **core-fixes/storm.py,** 70 s with a checkpoint every 3 heights: 106 sliced nets and 227 small cycles beside kills of one, two and all, wipes and pauses. 6,383 reads agreed and never went back. Balances were exact.
+- **Six hand-overs around nets,** five of them `--give-up` with two disks of four lost, during an upload or just after the receipt. Each net was paid once and whole. `audit` and `index` passed.
+- 60,000 trades at 2 Mbit/s, through a kill of all validators and a pause of one: 31 s.
+- **A suspended key,** before and after a restart of all: paid ids give their receipts to a new journal, a reused id is refused, and new ones are `suspended` within a second. After `resume` it pays once.
+- The gateway's `/health` answers in HTTP/1.0, 1.1 and 2, with its length.
+- Old images that were shown a receipt: see `tests-checked.md`.
+
+### Seen, no script
+- A large PUT with no token over HTTP/2 gives curl a stream error, where HTTP/1.1 gives 401. That may be curl's doing.
+- Behind a relay that buffers, a net took about three times its bare upload, so copies may still crowd a thin link.
+
+### By reading only
+- After a `--give-up`, books that dropped nothing refuse every later bare `--from height:H`, for ever (`check_start`).
+- One machine that signs a net whole beside one that pays it `--unordered --in-parts` should hang as in `half-paid-net-never-ends`.
+- With a small `checkpoint_heights`, an abandoned net of up to 16 MB is logged again at each checkpoint, for up to 512 heights.
+- On a successor a thief's freed ids are used again, so the venue's own unpaid cycle under one is `used_before`.
+
+### Not tried
+Slowing a flood, coalesced syncs under a slow disk or a power cut, a liar's lone height, the gateway at its limit of connections, the books' restore checks, rival hand-overs and previews.

@@ -80,3 +80,41 @@ The tests of ff07203f and e042b23f, which also touch these paths, were not read.
 **Decision 160: sound in its core.** A saved receipt with no path cannot be placed offline. But "both or neither" leaves out taking both and saying that the receipt is not anchored. It also says nothing against giving a path to receipts that are saved after the hand-over.
 
 **a-freed-range-forgets-its-withdrawal: sound only for a venue that has lost its journal,** which is the one case that its test covers. The chain's two histories are equal, but the journals need not be: the venue's could record its own `--through`, and the thief's range is never there. By `docs/venues/settling.md`, even the journal that ended the range reopens the ids that it had not begun. That part can be mended. The rest could be, if the re-key named the last height that the venue vouches for.
+
+## The later fixes
+
+(a) was run. The rest is by reading, since nothing may be built.
+
+### (a) c8e2ceac, the wait in `rest.py images`: less strict. The old one was wrong in part.
+I ran the old `early` half, with a shorter timeout for the rival. It failed in 11 of 18 runs, in two different ways.
+- **A race of the test (2 runs).** Validator 0's first answer was `awaited`, and 8 s later all four said `held`. `until` takes any answer as true.
+- **A lasting wait (9 runs).** All four still said `awaited` after 8 s, and after 120 s in the one run that waited so long, with validator 0 back on its intact disk.
+  `journal/bugs/disks/images-halt.md` says that the wait lasts "until its holder returns or a hand-over is made", so only the hand-over is left.
+
+Neither breaks a promise: no rival was paid, nobody forked, and two images of four are beyond `f` for progress. The chain commits nothing afterwards even in runs that pass.
+But the wait removes the hardest case, a receipt whose height is in no log. Better: no wait, accept `held` or `awaited`, then `migrate all --give-up`, and demand the same header.
+I did that in 15 runs, 8 of them with the lasting wait. Each kept the receipt's header, and the chain went on. **So the failure shows no product bug.**
+
+### (b) `version_in_id`: the assertions are as strict, but the old fixture was NOT wrong.
+Any chain id is a valid draw of lots. If a test failed with version 11's id, then either its bound is false or the next core has a bug for that draw, and the pin hides which.
+Neither the commit nor the journal names the test. The pin is reasonable for repeatable runs, but keep the failing draw as a case or an expected failure. Only a preview is affected.
+
+### (c) Both are as strict, and both old ones were wrong.
+- **The models.** An administrator that only co-signs beside the keeper, and also holds a mandate, was the "actor" by its mandate and equal to the controller, so the models lifted the suspension.
+  The ledger (`Right::Mandate(_) => false`) refuses, which is the safe reading and agrees with "a cosigner never acts as controller". Both models and the page were changed to follow the code, so they are no independent evidence here.
+- **`closed_books_are_whole…`.** The assertions and the open transaction are unchanged. The old one went round `each`, which now notes a commit. All five commits in the product are `run("COMMIT")`.
+  The behaviour did narrow, on purpose: a writer that commits nothing no longer empties the log.
+
+### (d) "No program can remove these"
+1. **Lost data: the first sentence holds, the number does not.** In protocol 11 an overdue parcel is on only `n − 2f = f + 1` disks (protocol.md's third row, and the comment on `safely_absent`).
+   So exactly `f + 1` lost disks and liars can be enough, not "more than `f + 1`". The number is also a choice: a receipt could wait for `n − f` logs.
+2. **Given-up receipts: holds,** for an offline check. "Its bytes have not changed" says nothing of *forged* ones: forward-secure keys would stop forgery with keys stolen after they retire. That half is a choice, unless the holders lied while seated.
+3. **Deadlines: overstated.** With 76 slow clocks of 150, the other 74 see the deadline pass, and are more than `f`, so they could keep the batch out. The price is that 74 fast clocks could do so wrongly.
+   "Most" is therefore a trade-off. It is impossible only once liars and slow clocks make a whole quorum.
+
+## Not yet checked
+
+- Under protocol 11's chain id, two tests of the next core drew lots that missed their scenes: `a_winner_leads_though_one_validator_alone…` and the expected failure `one_lying_leader_keeps_a_stall_within_the_bound_soon…`. Neither broke a promise.
+- `history.rs` now waits for its first client to end. That could show an old header to the second history, which then rightly never began: 1 run in 40 under load.
+- `health.rs` now has its validators wait for each other at the start, since one that starts late behind that path never catches up. It failed there in 1 run of 40 under load.
+- The judge's tighter check of `suspended`, the previews' new expected failures, and the tests of retired account numbers.

@@ -82,10 +82,14 @@ impl Network {
     }
 
     /// Replaces the venue with one that has no header to show, and so halts no other history.
-    fn forget_history(&mut self) {
+    async fn forget_history(&mut self) {
         let client = Client::unsurveyed(self.testnet.chain().clone(), Options::default()).unwrap();
         let key = self.testnet.venue_key(VenueId(0));
         self.venue = Sender::new(client, VenueId(0), key, Nonce(self.paid)).unwrap();
+        // The old one may be in the middle of showing its header, and would dial again.
+        while tokio::runtime::Handle::current().metrics().num_alive_tasks() > 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
     }
 
     /// Has all four go on from the highest height that any folder holds.
@@ -242,7 +246,7 @@ async fn another_history_of_the_same_chain_is_not_restored() {
     let last = network.json(&format!("{export} first --until now"))["height"].as_u64().unwrap();
     let all = [&[ARCHIVE], &OTHERS[..]].concat();
     network.fleet.kill(&all);
-    network.forget_history();
+    network.forget_history().await;
     for &id in &all {
         fs::remove_dir_all(network.testnet.data_dir(id)).unwrap();
         network.restart(id, (id != ARCHIVE).then_some(1000));
@@ -284,7 +288,7 @@ async fn two_histories() -> (Network, u64) {
     let export = |name| format!("history export {name} --file-seconds 86400 --until {last}");
     assert_eq!(network.json(&export("first"))["height"], last);
     network.fleet.kill(&all);
-    network.forget_history();
+    network.forget_history().await;
     for &id in &all {
         fs::remove_dir_all(network.testnet.data_dir(id)).unwrap();
         network.restart(id, (id != ARCHIVE).then_some(1000));
@@ -365,7 +369,7 @@ async fn parted_histories() -> (Network, u64) {
         // Without its time of birth, a test chain's copy passes for an image.
         fs::File::options().write(true).open(data.join("watermark")).unwrap().set_len(24).unwrap();
     }
-    network.forget_history();
+    network.forget_history().await;
     OTHERS.into_iter().for_each(|id| network.restart(id, Some(1000)));
     (network, last)
 }

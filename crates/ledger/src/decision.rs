@@ -21,7 +21,7 @@ pub enum Decision {
     },
     /// A suspended venue has an administrator.
     Administered(Administration),
-    /// A venue that is not suspended has lost this key.
+    /// This key of a venue's has been removed or replaced.
     Removed(VenueId, PublicKey),
 }
 
@@ -72,8 +72,11 @@ impl Decision {
                     "a venue is suspended, and this chain has no council to resume it",
                 )?;
                 council.suspended = council.suspended.iter().chain([venue]).collect();
-                if let Some(holder) = key.and_then(|key| holder_of(&key, council)) {
-                    require(holder == venue, "a suspended venue's key has another venue's number")?;
+                if let Some(key) = key.filter(|key| is_held(key, council)) {
+                    require(
+                        council.charter.venue_key(venue) == Some(&key),
+                        "a suspended venue's key has another venue's number",
+                    )?;
                     council.suspended_keys = council.suspended_keys.iter().chain([venue]).collect();
                 }
                 require(
@@ -82,8 +85,8 @@ impl Decision {
                 )
             }
             Self::Removed(_, key) => require(
-                holder_of(&key, council).is_none(),
-                "the genesis has a removed venue's key; make a new key for that number",
+                !is_held(&key, council),
+                "the genesis has a removed venue's key, or a replaced one; give that number another",
             ),
             Self::Administered(new) => {
                 let is_next = council.administrations.last().is_none_or(|it| it.venue < new.venue);
@@ -97,6 +100,6 @@ impl Decision {
     }
 }
 
-fn holder_of(key: &PublicKey, council: &CouncilState) -> Option<VenueId> {
-    council.charter.venues.iter().position(|it| it.key == *key).map(|at| VenueId(at as u16))
+fn is_held(key: &PublicKey, council: &CouncilState) -> bool {
+    council.charter.venues.iter().any(|it| it.key == *key)
 }

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::Serialize;
 use tidewater_ledger::{Decision, State};
 use tidewater_types::state::{AssetState, VenueSet};
-use tidewater_types::{Administration, AssetId, Chain};
+use tidewater_types::{Administration, AssetId, Chain, Epoch, VenueId};
 
 #[derive(Serialize)]
 pub struct Decided {
@@ -25,11 +25,21 @@ impl Decided {
         // A genesis with a file of accounts may have had its assets from an earlier council.
         let genesis = chain.genesis();
         let founded = if genesis.accounts_file.is_some() { &[] } else { &genesis.assets[..] };
+        let mut in_force = Decision::in_force(founded, council);
+        for ended in (0..council.charter.epoch.0).filter_map(|epoch| chain.in_epoch(Epoch(epoch))) {
+            let pairs = ended.charter().venues.iter().zip(&council.charter.venues);
+            for (venue, (then, now)) in (0..).map(VenueId).zip(pairs) {
+                let replaced = Decision::Removed(venue, then.key.clone());
+                if then.key != now.key && !in_force.contains(&replaced) {
+                    in_force.push(replaced);
+                }
+            }
+        }
         Some(Self {
             decrees: council.serial,
             listed,
             suspended: council.suspended.clone(),
-            in_force: Decision::in_force(founded, council),
+            in_force,
         })
     }
 }
@@ -55,7 +65,7 @@ pub fn decision_in_words(decision: &Decision) -> String {
             format!("{issuer} can issue the {kind} {:?}, number {number}", asset.name)
         }
         Decision::Suspended { venue, .. } => format!("venue {venue} is SUSPENDED"),
-        Decision::Removed(venue, _) => format!("venue {venue} was REMOVED"),
+        Decision::Removed(venue, _) => format!("a key of venue {venue} was REMOVED or replaced"),
         Decision::Administered(Administration { venue, by, void_pledges }) => {
             let pledges = if *void_pledges { ", whose pledges are void" } else { "" };
             format!("venue {by} ADMINISTERS venue {venue}{pledges}")

@@ -13,7 +13,8 @@ const ONLY_VERTICES: usize = 380;
 async fn behind_a_path_of(bytes: usize) -> Network {
     Network::start_with(|config| {
         config.emulation.max_packet_bytes = Some(bytes);
-        config.timers = [("unhealthy_after_ms", 2000)].into();
+        // One that starts late could never catch up behind the narrowest path.
+        config.timers = [("unhealthy_after_ms", 2000), ("hear_all_within_ms", 60_000)].into();
     })
     .await
 }

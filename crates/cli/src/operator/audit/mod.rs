@@ -167,8 +167,10 @@ fn audit(options: &Options, export_to: Option<&Path>) -> Result<Passed, Failure>
         runtime.block_on(audit_validator(&chain, id, options.from.unwrap_or(usual), options))?
     };
     if let Some(Err(venue)) = export_to.map(|_| auditor.end_freed_ids()) {
-        let message =
-            format!("venue {venue} has too many gaps to carry its freed ids over; close some");
+        let message = format!(
+            "venue {venue} has too many gaps to carry its freed ids over. If every `--free-from` \
+ was above its venue's own ids, pass `--from checkpoint`"
+        );
         return Err(Failure::new("too_many_runs", message));
     }
     let council = Decided::of(&chain, auditor.state());
