@@ -884,8 +884,6 @@ def images():
             chain.start(2, 3)
             time.sleep(3)
             header = saved_header(*paying(0, 1, [pay(0, 1, 1)]))
-            if when == "early":  # A receipt is given before its height is in any log, and validator 0 is to have it.
-                assert until(lambda: chain.status(0)["certified_height"] > int(header["header"]["height"]) + 4)
             chain.kill(0, 2, 3)
             put_back("image", 2, 3)
             rival = *paying(0, 1, [pay(0, 2, 1)], "another-journal", "rival"), "--timeout", 15

@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use tidewater_types::api::{BINARY, Code, Epochs, Shown, Standing};
 use tidewater_types::{CertifiedHeader, ProofError, Wire};
 use tidewater_validator::Witness;
+use tokio::time::timeout;
 
 use super::extract::JSON_EXPANSION;
 use super::limits::{CHECK_WEIGHT, SEEK_WEIGHT};
@@ -48,12 +49,18 @@ pub(super) async fn show(api: Api, headers: HeaderMap, body: Body) -> Result<Res
     api.quota.interrupt();
     api.node.witness(witness).await?;
     refuse_if_forked(&api.node)?;
-    if api.node.status().await?.witness_height >= Some(header.height) {
-        return answer(Standing::Awaited);
+    let status = api.node.status().await?;
+    let was_awaited = status.witness_height >= Some(header.height);
+    if was_awaited && !status.serves_reads && status.ordered_height >= header.height {
+        // A start has found that height in its own graph, and has only to execute it.
+        _ = timeout(api.timers.api_read / 3, api.node.recent().reached(header.height)).await;
+        refuse_if_forked(&api.node)?;
     }
     // It may have got there meanwhile.
-    let is_held = api.header(header.height).await.is_some_and(|held| held.header == header);
-    answer(if is_held { Standing::Held } else { Standing::NotCompared })
+    if api.header(header.height).await.is_some_and(|held| held.header == header) {
+        return answer(Standing::Held);
+    }
+    answer(if was_awaited { Standing::Awaited } else { Standing::NotCompared })
 }
 
 /// Show hand-overs

@@ -15,4 +15,4 @@ A start signs no vertex until it holds the witness's height, or the closing rule
 The next core, a preview, has no closing rule, and still halts.
 
 ## The test
-`old_images_that_are_shown_a_receipt_sign_nothing…`, in `crates/validator/tests/validator/witnesses.rs`. CI now runs `check/rest.py images` too. Without the fix that one fails only if the halt reaches the last validator before the check does. It also killed validator 0 at once, sometimes before the receipt's height was in its log, and then demanded that height of it. It now waits four heights first.
+`old_images_that_are_shown_a_receipt_sign_nothing…`, in `crates/validator/tests/validator/witnesses.rs`. CI now runs `check/rest.py images` too. Without the fix that one fails only if the halt reaches the last validator before the check does. It also found that [an intact disk did not give the receipt's height](intact-disk-awaits-its-receipt.md).

@@ -152,6 +152,10 @@ impl Witnesses {
         self.ahead.keys().next_back().copied()
     }
 
+    pub(super) fn ahead_at(&self, height: Height) -> Option<&Header> {
+        self.ahead.get(&height).map(|shown| &shown.header)
+    }
+
     /// A height to fetch although `f + 1` peers may not claim it, since this validator has not got
     /// there by itself.
     pub(super) fn awaited(&self) -> Height {

@@ -38,7 +38,8 @@ impl Ordering {
         let Parts { cx, parcels, finality, ordered, .. } = parts;
         let has_risen = self.grow_graph(cx);
         while finality.make_room_after(Extent::of(&self.resume), cx)
-            && let Some((commit, opens_reads)) = self.next_commit(&cx.peers)
+            && let Some((commit, opens_reads)) =
+                self.next_commit(finality.witness_of(self.resume.height + 1), cx)
         {
             parcels.ordered(&commit.parcels, &self.resume, cx);
             if opens_reads {

@@ -261,6 +261,30 @@ fn a_witness_stops_no_chain_that_has_only_lost_power() {
     assert!(ahead_of_all > 20, "{ahead_of_all}");
 }
 
+/// The other two of its quorum never come back, so no round follows those on its disk.
+#[test]
+fn a_lone_intact_disk_gives_the_height_of_a_receipt_that_it_had_not_logged() {
+    let mut unlogged = 0;
+    for ms in (1500..1800).step_by(10) {
+        let mut network = Network::of(4);
+        network.keeps_logs = true;
+        network.far.insert(0, 20);
+        [0, 2, 3].into_iter().for_each(|id| network.start(id));
+        network.run_ms(ms);
+        let tips = [0, 2, 3].map(|id| tip(&network, id));
+        let receipt = tips.into_iter().max_by_key(|it| it.header.height).unwrap();
+        network.drop_in_flight();
+        network.cut_power(0);
+        network.link(0, false);
+        network.run_ms(100);
+        unlogged += usize::from(network.status(0).ordered_height < receipt.header.height);
+        network.witness(0, &receipt);
+        network.run_ms(100);
+        assert_eq!(tip(&network, 0).header, receipt.header, "at {ms} ms");
+    }
+    assert!(unlogged > 5, "{unlogged}");
+}
+
 /// Validator 0's disk does nothing, while its peers' signatures go on certifying heights for it.
 #[test]
 fn no_header_is_signed_far_above_what_the_log_has_synced() {
