@@ -202,31 +202,22 @@ func (v *Verifier) checkHandOver(h *HandOver) error {
 		return v.checkOnline(h, ending)
 	case !maps.Equal(next.Validators, old.Validators):
 		return errors.New("changes the validators")
-	case !allowsVenues(old, next) || len(h.Suspends) > 0 && len(old.Councillors) == 0:
-		return errors.New("changes the venues in a way that it may not")
 	case !keepsCouncil && !isMajority:
 		return errors.New("has a threshold that is no majority")
-	case next.Version < max(10, min(old.Version, NewestVersion)) || next.Version > NewestVersion ||
-		len(h.Preview) > 0 && !v.Genesis.Test:
+	case next.Version < max(10, min(old.Version, NewestVersion)) || next.Version > NewestVersion:
 		return errors.New("is for another version of the protocol")
 	case !areSigned(message, h.Councillors, old.councillors(), int(old.Threshold)):
 		return errors.New("is not signed by enough councillors")
 	}
-	return nil
+	return v.checkTerms(h, old)
 }
 
 // mostToRetire is the most account numbers that can have been given out, if every quota still fits above them.
 func (v *Verifier) mostToRetire(old, next *Charter) uint64 {
-	const assets, numbers = 1 << 16, math.MaxUint32 - 1<<16
-	var used uint64
-	for _, accounts := range v.Genesis.Accounts {
-		used += accounts.Count
-	}
-	for _, earlier := range v.HandOvers()[:old.Epoch] {
-		used = max(used, earlier.Retires.Value)
-	}
+	const numbers = math.MaxUint32 - maxAssets
+	used := v.fewestAccounts(old)
 	if len(old.Councillors) > 0 {
-		used += assets
+		used += maxAssets
 	}
 	quota := v.Genesis.OpenQuota
 	return min(used+quota*uint64(len(old.Venues)), numbers-min(numbers, quota*uint64(len(next.Venues))))
@@ -250,6 +241,7 @@ func allowsVenues(old, next *Charter) bool {
 		return true
 	}
 	if len(old.Councillors) == 0 || len(next.Venues) < len(old.Venues) || len(next.Removed) >= len(next.Venues) ||
+		len(next.Venues) > maxVenues || !next.Removed.areBelow(len(next.Venues)) || len(next.Series) > maxSeries ||
 		len(next.Series) < len(old.Series) || !slices.Equal(next.Series[:len(old.Series)], old.Series) {
 		return false
 	}
@@ -262,7 +254,7 @@ func allowsVenues(old, next *Charter) bool {
 		}
 	}
 	return !slices.ContainsFunc(next.Series[len(old.Series):], func(s Series) bool {
-		return s.Epoch != next.Epoch || !isRekeyed(s.Venue)
+		return s.Epoch != next.Epoch || !isRekeyed(s.Venue) || s.From > math.MaxUint64/CycleNonces
 	})
 }
 
@@ -277,8 +269,11 @@ func (v *Verifier) checkOnline(h *HandOver, ending epoch) error {
 	switch {
 	case decree.Chain != v.Chain || decree.HandOver != ending.id || !old.Approves(decree):
 		return errors.New("has a decree that this epoch's council has not signed")
-	case err != nil || !slices.Equal(Writer{}.Charter(decreed), Writer{}.Charter(h.Charter)) || h.GivesUp || len(h.Tokens) > 0:
+	case err != nil || !slices.Equal(Writer{}.Charter(decreed), Writer{}.Charter(h.Charter)) || h.GivesUp || len(h.Tokens) > 0 ||
+		len(h.Suspends) > 0 || !slices.Equal(h.Preview, v.previewIn(old)):
 		return errors.New("is not what its decree orders")
+	case h.Charter.Version <= NewestVersion && !v.allowsParameters(old, h):
+		return errors.New("has a bad parameter")
 	case h.Base.Epoch != old.Epoch:
 		return errors.New("has a base outside the epoch that it ends")
 	case stayers <= h.Charter.MaxFaulty():

@@ -21,10 +21,14 @@ func votes(message []byte, firstKey uint64, signers ...uint64) (all []Vote) {
 	return all
 }
 
+func public(number uint64) Digest { return Digest(secret(number)[32:]) }
+
 // ending gives a chain of four validators and a council of two in three, and a plan to end its epoch 0.
 func ending() (*Verifier, *HandOver) {
 	g := &Genesis{Version: 10, Council: &Council{Threshold: 2}}
-	public := func(number uint64) Digest { return Digest(secret(number)[32:]) }
+	g.Venues = []Digest{public(50), public(51)}
+	g.Protocol = Protocol{CollectionDepth: 32, AnchorsPerRound: 1, AnchorPoolPercent: 1, LeaderSetSize: 1,
+		ExtraAcksPercent: 10, HeightWeight: 1 << 20, CheckpointHeights: 1, CheckpointTransactions: 1}
 	for number := range uint64(4) {
 		g.Validators = append(g.Validators, Validator{Key: public(number)})
 	}
@@ -49,7 +53,7 @@ func TestAFalseHandOverIsNotFollowed(t *testing.T) {
 		"a skipped epoch":         func(h *HandOver) { h.Charter.Epoch++ },
 		"a base of the new epoch": func(h *HandOver) { h.Base.Epoch++ },
 		"fewer validators":        func(h *HandOver) { delete(h.Charter.Validators, 2) },
-		"ids freed for no key":    func(h *HandOver) { h.Charter.Venues, h.Charter.Series = []Member{{}}, []Series{{Epoch: 1}} },
+		"ids freed for no key":    func(h *HandOver) { h.Charter.Series = []Series{{Epoch: 1}} },
 		"no more council":         func(h *HandOver) { h.Charter.Threshold, h.Charter.Councillors = 0, nil },
 		"protocol 9":              func(h *HandOver) { h.Charter.Version = 9 },
 	}
@@ -74,18 +78,55 @@ func TestAFalseHandOverIsNotFollowed(t *testing.T) {
 	}
 }
 
+func admit(h *HandOver) {
+	h.Charter.Venues = append(h.Charter.Venues, Member{public(52), "A new venue"})
+}
+
+func TestAPlanThatBreaksARuleIsNotFollowedWhoeverSignsIt(t *testing.T) {
+	plans := map[string]func(*HandOver){
+		"nothing wrong":              func(*HandOver) {},
+		"a renamed venue":            func(h *HandOver) { h.Charter.Venues[0].Name = "Another" },
+		"a name with two spaces":     func(h *HandOver) { h.Charter.Venues[2].Name = "A  venue" },
+		"a name that is not ASCII":   func(h *HandOver) { h.Charter.Councillors[0].Name = "\u0410" },
+		"a long name":                func(h *HandOver) { h.Charter.Venues[2].Name = strings.Repeat("a", 65) },
+		"two venues with one key":    func(h *HandOver) { h.Charter.Venues[2].Key = public(50) },
+		"a validator on the council": func(h *HandOver) { h.Charter.Councillors[1].Key = public(0) },
+		"a venue as an auditor":      func(h *HandOver) { h.Charter.Auditors = []Member{{Key: public(50)}} },
+		"a dropped parameter":        func(h *HandOver) { delete(h.Charter.Parameters, "notice_s") },
+		"an unknown parameter":       func(h *HandOver) { h.Charter.Parameters["speed"] = 0 },
+		"a parameter out of range":   func(h *HandOver) { h.Charter.Parameters["collection_depth"] = 3 },
+		"no extra acknowledgements":  func(h *HandOver) { h.Charter.Parameters["extra_acks_percent"] = 0 },
+		"a notice of 91 days":        func(h *HandOver) { h.Charter.Parameters["notice_s"] = 91 * 86400 },
+		"privacy with no preview":    func(h *HandOver) { h.Charter.Parameters["private"] = 1 },
+		"a preview on a real chain":  func(h *HandOver) { h.Preview = []string{"core"} },
+		"an unknown venue removed":   func(h *HandOver) { h.Charter.Removed[3] = true },
+		"a new venue suspended":      func(h *HandOver) { h.Suspends = Numbers{2: true} },
+		"no valid id freed":          func(h *HandOver) { h.Charter.Series[0].From = 1 << 44 },
+		"a token twice":              func(h *HandOver) { h.Tokens = make([]Token, 2) },
+	}
+	for name, forge := range plans {
+		v, h := ending()
+		admit(h)
+		h.Charter.Venues[1].Key, h.Charter.Series = public(53), []Series{{Venue: 1, Epoch: 1}}
+		forge(h)
+		if err := v.Follow(signed(v, h)); (err == nil) != (name == "nothing wrong") {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
 func TestOnlyAChainWithACouncilAdmitsAVenue(t *testing.T) {
 	v, h := ending()
-	h.Charter.Venues = []Member{{}}
+	admit(h)
 	if err := v.Follow(signed(v, h)); err != nil {
 		t.Fatal(err)
 	}
 	genesis := *v.Genesis
 	genesis.Council = nil
-	for _, venues := range [][]Member{nil, {{}}} {
+	for _, venues := range [][]Member{nil, {{Key: public(52)}}} {
 		v := NewVerifier(&genesis)
 		h := &HandOver{Previous: v.Chain, Charter: genesis.FirstCharter(), Base: h.Base}
-		h.Charter.Epoch, h.Charter.Venues = 1, venues
+		h.Charter.Epoch, h.Charter.Venues = 1, append(h.Charter.Venues, venues...)
 		signed(v, h).Councillors = nil
 		if err := v.Follow(h); (err == nil) != (venues == nil) {
 			t.Errorf("with no council and %d new venues: %v", len(venues), err)
@@ -148,7 +189,7 @@ func TestAnOnlineHandOverMustBeWhatTheCouncilDecreed(t *testing.T) {
 	if follow(1, func(*HandOver) {}) == nil {
 		t.Error("followed a decree of one councillor")
 	}
-	if follow(2, func(h *HandOver) { h.Charter.Venues = []Member{{}} }) == nil {
+	if follow(2, admit) == nil {
 		t.Error("followed a venue that no decree admits")
 	}
 	if follow(2, func(h *HandOver) { h.GivesUp = true }) == nil {
