@@ -77,7 +77,6 @@ def test_a_read_of_a_page_never_goes_back(chain: Harbour) -> None:
     assert (page_height(chain, 3) or before) >= before
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue thief-blocks-the-export")
 def test_a_thiefs_scattered_ids_stop_no_export(chain: Harbour) -> None:
     async def steal() -> None:
         async with Client(Genesis.load(chain.home / "genesis.toml")) as client:

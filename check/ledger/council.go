@@ -127,9 +127,23 @@ func (s *State) BeginEpoch(handOver wire.Digest) {
 	s.begin(s.nextEpoch(), handOver)
 }
 
+func latestThatFit(all []wire.Erased) []wire.Erased {
+	room := 8194
+	for i, erased := range slices.Backward(all) {
+		if room -= 1 + len(erased.Nonces); room < 0 {
+			return all[i+1:]
+		}
+	}
+	return all
+}
+
 func (s *State) begin(next council, handOver wire.Digest) {
-	for _, series := range next.charter.Series[len(s.charter.Series):] {
+	for i, series := range next.charter.Series[len(s.charter.Series):] {
 		venue := &s.Venues[series.Venue]
+		if s.charter.Version >= 11 {
+			erased := wire.Erased{Place: uint64(len(s.charter.Series) + i), Nonces: venue.Used.AtOrAbove(series.From * wire.CycleNonces)}
+			venue.Erased = latestThatFit(append(slices.Clone(venue.Erased), erased))
+		}
 		venue.Used = venue.Used.Below(series.From * wire.CycleNonces)
 		venue.Open = slices.DeleteFunc(slices.Clone(venue.Open), func(o wire.OpenCycle) bool { return o.Number >= series.From })
 		s.venueTree.touch(series.Venue)

@@ -53,7 +53,7 @@ class Consortium:
         self.children: list[subprocess.Popen[Any]] = []
         self.claim, self.first_port = claim_ports()
 
-    def found(self) -> None:
+    def found(self, *more_founders: object) -> None:
         for v in EVERYONE:
             peers, api = (f"127.0.0.1:{self.first_port + 3 * v + k}" for k in (0, 1))
             self.run("keygen", "validator", f"v{v}", "--address", peers, "--api", api)
@@ -64,7 +64,7 @@ class Consortium:
         ledger = f"venues = 2\nassets = ['USD']\naccounts = [{ranges}]"
         (self.home / "ledger.toml").write_text(ledger)
         members = [f"v{v}/validator.toml" for v in EVERYONE] + ["w0/venue.toml", "w1/venue.toml"]
-        self.run("genesis", "assemble", "--name", "old", "--ledger", "ledger.toml", *members)
+        self.run("genesis", "assemble", "--name", "old", "--ledger", "ledger.toml", *members, *more_founders)
         self.edit("genesis.toml", "checkpoint_heights = 4096", "checkpoint_heights = 100")
         chain = ["--chain-id", self.run("genesis", "confirm", "genesis.toml")["chain_id"]]
         for v in EVERYONE:

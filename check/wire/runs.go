@@ -46,6 +46,15 @@ func (s Runs) With(r Run) Runs {
 	return slices.Concat(s[:start], Runs{r}, s[end:])
 }
 
+// AtOrAbove is what Below leaves out.
+func (runs Runs) AtOrAbove(nonce uint64) Runs {
+	var rest Runs
+	for _, run := range runs[runs.from(nonce):] {
+		rest = append(rest, Run{max(run.First, nonce), run.Last})
+	}
+	return rest
+}
+
 // Below is what is left without a nonce and all higher ones.
 func (runs Runs) Below(nonce uint64) Runs {
 	kept := Runs{}

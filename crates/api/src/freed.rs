@@ -3,7 +3,7 @@
 use axum::response::Response;
 use serde::Deserialize;
 use tidewater_types::api::{ApiError, Code};
-use tidewater_types::{Epoch, Nonce, Receipt, VenueId};
+use tidewater_types::{Epoch, Nonce, VenueId};
 use utoipa::IntoParams;
 
 use super::extract::{Format, Path, Query};
@@ -31,16 +31,16 @@ pub(super) struct Wanted {
 
 /// Look up freed nonces
 ///
-/// Gives one receipt from these ended epochs that used any of these nonces. If there is none, the
-/// answer is null only if this validator holds those epochs whole, and is otherwise `not_held`.
+/// Gives one receipt from these ended epochs that used any of these nonces. If this validator has
+/// none, the answer is `not_held`. The venue's leaf shows whether there is one.
 #[utoipa::path(
     get,
     path = "/v1/venues/{venue}/freed",
     tag = "venues",
     params(("venue" = u16, Path, maximum = 65_535), Wanted),
     responses(
-        (status = OK, description = "A receipt, or null", content(
-            (Option<schema::Receipt> = "application/json"), (schema::Binary = "application/octet-stream"))),
+        (status = OK, description = "The receipt", content(
+            (schema::Receipt = "application/json"), (schema::Binary = "application/octet-stream"))),
         Refusals,
     ),
 )]
@@ -53,37 +53,24 @@ pub(super) async fn earlier_use(
     api.check_reads_as(venue)?;
     let epochs = Epoch(wanted.first_epoch)..=Epoch(wanted.last_epoch);
     let nonces = Nonce(wanted.first_nonce)..=Nonce(wanted.last_nonce);
+    let lacking = || Refusal::not_held("a receipt for those nonces from those epochs");
     if epochs.is_empty() || nonces.is_empty() {
-        return Ok(format.respond(&api.quota, None::<Receipt>).await);
+        return Err(lacking());
     }
-    let (chain, store) = (api.node.chain(), api.node.store().clone());
-    let (Some(first), Some(base)) = (chain.in_epoch(*epochs.start()), chain.end_of(*epochs.end()))
-    else {
+    let Some(base) = api.node.chain().end_of(*epochs.end()) else {
         let message = "this validator knows of no hand-over that ended `last_epoch` yet";
         return Err(ApiError { behind: true, ..ApiError::new(Code::NotHeld, message) }.into());
     };
-    let stored = api.stored_height();
-    if stored < base.height {
+    if api.stored_height() < base.height {
         return Err(Refusal::behind(base.height));
     }
-    let sought = nonces.clone();
+    let (store, sought) = (api.node.store().clone(), nonces.clone());
     let search = move || {
-        // Heights may be mended or pruned during the search, so only those held throughout count.
-        let held_from = || store.retained().map(|held| *held.start());
-        let before = held_from();
         let (height, seeks) = store.height_of_nonces_in(venue, sought, epochs);
-        ((height, before.max(held_from())), seeks * SEEK_WEIGHT)
+        (height, seeks * SEEK_WEIGHT)
     };
-    let lacking = || Refusal::not_held("all of those epochs");
-    let receipt = match api.quota.work(usize::MAX, search).await {
-        (Ok(None), Some(held_from)) if held_from <= first.base_height() + 1 => None,
-        (height, _) => {
-            let height = height.ok().flatten().ok_or_else(lacking)?;
-            let certified = api.height(height).await.ok_or_else(lacking)?;
-            let mut results = certified.record.results.iter();
-            let at = results.position(|one| one.took(venue, nonces.clone()));
-            Some(certified.receipt(at.ok_or_else(lacking)?))
-        }
-    };
-    Ok(format.respond(&api.quota, receipt).await)
+    let height = api.quota.work(usize::MAX, search).await.ok().flatten().ok_or_else(lacking)?;
+    let certified = api.height(height).await.ok_or_else(lacking)?;
+    let at = certified.record.results.iter().position(|one| one.took(venue, nonces.clone()));
+    Ok(format.respond(&api.quota, certified.receipt(at.ok_or_else(lacking)?)).await)
 }

@@ -8,10 +8,10 @@
 
 use std::sync::Arc;
 
-use tidewater_types::state::{CouncilProof, CouncilState, Profile, VenueState};
+use tidewater_types::state::{CouncilProof, CouncilState, Profile, UsedNonces};
 use tidewater_types::{
-    AccountId, AssetId, Chain, Decree, Digest, DropReason, Failure, Nonce, Note, Outcome, Time,
-    Timestamp, ValidatorId, VenueId,
+    AccountId, AssetId, Chain, Decree, Digest, Failure, Note, Outcome, Time, Timestamp,
+    ValidatorId, VenueId,
 };
 
 use crate::State;
@@ -64,21 +64,25 @@ impl State {
         );
     }
 
-    /// For an export only: uses up all of a venue's `id`, unless some of it is used already.
-    pub fn end_id(&mut self, venue: VenueId, id: u64) -> Result<(), DropReason> {
-        let unused = |leaf: &&mut VenueState| !leaf.used.overlaps(Nonce::all_of(id));
-        let leaf = self.venues.get_mut(venue).filter(unused);
-        leaf.map_or(Ok(()), |leaf| leaf.used.insert(Nonce::all_of(id)))
+    /// For an export only: replaces a venue's used nonces with a set that includes them.
+    pub fn widen_used(&mut self, venue: VenueId, used: UsedNonces) {
+        let leaf = self.venues.get_mut(venue).expect("it is a venue of this state");
+        assert!(leaf.used.runs().all(|run| used.contains_all(run)));
+        leaf.used = used;
     }
 
     /// Frees the ids and adds the venues that the next epoch's charter brings.
     fn take_charter(&mut self, next: CouncilState) {
         self.venues.grow_to(next.charter.venues.len());
         let known = self.council().map_or(0, |council| council.charter.series.len());
-        for series in &next.charter.series[known..] {
+        let keeps_erased = self.council().is_some_and(|ended| ended.charter.version >= 11);
+        for (place, series) in (0..).zip(&next.charter.series).skip(known) {
             let venue =
                 self.venues.get_mut(series.venue).expect("only a present venue is re-keyed");
-            venue.free_from(series.from);
+            let erased = venue.free_from(series.from);
+            if keeps_erased {
+                venue.keep_erased(place, erased);
+            }
         }
         self.set_council(next);
     }

@@ -100,7 +100,7 @@ impl Listing {
             return Err("has an open cycle whose nonces are not partly used");
         }
         let state = self.venues.get_mut(venue.index()).ok_or("is not in the genesis")?;
-        *state = VenueState { opened: 0, used, open };
+        *state = VenueState { used, open, ..VenueState::default() };
         Ok(())
     }
 

@@ -1,25 +1,23 @@
-# While every honest archive is down, one liar can hide what a freed id paid
+# While every honest archive was down, one liar could hide what a freed id paid
 
-**State:** open
-**Cost:** none yet
+**State:** mended
+**Cost:** a robbed venue's leaf grows by up to 165 KB. After a freeing under protocol 10, each journal reads the old log once
 
 ## How it showed
 
-By reading, in a review of [the search of freed ids](../../decisions/145-a-freed-id-is-looked-up-first.md). It takes too
-low a `--free-from`, a journal without the receipt, no honest archive in reach, and a liar that claims to hold the
-history. The id is then paid again.
+By reading, in a review of [the search of freed ids](../../decisions/145-a-freed-id-is-looked-up-first.md). It took too
+low a `--free-from`, a journal without the receipt, no honest archive in reach, and a liar that claimed to hold the
+history. The id was then paid again.
 
 ## The cause
 
-Nothing proves that a freed id was unused, so the client takes the word of those that say they hold the history.
+Nothing proved that a freed id was unused, so the client took the word of those that said they held the history.
 
-## What was tried
+## The fix
 
-Demanding `f + 1` of them was weighed, and not built. A large chain has three archives, so every venue with freed ids
-would need `--trust-free-from`, and then nothing would be searched. The real fix keeps the freed nonces in the venue's
-leaf, which changes the state's format.
+[The leaf keeps the nonces that were freed](../../decisions/169-the-leaf-keeps-what-was-freed.md), and the client demands a receipt for each.
+The API no longer has an answer that means "none".
 
 ## The test
 
-`one_validators_word_does_not_show_a_freed_id_unused` in `crates/client`, which is expected to fail. It tests the rule,
-and runs no liar.
+`test_freed_ids.py` in `sdk/python/tests`, which runs the liar, and in `check/migration`, for protocol 10.

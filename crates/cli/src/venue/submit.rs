@@ -16,7 +16,7 @@ use tidewater_books::Moment;
 use tidewater_client::{Client, Cycle, Settled, Stage};
 use tidewater_settings::{create_folder, publish};
 use tidewater_types::api::Answer;
-use tidewater_types::{Batch, Nonce, SavedReceipt, Timestamp, VenueId};
+use tidewater_types::{Batch, Nonce, Receipt, Timestamp, VenueId};
 use tokio::time::timeout;
 
 use super::cycle_file::CycleFile;
@@ -252,7 +252,7 @@ impl Fate {
         Ok(match &settled.answer {
             Answer::Committed(receipt) => {
                 if let Some(folder) = receipts {
-                    save(folder, client.to_saved(receipt), &settled.batch).map_err(
+                    save(folder, client, receipt, &settled.batch).map_err(
                         |Failure { code, message }| {
                             let advice = "run the same command again for its receipts";
                             Failure::new(
@@ -277,17 +277,28 @@ impl Fate {
 }
 
 /// A run that is killed, or loses power, cannot spoil what an earlier one saved.
-fn save(folder: &Path, saved: SavedReceipt, batch: &Batch) -> Result<(), Failure> {
+fn save(folder: &Path, client: &Client, receipt: &Receipt, batch: &Batch) -> Result<(), Failure> {
     fs::create_dir_all(folder).map_err(|why| unwritable(folder, why))?;
-    let name = format!("{}-{}.json", saved.receipt.result.venue, saved.receipt.result.first_nonce);
-    let path = folder.join(name);
-    let found = fs::read(&path).ok().and_then(|it| serde_json::from_slice::<Value>(&it).ok());
-    let chain = found.as_ref().and_then(|found| found["batch"]["chain"].as_str());
-    if chain.is_some_and(|chain| chain != batch.terms().chain.to_string()) {
+    let (venue, nonce) = (receipt.result.venue, receipt.result.first_nonce);
+    let mut path = folder.join(format!("{venue}-{nonce}.json"));
+    let found = fs::read(&path).unwrap_or_default();
+    let other = serde_json::from_slice::<Value>(&found).unwrap_or_default();
+    if other["batch"]["chain"].as_str().is_some_and(|it| it != batch.terms().chain.to_string()) {
         let why = "it is a receipt of another chain, so name another folder";
         return Err(unwritable(&path, std::io::Error::other(why)));
     }
-    let json = serde_json::to_vec(&ReceiptFile::new(saved, Some(batch)));
+    // A nonce that has been freed can have two receipts, and both hold.
+    if let Ok(other) = serde_json::from_slice::<ReceiptFile>(&found) {
+        let (theirs, ours) = (
+            other.into_parts().0.receipt.certified.header.epoch(),
+            receipt.certified.header.epoch(),
+        );
+        let chain = client.chain().latest();
+        if theirs != ours && !chain.charter().honours(venue, nonce.cycle(), theirs.min(ours)) {
+            path.set_extension(format!("epoch-{ours}.json"));
+        }
+    }
+    let json = serde_json::to_vec(&ReceiptFile::new(client.to_saved(receipt), Some(batch)));
     write_whole(&path, &json.expect("it holds only text, numbers and lists"), publish)
 }
 

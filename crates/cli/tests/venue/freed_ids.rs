@@ -19,16 +19,20 @@ impl Desk {
         desk
     }
 
+    /// Each call replaces the key in `new`.
     fn free_every_id(&self) {
-        let decree = |orders, id| {
+        let epoch = self.json("epochs")["epoch"].as_u64().unwrap();
+        let decree = |orders, id: u64| {
             self.approve("decree", orders);
-            let passed = self.json(&format!("council submit decree.0 decree.2 {}", signer(1, id)));
+            let signer = signer(1, id + 10 * epoch);
+            let passed = self.json(&format!("council submit decree.0 decree.2 {signer}"));
             assert_eq!(passed["outcome"], "ok");
         };
+        _ = std::fs::remove_dir_all(self.path("new"));
         self.says("keygen venue new --test --free-from 0", "");
         decree(r#"{"suspend": 0}"#, 101);
         decree(r#"{"rekey": 0, "files": ["new/venue.toml"]}"#, 102);
-        self.until_epoch(1);
+        self.until_epoch(epoch as u16 + 1);
         decree(r#"{"resume": 0}"#, 103);
     }
 
@@ -107,6 +111,39 @@ async fn a_freed_id_whose_history_is_gone_is_paid_only_on_the_callers_word() {
     assert_eq!(desk.with_new_key("submit pay", "empty", 1)["error"]["code"], "not_held");
     let trusting = |id| desk.with_new_key("submit pay --trust-free-from", "0.journal", id);
     assert_eq!([1, 2].map(|id| trusting(id)["run"].take()), ["repeated", "new"]);
+    assert_eq!(desk.json("account 2")["account"]["balance"], "2");
+    // The leaf proves that this one was never used.
+    assert_eq!(desk.with_new_key("submit pay", "empty", 3)["run"], "new");
+}
+
+#[tokio::test]
+async fn a_thiefs_use_between_two_freeings_hides_no_earlier_payment() {
+    let desk = Desk::before_a_theft(NodeConfig::default()).await;
+    let own = desk.json(&format!("paid {}", signer(0, 1)))["batches"][0]["height"].take();
+    desk.free_every_id();
+    desk.write("loot", r#"{"settle": [[1, -7], [3, 7]]}"#);
+    let thiefs = desk.with_new_key("submit loot", "thief", 1)["batches"][0]["height"].take();
+    desk.free_every_id();
+    for (command, list) in [("paid", "batches"), ("withdraw --receipts saved", "paid")] {
+        let report = desk.with_new_key(command, "empty", 1);
+        let heights = report[list].as_array().unwrap().iter().map(|batch| &batch["height"]);
+        assert_eq!(Vec::from_iter(heights), [&own, &thiefs], "{command}");
+    }
+    assert_eq!(std::fs::read_dir(desk.path("saved")).unwrap().count(), 2);
+    assert_eq!(desk.with_new_key("submit pay", "standby", 1)["batches"][0]["height"], own);
+    assert_eq!(desk.json("account 2")["account"]["balance"], "1");
+}
+
+#[tokio::test]
+async fn a_journal_keeps_its_own_range_ended_and_its_own_id_from_another_cycle() {
+    let desk = Desk::before_a_theft(NodeConfig::default()).await;
+    desk.json(&format!("withdraw {} --through 9", signer(0, 2)));
+    desk.free_every_id();
+    let run = |command, id| desk.with_new_key(command, "0.journal", id);
+    assert_eq!(run("submit pay", 5)["batches"][0]["answer"], "superseded");
+    desk.write("edited", r#"{"settle": [[0, -2], [2, 2]]}"#);
+    assert_eq!(run("submit edited", 1)["error"]["code"], "id_reused");
+    assert_eq!(run("submit pay", 10)["run"], "new");
     assert_eq!(desk.json("account 2")["account"]["balance"], "2");
 }
 

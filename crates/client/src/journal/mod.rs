@@ -14,12 +14,14 @@ mod tests;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_types::{
-    Batch, CertifiedHeader, Digest, Epoch, HandOver, Height, Receipt, Timestamp, VenueId, Wire,
+    Batch, CertifiedHeader, Digest, Epoch, HandOver, Height, Receipt, Timestamp, UsedNonces,
+    VenueId, Wire,
 };
 
 use self::entry::Event;
@@ -128,6 +130,8 @@ struct Index {
     /// Every `answered` entry, by its id and offset, with the `signed` entry that it refers to.
     answers: BTreeMap<(u64, u64), Option<u64>>,
     cut_offs: BTreeMap<u64, Timestamp>,
+    closed: Vec<RangeInclusive<u64>>,
+    erased: BTreeMap<(u64, Digest), UsedNonces>,
     hand_overs: Vec<Arc<HandOver>>,
 }
 
@@ -138,6 +142,8 @@ impl Index {
                 self.ids.insert(id, Places { signed: Some(offset), ..Places::default() });
             }
             &Event::CutOff(cut_off) => _ = self.cut_offs.insert(id, cut_off),
+            &Event::Closed(last) => self.closed.push(id..=last),
+            Event::Erased(base, nonces) => _ = self.erased.insert((id, *base), nonces.clone()),
             Event::Answered(_) => {
                 let places = self.ids.entry(id).or_default();
                 self.answers.insert((id, offset), places.signed);
@@ -249,7 +255,6 @@ impl Journal {
         if self.cut_off(id)? == Some(cut_off) {
             return Ok(());
         }
-        self.file.upgrade();
         self.append(id, Event::CutOff(cut_off))
     }
 
@@ -257,6 +262,35 @@ impl Journal {
     pub fn cut_off(&mut self, id: u64) -> Result<Option<Timestamp>, JournalError> {
         self.follow_path()?;
         Ok(self.index.cut_offs.get(&id).copied())
+    }
+
+    /// Records that the venue has ended these ids.
+    pub fn close(&mut self, ids: RangeInclusive<u64>) -> Result<(), JournalError> {
+        self.follow_path()?;
+        if self.index.closed.contains(&ids) {
+            return Ok(());
+        }
+        self.append(*ids.start(), Event::Closed(*ids.end()))
+    }
+
+    pub fn is_closed(&self, id: u64) -> bool {
+        self.index.closed.iter().any(|ids| ids.contains(&id))
+    }
+
+    pub fn set_erased(
+        &mut self,
+        place: u16,
+        base: Digest,
+        nonces: UsedNonces,
+    ) -> Result<(), JournalError> {
+        self.follow_path()?;
+        self.append(place.into(), Event::Erased(base, nonces))
+    }
+
+    /// What the freeing at `place` erased, if that has been read from the log up to `base`.
+    pub fn erased(&mut self, place: u16, base: Digest) -> Result<Option<UsedNonces>, JournalError> {
+        self.follow_path()?;
+        Ok(self.index.erased.get(&(place.into(), base)).cloned())
     }
 
     pub fn answer(&mut self, id: u64, takers: &[Taker]) -> Result<(), JournalError> {
@@ -276,7 +310,6 @@ impl Journal {
             return Err(JournalError::OtherHistory);
         }
         for hand_over in known.iter().skip(self.hand_overs().len()) {
-            self.file.upgrade();
             self.append(0, Event::HandedOver(hand_over.clone()))?;
         }
         Ok(())
@@ -293,6 +326,7 @@ impl Journal {
     }
 
     fn append(&mut self, id: u64, event: Event) -> Result<(), JournalError> {
+        self.file.upgrade(event.version());
         let entry = (id, event);
         let offset = self.file.append(&entry.encode())?;
         self.index.add(id, &entry.1, offset);

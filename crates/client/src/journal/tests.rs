@@ -169,7 +169,7 @@ fn a_journal_that_is_open_foreign_or_of_another_version_is_refused() {
     }
     File::options().write(true).open(&path).unwrap().write_all_at(&[2], 18).unwrap();
     let message = refusal(&path, OWNER).to_string();
-    assert_eq!(message, "its format is version 2, and this program reads versions 3 to 4");
+    assert_eq!(message, "its format is version 2, and this program reads versions 3 to 5");
 }
 
 #[test]

@@ -1,24 +1,24 @@
 //! Ids that a new key has freed: what the ledger has forgotten, the venue must not pay again.
 //!
 //! The epochs between two freeings of an id are a *series*. The ledger pays an id once in each, so
-//! before a freed id is used, its earlier series are searched, in the journal and in history.
+//! before a freed id is used, each nonce that it used in an earlier series must have its receipt.
 //!
 //! A thief signs with the venue's key, so only contents tell the two apart. An earlier use counts
 //! as the venue's own if it shares a payment with the caller's, or is a withdrawal of that one id.
-//! See `journal/decisions/145-a-freed-id-is-looked-up-first.md`.
+//! See `journal/decisions/169-the-leaf-keeps-what-was-freed.md`.
 
 use std::collections::HashSet;
 use std::ops::RangeInclusive;
 
-use tidewater_types::{Batch, Epoch, Instruction, Nonce, Receipt, Transaction, Wire};
+use tidewater_types::{Batch, Epoch, Instruction, Nonce, Receipt, Transaction, UsedNonces, Wire};
 
 use super::Venue;
-use super::takers::{NO_CYCLE, spent_of};
+use super::takers::{NO_CYCLE, runs_of, spent_of};
 use crate::Error;
 use crate::journal::{Recorded, Taker};
 
-/// Nonces under which nothing was paid in some ended epochs.
-pub(super) type Unpaid = (RangeInclusive<Epoch>, RangeInclusive<Nonce>);
+/// The nonces of a batch that used up many ids in some ended epochs.
+pub(super) type Burnt = (RangeInclusive<Epoch>, RangeInclusive<Nonce>);
 
 impl Venue {
     /// The takers with which `id` paid any of `ours` before it was freed, or else none.
@@ -67,13 +67,13 @@ impl Venue {
         recorded: &Recorded,
     ) -> Result<Vec<Vec<Taker>>, Error> {
         let mut earlier = Vec::new();
-        for epochs in self.earlier_series(id).into_iter().rev() {
+        for (place, epochs) in self.earlier_series(id).into_iter().rev() {
             let is_within = |it: &&Taker| epochs.contains(&it.receipt.certified.header.epoch());
             let mut takers =
                 self.in_order(recorded.freed.iter().filter(is_within).cloned().collect());
             let is_trusted = takers.is_empty() && self.0.sender.trusts_free_from();
             if !is_trusted && !self.have_all_of(id, &takers) {
-                takers.extend(Box::pin(self.search(id, epochs)).await?);
+                takers.extend(Box::pin(self.search(id, place, epochs)).await?);
                 takers = self.in_order(takers);
             }
             earlier.extend((!takers.is_empty()).then_some(takers));
@@ -81,56 +81,59 @@ impl Venue {
         Ok(earlier)
     }
 
-    fn earlier_series(&self, id: u64) -> Vec<RangeInclusive<Epoch>> {
+    /// The epochs of each, with the place of the freeing that ended it.
+    fn earlier_series(&self, id: u64) -> Vec<(u16, RangeInclusive<Epoch>)> {
         let (chain, mut first) = (self.client().chain().latest(), Epoch(0));
-        let freeings = chain.charter().series.iter();
-        let freeings = freeings.filter(|it| it.venue == self.id() && it.from <= id);
-        let series = freeings.map(|it| std::mem::replace(&mut first, it.epoch)..=it.epoch - 1);
-        series.filter(|epochs| !epochs.is_empty()).collect()
+        let freeings = (0..).zip(&chain.charter().series);
+        let freeings = freeings.filter(|(_, it)| it.venue == self.id() && it.from <= id);
+        let mut until = |epoch| std::mem::replace(&mut first, epoch)..=epoch - 1;
+        let series = freeings.map(|(place, it)| (place, until(it.epoch)));
+        series.filter(|(_, epochs)| !epochs.is_empty()).collect()
     }
 
-    /// Every taker that history has for `id` in `epochs`, but for a withdrawal of many ids.
-    async fn search(&self, id: u64, epochs: RangeInclusive<Epoch>) -> Result<Vec<Taker>, Error> {
-        let found = async { self.takers(id, self.receipts_in(id, &epochs).await?, &[]).await };
+    /// Every taker that `id` had in one series, but for a withdrawal of many ids.
+    async fn search(
+        &self,
+        id: u64,
+        place: u16,
+        epochs: RangeInclusive<Epoch>,
+    ) -> Result<Vec<Taker>, Error> {
+        let found = async {
+            let receipts = self.receipts_in(id, &self.erased_by(place).await?, &epochs).await?;
+            self.takers(id, receipts, &[]).await
+        };
         match found.await {
             Err(Error::NotHeld) => Err(Error::FreedUnchecked(id)),
             found => found,
         }
     }
 
+    /// The receipts that account for every nonce of `id` among those `erased`.
     async fn receipts_in(
         &self,
         id: u64,
+        erased: &UsedNonces,
         epochs: &RangeInclusive<Epoch>,
     ) -> Result<Vec<Receipt>, Error> {
-        let (all, venue) = (Nonce::all_of(id), self.id());
-        let unpaid = || self.0.unpaid.lock().expect("no panic under the lock");
-        if unpaid().iter().any(|known| known.0 == *epochs && known.1.contains(all.start())) {
-            return Ok(Vec::new());
-        }
-        // This is the usual case, and its one answer does for all the venue's later ids.
-        let onwards = *all.start()..=Nonce(u64::MAX);
-        if self.client().earlier_use(venue, epochs, &onwards).await?.is_none() {
-            let mut unpaid = unpaid();
-            unpaid.retain(|known| known.0 != *epochs || known.1.start() < onwards.start());
-            unpaid.push((epochs.clone(), onwards));
-            return Ok(Vec::new());
-        }
-        let (mut receipts, mut unsearched) = (Vec::new(), vec![all.clone()]);
-        while let Some(nonces) = unsearched.pop() {
-            let Some(receipt) = self.client().earlier_use(venue, epochs, &nonces).await? else {
-                continue;
+        let burnt = || self.0.burnt.lock().expect("no panic under the lock");
+        let (mut receipts, mut unexplained) = (Vec::new(), runs_of(erased, id));
+        while let Some((nonce, end)) = unexplained.pop().map(RangeInclusive::into_inner) {
+            let known = burnt().iter().find(|it| it.0 == *epochs && it.1.contains(&nonce)).cloned();
+            let spent = if let Some((_, spent)) = known {
+                spent
+            } else {
+                let receipt = self.client().earlier_use(self.id(), epochs, nonce).await?;
+                self.note_fetched(id);
+                let spent = spent_of(&receipt, self.id());
+                if spent.start().cycle() == spent.end().cycle() {
+                    receipts.push(receipt);
+                } else {
+                    // No cycle spans ids. This is how a thief uses them up, and what freeing undoes.
+                    burnt().push((epochs.clone(), spent.clone()));
+                }
+                spent
             };
-            self.note_fetched(id);
-            let (first, last) = spent_of(&receipt, venue).into_inner();
-            if first < *all.start() || last > *all.end() {
-                // No cycle spans ids. This is how a thief uses them up, and what freeing undoes.
-                unpaid().push((epochs.clone(), first..=last - all.end().since(*all.start())));
-                continue;
-            }
-            unsearched.extend((first > *nonces.start()).then(|| *nonces.start()..=first - 1));
-            unsearched.extend((last < *nonces.end()).then(|| last + 1..=*nonces.end()));
-            receipts.push(receipt);
+            unexplained.extend((*spent.end() < end).then(|| *spent.end() + 1..=end));
         }
         Ok(receipts)
     }

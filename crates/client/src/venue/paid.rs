@@ -11,7 +11,7 @@ use tidewater_types::{
 
 use super::Venue;
 use super::freed::Ours;
-use super::takers::spent_of;
+use super::takers::{runs_of, spent_of};
 use crate::journal::{Recorded, Taker};
 use crate::{Cycle, Error, Settled};
 
@@ -112,10 +112,7 @@ impl Venue {
             return Ok(());
         }
         let used = self.client().used_nonces(self.id()).await?.value;
-        let (first, last) = Nonce::all_of(id).into_inner();
-        let within = used.runs().map(|run| first.max(*run.start())..=last.min(*run.end()));
-        let runs = Vec::from_iter(within.filter(|run| !run.is_empty()));
-        let found = self.takers_of(id, &runs, &recorded.takers, &[]).await;
+        let found = self.takers_of(id, &runs_of(&used, id), &recorded.takers, &[]).await;
         recorded.takers = self.or_used_before(id, found).await?;
         if self.have_all_of(id, &recorded.takers) {
             self.record_takers(id, recorded.takers.clone()).await?;
@@ -125,7 +122,7 @@ impl Venue {
 
     /// What the takers in `recorded`, and any from before `id` was freed, come to.
     pub(super) async fn sum_up(&self, id: u64, recorded: &Recorded) -> Result<Paid, Error> {
-        let (mut takers, mut is_final) = (&recorded.takers, self.have_all_of(id, &recorded.takers));
+        let mut is_final = self.have_all_of(id, &recorded.takers);
         let earlier = self.before_freeing(id, recorded).await?;
         // Only a journal that has the venue's own cycle can tell that an earlier one was a thief's.
         let is_known = !recorded.signed.is_empty();
@@ -133,15 +130,17 @@ impl Venue {
             !series.iter().all(Taker::is_withdrawal)
                 && (!is_known || Ours::Signed(&recorded.signed).are_among(series))
         };
-        if let Some(series) = earlier.iter().find(may_be_own) {
-            takers = series;
-            is_final |= is_known && self.have_all_of(id, series);
+        let mut own = Vec::from_iter(earlier.iter().rev().filter(may_be_own));
+        is_final |= is_known && own.iter().any(|series| self.have_all_of(id, series));
+        if own.is_empty() {
+            own.push(&recorded.takers);
         }
-        let (batches, client) = (payments(takers), self.client());
-        let is_withdrawn =
-            batches.len() < takers.len() || is_final && !self.have_all_of(id, takers);
+        let batches = Vec::from_iter(own.iter().flat_map(|series| payments(series)));
+        let (client, takers) = (self.client(), || own.iter().copied().flatten());
+        let is_withdrawn = batches.len() < takers().count()
+            || is_final && !own.iter().all(|series| self.have_all_of(id, series));
         let is_anchored = client.knows_newest_epoch()
-            && takers.iter().all(|it| client.is_anchored(&it.receipt.certified.header));
+            && takers().all(|it| client.is_anchored(&it.receipt.certified.header));
         Ok(Paid { batches, is_final, is_withdrawn, is_anchored })
     }
 

@@ -30,7 +30,8 @@ impl Venue {
     /// what has become of its nonces.
     pub(super) async fn recall(&self, id: u64) -> Result<Recorded, Error> {
         check_id(id)?;
-        let mut recorded = self.on_disk(move |journal| journal.read(id)).await?;
+        let (mut recorded, is_closed) =
+            self.on_disk(move |journal| Ok((journal.read(id)?, journal.is_closed(id)))).await?;
         let mut unjudged = std::mem::take(&mut recorded.takers);
         let name = |it: &Taker| (it.receipt.certified.header.digest(), it.batch.digest());
         unjudged.sort_by_cached_key(|it| (place(&it.receipt.certified), name(it)));
@@ -54,7 +55,8 @@ impl Venue {
         if !self.have_all_of(id, &recorded.takers) {
             Box::pin(self.refuse_fork(&lost)).await?;
             let earlier = self.in_order([&lost[..], &recorded.takers].concat());
-            recorded.was_withdrawn = payments(&earlier).len() < earlier.len();
+            recorded.was_withdrawn = payments(&earlier).len() < earlier.len()
+                || is_closed && !self.have_all_of(id, &earlier);
             recorded.given_up = lost;
         }
         Ok(recorded)

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use tidewater_types::api::{Answer, NonceRead};
 use tidewater_types::state::VenueState;
 use tidewater_types::{
-    Batch, Digest, Height, Instruction, Nonce, Receipt, Seen, Transaction, VenueId,
+    Batch, Digest, Height, Instruction, Nonce, Receipt, Seen, Transaction, UsedNonces, VenueId,
 };
 use tokio::time::timeout;
 
@@ -160,6 +160,13 @@ impl Venue {
 pub(super) fn spent_of(receipt: &Receipt, venue: VenueId) -> RangeInclusive<Nonce> {
     let spent = receipt.result.spent().find(|(signer, _)| *signer == venue);
     spent.expect("the receipt was verified to have nonces of this venue").1
+}
+
+/// The parts of `nonces` that are of `id`.
+pub(super) fn runs_of(nonces: &UsedNonces, id: u64) -> Vec<RangeInclusive<Nonce>> {
+    let (first, last) = Nonce::all_of(id).into_inner();
+    let within = nonces.runs().map(|run| first.max(*run.start())..=last.min(*run.end()));
+    within.filter(|run| !run.is_empty()).collect()
 }
 
 /// Whether any nonce of `id` is used.

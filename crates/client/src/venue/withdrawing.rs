@@ -75,7 +75,9 @@ impl Venue {
             return Err(Error::BadIds("a range goes upwards, and has at most 4,294,967,296 ids"));
         }
         self.client().in_one_history(|| self.use_up(ids.clone())).await?;
-        // The journal stops listing them, and remembers the withdrawal if they are ever freed.
+        // The journal remembers the range, in case a hand-over reopens it, and stops listing its ids.
+        let closed = ids.clone();
+        self.on_disk(move |journal| journal.close(closed)).await?;
         for id in self.unfinished().await.into_iter().filter(|id| ids.contains(id)) {
             match self.end_id(id, &mut self.recall(id).await?).await {
                 Ok(()) | Err(Error::UsedBefore(_)) => self.note_fetched(*ids.start()),

@@ -2,7 +2,6 @@
 //!
 //! This shares the ledger's rules with a validator, and nothing of its executor or its store.
 
-use std::collections::BTreeSet;
 use std::fmt;
 
 use tidewater_ledger::{Block, State, reference};
@@ -10,6 +9,8 @@ use tidewater_types::{
     Batch, BatchResult, Chain, Header, Height, HeightRecord, Netted, Outcome, Question, Unpacked,
     VenueId,
 };
+
+use super::freed::Freed;
 
 /// The first thing in a log that is not as it should be.
 #[derive(Debug)]
@@ -29,18 +30,18 @@ pub struct Auditor<'a> {
     state: State,
     last: Option<Header>,
     first: Height,
-    /// The ids that were used one by one, and that a new key has freed since.
-    freed: BTreeSet<(VenueId, u64)>,
+    freed: Freed,
 }
 
 impl<'a> Auditor<'a> {
     pub fn new(chain: &'a Chain, opening: State) -> Self {
-        Self { chain, state: opening, last: None, first: Height(1), freed: BTreeSet::new() }
+        let freed = Freed::in_opening(chain, &opening);
+        Self { chain, state: opening, last: None, first: Height(1), freed }
     }
 
     /// Goes on from a certified header and the state that it names.
     pub fn after(chain: &'a Chain, header: Header, state: State) -> Self {
-        Self { chain, state, last: Some(header), first: header.height + 1, freed: BTreeSet::new() }
+        Self { chain, state, last: Some(header), first: header.height + 1, freed: Freed::default() }
     }
 
     /// The first height that it checks.
@@ -68,20 +69,14 @@ impl<'a> Auditor<'a> {
         let checked = self.check_link(record.header()).and_then(|()| self.replay(record));
         checked.map_err(|what| Difference { height: self.next_height(), what })?;
         self.last = Some(*record.header());
-        let (latest, epoch) = (self.chain.latest(), record.header().epoch());
-        for (venue, nonces) in record.results.iter().flat_map(BatchResult::spent) {
-            let id = nonces.start().cycle();
-            if id == nonces.end().cycle() && !latest.charter().honours(venue, id, epoch) {
-                self.freed.insert((venue, id));
-            }
-        }
+        self.freed.note(self.chain, record);
         Ok(())
     }
 
     /// Uses those ids up again, since a successor lacks the history by which clients keep them from
     /// being paid twice. It fails with a venue that has no room for that. No height may follow.
     pub fn end_freed_ids(&mut self) -> Result<(), VenueId> {
-        self.freed.iter().try_for_each(|&(venue, id)| self.state.end_id(venue, id).or(Err(venue)))
+        self.freed.end_in(&mut self.state)
     }
 
     fn check_link(&mut self, header: &Header) -> Result<(), String> {

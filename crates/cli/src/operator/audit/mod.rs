@@ -7,6 +7,7 @@
 
 mod auditor;
 mod checkpoint;
+mod freed;
 #[cfg(test)]
 mod tests;
 
