@@ -10,14 +10,14 @@ use tidewater_types::wire::TRUSTED;
 use tidewater_types::{Height, HeightRecord, Round, Wire, wire_struct};
 
 use crate::CheckpointWrite;
-use crate::Disk;
 use crate::blocks::{BlockReader, BlockWriter, Span};
 use crate::catalogue::Shared;
 use crate::name::Name;
+use crate::{Disk, Retention};
 
 /// The older one stays so that a peer who is downloading it is not cut off. More stay only if
 /// they come so close together that neither of the two is ripe.
-const KEPT: usize = 2;
+pub(crate) const KEPT: usize = 2;
 const WRITE_BYTES: usize = 256 << 10;
 /// The log's syncs may have to wait for whatever else is unsynced, so that is kept small.
 const SYNC_BYTES: u64 = 4 << 20;
@@ -69,6 +69,7 @@ impl Checkpoint {
 /// Writes checkpoints. It shares no file with the log, and belongs on a thread of its own.
 pub struct CheckpointWriter {
     shared: Arc<Shared>,
+    retention: Retention,
     draft: Option<Draft>,
 }
 
@@ -79,8 +80,8 @@ struct Draft {
 }
 
 impl CheckpointWriter {
-    pub(crate) fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, draft: None }
+    pub(crate) fn new(shared: Arc<Shared>, retention: Retention) -> Self {
+        Self { shared, retention, draft: None }
     }
 
     /// Takes one step, blocking while the disk does. An error must stop the validator.
@@ -110,6 +111,10 @@ impl CheckpointWriter {
         if let Some(abandoned) = self.draft.take() {
             disk.remove(&Name::Checkpoint(abandoned.height).unfinished())?;
         }
+        // A folder that is over its size has no room for a third copy of the state.
+        if self.shared.catalogue.lock().exceeds(self.retention.room()) {
+            self.retire_all_but(KEPT - 1)?;
+        }
         let height = record.height();
         let mut file = BlockWriter::create(disk, Name::Checkpoint(height))?;
         let head = file.push(|out| (record, manifest).put(out));
@@ -124,14 +129,21 @@ impl CheckpointWriter {
         file.finish(disk, &footer)?;
         let file = BlockReader::open(disk, Name::Checkpoint(height))?;
 
-        let superseded: Vec<_> = {
-            let mut catalogue = self.shared.catalogue.lock();
-            let checkpoints = &mut catalogue.checkpoints;
+        {
+            let checkpoints = &mut self.shared.catalogue.lock().checkpoints;
             checkpoints.retain(|checkpoint| checkpoint.height != height);
             checkpoints.push(Arc::new(Checkpoint { height, file, footer }));
             checkpoints.sort_by_key(|checkpoint| checkpoint.height);
+        }
+        self.retire_all_but(KEPT)
+    }
+
+    /// Removes the oldest checkpoints, as long as a ripe one stays.
+    fn retire_all_but(&self, kept: usize) -> io::Result<()> {
+        let superseded: Vec<_> = {
+            let mut catalogue = self.shared.catalogue.lock();
             let retire = || {
-                let is_spare = catalogue.checkpoints.len() > KEPT && catalogue.stays_ripe(1);
+                let is_spare = catalogue.checkpoints.len() > kept && catalogue.stays_ripe(1);
                 is_spare.then(|| catalogue.retire_oldest_checkpoint())
             };
             std::iter::from_fn(retire).collect()

@@ -9,6 +9,7 @@ use std::io;
 use tidewater_types::Height;
 
 use crate::catalogue::{Catalogue, Shared};
+use crate::checkpoint::KEPT;
 use crate::name::Name;
 
 /// How much history to keep.
@@ -19,8 +20,8 @@ pub enum Retention {
     /// The same, but the heights below this one are given up if they are missing.
     ArchiveFrom(Height),
     /// As much as fits in a folder of this size. The folder is larger only if it must be to hold
-    /// two checkpoints, one of them unfinished, the heights since the newest ripe one, and whatever
-    /// is not yet collected.
+    /// two checkpoints, the heights between and after them, and whatever is
+    /// not yet collected.
     Bytes(u64),
 }
 
@@ -103,7 +104,7 @@ impl Catalogue {
                     self.unwritten_indexes.remove(&gone.number);
                     pruned.extend([Name::Segment(gone.number), Name::Index(gone.number)]);
                 }
-                None if self.stays_ripe(1) => {
+                None if self.checkpoints.len() > KEPT && self.stays_ripe(1) => {
                     pruned.push(self.retire_oldest_checkpoint());
                 }
                 None => break,

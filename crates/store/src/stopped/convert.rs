@@ -146,7 +146,8 @@ impl Stopped {
         log.sync()?;
 
         let (height, manifest) = (record.height(), state.begin_checkpoint(record.header()));
-        let mut checkpoint = CheckpointWriter::new(self.reader.0.clone());
+        let mut checkpoint =
+            CheckpointWriter::new(self.reader.0.clone(), crate::Retention::Archive);
         checkpoint.write(CheckpointWrite::Begin { record, collected, manifest })?;
         while let Some((index, bytes)) = state.next_piece() {
             checkpoint.write(CheckpointWrite::Piece { index, bytes })?;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tidewater_store::{KeptWitness, Options, Record, Retention, SimulatedDisk, open};
+use tidewater_store::{Disk, KeptWitness, Options, Record, Retention, SimulatedDisk, open};
 use tidewater_types::Height;
 
 use crate::script::*;
@@ -45,4 +45,17 @@ fn a_witness_outlasts_a_loss_of_power() {
     disk.cut_power(&mut ChaCha8Rng::seed_from_u64(0));
     let store = ripening(&disk, Retention::Archive);
     assert_eq!(store.recovered.witness, witness);
+}
+
+#[test]
+fn the_older_checkpoint_stays_until_the_next_is_begun_however_small_the_folder() {
+    let disk = new_disk();
+    let mut store = open(Arc::new(disk.clone()), &options(TIGHT)).unwrap();
+    for round in 1..=ROUNDS {
+        assert_eq!(play(&mut store, round..=round), round);
+        let names = disk.list().unwrap();
+        let checkpoints = names.iter().filter(|name| name.starts_with("checkpoint-")).count();
+        assert!(checkpoints == 2 || round < 3 * CHECKPOINT_HEIGHTS, "in round {round}: {names:?}");
+    }
+    assert!(store.reader.height(Height(20)).is_none(), "it does prune");
 }
