@@ -220,7 +220,7 @@ impl Books {
     }
 
     /// A row of `transactions`, without its movements.
-    fn decode(row: &[Value]) -> Result<Referenced, Error> {
+    pub(crate) fn decode(row: &[Value]) -> Result<Referenced, Error> {
         let position = Position(row[0].unsigned());
         let damaged = |error| Error::Damaged(format!("at position {position}, {error}"));
         let transaction: Option<Transaction> =
@@ -374,7 +374,10 @@ impl Summary {
         let version = version.ok_or_else(|| Error::Damaged("the table `books` is empty".into()))?;
         let version = version[0].unsigned();
         let notes = match version {
-            schema::OLDEST_VERSION => Notes::default(),
+            schema::OLDEST_VERSION => {
+                wholeness::check_empty_tables(database)?;
+                Notes::default()
+            }
             schema::VERSION => {
                 let notes = Notes::read(database)?;
                 wholeness::check_last_rows(database)?;

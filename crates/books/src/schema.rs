@@ -1,7 +1,7 @@
 //! Which tables the books have, under which names, and bringing earlier versions up to this one.
 //!
-//! Users may add tables. So a table that came after the first release is known by its columns, and
-//! takes the prefix `tidewater_` if its name is the user's.
+//! Users may add tables. So a table that came after the first release is known by its first columns,
+//! and takes the prefix `tidewater_` if its name is the user's.
 
 use tidewater_types::Chain;
 
@@ -28,12 +28,9 @@ pub(crate) fn with_own_names(mut database: Box<dyn Database>) -> Result<Box<dyn 
     let names = LATER_TABLES.map(|(name, _)| [name.to_owned(), Renamed::prefixed(name)]);
     let found = database.columns(names.as_flattened())?;
     let is_taken = |&(name, ours): &(&str, &str)| {
-        let is_ours = |columns: &Vec<String>| match columns.join(" ") {
-            columns if name == "last_certified" => columns.trim_end_matches(" notes") == ours,
-            columns => columns == ours,
-        };
-        let has_prefixed = found.get(&Renamed::prefixed(name)).is_some_and(is_ours);
-        found.get(name).map_or(has_prefixed, |columns| !is_ours(columns))
+        let ours = Vec::from_iter(ours.split(' ').map(String::from));
+        let is_ours = |name: &str| found.get(name).map(|columns| columns.starts_with(&ours));
+        is_ours(&Renamed::prefixed(name)) == Some(true) || is_ours(name) == Some(false)
     };
     let taken = Vec::from_iter(LATER_TABLES.into_iter().filter(is_taken).map(|(name, _)| name));
     Ok(if taken.is_empty() { database } else { Box::new(Renamed::new(database, &taken)) })

@@ -3,11 +3,14 @@
 //! No commit leaves them so, but a restore can: `pg_restore` fills one table at a time, and SQLite
 //! lays a dead indexer's log over whatever file it finds.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewater_client::for_each_movement;
 use tidewater_types::Height;
 
-use crate::Error;
 use crate::books::Summary;
 use crate::database::{Database, row};
+use crate::{Books, Error};
 
 /// Each table that answers rest on, with its key.
 const KEYS: [(&str, &[&str]); 12] = [
@@ -73,4 +76,64 @@ pub(crate) fn count_open_period(database: &mut dyn Database, books: &Summary) ->
         found if found == filled_rows => Ok(()),
         found => Err(Error::Damaged(format!("period {period} has {found} rows of {filled_rows}"))),
     }
+}
+
+/// Books of version 2 note no last rows. So this fails if a table is empty, and the others show
+/// that it cannot be.
+pub(crate) fn check_empty_tables(database: &mut dyn Database) -> Result<(), Error> {
+    type Evidence = fn(&mut dyn Database) -> Result<bool, Error>;
+    let needs_rows: [(&str, Evidence); 7] = [
+        ("periods", |_| Ok(true)),
+        ("heights", |_| Ok(true)),
+        ("assets", |it| has_rows(it, "accounts")),
+        ("accounts", |it| Ok(has_rows(it, "entries")? || has_rows(it, "brought_forward")?)),
+        ("transactions", |it| has_rows(it, "entries")),
+        ("entries", has_movements),
+        ("brought_forward", has_opening_balances),
+    ];
+    for (table, evidence) in needs_rows {
+        // In this order, since an earlier release's indexer may be adding rows.
+        if !has_rows(database, table)? && evidence(database)? && !has_rows(database, table)? {
+            return Err(Error::Damaged(format!("the table `{table}` is empty")));
+        }
+    }
+    Ok(())
+}
+
+fn has_rows(database: &mut dyn Database, table: &str) -> Result<bool, Error> {
+    Ok(database.one(&format!("SELECT CAST(1 AS BIGINT) FROM {table} LIMIT 1"), &[])?.is_some())
+}
+
+/// Whether a transaction moved the balance of an account that is kept.
+fn has_movements(database: &mut dyn Database) -> Result<bool, Error> {
+    const ALL: &str = "SELECT position, height, timestamp, venue, nonce, body, effects, cosigners
+        FROM transactions ORDER BY position LIMIT 100000";
+    let (mut moved, mut is_kept) = (BTreeSet::new(), false);
+    database.each(ALL, &[], &mut |row| {
+        let found = Books::decode(row)?;
+        if let Some(transaction) = &found.transaction {
+            for_each_movement(transaction, &found.outcome, |account, _, _| {
+                moved.insert(u64::from(account.0));
+            });
+        }
+        Ok(())
+    })?;
+    database.each("SELECT account FROM accounts", &[], &mut |row| {
+        is_kept |= moved.contains(&row[0].unsigned());
+        Ok(())
+    })?;
+    Ok(is_kept)
+}
+
+/// Whether an account's first entries do not add up to its balance after them.
+fn has_opening_balances(database: &mut dyn Database) -> Result<bool, Error> {
+    const FIRST: &str = "SELECT account, amount, balance FROM entries
+        WHERE period = (SELECT MIN(period) FROM entries) ORDER BY account, position";
+    let mut accounts = BTreeMap::<u64, (u64, u64)>::new();
+    database.each(FIRST, &[], &mut |row| {
+        let (sum, balance) = accounts.entry(row[0].unsigned()).or_default();
+        (*sum, *balance) = (sum.wrapping_add_signed(row[1].signed()), row[2].unsigned());
+        Ok(())
+    })?;
+    Ok(accounts.values().any(|(sum, balance)| sum != balance))
 }

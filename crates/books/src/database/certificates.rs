@@ -70,10 +70,12 @@ impl ServerCertVerifier for Verifier {
         if is_named {
             path.clone()?.iter().try_for_each(check_dates_and_uses)?;
         }
+        if !may_serve(&parse(server)?) {
+            return Err(CertificateError::InvalidPurpose.into());
+        }
         if let Some(lists) = &self.revocations {
             let path = path?;
-            let root = path.last().filter(|root| is_self_issued(root));
-            for (certificate, issuer) in path.iter().zip(path[1..].iter().chain(root)) {
+            for (certificate, issuer) in path.iter().zip(path[1..].iter().chain(path.last())) {
                 check_unrevoked(certificate, issuer, lists, &self.algorithms)?;
             }
         }
@@ -135,15 +137,15 @@ fn has_signed(
     })
 }
 
-/// The server's certificate, and then the authority that signed each, up to the highest of `roots`
-/// on the way. A file of roots often holds their intermediates too.
+/// The server's certificate, and then the authority that signed each, up to one of `roots` that
+/// signed itself. A file of roots often holds their intermediates too.
 fn path_to_root<'a>(
     server: &'a CertificateDer<'_>,
     intermediates: &'a [CertificateDer<'_>],
     roots: &'a [CertificateDer<'_>],
     algorithms: &WebPkiSupportedAlgorithms,
 ) -> Result<Vec<X509Certificate<'a>>, CertificateError> {
-    let (mut path, mut trusted_length) = (vec![parse(server)?], None);
+    let mut path = vec![parse(server)?];
     for below in 0..=MOST_INTERMEDIATES {
         let child = &path[below];
         let is_issuer = |issuer: &X509Certificate| {
@@ -167,18 +169,25 @@ fn path_to_root<'a>(
         // A file may hold both an authority's expired certificate and its renewed one.
         let root = issuers(roots).filter(is_root).max_by_key(|it| it.validity().is_valid());
         let is_last = root.as_ref().is_some_and(is_self_issued);
-        if root.is_some() {
-            trusted_length = Some(path.len() + 1);
-        }
         let other = || issuers(intermediates).find(|it| may_sign(it) && it.validity().is_valid());
         let Some(next) = root.or_else(other) else { break };
         path.push(next);
         if is_last {
-            break;
+            return Ok(path);
         }
     }
-    path.truncate(trusted_length.ok_or(UnknownIssuer)?);
-    Ok(path)
+    Err(UnknownIssuer)
+}
+
+/// Whether the key is for a server's handshakes. The web's rules read neither of these extensions.
+fn may_serve(server: &X509Certificate) -> bool {
+    server.extensions().iter().all(|it| match it.parsed_extension() {
+        ParsedExtension::KeyUsage(usage) => {
+            usage.digital_signature() || usage.key_encipherment() || usage.key_agreement()
+        }
+        ParsedExtension::NSCertType(kind) => kind.ssl_server(),
+        _ => true,
+    })
 }
 
 /// It also refuses any critical extension that nothing here checks.

@@ -30,6 +30,9 @@ sign elsewhere elsewhere root 9
 sign renamed localhost root 9 subjectAltName=DNS:elsewhere
 sign expired localhost root 0
 sign for-clients localhost root 9 extendedKeyUsage=clientAuth
+sign for-documents localhost root 9 keyUsage=nonRepudiation
+sign for-browsers localhost root 9 nsCertType=client
+sign orphan orphan namesake 9 basicConstraints=CA:TRUE
 sign by-a-client localhost client 9
 sign by-a-namesake localhost namesake 9
 sign lapsed lapsed root 0 basicConstraints=CA:TRUE
@@ -37,8 +40,9 @@ sign pinned pinned root 9 basicConstraints=CA:FALSE
 new=${new%256}521
 sign bundled bundled root 9 basicConstraints=CA:TRUE
 new=${new%521}256
-for it in lapsed pinned bundled; do sign by-$it localhost $it 9 subjectAltName=DNS:localhost; done
+for it in lapsed pinned bundled orphan; do sign by-$it localhost $it 9 subjectAltName=DNS:localhost; done
 cat root.crt own.crt lapsed.crt pinned.crt bundled.crt > trusted.crt
+openssl x509 -in orphan.crt >> trusted.crt
 printf '[ca]\ndefault_ca=it\n[it]\ndatabase=index\ndefault_md=sha256\ndefault_crl_days=9\n' > ca.cnf
 : > index
 ca='openssl ca -config ca.cnf -cert root.crt -keyfile root.key'
@@ -80,6 +84,9 @@ fn postgresql_is_trusted_as_psql_trusts_it() {
         "renamed",
         "expired",
         "for-clients",
+        "for-documents",
+        "for-browsers",
+        "by-orphan",
         "by-a-client",
         "by-a-namesake",
         "by-lapsed",

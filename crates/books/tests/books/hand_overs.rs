@@ -14,6 +14,7 @@ in_both_databases!(
     books_with_a_given_up_transaction_keep_it_and_answer_no_more,
     a_users_own_tables_are_left_alone_whatever_their_names,
     a_users_view_is_not_taken_for_a_renamed_table,
+    a_column_that_a_user_adds_hides_no_trade,
 );
 
 /// An empty height, a busy one, and eight more that are empty.
@@ -73,6 +74,21 @@ fn a_users_view_is_not_taken_for_a_renamed_table(location: &str) {
     history.enter_all(location, SETTINGS);
     sql(location, "CREATE VIEW tidewater_trades AS SELECT reference FROM trades");
     assert_eq!(history.keeper(location, SETTINGS).unwrap().height(), Height(10));
+}
+
+fn a_column_that_a_user_adds_hides_no_trade(location: &str) {
+    let mut world = World::with_nets(1, 0);
+    let mut history = History::new(world.genesis.clone());
+    history.add(Timestamp(1), world.batches(300));
+    history.enter_all(location, SETTINGS);
+    let before = sql(location, "UPDATE trades SET reference = 'ours' RETURNING trade").len();
+    assert!(before > 0);
+    let count = || crate::open(location).referenced("ours").unwrap().len();
+    sql(location, "ALTER TABLE trades ADD COLUMN reconciled BIGINT");
+    for version in [2, 3] {
+        sql(location, &format!("UPDATE books SET version = {version}"));
+        assert_eq!(count(), before);
+    }
 }
 
 fn books_of_the_first_release_drop_empty_heights_and_gain_the_new_tables(location: &str) {

@@ -14,7 +14,10 @@ use crate::history::History;
 
 const SETTINGS: Settings = Settings { venue: None, period_rows: Settings::PERIOD_ROWS };
 
-in_both_databases!(books_that_lack_one_tables_rows_are_damaged);
+in_both_databases!(
+    books_that_lack_one_tables_rows_are_damaged,
+    books_of_version_2_that_lack_one_tables_rows_are_damaged,
+);
 
 fn history() -> History {
     let mut world = World::with_nets(1, 0);
@@ -37,21 +40,35 @@ fn assert_damaged(history: &History, location: &str, case: &str) {
 }
 
 /// `pg_restore` fills one table at a time.
+fn assert_damaged_without_each(tables: &str, history: &History, location: &str) {
+    for table in tables.split(' ') {
+        sql(location, &format!("CREATE TABLE kept AS SELECT * FROM {table}"));
+        sql(location, &format!("DELETE FROM {table}"));
+        assert_damaged(history, location, table);
+        sql(location, &format!("INSERT INTO {table} SELECT * FROM kept"));
+        sql(location, "DROP TABLE kept");
+    }
+}
+
 fn books_that_lack_one_tables_rows_are_damaged(location: &str) {
     let history = history();
     history.enter_all(location, SETTINGS);
     let tables = "books assets accounts periods heights transactions entries brought_forward \
                   trades last_certified";
-    for table in tables.split(' ') {
-        sql(location, &format!("CREATE TABLE kept AS SELECT * FROM {table}"));
-        sql(location, &format!("DELETE FROM {table}"));
-        assert_damaged(&history, location, table);
-        sql(location, &format!("INSERT INTO {table} SELECT * FROM kept"));
-        sql(location, "DROP TABLE kept");
-    }
+    assert_damaged_without_each(tables, &history, location);
     assert_eq!(history.keeper(location, SETTINGS).unwrap().height(), Height(9));
     sql(location, "DELETE FROM transactions WHERE height = 4");
     assert_eq!(history.keeper(location, SETTINGS).err().unwrap().code(), "books_damaged");
+}
+
+fn books_of_version_2_that_lack_one_tables_rows_are_damaged(location: &str) {
+    let history = crate::hand_overs::history();
+    // So the open period has no transaction.
+    history.enter_all(location, Settings { period_rows: 3, ..SETTINGS });
+    crate::hand_overs::as_first_released(location);
+    let tables = "books assets accounts periods heights transactions entries brought_forward";
+    assert_damaged_without_each(tables, &history, location);
+    assert_eq!(history.keeper(location, SETTINGS).unwrap().height(), Height(10));
 }
 
 #[test]

@@ -1,0 +1,20 @@
+# Books of version 2 were believed after a partial restore
+
+**State:** mended
+**Cost:** Old books whose accounts all opened at zero have one period read at each opening, until they are upgraded.
+
+## How it showed
+
+An independent test found it by reading. Old books that lacked the rows of `accounts` or `brought_forward` gave wrong balances, and the upgrade then marked them whole.
+
+## The cause
+
+Only version 3 notes where each table ends. The upgrade noted whatever it found.
+
+## The fix
+
+`pg_restore` loads a table whole or not at all. So old books are damaged if a table is empty while the others show that it cannot be. They hold no such evidence for the opening balances if they have no entry at all, and `books verify` finds that case.
+
+## The test
+
+`books_of_version_2_that_lack_one_tables_rows_are_damaged` fails without the fix, in both databases.
