@@ -1,6 +1,6 @@
 # A minority of clocks decides nothing
 
-**State:** in force
+**State:** partly superseded by [174](174-confirmations.md)
 **Area:** ordering
 **Decision:** A batch with a deadline needs timely acknowledgements from a majority. A validator keeps its peers' clock readings until better ones come.
 **Cost:** Such a batch needs 76 acknowledgements of 150, and not 52 to 67. It waits whenever no majority is near with clocks that are not fast.

@@ -1,15 +1,14 @@
 # Liars and one far validator keep every draft out
 
-**State:** partly mended
-**Cost:** protocol 11. At `n = 3f + 1`, an overdue parcel may have one honest holder while `f` are absent and `f` more lie
+**State:** mended
+**Cost:** protocol 11. Beside such liars a batch waits for a round trip to the far validators, and at `n = 3f + 1` so do the rounds
 
-**Payments are mended at every size.** A review of the design found that `f` liars beside `f` far validators kept every batch out at 4, 7 and 10, since a parcel needed `f + 2` holders and only `f + 1` honest ones were near.
-Now a parcel that has used half of its life needs only all but `f` of those present. To lose it then takes `f` absent, a liar and a lost disk together, where the halt took only the liars.
-`a_payment_settles_beside_a_liar_of_four_and_an_honest_validator_that_is_seconds_away` failed before, and `a_payment_settles_beside_f_liars_and_f_honest_validators_that_are_seconds_away` has the other sizes.
+A review of the design found that `f` liars beside `f` far validators kept every batch out at 4, 7 and 10, since a parcel needed `f + 2` holders and only `f + 1` honest ones were near.
+A first fix asked for fewer holders, and [could lose data](../disks/overdue-parcel-on-one-disk.md). Now [the rounds wait](../../decisions/173-rounds-wait-for-a-far-holder.md) for the far holder, for up to 21 s.
 
-**A batch with a deadline is still kept out** if the liars and the far validators together are half of all. It needs [a majority's timely acknowledgements](../../decisions/152-a-minority-of-clocks-decides-nothing.md), or it could settle late.
-It expires, and nothing is paid. Only rounds that wait for the far validators could mend that, and both trials of those, below, gave liars a way to slow every payment.
-`a_draft_settles_beside_a_liar_of_four_and_an_honest_validator_that_is_seconds_away` is expected to fail. The rest of this page is of protocol 9.
+A batch with a deadline was also kept out at any size, if liars and far validators were half of all. Now [the near ones confirm it](../../decisions/174-confirmations.md), by the far ones' clocks.
+
+The tests are those in `crates/validator/tests/validator/drafts.rs` whose names end in `seconds_away`, at 4 to 10 and 13 validators. The rest of this page is of protocol 9.
 
 ## How it showed
 In memory, with rounds of 100 ms. `f` liars sign in every round and acknowledge nothing. One honest validator is far from everyone, and all clocks are right.
@@ -28,8 +27,8 @@ The waiting drafts also fill their carrier's window. Behind hundreds of them a p
 [A draft needs a quorum's acknowledgements](cut-off-validators-take-an-old-draft.md), so it needs the far validator's. The liars make up the rounds' quorums, so no round waits for it.
 A parcel lapses after 32 rounds, which is before the acknowledgement is back, and the next copy needs a new one. Among four validators every parcel needs three, so there plain batches had this already.
 
-## What is left
-All of it. Faster rounds shorten the distance that it takes, and a larger `collection_depth` lengthens it.
+## What was tried
+Faster rounds shorten the distance that it takes, and a larger `collection_depth` lengthens it.
 
 | Option | What stands in its way |
 | --- | --- |
@@ -55,6 +54,3 @@ So the others each carry one batch of that parcel, and find out for themselves. 
 - A draft still took a minute at a distance of 5 s, and at 7 s it did not commit in 90 s.
 
 So each gave a new way to hold up payments, with no far validator, and neither removed the cause.
-
-## The test
-`a_draft_commits_beside_liars_and_an_honest_validator_that_is_seconds_away`, in `crates/validator/tests/validator/drafts/quorum.rs`, is expected to fail.

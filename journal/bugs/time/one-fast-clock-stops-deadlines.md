@@ -1,7 +1,7 @@
 # One fast clock beside one dead validator of four keeps out every batch with a deadline
 
-**State:** open
-**Cost:** none yet
+**State:** partly mended
+**Cost:** protocol 11. Such a batch waits until its parcel is 16 rounds old
 
 ## How it showed
 An independent test of the fix for [slow clocks](late-slow-clocks.md) stopped one validator of four, and restarted another whose clock was 5 s fast. A cycle with 25 s to its cut-off then failed as `too_late`. Plain payments went on, and protocol 10 pays it.
@@ -9,9 +9,14 @@ An independent test of the fix for [slow clocks](late-slow-clocks.md) stopped on
 ## The cause
 That fix. A deadline needs three timely acknowledgements of four, and the fast validator has heard no majority that could correct it.
 
+## The fix
+Two things tell this run from that of two slow clocks, and [confirmations](../../decisions/174-confirmations.md) use both. The batch may be in time even by the fast clock. Or the others saw that clock's error while a majority bore them out, and it has not changed.
+
 ## What is left
-All of it. The run cannot be told from two slow clocks beside a right one, where paying is a wrong answer that was seen on real processes.
-Two timely acknowledgements would mend this and bring that back. Two slow clocks of four are beyond what was promised, and this case is within it, so this is a choice and not a necessity: a delay is preferred to a late payment.
+A batch whose deadline lies between the two readings, if the error arose while the fourth was down, or a right validator has since restarted too.
+
+Suppose that all three machines are suspended for a minute, and that only one has its clock corrected. It sees its clock step forward, and the others see the same over unbroken links. That is the same run, message for message, as one clock that goes a minute fast. A draft of 10 s is late in the first and good in the second.
+Only the second is within the promises, so this is a choice: a delay is preferred to a late payment. The restart alone could be mended, by keeping the known errors on disk.
 
 ## The test
-`one_fast_clock_beside_f_dead_stops_no_draft`, in `crates/validator/tests/validator/clocks.rs`, is expected to fail.
+In `crates/validator/tests/validator/clocks.rs`, `…stops_no_draft_that_is_good_by_every_clock` and `a_clock_that_a_majority_has_seen_to_be_fast…` failed before. `one_fast_clock_beside_f_dead_stops_no_draft` is expected to fail.

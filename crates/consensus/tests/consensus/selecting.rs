@@ -81,12 +81,13 @@ fn a_parcel_lapses_with_its_round() {
 }
 
 #[test]
-fn a_height_with_a_time_from_before_a_stall_orders_nothing_with_a_deadline_that_came_during_it() {
+fn a_height_with_a_time_from_before_a_stall_orders_nothing_that_came_during_it() {
     let (mut heights, plain, day_ms) = (Heights::new(), parcel(0, 0), 86_400_000);
     let draft = ParcelId { has_deadline: true, ..parcel(1, 0) };
     let stamp = |author| if author < 2 { 0 } else { day_ms };
     let vertices = || Vec::from_iter((0..SIZE).map(|id| (id, stamp(id), acks([plain, draft]))));
-    assert_eq!(heights.next(0, vertices()), [plain], "two liars gave them an early stamp");
+    assert_eq!(heights.next(0, vertices()), [], "two liars gave them an early stamp");
+    assert_eq!(heights.next(0, vertices()), [plain], "no clock keeps it out");
     assert_eq!(heights.next(day_ms, vertices()), [draft]);
 }
 

@@ -158,9 +158,9 @@ impl Host {
     }
 
     /// Steps the core, and fills each vertex that it signs.
-    fn step_core(&mut self, stamp: Option<Timestamp>, parts: &mut Parts) -> Vec<Output> {
+    fn step_core(&mut self, now: Now, stamp: Option<Timestamp>, parts: &mut Parts) -> Vec<Output> {
         let is_awaited = parts.awaited > self.resume.height || self.resume.round < self.drains_in;
-        let Parts { cx, parcels, coded, finality, notes, .. } = parts;
+        let Parts { cx, clock, parcels, coded, finality, notes, .. } = parts;
         let has_work =
             is_awaited || coded.as_ref().map_or_else(|| parcels.need_rounds(), Coded::needs_rounds);
         let outlook = Outlook {
@@ -184,7 +184,8 @@ impl Host {
                     parcels.acknowledge_again(id);
                 }
             }
-            let acks = parcels.acknowledge(round, Statement::MAX_ACKS, resume);
+            let latest_at = |moment| clock.latest_at(moment, now);
+            let acks = parcels.acknowledge(round, Statement::MAX_ACKS, resume, latest_at);
             for id in &acks {
                 acknowledged.entry(*id).or_insert(round);
             }
@@ -379,7 +380,7 @@ impl Core for Host {
         }
 
         let stamp = self.stamp(now, parts);
-        for output in self.step_core(stamp, parts) {
+        for output in self.step_core(now, stamp, parts) {
             self.carry_out(output, &mut parts.cx)?;
         }
         self.follow(parts);

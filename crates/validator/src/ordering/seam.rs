@@ -12,6 +12,7 @@ use crate::disk::Withheld;
 use crate::finality::Extent;
 use crate::parcels::Progress;
 use crate::peers::Peers;
+use crate::proposer::ROUNDS_TO_ACKNOWLEDGE;
 use crate::seam::{Core, Decided, Parts};
 use crate::{Config, Halt, Memory, Message, Now, ReadIndex, Status, Urgency};
 
@@ -60,6 +61,15 @@ impl Ordering {
         if has_risen {
             parcels.expect(&self.expected(), &self.resume, cx.now);
         }
+        if has_risen || self.far_holders.are_awaited() {
+            let since = self.top() - ROUNDS_TO_ACKNOWLEDGE;
+            let short = self.orderer.short_of_a_holder(&self.intake.graph, since);
+            self.far_holders.review(
+                short.filter(|id| parcels.is_useful(id)),
+                self.intake.graph.top(),
+                &cx.peers,
+            );
+        }
     }
 
     fn sign(&mut self, now: Now, parts: &mut Parts) {
@@ -70,9 +80,10 @@ impl Ordering {
             let doubt = finality.doubt(cx);
             self.try_clear(doubt, finality.witness_ahead(), stamp.unwrap_or(now.timestamp), cx);
         }
+        let latest_at = |moment| clock.latest_at(moment, now);
         let now = stamp.map(|timestamp| Now { timestamp, ..now });
         let most = self.config.chain.committee().size();
-        self.propose(|round, resume| parcels.acknowledge(round, most, resume), now, cx);
+        self.propose(|round, resume| parcels.acknowledge(round, most, resume, latest_at), now, cx);
     }
 }
 

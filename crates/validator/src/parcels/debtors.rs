@@ -60,9 +60,7 @@ impl Parcels {
                 return;
             }
             let Some(parcel) = self.inbox.take_stale(carrier, rounds, top) else { continue };
-            let is_needed = |batch: &Batch| {
-                !self.spent.is_dead(batch) && !self.store.holders(batch).any(|held| held.ordered)
-            };
+            let is_needed = |batch: &Batch| self.is_needed(batch);
             let is_useful = !self.store.has_checked_slot(parcel.slot())
                 && parcel.clone().open().is_some_and(|it| it.batches.iter().any(is_needed));
             let weight = if is_useful { self.admit(parcel, cx) } else { parcel.bytes() };
