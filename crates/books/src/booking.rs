@@ -35,6 +35,11 @@ impl Leap {
         (to.time.since(booked) > LONGEST_STEP_MS).then_some(Self { from: booked, to })
     }
 
+    /// The times between two, if the step is a leap. The chain's first time is none.
+    pub(crate) fn between(from: Timestamp, to: Timestamp) -> Option<Range<Timestamp>> {
+        (from > Timestamp(0) && to.since(from) > LONGEST_STEP_MS).then_some(from..to)
+    }
+
     /// Whether it is only the chain's first time, which the clock has reached. Every later setback
     /// would land inside that leap, so none counts.
     pub fn is_plain_start(&self, clock: Timestamp) -> bool {

@@ -16,8 +16,9 @@ use tidewater_types::{
 use crate::balances::{Balances, last_brought_forward};
 use crate::books::Summary;
 use crate::database::{Access, Database, Value, row};
+use crate::notes::Notes;
 use crate::rows::{CHUNK_ROWS, Rows};
-use crate::{Error, Leap, Location, Moment, hand_overs, schema, wholeness};
+use crate::{Error, Leap, Location, Moment, Time, hand_overs, schema, wholeness};
 
 /// Balances are brought forward once there have been this many rows for each account. That bounds
 /// both what they add to the books, and the entries that must be read to find a balance.
@@ -90,8 +91,9 @@ impl Bookkeeper {
         }
         database.run("COMMIT")?;
         let chain = hand_overs::cross_all(&mut *database, chain)?;
-        let summary = Summary::read(&mut *database)?;
 
+        database.begin_snapshot()?;
+        let summary = Summary::read(&mut *database)?;
         let mut balances = Balances::default();
         database.each("SELECT account FROM accounts", &[], &mut |row| {
             balances.keep(AccountId(row[0].unsigned() as u32), 0);
@@ -99,6 +101,7 @@ impl Bookkeeper {
         })?;
         let end = summary.after(&mut *database, summary.height)?;
         balances.load(&mut *database, end)?;
+        database.end_snapshot()?;
         Ok(Self {
             database,
             chain,
@@ -148,7 +151,8 @@ impl Bookkeeper {
             self.first_view.get_or_insert(record.height());
         }
         self.check_follows(record)?;
-        self.check_unconfirmed(record.header())?;
+        self.check_leaps(record.header())?;
+        self.summary.notes.by_the_clock.extend(Leap::between(self.timestamp, time));
         self.pending_headers.push(record.header().digest());
         let summary = &mut self.summary;
         self.timestamp = self.timestamp.max(time);
@@ -168,11 +172,15 @@ impl Bookkeeper {
         self.summary.notes.unconfirmed.push(times);
     }
 
-    /// Closes the books if `header` is set back into an [unconfirmed](Self::leap_unconfirmed) leap.
-    fn check_unconfirmed(&mut self, header: &Header) -> Result<(), Error> {
-        let leaps = &mut self.summary.notes.unconfirmed;
-        leaps.retain(|times| !Leap::is_outlasted(times, header));
-        if !leaps.iter().any(|times| times.contains(&header.timestamp)) {
+    /// Closes the books if `header` is set back into a leap that was
+    /// [unconfirmed](Self::leap_unconfirmed), or that this machine's clock no longer confirms.
+    fn check_leaps(&mut self, header: &Header) -> Result<(), Error> {
+        let Notes { unconfirmed, by_the_clock, .. } = &mut self.summary.notes;
+        unconfirmed.retain(|times| !Leap::is_outlasted(times, header));
+        by_the_clock.retain(|times| !Leap::is_outlasted(times, header));
+        let disowned =
+            by_the_clock.iter().filter(|it| Leap::between(Time::now().0, it.end).is_some());
+        if !unconfirmed.iter().chain(disowned).any(|times| times.contains(&header.timestamp)) {
             return Ok(());
         }
         self.summary.notes.misdated = Some(header.height);

@@ -2,7 +2,7 @@
 //!
 //! Each answer is as of a height that was whole when the books were opened, and its rows are never
 //! changed, but for empty heights that a hand-over drops. So it is consistent while more heights are
-//! entered.
+//! entered. A failover can take heights away, so each answer also checks that they are still there.
 
 use serde::Serialize;
 use tidewater_client::{Cause, Cursor, for_each_movement};
@@ -21,6 +21,8 @@ pub struct Books {
     pub(crate) database: Box<dyn Database>,
     pub(crate) summary: Summary,
     assets: Vec<Asset>,
+    /// The first position after their end.
+    next_position: Position,
 }
 
 /// The one row of the table `books`, and what else says how far the books have got.
@@ -126,16 +128,39 @@ impl Books {
         if !database.has_table("books")? {
             return Err(Error::Missing);
         }
-        let summary = Summary::read(&mut *database)?;
-        let assets = read_assets(&mut *database, &summary, summary.height)?;
-        Ok(Self { database, summary, assets })
+        let (summary, assets, next_position) = read_end(&mut *database)?;
+        Ok(Self { database, summary, assets, next_position })
     }
 
     /// Takes in the heights that have been entered since they were opened.
     pub fn refresh(&mut self) -> Result<(), Error> {
-        self.summary = Summary::read(&mut *self.database)?;
-        self.assets = read_assets(&mut *self.database, &self.summary, self.summary.height)?;
+        (self.summary, self.assets, self.next_position) = read_end(&mut *self.database)?;
         Ok(())
+    }
+
+    /// Reads from one state of the database, which must still reach the books' end. Between two
+    /// statements a pooler may otherwise turn to a replica that is behind.
+    pub(crate) fn answer<T>(
+        &mut self,
+        read: impl FnOnce(&mut Self) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        const END: &str = "SELECT height FROM heights WHERE height = $1 AND next_position = $2";
+        let height = self.summary.height;
+        self.database.begin_snapshot()?;
+        let answer = read(self);
+        let end = match answer {
+            Err(Error::Database(_)) => Ok(true),
+            _ => {
+                self.database.one(END, &row![height.0, self.next_position.0]).map(|it| it.is_some())
+            }
+        };
+        let ended = self.database.end_snapshot();
+        if !end? {
+            return Err(Error::Database(format!(
+                "the books lost height {height} while they were read, as in a failover. Ask again"
+            )));
+        }
+        answer.and_then(|answer| ended.map(|()| answer))
     }
 
     /// The chain's id, in hexadecimal.
@@ -183,11 +208,15 @@ impl Books {
 
     /// Finds a moment in the log, unless the books have not passed it.
     pub fn cut(&mut self, moment: Moment) -> Result<Cut, Error> {
-        self.summary.cut(&mut *self.database, moment)
+        self.answer(|books| books.summary.cut(&mut *books.database, moment))
     }
 
     /// Every transaction and trade in the books that has this reference, in the log's order.
     pub fn referenced(&mut self, reference: &str) -> Result<Vec<Referenced>, Error> {
+        self.answer(|books| books.read_referenced(reference))
+    }
+
+    fn read_referenced(&mut self, reference: &str) -> Result<Vec<Referenced>, Error> {
         const FIND: &str =
             "SELECT position, height, timestamp, venue, nonce, body, effects, cosigners
             FROM transactions WHERE period = $1 AND reference = $2";
@@ -315,11 +344,17 @@ impl Books {
 
     /// Every account that `venue` kept at `cut`, in order.
     pub fn holdings(&mut self, venue: VenueId, cut: Cut) -> Result<Vec<Holding>, Error> {
+        self.answer(|books| books.read_holdings(venue, cut))
+    }
+
+    fn read_holdings(&mut self, venue: VenueId, cut: Cut) -> Result<Vec<Holding>, Error> {
         const ACCOUNTS: &str =
             "SELECT account, asset FROM accounts WHERE venue = $1 AND opened <= $2";
         if let Some(only) = self.summary.venue.filter(|&only| only != venue) {
             return Err(Error::OtherVenue(only));
         }
+        // The cut may be from before a refresh that found the books shorter.
+        self.summary.cut(&mut *self.database, Moment::HeightIn(cut.height, cut.epoch))?;
         let (mut holdings, mut balances) = (Vec::new(), Balances::default());
         self.database.each(ACCOUNTS, &row![venue.0, cut.height.0], &mut |row| {
             let account = AccountId(row[0].unsigned() as u32);
@@ -341,6 +376,18 @@ impl Books {
         }
         Ok(holdings)
     }
+}
+
+/// Where the books end, with their assets and next position there.
+fn read_end(database: &mut dyn Database) -> Result<(Summary, Vec<Asset>, Position), Error> {
+    database.begin_snapshot()?;
+    let end = Summary::read(database).and_then(|summary| {
+        let assets = read_assets(database, &summary, summary.height)?;
+        let position = summary.after(database, summary.height)?.position;
+        Ok((summary, assets, position))
+    });
+    let ended = database.end_snapshot();
+    end.and_then(|end| ended.map(|()| end))
 }
 
 /// Every asset, with the kind that it had at `height`.

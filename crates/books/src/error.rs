@@ -85,10 +85,10 @@ pub enum Error {
         /// The last height that is left.
         base: Height,
     },
-    /// A leap of the chain's time was booked from exported history, and this height undoes it.
+    /// A leap of the chain's time was booked, and this height undoes it.
     #[error(
-        "these books followed a leap of the chain's time while no validator could be asked, and \
-         height {0} shows that it was false. Their times are wrong: index into a new database"
+        "these books followed a leap of the chain's time, and height {0} shows that it was false. \
+         Their times are wrong: index into a new database"
     )]
     Misdated(Height),
     /// SQLite's log is not that of the file beside it.

@@ -20,6 +20,8 @@ pub(crate) struct Notes {
     pub dropped: Vec<Dropped>,
     /// The chain's times over which the books have leapt on the word of exported history alone.
     pub unconfirmed: Vec<Range<Timestamp>>,
+    /// Those over which they have lately leapt, once the indexer's clock had got there.
+    pub by_the_clock: Vec<Range<Timestamp>>,
     /// The height that has shown such a leap to be false. The books are then closed for good.
     pub misdated: Option<Height>,
     /// It rises whenever the row is written.

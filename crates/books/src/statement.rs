@@ -71,10 +71,22 @@ impl Books {
         from: Moment,
         to: Moment,
     ) -> Result<Statement, Error> {
+        self.answer(|books| books.read_statement(account, from, to))
+    }
+
+    fn read_statement(
+        &mut self,
+        account: AccountId,
+        from: Moment,
+        to: Moment,
+    ) -> Result<Statement, Error> {
         const BEGAN: &str = "SELECT MIN(timestamp) FROM heights WHERE timestamp > 0";
         let ends_before_its_time = matches!(to, Moment::Time(_));
         let starts_at_bare_height = matches!(from, Moment::Height(Height(1..)));
-        let (from, to) = (self.cut(from)?, self.cut(to)?);
+        let (from, to) = (
+            self.summary.cut(&mut *self.database, from)?,
+            self.summary.cut(&mut *self.database, to)?,
+        );
         if starts_at_bare_height {
             self.summary.check_start(&mut *self.database, from)?;
         }
@@ -111,6 +123,14 @@ impl Books {
 
     /// Hands over a statement's lines, in order.
     pub fn lines(
+        &mut self,
+        statement: &Statement,
+        visit: impl FnMut(Line<'_>) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        self.answer(|books| books.read_lines(statement, visit))
+    }
+
+    fn read_lines(
         &mut self,
         statement: &Statement,
         mut visit: impl FnMut(Line<'_>) -> Result<(), Error>,

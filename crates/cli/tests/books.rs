@@ -163,6 +163,24 @@ async fn kill_and_compare(server: Option<&Server>) {
 }
 
 #[tokio::test]
+async fn books_that_are_ahead_of_the_clock_are_not_called_current_though_their_time_rises() {
+    let folder = TempDir::new().unwrap();
+    let (_network, _venue) = network(&folder).await;
+    run(&folder, "index --until now");
+    let books = folder.path().join("books.db").display().to_string();
+    let advance = |ms| sql(&books, &format!("UPDATE heights SET timestamp = timestamp + {ms}"));
+    advance(3_600_000);
+    let mut asking = command(&folder, "books balances 0 --at now --json");
+    let asking = std::thread::spawn(move || asking.output().unwrap().stdout);
+    while !asking.is_finished() {
+        advance(1);
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    let report: Value = serde_json::from_slice(&asking.join().unwrap()).unwrap();
+    assert_eq!(report["current"], false, "{report}");
+}
+
+#[tokio::test]
 async fn books_are_called_current_only_if_they_have_passed_the_question() {
     let folder = TempDir::new().unwrap();
     let (_network, venue) = network(&folder).await;

@@ -92,7 +92,8 @@ const DEFAULT_CALL_TIMEOUT_S: u32 = 60;
 pub(super) type Settings = BTreeMap<String, String>;
 
 pub(super) struct Target {
-    pub config: Config,
+    /// One for each host, and one at least.
+    pub servers: Vec<Config>,
     pub tls: Option<Tls>,
     /// How long the server may stay silent in any one call.
     pub call_timeout: Duration,
@@ -114,7 +115,7 @@ impl Target {
         }
         settings.retain(|_, value| !value.is_empty());
 
-        let mut config = configure(&settings)?;
+        let config = configure(&settings)?;
         let has_only_sockets = config.get_hostaddrs().is_empty()
             && config.get_hosts().iter().all(|host| matches!(host, Host::Unix(_)));
         let wants_tls = match settings.get("sslmode").map(String::as_str) {
@@ -124,14 +125,35 @@ impl Target {
             Some("require" | "verify-ca" | "verify-full") => !has_only_sockets,
             Some(_) => return Err(invalid("sslmode")),
         };
-        config.ssl_mode(if wants_tls { SslMode::Require } else { SslMode::Disable });
+        let count = config.get_hosts().len().max(config.get_hostaddrs().len());
+        let server = |index| {
+            let mut server = configure(&of_one_host(&settings, index, count)?)?;
+            server.ssl_mode(if wants_tls { SslMode::Require } else { SslMode::Disable });
+            Ok(server)
+        };
+        let servers = (0..count).map(server).collect::<Result<_, Error>>()?;
         let call_timeout = match number(&settings, "call_timeout")? {
             Some(0) => return Err(invalid("call_timeout")),
             seconds => Duration::from_secs(seconds.unwrap_or(DEFAULT_CALL_TIMEOUT_S).into()),
         };
         let tls = wants_tls.then(|| Tls::new(settings, std::env::home_dir()));
-        Ok(Self { config, tls, call_timeout })
+        Ok(Self { servers, tls, call_timeout })
     }
+}
+
+/// The settings of one of `count` hosts. A single port is for all of them.
+fn of_one_host(settings: &Settings, index: usize, count: usize) -> Result<Settings, Error> {
+    let mut settings = settings.clone();
+    for name in ["host", "hostaddr", "port"] {
+        let Some(list) = settings.remove(name) else { continue };
+        let value = match Vec::from_iter(list.split(',')) {
+            values if values.len() == count => values[index],
+            values if values.len() == 1 && name == "port" => values[0],
+            _ => return Err(invalid(name)),
+        };
+        settings.extend((!value.is_empty()).then(|| (name.into(), value.into())));
+    }
+    Ok(settings)
 }
 
 pub(super) fn invalid(name: &str) -> Error {
@@ -263,7 +285,7 @@ mod tests {
             ("postgresql://u:a?sslmode=disable@db/books?sslcert=a%20b", "a?sslmode=disable"),
         ] {
             let target = parse(text);
-            assert_eq!(target.config.get_password(), Some(password.as_bytes()));
+            assert_eq!(target.servers[0].get_password(), Some(password.as_bytes()));
             assert!(target.tls.is_some());
         }
     }
@@ -273,8 +295,8 @@ mod tests {
         let set = BTreeMap::from([("PGHOST", "db"), ("PGUSER", "u"), ("PGSSLROOTCERT", "ca.pem")]);
         let variable = |name: &str| set.get(name).map(|&value| value.into());
         let target = Target::parse("postgresql:///books?user=clerk", variable).unwrap();
-        assert_eq!(target.config.get_hosts(), [Host::Tcp("db".into())]);
-        assert_eq!(target.config.get_user(), Some("clerk"));
+        assert_eq!(target.servers[0].get_hosts(), [Host::Tcp("db".into())]);
+        assert_eq!(target.servers[0].get_user(), Some("clerk"));
         assert!(target.tls.unwrap().connector().err().unwrap().to_string().contains("ca.pem"));
     }
 
@@ -288,7 +310,7 @@ mod tests {
             ("host=db port=7 port = '8'", "db", 8),
         ] {
             let variable = |name: &str| (name == "PGPORT").then(|| "6432".into());
-            let config = Target::parse(text, variable).unwrap().config;
+            let config = Target::parse(text, variable).unwrap().servers.remove(0);
             assert_eq!(config.get_hosts(), [Host::Tcp(host.into())], "{text}");
             assert_eq!(config.get_ports(), [port], "{text}");
         }

@@ -4,6 +4,7 @@
 
 mod certificates;
 mod connection_string;
+mod dial;
 mod postgresql;
 mod renamed;
 mod sqlite;
@@ -68,6 +69,16 @@ pub(crate) trait Database {
 
     /// Begins a transaction that writes, once any other writer's has ended. `COMMIT` ends it.
     fn begin(&mut self) -> Result<(), Error>;
+
+    /// Has the statements that follow read one state of one server, until `end_snapshot`. An open
+    /// file needs nothing for that: no other can take its place.
+    fn begin_snapshot(&mut self) -> Result<(), Error> {
+        Ok(())
+    }
+
+    fn end_snapshot(&mut self) -> Result<(), Error> {
+        Ok(())
+    }
 
     /// A row as SQLite's main file has it, without the log, if that file can be read alone.
     fn texts_without_log(&mut self, sql: &str) -> Option<Vec<String>>;

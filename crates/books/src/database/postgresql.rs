@@ -11,12 +11,12 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use futures_util::{SinkExt, StreamExt};
 use tokio::runtime::{Builder, Runtime};
+use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{IsNull, ToSql, Type, to_sql_checked};
-use tokio_postgres::{Client, NoTls};
 
 use super::connection_string::Target;
-use super::{Access, Columns, Database, LOCK_PATIENCE, Value, Visit, read_columns};
+use super::{Access, Columns, Database, LOCK_PATIENCE, Value, Visit, dial, read_columns};
 use crate::Error;
 
 /// What a binary `COPY` begins with: its signature, no flags and no extension.
@@ -51,32 +51,17 @@ struct Waiter {
 impl Waiter {
     fn wait<T>(&self, call: impl Future<Output = T>) -> Result<T, Error> {
         let answer = self.runtime.block_on(async { tokio::time::timeout(self.limit, call).await });
-        answer.map_err(|_| {
-            let seconds = self.limit.as_secs();
-            Error::Database(format!(
-                "PostgreSQL has not answered for {seconds} s. Run this again, and if the server is \
-                 only slow, add a greater `call_timeout` to its connection string"
-            ))
-        })
+        answer.map_err(|_| dial::silence(self.limit, "call_timeout"))
     }
 }
 
 impl Postgresql {
     pub fn connect(text: &str, access: Access) -> Result<Self, Error> {
-        let Target { config, tls, call_timeout } =
-            Target::parse(text, |it| std::env::var(it).ok())?;
+        let target = Target::parse(text, |it| std::env::var(it).ok())?;
         let runtime = Builder::new_current_thread().enable_all().build();
         let runtime = runtime.map_err(|why| Error::Database(why.to_string()))?;
-        let waiter = Waiter { runtime, limit: call_timeout };
-        let client = if let Some(tls) = tls {
-            let (client, connection) = waiter.wait(config.connect(tls.connector()?))??;
-            waiter.runtime.spawn(connection);
-            client
-        } else {
-            let (client, connection) = waiter.wait(config.connect(NoTls))??;
-            waiter.runtime.spawn(connection);
-            client
-        };
+        let waiter = Waiter { runtime, limit: target.call_timeout };
+        let client = waiter.runtime.block_on(dial::first_that_answers(&target))?;
         let writers_lock = match access {
             Access::Read => None,
             Access::Write => Some(Self::connect(text, Access::Read)?.into_lock()?),
@@ -131,6 +116,14 @@ impl Database for Postgresql {
             "{BEGIN};
              SELECT pg_advisory_xact_lock(hashtext('tidewater commit'), hashtext(current_schema()))"
         ))
+    }
+
+    fn begin_snapshot(&mut self) -> Result<(), Error> {
+        self.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
+    }
+
+    fn end_snapshot(&mut self) -> Result<(), Error> {
+        self.execute("ROLLBACK")
     }
 
     fn texts_without_log(&mut self, _: &str) -> Option<Vec<String>> {

@@ -35,6 +35,14 @@ impl Database for Renamed {
         self.database.begin()
     }
 
+    fn begin_snapshot(&mut self) -> Result<(), Error> {
+        self.database.begin_snapshot()
+    }
+
+    fn end_snapshot(&mut self) -> Result<(), Error> {
+        self.database.end_snapshot()
+    }
+
     fn texts_without_log(&mut self, sql: &str) -> Option<Vec<String>> {
         self.database.texts_without_log(&self.rename(sql))
     }

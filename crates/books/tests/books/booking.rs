@@ -1,6 +1,6 @@
 //! Booking times never fall, and heal after wrong clocks.
 
-use tidewater_books::{Landing, Leap, Moment, Settings};
+use tidewater_books::{Landing, Leap, Moment, Settings, Time};
 use tidewater_types::{Genesis, Header, Height, Timestamp};
 
 use crate::history::History;
@@ -69,4 +69,22 @@ fn the_books_time_never_falls_even_across_a_restart() {
     let booked =
         [1, 2, 3, 4].map(|height| books.cut(Moment::Height(Height(height))).unwrap().time.0.0);
     assert_eq!(booked, [NOON, NOON, NOON, NOON + 1]);
+}
+
+#[test]
+fn books_close_if_their_own_clock_is_set_back_with_a_leap_that_it_confirmed() {
+    let now = Time::now().0.0;
+    for (leap_to, code) in [(now + 60 * MINUTE, Some("books_ahead")), (now, None)] {
+        let history = history(&[now - 60 * MINUTE, leap_to, now - MINUTE]);
+        let folder = tempfile::TempDir::new().unwrap();
+        let (books, settings) =
+            (crate::file(&folder, "books"), Settings { venue: None, period_rows: 9 });
+        // The indexer starts again for each height.
+        let entered = history.records.iter().try_for_each(|record| {
+            let mut keeper = history.keeper(&books, settings)?;
+            keeper.enter(record).and_then(|()| keeper.commit())
+        });
+        assert_eq!(entered.err().map(|error| error.code()), code);
+        assert_eq!(history.keeper(&books, settings).err().map(|error| error.code()), code);
+    }
 }

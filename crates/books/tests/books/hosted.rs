@@ -87,3 +87,15 @@ fn postgresql_frees_the_lock_of_an_indexer_that_has_gone_silent() {
     // One that is alive keeps its lock, however long it has nothing to enter.
     idle.enter(&history.records[0]).and_then(|()| idle.commit()).unwrap();
 }
+
+#[test]
+#[ignore = "needs a PostgreSQL server installed; see CONTRIBUTING.md"]
+fn a_frozen_postgresql_is_passed_over_for_the_next_host() {
+    let (server, frozen) = (Server::start(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (socket, port) = (server.path().display(), frozen.local_addr().unwrap().port());
+    let both = format!(
+        "host=127.0.0.1,{socket} port={port},5432 user=books dbname=postgres connect_timeout=5 \
+         call_timeout=20"
+    );
+    assert_eq!(Books::open(&both.parse().unwrap()).err().unwrap().code(), "no_books");
+}

@@ -5,7 +5,7 @@ use std::os::unix::fs::symlink;
 
 use tempfile::TempDir;
 use tidewater_books::{Bookkeeper, Books, Moment, Settings};
-use tidewater_types::{Height, HeightRecord, Timestamp};
+use tidewater_types::{AccountId, Height, HeightRecord, Timestamp, VenueId};
 
 use crate::common::World;
 use crate::databases::{assert_same_rows, sql};
@@ -17,6 +17,7 @@ const SETTINGS: Settings = Settings { venue: None, period_rows: Settings::PERIOD
 in_both_databases!(
     books_that_lack_one_tables_rows_are_damaged,
     books_of_version_2_that_lack_one_tables_rows_are_damaged,
+    open_books_give_no_answer_from_a_replica_that_is_behind,
 );
 
 fn history() -> History {
@@ -69,6 +70,23 @@ fn books_of_version_2_that_lack_one_tables_rows_are_damaged(location: &str) {
     let tables = "books assets accounts periods heights transactions entries brought_forward";
     assert_damaged_without_each(tables, &history, location);
     assert_eq!(history.keeper(location, SETTINGS).unwrap().height(), Height(10));
+}
+
+fn open_books_give_no_answer_from_a_replica_that_is_behind(location: &str) {
+    history().enter_all(location, SETTINGS);
+    let mut books = crate::open(location);
+    let (account, genesis, end) = (AccountId(0), Moment::Height(Height(0)), books.end());
+    let statement = books.statement(account, genesis, end).unwrap();
+    for table in ["entries", "transactions", "trades", "heights WHERE height > 0"] {
+        sql(location, &format!("DELETE FROM {table}"));
+    }
+    let errors = [
+        books.holdings(VenueId(0), statement.to).err(),
+        books.statement(account, genesis, end).err(),
+        books.lines(&statement, |_| Ok(())).err(),
+        books.referenced("any").err(),
+    ];
+    assert_eq!(errors.map(|it| it.map(|it| it.code())), [Some("database_failed"); 4]);
 }
 
 #[test]

@@ -88,9 +88,9 @@ pub fn run(question: &Question) -> ExitCode {
 impl Asking {
     /// The moment that is meant, which by default is where the books end.
     ///
-    /// The books are current if they have a height that is stamped after the call, which no liar can
-    /// fake. Only an indexer can bring them there, so one that is running is waited for. Books that
-    /// end a little earlier still answer, and the answer says that it is not current.
+    /// The books are current if they pass the time of the call, which no liar can fake. If they had
+    /// passed it already, a clock is wrong. Only an indexer can bring them there, so one that is
+    /// running is waited for. Books that end a little earlier still answer, as not current.
     fn moment(
         &self,
         books: &mut Books,
@@ -104,9 +104,7 @@ impl Asking {
         let (now, deadline) = (Time::now(), Instant::now() + WAIT_FOR_INDEXER);
         let first = books.cut(books.end())?.time;
         refuse_if_ahead(first.0, now.0)?;
-        // After a spell of fast clocks the booking time stays ahead, and must be seen to rise.
-        let stale = now.max(first);
-        while books.cut(books.end())?.time <= stale && Instant::now() < deadline {
+        while books.cut(books.end())?.time <= now && Instant::now() < deadline {
             thread::sleep(LOOK_AGAIN_AFTER);
             books.refresh()?;
         }
@@ -122,14 +120,14 @@ impl Asking {
                 "warning: this is NOT current. The books end at {time}, {age:.1} s before it was \
                  asked. Either no `tidewater index` is running, or it is not getting new heights"
             );
-        } else if time <= stale {
+        } else if first > now {
             _ = writeln!(
                 io::stderr(),
-                "warning: this is NOT current. The books' time stands still at {time}, which is \
-                 ahead of this machine's clock"
+                "warning: this is NOT known to be current. The books had reached {first}, which is \
+                 ahead of this machine's clock, so one of the two is wrong"
             );
         }
-        Ok((books.end(), Freshness { current: Some(time > stale) }))
+        Ok((books.end(), Freshness { current: Some(first <= now && now < time) }))
     }
 
     fn answer(
