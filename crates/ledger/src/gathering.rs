@@ -4,9 +4,10 @@
 //! like any batches, by any carriers and in any heights, so a height's list is completed from here.
 //!
 //! Invariant: what waits follows from the heights since the last checkpoint, that one included, and
-//! from nothing else. Every validator has those heights, so nothing here is ever stored.
+//! from nothing else. Every validator has those heights, so nothing here is ever stored. A
+//! checkpoint's list therefore ends with the slices that are to wait on, and has a net's last one
+//! twice if that net has gained a slice since the last **sweep**.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_types::protocol::slices::{MAX_SLICES, WAITING_HEIGHTS, WAITING_SLICES};
@@ -32,6 +33,8 @@ struct Waiting {
     slices: Slices,
     /// The heights since one brought a new slice.
     idle_heights: u64,
+    /// Whether one has since the last sweep. Unlike the count, this outlasts a checkpoint.
+    has_gained: bool,
 }
 
 /// The nets that have had some of their slices ordered. Each has a **place** for all of them.
@@ -53,23 +56,9 @@ impl Gathering {
 
     /// The list of batches for the height that follows `state`, and has `ordered` these. Each net
     /// that they complete stands whole where the first of them stood.
-    ///
-    /// If the height `repeats` what waits, as a checkpoint must to keep it, that comes last.
-    pub fn complete(
-        &self,
-        mut ordered: Vec<Batch>,
-        state: &State,
-        now: Time,
-        repeats: impl FnOnce() -> bool,
-    ) -> Vec<Batch> {
+    pub fn complete(&self, ordered: Vec<Batch>, state: &State, now: Time) -> Vec<Batch> {
         let mut whole = self.extended_by(&ordered, state, now);
         whole.retain(|name, slices| name.is_whole(slices, state));
-        if !self.0.is_empty() && repeats() {
-            // Only a height that orders something may pay anything.
-            let nets = self.0.iter().filter(|(name, net)| !name.is_whole(&net.slices, state));
-            let waiting = nets.flat_map(|(_, net)| net.slices.values());
-            ordered.extend(waiting.filter(|slice| is_live(slice, state, now)).cloned());
-        }
         if whole.is_empty() {
             return ordered;
         }
@@ -81,6 +70,42 @@ impl Gathering {
             }
         }
         batches
+    }
+
+    /// What a checkpoint lists in place of these [completed](Self::complete) `batches`, if any net
+    /// is unfinished. One that `sweeps` leaves out the nets that have gained nothing since the last.
+    pub fn at_checkpoint(
+        &self,
+        batches: &[Batch],
+        state: &State,
+        now: Time,
+        sweeps: bool,
+    ) -> Option<Vec<Batch>> {
+        let mut nets = self.extended_by(self.slices().iter().chain(batches), state, now);
+        // Only a height that orders something may pay anything.
+        nets.retain(|name, slices| !name.is_whole(slices, state));
+        if nets.is_empty() {
+            return None;
+        }
+        let is_moved = |batch: &Batch| {
+            Name::of(batch).is_some_and(|(name, _)| nets.contains_key(&name))
+                && is_live(batch, state, now)
+        };
+        let mut list = Vec::from_iter(batches.iter().filter(|it| !is_moved(it)).cloned());
+        // Those that have places come first, and so keep them.
+        let mut nets = Vec::from_iter(nets);
+        nets.sort_by_key(|(name, _)| !self.0.contains_key(name));
+        for (name, slices) in nets {
+            let before = self.0.get(&name);
+            let gains = before.is_none_or(|net| net.slices.len() < slices.len());
+            let has_gained = gains || before.is_some_and(|net| net.has_gained);
+            let is_marked = if sweeps { gains } else { has_gained };
+            if has_gained || !sweeps {
+                let mark = slices.values().next_back().filter(|_| is_marked);
+                list.extend(slices.values().chain(mark).cloned());
+            }
+        }
+        Some(list)
     }
 
     /// Keeps the slices of a `block` that has just led to `state`. If its height `is_checkpoint`,
@@ -103,12 +128,14 @@ impl Gathering {
             net.idle_heights += 1;
             !net.slices.is_empty() && net.idle_heights < WAITING_HEIGHTS
         });
-        if !self.0.is_empty() && is_checkpoint() {
+        let listed = Vec::from_iter(block.batches.iter().filter_map(Name::of));
+        let is_checkpoint = !(self.0.is_empty() && listed.is_empty()) && is_checkpoint();
+        if is_checkpoint {
             self.0.clear();
         }
-        // The fullest first, so that a checkpoint costs no net its places.
+        let ends = BTreeMap::from_iter(listed.iter().enumerate().map(|(at, it)| (it.0, at)));
         let mut nets = Vec::from_iter(self.extended_by(block.batches, state, block.time));
-        nets.sort_by_key(|(_, slices)| Reverse(slices.len()));
+        nets.sort_by_key(|(name, _)| ends[name]);
         for (name, slices) in nets {
             if name.is_whole(&slices, state) {
                 // The ledger has dropped it for some other reason.
@@ -116,7 +143,11 @@ impl Gathering {
             } else if self.0.contains_key(&name) || self.make_room(name) {
                 let same = self.0.get(&name).filter(|net| net.slices.len() == slices.len());
                 let idle_heights = same.map_or(0, |net| net.idle_heights);
-                self.0.insert(name, Waiting { slices, idle_heights });
+                let has_gained = match is_checkpoint {
+                    true => listed[..ends[&name]].last() == Some(&listed[ends[&name]]),
+                    false => same.is_none_or(|net| net.has_gained),
+                };
+                self.0.insert(name, Waiting { slices, idle_heights, has_gained });
             }
         }
         assert!(self.places_of(|_| true) <= WAITING_SLICES);
@@ -135,7 +166,12 @@ impl Gathering {
 
     /// Each net that has a live slice among `batches`, with those that waited. Of two signings of a
     /// slice, the one that expires later stays.
-    fn extended_by(&self, batches: &[Batch], state: &State, now: Time) -> BTreeMap<Name, Slices> {
+    fn extended_by<'a>(
+        &self,
+        batches: impl IntoIterator<Item = &'a Batch>,
+        state: &State,
+        now: Time,
+    ) -> BTreeMap<Name, Slices> {
         let mut nets = BTreeMap::<Name, Slices>::new();
         for batch in batches {
             let Some((name, index)) = Name::of(batch).filter(|_| is_live(batch, state, now)) else {
@@ -177,26 +213,29 @@ impl Gathering {
     }
 }
 
-/// Each slice, with its net's idle heights. A hand-over passes this on beside a ledger that is of
+/// Each slice, with how idle its net is. A hand-over passes this on beside a ledger that is of
 /// no checkpoint.
 impl Wire for Gathering {
     fn put(&self, out: &mut Vec<u8>) {
-        let each = self
-            .0
-            .values()
-            .flat_map(|net| net.slices.values().map(|it| (net.idle_heights, it.clone())));
+        let each = self.0.values().flat_map(|net| {
+            net.slices.values().map(|it| ((net.idle_heights, net.has_gained), it.clone()))
+        });
         Vec::from_iter(each).put(out);
     }
 
     fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         const INVALID: DecodeError = DecodeError::Invalid("list of waiting slices");
         let mut gathering = Self::default();
-        let slices: Vec<(u64, Batch)> = reader.list(WAITING_SLICES, "number of waiting slices")?;
-        for (idle_heights, slice) in slices {
+        let slices: Vec<((u64, bool), Batch)> =
+            reader.list(WAITING_SLICES, "number of waiting slices")?;
+        for ((idle_heights, has_gained), slice) in slices {
             let (name, index) =
                 Name::of(&slice).filter(|_| idle_heights < WAITING_HEIGHTS).ok_or(INVALID)?;
-            let net =
-                gathering.0.entry(name).or_insert(Waiting { slices: Slices::new(), idle_heights });
+            let net = gathering.0.entry(name).or_insert(Waiting {
+                slices: Slices::new(),
+                idle_heights,
+                has_gained,
+            });
             net.slices.insert(index, slice);
         }
         (gathering.places_of(|_| true) <= WAITING_SLICES).then_some(gathering).ok_or(INVALID)

@@ -18,10 +18,22 @@ impl Heights {
     }
 
     fn order(&mut self, ordered: &[Batch]) -> Executed {
-        let batches = self.1.complete(ordered.into(), &self.0, NOW.into(), || false);
+        let batches = self.1.complete(ordered.into(), &self.0, NOW.into());
         let mut executed = reference::execute(&mut self.0, block(&batches));
         self.1.note(block(&batches), &self.0, || false, &mut executed.dropped);
         executed
+    }
+
+    /// A checkpoint that orders these. It gives how many slices wait after it.
+    fn checkpoint(&mut self, ordered: &[Batch], sweeps: bool) -> usize {
+        let batches = self.1.at_checkpoint(ordered, &self.0, NOW.into(), sweeps).unwrap();
+        assert_eq!(reference::execute(&mut self.0, block(&batches)).results, []);
+        let mut restarted = Gathering::default();
+        for gathering in [&mut self.1, &mut restarted] {
+            gathering.note(block(&batches), &self.0, || true, &mut Vec::new());
+        }
+        assert_eq!(restarted.encode(), self.1.encode());
+        self.1.slices().len()
     }
 
     /// How many trades settle in a height that orders these.
@@ -95,4 +107,23 @@ fn of_a_venues_nets_that_do_not_all_fit_the_first_keeps_its_places() {
     let (mut heights, first, second) = (Heights::new(), ring(0, 0, 40), ring(0, 40, 40));
     let pairs = first.into_iter().zip(second).map(<[_; 2]>::from);
     assert_eq!(pairs.map(|pair| heights.settled_by(&pair)).sum::<usize>(), 40);
+}
+
+#[test]
+fn a_sweep_lets_go_only_of_a_net_that_has_gained_no_slice_since_the_last() {
+    let (mut heights, ring) = (Heights::new(), ring(0, 0, 5));
+    for at in 0..4 {
+        heights.order(&ring[at..=at]);
+        assert_eq!([false, true, false].map(|sweeps| heights.checkpoint(&[], sweeps)), [at + 1; 3]);
+    }
+    let copies = [ring[3].clone(), ring[3].clone()];
+    assert_eq!([false, true].map(|sweeps| heights.checkpoint(&copies, sweeps)), [4, 0]);
+}
+
+#[test]
+fn a_checkpoint_gives_no_nets_places_to_a_newcomer() {
+    let (mut heights, first) = (Heights::new(), ring(0, 40, 40));
+    heights.order(&first[..1]);
+    heights.checkpoint(&ring(0, 0, 40)[..9], false);
+    assert_eq!(heights.settled_by(&first[1..]), 40);
 }

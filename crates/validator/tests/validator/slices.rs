@@ -1,6 +1,9 @@
 //! Every validator completes a net in the same height, whatever happens while its slices wait.
 
+use bytes::Bytes;
+use tidewater_ledger::State;
 use tidewater_types::*;
+use tidewater_validator::Execution;
 
 use crate::network::{Network, venue_key};
 
@@ -61,4 +64,43 @@ fn slices_that_are_each_sent_once_wait_through_many_checkpoints() {
         network.run_ms(3000);
     }
     assert_eq!(network.records(0).map(|record| record.results.len()).max(), Some(3));
+}
+
+/// One validator's execution, with the network that signs for its chain.
+fn execution(protocol: Protocol) -> (Network, Execution) {
+    let network = Network::with_protocol(4, protocol);
+    let (chain, state) = (network.chain.clone(), State::genesis(network.chain.genesis()));
+    (network, Execution::new(chain, 1, state, None))
+}
+
+#[test]
+fn a_net_that_gains_a_slice_every_500_heights_commits_whatever_causes_checkpoints() {
+    for (checkpoint_heights, checkpoint_transactions) in
+        [(1, 1 << 20), (8, 1 << 20), (300, 1 << 20), (512, 1 << 20), (4096, 1 << 20), (4096, 700)]
+    {
+        let protocol =
+            Protocol { checkpoint_heights, checkpoint_transactions, ..Protocol::default() };
+        let (network, mut execution) = execution(protocol);
+        let mut order = |batch| execution.execute(Time::default(), vec![batch], Bytes::new());
+        let mut others = (100..).map(|it| network.batch(it, u64::MAX, &[Transaction::Noop {}]));
+        let committed = slices(&network, 0, 10).into_iter().map(|slice| {
+            others.by_ref().take(499).for_each(|other| drop(order(other)));
+            order(slice).executed.results.len()
+        });
+        assert_eq!(committed.sum::<usize>(), 10, "{protocol:?}");
+    }
+}
+
+#[test]
+fn an_abandoned_net_leaves_the_log_and_its_venue_is_told() {
+    for checkpoint_heights in [1, 8, 256, 512, 4096] {
+        let (network, mut execution) =
+            execution(Protocol { checkpoint_heights, ..Protocol::default() });
+        let mut order = |batches| execution.execute(Time::default(), batches, Bytes::new());
+        let slice = slices(&network, 0, 2).remove(0);
+        assert_eq!(order(vec![slice.clone()]).executed.dropped, []);
+        let dropped = Vec::from_iter((0..1024).flat_map(|_| order(Vec::new()).executed.dropped));
+        assert_eq!(dropped, [(slice.digest(), DropReason::AfterUnused)]);
+        assert!((0..4096).all(|_| order(Vec::new()).batches.is_empty()));
+    }
 }
