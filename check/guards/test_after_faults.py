@@ -132,8 +132,6 @@ def relay(listener: socket.socket, port: int, uplink: threading.Lock) -> None:
                 threading.Thread(target=pump, args=way, daemon=True).start()
 
 
-# On a slow machine the period is long enough, so a pass is no failure.
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="known issue slow-net-never-commits")
 def test_a_net_whose_upload_outlasts_a_checkpoints_period_commits(empty: Harbour) -> None:
     empty.assemble(LEDGER)
     empty.edit("genesis.toml", "checkpoint_heights = 4096", "checkpoint_heights = 512")

@@ -1,9 +1,17 @@
 """What a thief of venue 1's key leaves behind, after the steps of docs/operators/members.md."""
 
+import http.client
+import json
+import ssl
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
 import pytest
 
+from consortium import PATIENCE_S, until
 from harbour import Harbour
 
+BINARY = {"Accept": "application/octet-stream"}
 OPEN = {"open": {"asset": 0}}
 QUOTA = 100_000
 SHOWN = pytest.fail.Exception
@@ -25,7 +33,6 @@ def restrict(to: object) -> object:
     return {"restrict": {"account": 100, "to": to}}
 
 
-@pytest.mark.xfail(raises=SHOWN, reason="known issue suspended-key-reads")
 def test_a_suspended_key_reads_no_later_trade_of_others(chain: Harbour) -> None:
     chain.decree([{"suspend": 1}])
     assert chain.outcomes(0, [{"settle": [[0, -7], [200, 7]]}]) == ["ok"]
@@ -33,6 +40,92 @@ def test_a_suspended_key_reads_no_later_trade_of_others(chain: Harbour) -> None:
     if "error" not in read:
         assert read["account"]["balance"] == "1007"
         pytest.fail("it has read another venue's new balance")
+
+
+def connect(chain: Harbour, key: str, v: int = 0) -> closing[http.client.HTTPSConnection]:
+    pem = chain.home / f"{key}.pem"
+    if not pem.exists():
+        chain.run("client-certificate", pem, "--key", key)
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    tls.check_hostname = False
+    tls.load_verify_locations(cadata=chain.run("certificate", v)["pem"])
+    tls.load_cert_chain(pem)
+    port = chain.first_port + 3 * v + 1
+    return closing(http.client.HTTPSConnection("127.0.0.1", port, context=tls, timeout=PATIENCE_S))
+
+
+def ask(link: http.client.HTTPSConnection, path: str, body: bytes | None = None) -> tuple[int, bytes]:
+    link.request("POST" if body else "GET", path, body, BINARY)
+    response = link.getresponse()
+    return response.status, response.read()
+
+
+def pay(chain: Harbour, venue: int, number: int, reference: str) -> int:
+    """It gives the payment's height, once validator 0 has that."""
+    line = {"settle": [[100 * venue, -7], [200, 7]], "ref": reference}
+    chain.run("submit", chain.write_lines("payment", [line]), *chain.desk(venue, number))
+    path = f"/v1/venues/{venue}/nonces/{number << 20}"
+    receipt = until("it has the receipt", lambda: (chain.get(0, path) or {}).get("committed"))
+    return int(receipt["certified"]["header"]["height"])
+
+
+def test_a_suspended_venues_keys_read_only_what_became_of_its_own_ids(chain: Harbour) -> None:
+    chain.run("delegate", "clerk.key", "--key", "w1/venue.key")
+    own = pay(chain, 1, 50, "our own")
+    with connect(chain, "w1/venue.key") as venue, connect(chain, "clerk.key") as clerk:
+        venue.connect()
+        clerk.connect()
+        chain.decree([{"suspend": 1}])
+        later = pay(chain, 0, 50, "a secret")
+        result = chain.get(0, f"/v1/venues/0/nonces/{50 << 20}")["committed"]["result"]
+        shown = ["council", "headers/latest", "venues/0/nonces", f"venues/1/nonces/{50 << 20}"]
+        hidden = [
+            *("accounts/200", "accounts/100?as=page&stale=true", "pages/0", "checkpoints/1/pieces/0"),
+            *(f"{route}?from_height={later}" for route in ("log", "venues/0/views", "venues/1/views")),
+            f"venues/0/nonces/{50 << 20}",
+            "venues/0/freed?first_epoch=0&last_epoch=0&first_nonce=0&last_nonce=9",
+        ]
+        # A guess at a batch of venue 0 with that nonce, which its receipt would supersede.
+        guess = b"\x01" + bytes(32) + b"\0\x80\x80\x80\x19\0\0"
+        digest = bytes.fromhex(result["batch"])
+        with connect(chain, "w2/venue.key") as other:
+            assert digest in ask(other, "/v1/answers", guess)[1]
+        for link in venue, clerk:
+            statuses = {path: ask(link, f"/v1/{path}")[0] for path in shown + hidden}
+            assert statuses == dict.fromkeys(shown, 200) | dict.fromkeys(hidden, 403)
+            log = ask(link, f"/v1/log?from_height={own}")[1]
+            assert b"our own" in log and b"a secret" not in log
+            assert digest not in ask(link, "/v1/answers", guess)[1]
+    (chain.home / "journal-1").unlink()
+    assert "our own" in json.dumps(chain.run("paid", *chain.desk(1, 50)))
+    chain.decree([{"resume": 1}])
+    until("it reads again", lambda: "error" not in chain.attempt("account", 200, "--key", "clerk.key"))
+
+
+@pytest.mark.parametrize("remedy", ["suspension", "revocation"])
+def test_a_stream_that_is_open_ends_with_its_keys_rights(chain: Harbour, remedy: str) -> None:
+    revoking_id = chain.run("delegate", "clerk.key", "--key", "w1/venue.key")["revoking_id"]
+    first = pay(chain, 0, 50, "before")
+    with connect(chain, "clerk.key") as link, ThreadPoolExecutor() as pool:
+        link.request("GET", f"/v1/log?from_height={first}&wait_ms=30000", None, BINARY)
+        stream = pool.submit(link.getresponse().read)
+        if remedy == "suspension":
+            chain.decree([{"suspend": 1}])
+        else:
+            chain.run("withdraw", *chain.desk(1, revoking_id))
+        pay(chain, 0, 51, "a secret")
+        assert b"before" in stream.result() and b"a secret" not in stream.result()
+
+
+def test_a_venue_revokes_one_read_key_for_good(chain: Harbour) -> None:
+    chain.run("delegate", "kept.key", "--key", "w1/venue.key")
+    revoking_id = chain.run("delegate", "stolen.key", "--key", "w1/venue.key")["revoking_id"]
+    chain.run("account", 200, "--key", "stolen.key")
+    chain.run("withdraw", *chain.desk(1, revoking_id))
+    chain.hand_over()
+    assert chain.outcomes(1, [restrict("none")]) == ["ok"]
+    chain.run("account", 200, "--key", "kept.key")
+    assert chain.refusal("account", 200, "--key", "stolen.key") == "bad_credential"
 
 
 @pytest.mark.parametrize(

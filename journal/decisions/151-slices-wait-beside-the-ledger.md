@@ -3,7 +3,7 @@
 **State:** in force
 **Area:** ledger
 **Decision:** The ledger commits a net's slices only together. Execution keeps those that are ordered early, and adds them to the height that orders the last.
-**Cost:** Up to 24 MiB of memory. A slice that waited is in the log twice, and a periodic checkpoint in the midst of a net can make its venue send it again.
+**Cost:** Up to 24 MiB of memory. A slice that waited is in the log twice.
 
 ## The problem
 [What a large net settled depended on timing](../bugs/ledger/net-in-slices.md). It must depend only on the file and the state, up to at least 100,000 trades of four postings, whatever a carrier does.
@@ -38,7 +38,7 @@ These are single waits for a ring of 100,000 trades of four postings, in the tes
 
 ## What it leaves
 - Seven hostile venues with 13 places each keep a net of 14 slices from waiting. Their suspension frees the places.
-- A net must be ordered within one period of `checkpoint_heights`, or of about 512 heights if that is longer.
+- A net had to be ordered within one period of `checkpoint_heights`, [until checkpoints marked the nets that grow](178-a-checkpoint-marks-the-nets-that-grow.md).
 - No header covers what waits. A hand-over's report passes it on beside its ledger, so a lying reporter can leave slices out. A signer that has its own folder then refuses the rebuilt height.
 - A height can run over 20 MiB more than it orders, and up to 96 slices more if several nets end together. That work was charged when each slice was ordered.
 

@@ -28,6 +28,8 @@ pub(super) enum Access {
     OwnVenue,
     /// Whoever may read, and sees everything.
     Auditors,
+    /// The same, but its handler lets a suspended key have some heights.
+    Heights,
 }
 
 /// What a caller may see of a private height.
@@ -79,6 +81,7 @@ impl Api {
     pub(super) fn sight(&self) -> Sight {
         let chain = self.node.chain();
         let sees_all = match self.quota.party() {
+            _ if self.is_revoked() => false,
             Party::Venue(venue) | Party::Reader(venue) => return Sight::Venue(venue),
             Party::Operator => true,
             Party::Auditor(key) => {
@@ -107,8 +110,9 @@ impl Api {
         }
     }
 
-    /// Refuses a caller who may not read as `venue`, if the chain is private.
+    /// Refuses a caller who may not read `venue`'s receipts.
     pub(super) fn check_reads_as(&self, venue: VenueId) -> Result<(), Refusal> {
+        self.check_key(|own| own == venue)?;
         if !self.node.chain().is_private() || self.reads_as(venue) {
             Ok(())
         } else if self.sight() == Sight::Venue(venue) {
@@ -120,6 +124,7 @@ impl Api {
 
     /// A proof from the state shows the neighbouring accounts.
     pub(super) fn check_state_proof(&self, header: &Header) -> Result<(), Refusal> {
+        self.check_key(|_| false)?;
         let sees_all = self.sight_at(header) == Sight::Everything;
         sees_all.then_some(()).ok_or_else(|| self.forbid("only auditors get proofs from the state"))
     }
@@ -137,6 +142,7 @@ impl Api {
             return Ok(());
         }
         self.policy.check_read(self.quota.party())?;
+        self.check_key(|_| access != Access::Auditors)?;
         if !self.node.chain().is_private() {
             return Ok(());
         }

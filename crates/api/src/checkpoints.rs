@@ -58,5 +58,7 @@ pub(super) async fn checkpoint_piece(
         (piece, weight)
     };
     let missing = || Refusal::not_held(format_args!("piece {index} of a checkpoint at {height}"));
-    api.quota.work(usize::MAX, read).await.map(binary).ok_or_else(missing)
+    let piece = api.quota.work(usize::MAX, read).await.ok_or_else(missing)?;
+    api.know_keys_at(height).await?;
+    api.check_key(|_| false).map(|()| binary(piece))
 }

@@ -9,6 +9,7 @@ mod admit;
 mod allowance;
 mod checkpoints;
 mod coded;
+mod containment;
 mod copied;
 mod epochs;
 mod extract;
@@ -45,7 +46,7 @@ use tidewater_settings::{NodeConfig, NodeTimers};
 use tidewater_types::Timestamp;
 use tidewater_types::api::Code;
 
-use self::access::Access::{Anyone, Auditors, BySight, OwnVenue, Readers, Submitters};
+use self::access::Access::{Anyone, Auditors, BySight, Heights, OwnVenue, Readers, Submitters};
 use self::access::Routes;
 use self::admit::Caller;
 pub use self::handle::{Backend, Handle, Reply, Stopped};
@@ -69,6 +70,8 @@ struct Api {
     timers: NodeTimers,
     /// Its caller's.
     quota: Quota,
+    /// See [`Caller`].
+    revoking_id: Option<u64>,
 }
 
 fn wall_clock() -> Timestamp {
@@ -103,7 +106,7 @@ pub fn routes(node: Handle, config: &NodeConfig, interface: Interface) -> Router
     routes.add("/v1/epochs", Readers, get(epochs::epochs).post(witness::show_hand_overs));
     routes.add("/v1/epochs/confirmation", Readers, get(epochs::confirmation));
     routes.add("/v1/epochs/{epoch}/history/{height}", Readers, history(get(epochs::history_page)));
-    routes.add("/v1/log", Auditors, history(get(log::log)));
+    routes.add("/v1/log", Heights, history(get(log::log)));
     routes.add("/v1/checkpoints/latest", Auditors, history(get(checkpoints::latest_checkpoint)));
     let piece = history(get(checkpoints::checkpoint_piece));
     routes.add("/v1/checkpoints/{height}/pieces/{index}", Auditors, piece);
@@ -133,6 +136,9 @@ pub fn routes(node: Handle, config: &NodeConfig, interface: Interface) -> Router
 /// is taken for one stranger's, who has a venue's limits.
 pub fn router(node: Handle) -> Router {
     let quota = Class::new(limits::MEMBERS, [].into()).quota(Party::at(Ipv4Addr::LOCALHOST.into()));
-    routes(node, &NodeConfig::default(), Interface::Public)
-        .layer(Extension(Caller { quota, refusal: None }))
+    routes(node, &NodeConfig::default(), Interface::Public).layer(Extension(Caller {
+        quota,
+        refusal: None,
+        revoking_id: None,
+    }))
 }

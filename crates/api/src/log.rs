@@ -16,6 +16,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use utoipa::IntoParams;
 
 use super::access::Sight;
+use super::containment::has_commit_of;
 use super::extract::{Format, Path, Query, millis, stream, written_json};
 use super::history::weight_of_height;
 use super::limits::Pool;
@@ -175,8 +176,14 @@ impl Cursor {
             Some(position) => start_for(&api, position).await?,
             None => options.from_height.map_or_else(oldest, Height).max(Height(1)),
         };
-        if next <= api.last_height() && api.header(next).await.is_none() {
-            return Err(Refusal::not_held(format_args!("height {next}")));
+        if next <= api.last_height() {
+            let caller = api.clone();
+            let check = move |it: Arc<Certified>| (check_key(&caller, &it), 0);
+            let verdict = api.with_height(next, |_| 0, check).await;
+            verdict.ok_or_else(|| Refusal::not_held(format_args!("height {next}")))??;
+        } else if api.check_key(|_| false).is_err() {
+            // It may be one of the key's own, which this validator has yet to reach.
+            return Err(Refusal::behind(next));
         }
         Ok(Self { api, venue, next, from, left: options.limit.unwrap_or(u64::MAX) })
     }
@@ -212,8 +219,14 @@ impl Cursor {
             if self.next > self.api.last_height() {
                 timeout_at(deadline, self.api.node.recent().reached(self.next)).await.ok()?;
             }
+            if let Err(refusal) = self.api.know_keys_at(self.next).await {
+                return Some(Err(refusal));
+            }
             let (api, from, lens) = (self.api.clone(), self.from, self.lens().await?);
             let job = move |certified: Arc<Certified>| {
+                if let Err(refusal) = check_key(&api, &certified) {
+                    return (Some(Err(refusal)), 0);
+                }
                 let header = certified.record.header();
                 // The chain may become private, or the caller lose its right, while it follows.
                 let is_permitted = api.sight_at(header) == Sight::Everything
@@ -242,6 +255,11 @@ impl Cursor {
         let keepers = timeout(self.api.timers.api_read, self.api.node.ledger().keepers(self.next));
         Some(Some(Lens { venue, keepers: keepers.await.ok()? }))
     }
+}
+
+/// A venue needs a whole height to prove which batch one of its receipts is of.
+fn check_key(api: &Api, certified: &Certified) -> Result<(), Refusal> {
+    api.check_key(|own| has_commit_of(&certified.record, own))
 }
 
 /// The height that holds `position`, or one shortly before it if the store has not got that far.

@@ -1,7 +1,7 @@
 # A suspended key still reads everything
 
-**State:** open
-**Cost:** none yet
+**State:** mended
+**Cost:** a suspended venue's statements and books stop; a validator that is catching up serves a venue a height only once it has executed it
 
 ## How it showed
 
@@ -11,10 +11,13 @@ A review of the manual noted it. On a real chain, a suspended key read another v
 
 The API admits every key of the charter. Only a private chain, which is a preview, also asks whether the key is suspended.
 
-## A possible fix
+## The fix
 
-Not tried. A refusal of everything would also lock a venue that has defaulted out of its own receipts, and a real chain has no way to show it only those. Until then, a hand-over that replaces or removes the key ends its reads.
+A suspended key and its read keys keep their venue's receipts, and the heights in which its own batches committed. No such height can follow the suspension, so no record of when that was is needed.
+They keep every venue's used nonces too, since a co-signed trade's expiry is proved from its drafter's. They lose accounts, even their own: a proof shows the neighbours, and a credit is another's trade.
+
+The check follows the read, by a state that is at least as new. That covers open connections, streams, waits, and a validator that is behind. `/v1/answers` was a way round every other check: it gives the receipt that supersedes a guessed batch.
 
 ## The test
 
-`test_a_suspended_key_reads_no_later_trade_of_others`, in `check/guards/test_stolen_keys.py`, is expected to fail.
+In `check/guards/test_stolen_keys.py`: `test_a_suspended_key_reads_no_later_trade_of_others`, `test_a_suspended_venues_keys_read_only_what_became_of_its_own_ids` and `test_a_stream_that_is_open_ends_with_its_keys_rights`.

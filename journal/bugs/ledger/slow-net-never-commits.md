@@ -1,7 +1,7 @@
 # A net whose upload outlasts a checkpoint's period never commits
 
-**State:** open
-**Cost:** none yet
+**State:** mended
+**Cost:** each checkpoint logs what waits, up to 24 MiB; with a period of under 512 heights, an abandoned net waits for up to two sweeps and not one
 
 ## How it showed
 
@@ -11,10 +11,12 @@ An independent test of the fixes sent 100,000 trades at 2 Mbit/s, with `checkpoi
 
 Waiting slices are let go once in each period, even if their net is gaining slices. This came with whole nets, which stay, since netting in parts gave wrong results.
 
-## What a fix needs
+## The fix
 
-Keeping a net that has lately gained a slice. That has not been tried.
+A checkpoint keeps [every net that has gained a slice lately](../../decisions/178-a-checkpoint-marks-the-nets-that-grow.md). Two faults of the same kind went with it.
+A checkpoint that the count of transactions caused let everything go, since nobody knew of it before the height ran. And at any checkpoint a newcomer with more slices took a slow net's places.
 
 ## The test
 
-`test_a_net_whose_upload_outlasts_a_checkpoints_period_commits` in `check/guards`, which is expected to fail.
+`a_net_that_gains_a_slice_every_500_heights_commits_whatever_causes_checkpoints` in `crates/validator/tests`, two tests of sweeps in `crates/ledger/tests/nets/gathering.rs`,
+and `test_a_net_whose_upload_outlasts_a_checkpoints_period_commits` in `check/guards`. The case that showed it now pays in 46 s.

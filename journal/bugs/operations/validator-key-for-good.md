@@ -5,7 +5,7 @@
 
 ## How it showed
 
-A review of the design noted it. A lost or stolen validator key counts among the `f`, and reads every trade, for the chain's whole life. A read key cannot be revoked without its venue's key either.
+A review of the design noted it. A lost or stolen validator key counts among the `f`, and reads every trade, for the chain's whole life. [A read key could not be revoked either](../api/read-key-for-good.md), which is mended.
 
 ## The cause
 

@@ -29,6 +29,14 @@ const KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 pub(super) struct Member {
     pub party: Party,
     pub until: Option<Timestamp>,
+    /// Of a read key, the id by which its venue revokes it.
+    pub revoking_id: Option<u64>,
+}
+
+impl From<Party> for Member {
+    fn from(party: Party) -> Self {
+        Self { party, until: None, revoking_id: None }
+    }
 }
 
 impl Member {
@@ -48,21 +56,22 @@ impl Member {
         let key = certificate.subject_public_key_info();
         let key = PublicKey::from_bytes(key.strip_prefix(KEY_PREFIX)?.try_into().ok()?);
         if let Some(venue) = chain.charter().venue_of(&key) {
-            return Some(Self { party: Party::Venue(venue), until: None });
+            return Some(Party::Venue(venue).into());
         }
         if chain.latest().charter().has_auditor(&key) {
-            return Some(Self { party: Party::Auditor(key.to_bytes()), until: None });
+            return Some(Party::Auditor(key.to_bytes()).into());
         }
         let delegation = certificate.valid_uri_names().find_map(Delegation::from_uri)?;
         let (party, until) = (Party::Reader(delegation.venue), Some(delegation.valid_until));
-        (delegation.key == key && delegation.is_signed(chain)).then_some(Self { party, until })
+        let reader = Self { party, until, revoking_id: Some(delegation.revoking_id()) };
+        (delegation.key == key && delegation.is_signed(chain)).then_some(reader)
     }
 
     /// The member that a [share header](tidewater_types::api::SHARE_HEADER) names. It proves nothing.
     pub fn named(chain: &Chain, header: &str) -> Option<Self> {
         if header == "auditor" {
             let key = chain.latest().charter().auditors.first()?.key.to_bytes();
-            return Some(Self { party: Party::Auditor(key), until: None });
+            return Some(Party::Auditor(key).into());
         }
         let (role, number) = header.split_once(' ')?;
         let venue = VenueId(number.parse().ok()?);
@@ -71,7 +80,7 @@ impl Member {
             "reader" => Party::Reader(venue),
             _ => return None,
         };
-        chain.venue_key(venue).map(|_| Self { party, until: None })
+        chain.venue_key(venue).map(|_| party.into())
     }
 
     /// Whether it is no longer an auditor, or its venue's key has changed since it was `known_in`.

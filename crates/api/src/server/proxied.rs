@@ -4,19 +4,34 @@
 //! Limits before a handshake go by address, so without it all of a proxy's callers are one party.
 
 use std::net::IpAddr;
+use std::time::Duration;
 
-use proxy_header::{ParseConfig, ProxyHeader};
+use proxy_header::{Error, ParseConfig, ProxyHeader};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 
-/// A proxy sends its header in one segment, and the least that a segment can hold is this.
-const MOST_BYTES: usize = 536;
+/// How soon to look again at a start that may be that of `POST` or `PRI`, and so must stay unread.
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
-/// Reads the header, if the connection begins with one, and gives the address in it, if any.
+/// Reads the header, if the connection begins with one, and gives the address in it, if any. The
+/// format holds a header to 64 KiB.
 pub(super) async fn caller(socket: &mut TcpStream) -> Option<IpAddr> {
-    let mut start = [0; MOST_BYTES];
-    let seen = socket.peek(&mut start).await.ok()?;
-    let (header, length) = ProxyHeader::parse(&start[..seen], ParseConfig::default()).ok()?;
-    let caller = header.proxied_address().map(|pair| pair.source.ip());
-    socket.read_exact(&mut start[..length]).await.ok().and(caller)
+    let (mut start, mut more) = (Vec::new(), [0; 512]);
+    loop {
+        let seen = socket.peek(&mut more).await.ok().filter(|&seen| seen > 0)?;
+        let read = start.len();
+        if read == 0 && b"PR".starts_with(&more[..seen]) {
+            tokio::time::sleep(LOOK_AGAIN_AFTER).await;
+            continue;
+        }
+        start.extend_from_slice(&more[..seen]);
+        match ProxyHeader::parse(&start, ParseConfig::default()) {
+            Ok((header, length)) => {
+                socket.read_exact(&mut more[..length.checked_sub(read)?]).await.ok()?;
+                return header.proxied_address().map(|pair| pair.source.ip());
+            }
+            Err(Error::BufferTooShort) => socket.read_exact(&mut more[..seen]).await.ok()?,
+            Err(_) => return None,
+        };
+    }
 }

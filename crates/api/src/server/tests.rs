@@ -65,8 +65,7 @@ pub(super) async fn as_venue(socket: TcpStream) -> tokio_rustls::client::TlsStre
 
 /// Makes a session venue 1's, as a handshake would, and gives its quota.
 fn identify_venue(session: &Session) -> Quota {
-    session
-        .identify(Ok(Member { party: Party::Venue(VenueId(1)), until: None }), Default::default());
+    session.identify(Ok(Party::Venue(VenueId(1)).into()), Default::default());
     session.payer()
 }
 
@@ -79,6 +78,10 @@ async fn a_validator_with_an_https_url_takes_plain_http_from_its_own_machine_onl
 
 /// Who a validator with these `proxies` takes a local caller for, whose first bytes are `header`.
 async fn taken_for(proxies: &[Ipv4Addr], header: &[u8]) -> Option<String> {
+    taken_after(proxies, &[header]).await
+}
+
+async fn taken_after(proxies: &[Ipv4Addr], segments: &[&[u8]]) -> Option<String> {
     let api_proxies = proxies.iter().map(|&it| it.into()).collect();
     let (config, chain) = (NodeConfig { api_proxies, ..Default::default() }, chain("ours"));
     let server = Server::new(&config, &chain, ValidatorId(0), &key(9)).unwrap();
@@ -86,7 +89,11 @@ async fn taken_for(proxies: &[Ipv4Addr], header: &[u8]) -> Option<String> {
     let mut socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
     let name = async |caller: axum::Extension<Caller>| format!("{}.", caller.quota.party());
     tokio::spawn(server.serve(listener, Interface::Public, Router::new().fallback(name)));
-    socket.write_all(header).await.unwrap();
+    socket.set_nodelay(true).unwrap();
+    for segment in segments {
+        socket.write_all(segment).await.ok()?;
+        sleep(Duration::from_millis(5)).await;
+    }
     let link = tidewater_client::tls::connect(&chain, ValidatorId(0), None, socket).await;
     Some(ask(&mut link.ok()?, "").await.rsplit(' ').next()?.to_owned())
 }
@@ -99,6 +106,19 @@ async fn each_caller_behind_a_proxy_has_its_own_limits_and_nobody_else_can_name_
     assert_eq!(taken_for(&[LOCAL], binary).await.unwrap(), "127.0.0.8.");
     assert_eq!(taken_for(&[LOCAL], b"").await.unwrap(), "127.0.0.1.");
     assert_eq!(taken_for(&[REMOTE], text).await, None);
+}
+
+#[tokio::test]
+async fn a_proxys_header_may_be_long_or_come_in_any_segments() {
+    let text = b"PROXY TCP4 127.0.0.9 127.0.0.1 50000 443\r\n";
+    let binary = b"\r\n\r\n\0\r\nQUIT\n\x21\x11\x10\x0f\x7f\0\0\x09\x7f\0\0\x01\xc3\x50\x01\xbb";
+    let padding = [&b"\x04\x10\0"[..], &[0; 4096]].concat();
+    for length in [1, 2, 20, 100] {
+        let long = Vec::from_iter(binary.chunks(length).chain([&padding[..]]));
+        for segments in [Vec::from_iter(text.chunks(length)), long] {
+            assert_eq!(taken_after(&[LOCAL], &segments).await.as_deref(), Some("127.0.0.9."));
+        }
+    }
 }
 
 /// The tests of the quiet thread cap what a step counts for. A busy machine only adds to that, so the cheapest try shows it.
@@ -402,7 +422,7 @@ async fn two_thousand_venues_and_their_readers_can_dial_at_once_and_stay_connect
     let sessions = Vec::from_iter(parties.clone().map(dial));
     join_all(sessions.iter().map(|session| session.spoke())).await;
     for (session, party) in sessions.iter().zip(parties) {
-        session.identify(Ok(Member { party, until: None }), chain.epoch());
+        session.identify(Ok(party.into()), chain.epoch());
     }
     let is_evicted = |it: &Arc<Session>| tokio::task::unconstrained(it.evicted()).now_or_never();
     assert_eq!(sessions.iter().filter_map(is_evicted).count(), 0);

@@ -32,7 +32,7 @@ pub struct DelegateOptions {
     /// The venue's key file.
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
-    /// How long the read key works. It cannot be taken back sooner.
+    /// How long the read key works, unless you revoke it sooner.
     #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..=3660))]
     days: u64,
     #[command(flatten)]
@@ -67,6 +67,7 @@ struct Delegated {
     key_file: PathBuf,
     venue: VenueId,
     valid_until: Timestamp,
+    revoking_id: u64,
     #[serde(skip)]
     days: u64,
 }
@@ -116,9 +117,15 @@ fn make_read_key(options: &DelegateOptions) -> Result<Delegated, Failure> {
     let mut file = KeyFile::generate(KeyUse::Real);
     let valid_until = wall_clock() + options.days * DAY_MS;
     let delegate = |key: &_| Delegation::sign(&chain, (venue, key), file.key.public(), valid_until);
-    file.delegation = Some(key.signing(delegate)?);
+    let revoking_id = file.delegation.insert(key.signing(delegate)?).revoking_id();
     file.save(&options.file)?;
-    Ok(Delegated { key_file: options.file.clone(), venue, valid_until, days: options.days })
+    Ok(Delegated {
+        key_file: options.file.clone(),
+        venue,
+        valid_until,
+        revoking_id,
+        days: options.days,
+    })
 }
 
 impl ValidatorOptions {
@@ -134,8 +141,9 @@ impl ValidatorOptions {
 
 impl fmt::Display for Delegated {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (file, Self { venue, days, .. }) = (self.key_file.display(), self);
-        write!(f, "{file} can read as venue {venue} for {days} days, and can move nothing.")
+        let (file, Self { venue, days, revoking_id, .. }) = (self.key_file.display(), self);
+        writeln!(f, "{file} can read as venue {venue} for {days} days, and can move nothing.")?;
+        write!(f, "To revoke it sooner, run `tidewater withdraw --id {revoking_id}` as that venue.")
     }
 }
 

@@ -3,6 +3,7 @@
 //! A caller proves its key in the TLS handshake, with a client certificate. The proof holds for that
 //! connection alone, so it is of no use to whoever sees it, a lying validator included.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -23,7 +24,7 @@ pub struct Delegation {
     pub venue: VenueId,
     /// The key that may read.
     pub key: PublicKey,
-    /// Until when. It cannot be taken back sooner.
+    /// Until when, unless the venue uses its [revoking id](Self::revoking_id) sooner.
     pub valid_until: Timestamp,
     /// The venue's signature.
     pub signature: Signature,
@@ -31,6 +32,9 @@ pub struct Delegation {
 wire_struct!(Delegation { venue, key, valid_until, signature });
 
 impl Delegation {
+    /// The ids that can revoke a read key. No count, date or time in milliseconds is near them.
+    pub const REVOKING_IDS: Range<u64> = 8 << 40..9 << 40;
+
     /// Lets `key` read for `venue`, whose own key is `venue_key`.
     pub fn sign(
         chain: &Chain,
@@ -48,6 +52,13 @@ impl Delegation {
         chain.latest().venue_key(self.venue).is_some_and(|key| {
             Claim::new(Kind::Delegation, chain, self.digest(), key, &self.signature).holds()
         })
+    }
+
+    /// The id that its venue withdraws to revoke it. In hexadecimal that is 8, and then the key's
+    /// first ten digits.
+    pub fn revoking_id(&self) -> u64 {
+        let [a, b, c, d, e, ..] = self.key.to_bytes();
+        Self::REVOKING_IDS.start + u64::from_be_bytes([0, 0, 0, a, b, c, d, e])
     }
 
     /// Its form in a read key's certificate, where it is a subject alternative name.
