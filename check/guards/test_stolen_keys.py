@@ -14,7 +14,6 @@ from harbour import Harbour
 BINARY = {"Accept": "application/octet-stream"}
 OPEN = {"open": {"asset": 0}}
 QUOTA = 100_000
-SHOWN = pytest.fail.Exception
 
 
 def recover(chain: Harbour) -> None:
@@ -128,16 +127,7 @@ def test_a_venue_revokes_one_read_key_for_good(chain: Harbour) -> None:
     assert chain.refusal("account", 200, "--key", "stolen.key") == "bad_credential"
 
 
-@pytest.mark.parametrize(
-    "opened",
-    [
-        QUOTA - 1,
-        pytest.param(
-            QUOTA,
-            marks=pytest.mark.xfail(raises=SHOWN, reason="known issue thief-uses-up-the-quota"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("opened", [QUOTA - 1, QUOTA])
 def test_a_recovered_venue_opens_an_account(chain: Harbour, opened: int) -> None:
     chain.outcomes(1, [OPEN] * opened)
     recover(chain)
@@ -145,6 +135,13 @@ def test_a_recovered_venue_opens_an_account(chain: Harbour, opened: int) -> None
     if "quota_exceeded" in str(outcome):
         pytest.fail("the thief's accounts still count")
     assert "failed" not in outcome
+
+
+def test_a_new_key_brings_one_whole_quota(chain: Harbour) -> None:
+    chain.outcomes(1, [OPEN] * QUOTA)
+    recover(chain)
+    *opened, last = chain.outcomes(1, [OPEN] * (QUOTA + 1))
+    assert "failed" not in str(opened) and "quota_exceeded" in str(last)
 
 
 @pytest.mark.parametrize("restriction", ["all", {"pledged": {"venue": 2, "until": 2**53 - 1}}])

@@ -46,6 +46,14 @@ func (s *State) Enter(h *wire.HandOver) {
 		s.add(0, &wire.Retired)
 		ended.accountLimit++
 	}
+	renewed := h.Charter.Renewable(s.charter)
+	if ended.accountLimit+s.genesis.OpenQuota*uint64(len(renewed)+len(h.Charter.Venues)-len(s.charter.Venues)) <= wire.RenewalLimit {
+		for _, venue := range renewed {
+			s.Venues[venue].Opened = 0
+			s.venueTree.touch(venue)
+			ended.accountLimit += s.genesis.OpenQuota
+		}
+	}
 	s.begin(ended.under(h.Charter), h.Digest())
 }
 

@@ -219,8 +219,7 @@ func (v *Verifier) mostToRetire(old, next *Charter) uint64 {
 	if len(old.Councillors) > 0 {
 		used += maxAssets
 	}
-	quota := v.Genesis.OpenQuota
-	return min(used+quota*uint64(len(old.Venues)), numbers-min(numbers, quota*uint64(len(next.Venues))))
+	return min(used+v.quotas(old, old), numbers-min(numbers, v.quotas(old, next)))
 }
 
 // mayGoBack says whether a hand-over gives heights up, and has a base in an earlier epoch that only

@@ -19,7 +19,7 @@ var parameterRanges = map[string][2]uint64{
 // checkTerms refuses an offline hand-over whose plan nobody may make, whoever has signed it.
 func (v *Verifier) checkTerms(h *HandOver, old *Charter) error {
 	next := h.Charter
-	numbers := v.fewestAccounts(old) + v.Genesis.OpenQuota*uint64(len(next.Venues)) + maxAssets
+	numbers := v.fewestAccounts(old) + v.quotas(old, next) + maxAssets
 	for i := 1; i < len(h.Tokens); i++ {
 		if h.Tokens[i].Validator <= h.Tokens[i-1].Validator {
 			return errors.New("has its tokens out of order")

@@ -117,6 +117,9 @@ impl State {
             self.profiles.extend(count as usize, &Profile::retired());
             self.balances.extend(count as usize, 0);
         }
+        for venue in ended.renewed_under(&plan.charter) {
+            self.venues.get_mut(venue).expect("only a present venue is re-keyed").opened = 0;
+        }
         let next = ended.after_hand_over(plan);
         self.take_charter(next.expect("a plan admits only venues whose accounts can be numbered"));
     }

@@ -157,7 +157,7 @@ impl Plan {
     /// The highest that `retires_below` may be. No history can have given out more numbers, and
     /// every venue's quota must still fit above it.
     pub fn most_to_retire(&self, ending: &Chain) -> u32 {
-        let quotas = ending.genesis().open_quota.saturating_mul(self.charter.venues.len() as u64);
+        let quotas = ending.quotas(&self.charter);
         let room = (u64::from(u32::MAX) - MAX_ASSETS as u64).saturating_sub(quotas);
         ending.most_accounts(Position(u64::MAX)).min(room) as u32
     }
@@ -230,7 +230,7 @@ impl Chain {
     /// The most account numbers that any history up to this epoch can have used before `position`.
     /// A transaction takes one at most, within its venue's quota, and a council one for each asset.
     pub fn most_accounts(&self, position: Position) -> u64 {
-        let quotas = self.genesis().open_quota.saturating_mul(self.charter().venues.len() as u64);
+        let quotas = self.quotas(self.charter());
         let listed = if self.charter().councillors.is_empty() { 0 } else { MAX_ASSETS as u64 };
         self.fewest_accounts() + quotas.min(position.0) + listed
     }
@@ -265,7 +265,7 @@ fn check_members(old: &Charter, new: &Charter) -> Result<(), &'static str> {
 /// passes them can be carried out on the state of any base.
 fn check_venues(ending: &Chain, new: &Charter) -> Result<(), &'static str> {
     let require = |holds: bool, problem| holds.then_some(()).ok_or(problem);
-    let (genesis, old, count) = (ending.genesis(), ending.charter(), new.venues.len());
+    let (old, count) = (ending.charter(), new.venues.len());
     require(
         !old.councillors.is_empty(),
         "changes the venues, which needs a council: found one first",
@@ -278,7 +278,7 @@ fn check_venues(ending: &Chain, new: &Charter) -> Result<(), &'static str> {
     require(new.removed.iter().count() < count, "removes every venue")?;
 
     // Each listed asset has an account of its own, beside the venues' quotas.
-    let quotas = u128::from(genesis.open_quota) * count as u128;
+    let quotas = u128::from(ending.quotas(new));
     let numbers = quotas + u128::from(ending.fewest_accounts()) + MAX_ASSETS as u128;
     let fits = count == old.venues.len() || numbers <= u32::MAX.into();
     require(fits, "allows more accounts than 32 bits can number")?;

@@ -23,10 +23,14 @@ use crate::protocol::council::{
 use crate::protocol::{MAX_BATCH_BYTES, MAX_VALIDATORS};
 use crate::state::{StateSummary, VenueSet};
 use crate::{
-    Administration, Asset, AssetKind, Charter, Committee, Decree, Digest, Domain, Failure, Flaw,
-    Genesis, Note, Plan, ProofError, Time, Timestamp, ValidatorId, ValidatorSet, VenueId, amount,
-    wire_struct,
+    Administration, Asset, AssetKind, Chain, Charter, Committee, Decree, Digest, Domain, Epoch,
+    Failure, Flaw, Genesis, Note, Plan, ProofError, Time, Timestamp, ValidatorId, ValidatorSet,
+    VenueId, amount, wire_struct,
 };
+
+/// No renewal of a quota takes `account_limit` above this. The other numbers are kept for new venues
+/// and for recoveries, and a lack of them never keeps a key from being replaced.
+const RENEWAL_LIMIT: u64 = 1 << 31;
 
 const COUNCIL: Domain = Domain::new("tidewater/state-council");
 
@@ -80,7 +84,7 @@ pub struct CouncilState {
     /// How many accounts each venue may open.
     pub open_quota: u64,
     /// The most accounts that there can be: those of the genesis, one for each asset that has been
-    /// listed, and every venue's quota.
+    /// listed, and every quota that a venue has been given.
     pub account_limit: u32,
     /// The digest of the latest hand-over, or the chain id if there has been none.
     pub hand_over: Digest,
@@ -218,6 +222,7 @@ impl CouncilState {
     /// The state with which the epoch of an offline `plan` begins.
     pub fn after_hand_over(mut self, plan: &Plan) -> Result<Self, Flaw> {
         plan.suspends.iter().for_each(|venue| self.set_suspended(venue, true));
+        self.claim_numbers(self.renewed_under(&plan.charter).len() as u64 * self.open_quota)?;
         self.under(plan.charter.clone(), plan.digest())
     }
 
@@ -234,12 +239,36 @@ impl CouncilState {
         Ok(next)
     }
 
+    /// The venues whose quotas start again under an offline plan's `charter`, since a thief may have
+    /// used them up with the keys that it replaces.
+    pub fn renewed_under(&self, charter: &Charter) -> Vec<VenueId> {
+        let rekeyed = Vec::from_iter(charter.rekeyed_since(&self.charter));
+        let quotas = (rekeyed.len() + charter.venues.len() - self.charter.venues.len()) as u64;
+        let room = RENEWAL_LIMIT.saturating_sub(self.account_limit.into());
+        let fits = quotas.saturating_mul(self.open_quota) <= room;
+        if charter.version >= 11 && fits { rekeyed } else { Vec::new() }
+    }
+
     /// Raises `account_limit` by `count`.
     pub fn claim_numbers(&mut self, count: u64) -> Result<(), Flaw> {
         let limit = u32::try_from(u64::from(self.account_limit) + count);
         let problem = "allow more accounts than 32 bits can number".into();
         self.account_limit = limit.or(Err(Flaw { key: "orders".into(), problem }))?;
         Ok(())
+    }
+}
+
+impl Chain {
+    /// The most account numbers that all quotas can have taken, up to `charter`, which is this
+    /// epoch's or the next's.
+    pub fn quotas(&self, charter: &Charter) -> u64 {
+        let epochs = Vec::from_iter((0..=self.epoch().0).filter_map(|it| self.in_epoch(Epoch(it))));
+        let charters = Vec::from_iter(epochs.iter().map(Chain::charter).chain([charter]));
+        let changes = charters.windows(2).filter(|pair| pair[1].version >= 11);
+        let rekeyed = changes.map(|pair| pair[1].rekeyed_since(pair[0]).count()).sum();
+        let numbers = |quotas: usize| self.genesis().open_quota.saturating_mul(quotas as u64);
+        let room = RENEWAL_LIMIT.saturating_sub(numbers(self.genesis().venues.len()));
+        numbers(charter.venues.len()).saturating_add(numbers(rekeyed).min(room))
     }
 }
 
