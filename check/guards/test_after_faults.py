@@ -11,7 +11,6 @@ import time
 import urllib.request
 from contextlib import closing, suppress
 
-import pytest
 from tidewater import Client, Genesis, Key, Settle, Venue
 
 from consortium import until

@@ -93,7 +93,8 @@ def test_a_suspended_venues_keys_read_only_what_became_of_its_own_ids(chain: Har
             statuses = {path: ask(link, f"/v1/{path}")[0] for path in shown + hidden}
             assert statuses == dict.fromkeys(shown, 200) | dict.fromkeys(hidden, 403)
             log = ask(link, f"/v1/log?from_height={own}")[1]
-            assert b"our own" in log and b"a secret" not in log
+            assert b"our own" in log
+            assert b"a secret" not in log
             assert digest not in ask(link, "/v1/answers", guess)[1]
     (chain.home / "journal-1").unlink()
     assert "our own" in json.dumps(chain.run("paid", *chain.desk(1, 50)))
@@ -113,7 +114,8 @@ def test_a_stream_that_is_open_ends_with_its_keys_rights(chain: Harbour, remedy:
         else:
             chain.run("withdraw", *chain.desk(1, revoking_id))
         pay(chain, 0, 51, "a secret")
-        assert b"before" in stream.result() and b"a secret" not in stream.result()
+        assert b"before" in stream.result()
+        assert b"a secret" not in stream.result()
 
 
 def test_a_venue_revokes_one_read_key_for_good(chain: Harbour) -> None:
@@ -141,7 +143,8 @@ def test_a_new_key_brings_one_whole_quota(chain: Harbour) -> None:
     chain.outcomes(1, [OPEN] * QUOTA)
     recover(chain)
     *opened, last = chain.outcomes(1, [OPEN] * (QUOTA + 1))
-    assert "failed" not in str(opened) and "quota_exceeded" in str(last)
+    assert "failed" not in str(opened)
+    assert "quota_exceeded" in str(last)
 
 
 @pytest.mark.parametrize("restriction", ["all", {"pledged": {"venue": 2, "until": 2**53 - 1}}])
