@@ -3,9 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidewater_types::protocol::VERSION;
 use tidewater_types::state::{CouncilState, VenueSet};
-use tidewater_types::{
-    Chain, Charter, Contribution, Council, Decree, Epoch, Flaw, NOTICE_S, Order, Time,
-};
+use tidewater_types::{Chain, Charter, Contribution, Council, Decree, Flaw, NOTICE_S, Order, Time};
 
 use crate::Refusal;
 
@@ -85,14 +83,10 @@ fn check(
         }
     }
     // A venue's key is replaced because it was stolen, so it never comes back in any role.
-    for past in (0..ending.epoch().0).filter_map(|epoch| ending.in_epoch(Epoch(epoch))) {
-        let had = |new: &&Contribution| past.charter().venues.iter().any(|it| it.key == new.key);
-        if let Some(new) = joining.iter().find(had) {
-            return Err(format!(
-                "brings in the key {}, which a member already has or had",
-                new.key
-            ));
-        }
+    let former = ending.former_keys();
+    let had = |new: &&Contribution| former.iter().any(|(_, key)| *key == new.key);
+    if let Some(new) = joining.iter().find(had) {
+        return Err(format!("brings in the key {}, which a member already has or had", new.key));
     }
     Ok(())
 }

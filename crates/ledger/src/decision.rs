@@ -44,8 +44,14 @@ impl Decision {
             .collect()
     }
 
-    /// Puts into a successor's genesis the part of this that belongs there, and says if that differed.
+    /// Puts into a successor's genesis the part of this that belongs there, and says if that
+    /// overrules its ledger.
     pub fn amend(&self, genesis: &mut Genesis) -> bool {
+        if let Self::Removed(venue, key) | Self::Suspended { venue, key: Some(key) } = self
+            && !genesis.venues.contains(key)
+        {
+            genesis.removed_keys.push((*venue, key.clone()));
+        }
         let Self::Asset(id, asset) = self else { return false };
         let is_next = id.index() == genesis.assets.len();
         match genesis.assets.get_mut(id.index()) {

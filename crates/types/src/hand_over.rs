@@ -220,6 +220,16 @@ impl Plan {
 }
 
 impl Chain {
+    /// Each key that a venue had before this epoch, here or on the chains that this one succeeds.
+    pub fn former_keys(&self) -> Vec<(VenueId, crate::PublicKey)> {
+        let mut keys = self.genesis().removed_keys.clone();
+        for past in (0..self.epoch().0).filter_map(|epoch| self.in_epoch(Epoch(epoch))) {
+            let venues = past.charter().venues.iter().map(|venue| venue.key.clone());
+            keys.extend((0..=u16::MAX).map(VenueId).zip(venues));
+        }
+        keys
+    }
+
     /// How many account numbers the genesis, and the hand-overs up to this epoch, have used up.
     pub fn fewest_accounts(&self) -> u64 {
         let earlier = self.hand_overs().into_iter().take(self.epoch().0 as usize);

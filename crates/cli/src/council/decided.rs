@@ -26,6 +26,8 @@ impl Decided {
         let genesis = chain.genesis();
         let founded = if genesis.accounts_file.is_some() { &[] } else { &genesis.assets[..] };
         let mut in_force = Decision::in_force(founded, council);
+        let inherited = genesis.removed_keys.iter().cloned();
+        in_force.extend(inherited.map(|(venue, key)| Decision::Removed(venue, key)));
         for ended in (0..council.charter.epoch.0).filter_map(|epoch| chain.in_epoch(Epoch(epoch))) {
             let pairs = ended.charter().venues.iter().zip(&council.charter.venues);
             for (venue, (then, now)) in (0..).map(VenueId).zip(pairs) {

@@ -91,6 +91,12 @@ impl Directory {
         if !["account", "id"].iter().all(|needed| heading.iter().any(|name| name == *needed)) {
             return Err("its first line must name the columns `account` and `id`".into());
         }
+        let is_row = |line: &str| {
+            let cells = Vec::from_iter(heading.iter().zip(line.split(char::from(delimiter))));
+            let is_number = |cell: &str| cell.trim().parse::<u32>().is_ok();
+            cells.len() == heading.len()
+                && cells.iter().any(|&(name, cell)| name == "account" && is_number(cell))
+        };
         let mut directory = Self { names: HashMap::new(), numbers: HashMap::new() };
         for (number, record) in (2..).zip(reader.records()) {
             let record = record.map_err(|why| why.to_string())?;
@@ -98,6 +104,9 @@ impl Directory {
                 let (found, named) = (record.len(), heading.len());
                 if found != named {
                     return Err(format!("row {number} has {found} cells, and the first {named}"));
+                }
+                if record.iter().flat_map(|cell| cell.split(['\n', '\r']).skip(1)).any(is_row) {
+                    return Err(format!("row {number} has a quote that takes in the next rows"));
                 }
                 let row = record.deserialize(Some(&heading)).map_err(|why| why.to_string())?;
                 directory.add(row).map_err(|why| format!("row {number}: {why}"))?;
@@ -300,6 +309,14 @@ mod tests {
         };
         let text = Directory::parse(FILE.as_bytes())?.translate_lines(line, "it", convert);
         Ok(serde_json::from_slice(&text.map_err(|why| why.message)?).unwrap())
+    }
+
+    #[test]
+    fn a_stray_quote_hides_no_row_though_a_note_may_have_several_lines() {
+        let parse = |note| format!("account,id,asset,note\n1,M1,USD,{note}\n2,M1,EUR,\n");
+        let parse = |note| Directory::parse(parse(note).as_bytes()).map(|it| it.names.len());
+        assert_eq!(parse("\"Quay 1,\n2, Dock Road\""), Ok(2));
+        assert!(parse("\"main").unwrap_err().contains("row 2 has a quote"));
     }
 
     #[test]

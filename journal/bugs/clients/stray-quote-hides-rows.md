@@ -1,0 +1,20 @@
+# A stray quote in a directory hid the rows after it
+
+**State:** mended
+**Cost:** none
+
+## How it showed
+
+An independent test of the clients found it by reading. An id with two assets then seemed to have one, so a cycle that named no asset was paid in it, and not refused.
+
+## The cause
+
+An open quote in the last column runs to the end of the file, and unused columns were not checked.
+
+## The fix
+
+A cell may not hold a line that reads as a row.
+
+## The test
+
+`a_stray_quote_hides_no_row_though_a_note_may_have_several_lines`.
