@@ -19,12 +19,11 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [On a private chain with coded parcels, a venue can time which ids another has used](api/answers-time-another-venues-ids.md) | open | none yet |
 |  | [A private chain shows a venue some facts about the others](api/lesser-leaks.md) | open | none yet |
 |  | [Hostile venues make an honest venue's reads take many times as long](api/reads-wait-beside-hostile-venues.md) | partly mended | one more thread, which took 2 to 7 MB; the API can now take about 1.4 cores and not one, beside its workers; speed: forty venues that read as fast as they could got a third fewer answers on an overloaded machine |
-|  | [A suspended key still reads everything](api/suspended-key-reads.md) | open | none yet |
 |  | [Cursors and `verify` believed a hand-over that had lost payments](books/lost-side-still-verifies.md) | partly mended | None. |
-|  | [Too low a `--free-from` reopens a range that the venue had ended itself](clients/a-freed-range-forgets-its-withdrawal.md) | open | none yet |
-|  | [While every honest archive is down, one liar can hide what a freed id paid](clients/a-liar-hides-a-freed-payment.md) | open | none yet |
+|  | [Too low a `--free-from` reopens a range that the venue had ended itself](clients/a-freed-range-forgets-its-withdrawal.md) | partly mended | a journal that has ended a range is of version 5 |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](disks/convicts-beside-a-lost-disk.md) | partly mended | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
 |  | [On the next core, old images that are shown a receipt halt as forked](disks/core-images-halt.md) | open | none |
+|  | [On the next core, an overdue parcel can be ordered from one honest disk](disks/core-overdue-parcel.md) | open | none yet |
 |  | [On the next core, liars and two lost disks can halt the chain](disks/core-two-lost-disks.md) | open | none yet |
 |  | [On the next core, liars that sign and do not answer keep a validator that lost its disk out](disks/core-wiped-kept-out.md) | open | none |
 |  | [After a `--give-up`, a repeated id can pay another venue's account](disks/give-up-renumbers-accounts.md) | partly mended | A field in the plan. A repeated payment to a discarded account fails, even if its keeper would have got the same number. After a loss that no folder holds, numbers jump by up to every venue's quota, and an export lists each. |
@@ -32,8 +31,6 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [An account and a parsed batch take more memory than their first bounds](ledger/accounts-and-batches-grew.md) | open | none yet |
 |  | [A `settle` can cost far more than its weight](ledger/cpu-beyond-weight.md) | open | none yet |
 |  | [On a private chain, a mandate shows the balance of the account's funder](ledger/mandate-shows-funder.md) | open | none yet |
-|  | [A net whose upload outlasts a checkpoint's period never commits](ledger/slow-net-never-commits.md) | open | none yet |
-|  | [A thief can use up its venue's quota of accounts for good](ledger/thief-uses-up-the-quota.md) | open | none yet |
 |  | [With coded parcels, liars and a hostile venue take a validator past its bound on memory](mempool/a-hostile-venue-fills-coded-memory.md) | open | none yet |
 |  | [With coded parcels, a small cycle can wait behind its venue's large ones](mempool/a-small-cycle-waits-for-the-window.md) | open | none yet |
 |  | [With coded parcels, a few hostile venues crowd out the others](mempool/coded-venues-crowd-out.md) | open | none yet |
@@ -47,15 +44,13 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Lost councillors' keys end every later recovery](operations/lost-council-ends-recovery.md) | open | none |
 |  | [After an offline hand-over, a new validator of the next core stops](operations/newcomer-epoch-ended.md) | open | none yet |
 |  | [Signers who split between two plans have no safe way on](operations/split-signers-stay-sealed.md) | open | none |
-|  | [A thief's scattered ids make an export fail](operations/thief-blocks-the-export.md) | open | none yet |
 |  | [A validator's key cannot be replaced](operations/validator-key-for-good.md) | open | none |
 |  | [On the next core, one lying leader can outlast the simulator's bound on a quick network](ordering/a-lying-leader-outlasts-the-bound.md) | open | none yet |
 |  | [On the next core, one far validator among abstainers stops heights until the timeout has grown](ordering/core-far-validator.md) | open | none yet |
 |  | [On the next core, memory grows with each term that commits nothing](ordering/core-terms-grow-memory.md) | open | none yet |
 |  | [One vertex can cite more twins than an answer's sure part holds](ordering/twins-outgrow-the-sure-part.md) | partly mended | none was seen |
 |  | [A draft that came in time stays undecided through a stall](time/draft-undecided-in-a-stall.md) | open | none yet |
-|  | [Liars and one far validator keep every draft out](time/far-validator-keeps-drafts-out.md) | partly mended | protocol 11. At `n = 3f + 1`, an overdue parcel may have one honest holder while `f` are absent and `f` more lie |
-|  | [One fast clock beside one dead validator of four keeps out every batch with a deadline](time/one-fast-clock-stops-deadlines.md) | open | none yet |
+|  | [One fast clock beside one dead validator of four keeps out every batch with a deadline](time/one-fast-clock-stops-deadlines.md) | partly mended | protocol 11. Such a batch waits until its parcel is 16 rounds old |
 
 ## Closed: api
 
@@ -74,12 +69,15 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Behind the documented proxy, one stranger kept venues out](api/one-stranger-behind-the-proxy.md) | mended | an operator with a proxy changes one line of each config; one more dependency |
 |  | [A binary read of a page went back after a restart](api/page-read-goes-back.md) | mended | none |
 |  | [A private chain showed everything to a caller with no key](api/private-open-to-strangers.md) | mended | a private test chain's page, status and metrics need an auditor's key or `operator_listen` |
+|  | [A stolen read key could not be revoked](api/read-key-for-good.md) | mended | each revocation takes one of the venue's 4,096 runs of nonces |
 |  | [Eight venues could keep every new address out, with connections that did nothing](api/remembered-addresses-fill-every-place.md) | mended | once remembered addresses hold over half of the strangers' places, they lose connections among themselves |
 |  | [A flood of dials that said nothing made a venue's open connection wait for seconds](api/silent-dials-stall-open-connections.md) | mended | the API accepts 16 connections between two turns of its other work, and not 128, so in a flood of 30,000 dials a second a new connection more often waits a second or two |
 |  | [A validator with a very slow disk served no read after a restart](api/slow-disk-never-serves-reads.md) | mended | none |
 |  | [A venue that had lately used the API's workers much got none while others kept them busy](api/small-users-starve-a-large-venue.md) | mended | while the API's workers are all busy, one job in four goes by arrival, so a light user may wait for one more job |
+|  | [A proxy's header that was split or long broke the connection](api/split-proxy-header.md) | mended | none |
 |  | [When validators lost their links, no balance could be read](api/stall-refuses-every-read.md) | mended | execution notes 16 bytes for each change of a balance, and what it overwrites, until the height is certified |
 |  | [A stranger wrote 1,000 warnings a second into the log](api/stranger-floods-the-log.md) | mended | none |
+|  | [A suspended key still reads everything](api/suspended-key-reads.md) | mended | a suspended venue's statements and books stop; a validator that is catching up serves a venue a height only once it has executed it |
 |  | [Sixty venues took 2.5 GB by leaving large heights unread](api/unread-heights-outweigh-the-pool.md) | mended | speed: while the memory for unread responses is short, a height of over 2 MiB is read again for each piece, so 10.6 MB of JSON took 0.8 s for 0.2; the sum of memory counts 800 MB more |
 |  | [HTTP/2 streams that nobody read took a gigabyte, which no limit counted](api/unread-refusals-fill-memory.md) | mended | a party with about 3,000 HTTP/2 streams open, or 256 once others have filled the pool, has further ones reset where it got 429; a stranger is assured only one for each connection |
 |  | [Twelve venues that asked for large heights made another's cycles wait over four times as long](api/venues-crowd-the-workers.md) | mended | while the API's workers are all busy, a party that has lately used them much, such as a reader of old heights, goes last, three times in four |
@@ -91,18 +89,25 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | What happened | State | What the fix cost |
 | --- | --- | --- | --- |
 |  | [`books reference` said `ok` for a net whose trades had failed](books/a-nets-reference-said-ok.md) | mended | None. |
+|  | [A column that a user added to `trades` hid every trade](books/added-column-hides-trades.md) | mended | none |
 |  | [PostgreSQL never vacuumed the books](books/autovacuum-never-runs.md) | mended | The indexer needs two connections. |
 |  | [The manual's backup never ended](books/backup-never-ends.md) | mended | None. |
+|  | [A clock fault that the indexer shared misdated payments](books/booking-time-changes.md) | mended | Such books must be rebuilt, or restored from before the leap. |
 |  | [Booking times depended on where the indexer stopped](books/booking-time-depends-on-stops.md) | mended | Books that were misdated in this way stay so, until they are rebuilt. |
+|  | [With a wrong clock, `books` called an old balance current](books/books-now-is-stale.md) | mended | While the clocks differ, no answer of `books` is called current. |
 |  | [`books verify` passed books that lacked accounts](books/books-verify-skips-pages.md) | mended | It reads every page that can hold an account of the venue. On a private chain each takes one commit. |
+|  | [The books took certificates that `psql` refuses](books/certificates-that-psql-refuses.md) | mended | `sslrootcert` must include the root. |
 |  | [A good cursor failed, and the error's advice skipped payments](books/cursor-below-base-given-up.md) | mended | A cursor has about 200 characters. Crossing a hand-over reads up to two more headers. |
 |  | [On a narrow link, `/events` never passed a large height](books/events-stuck-at-a-large-height.md) | mended | A liar that sends over 20 kbit/s is waited for 35 s at once, and not 7 s at first. While it goes on, up to the largest frame, it also delays the answer `not_held`. |
+|  | [A failover behind a pooler gave wrong balances and statements](books/failover-misstates-balances.md) | mended | Three more statements for each answer. |
+|  | [The books never got past a frozen first host](books/frozen-primary-never-fails-over.md) | mended | none |
 |  | [Books made from an export took a false leap for a real one](books/history-hides-a-setback.md) | mended | `index --history` may ask validators for headers. Books that leapt with none in reach can later fail with `books_ahead`. |
 |  | [`index` called books anchored with no validator in reach](books/index-said-anchored-unasked.md) | mended | A run with nothing to enter asks the validators once more. |
 |  | [A symbolic link got round the lock on SQLite books](books/lock-by-another-name.md) | mended | None. |
 |  | [A lost machine kept PostgreSQL books locked for two hours](books/lock-outlives-the-machine.md) | mended | An indexer that is paused for 45 s loses its lock, and fails at its next commit. |
 |  | [One member id in 97 was written as an IBAN](books/member-id-taken-for-iban.md) | mended | One more dependency. An IBAN of a country that it does not know is written as another id. |
 |  | [Statements `--to now` deadlocked on a pooler](books/now-deadlocks-the-pool.md) | mended | The server plans each statement anew. |
+|  | [Books of version 2 were believed after a partial restore](books/old-books-restored-in-part.md) | mended | Old books whose accounts all opened at zero have one period read at each opening, until they are upgraded. |
 |  | [A later decree changed a final camt.053 statement](books/old-camt-changes-currency.md) | mended | None. |
 |  | [A cursor of an earlier chain skipped its successor's first payments](books/old-chains-cursor-skips.md) | mended | None. |
 |  | [The first release said that a settled trade was not found](books/old-program-reads-new-books.md) | mended | Earlier programs refuse books that this one has indexed. |
@@ -181,6 +186,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A good draft that was given again was refused as postdated](clients/a-draft-given-again-is-postdated.md) | mended | none |
 |  | [A withdrawal that was given up was forgotten](clients/a-given-up-withdrawal-was-forgotten.md) | mended | none |
 |  | [One near liar had the command's withdrawal of a large cycle time out at every try](clients/a-large-id-meets-the-timeout.md) | mended | `--timeout` no longer bounds a whole run, but the wait for each receipt, height or account that it fetches. The liar can still make the run slow |
+|  | [While every honest archive was down, one liar could hide what a freed id paid](clients/a-liar-hides-a-freed-payment.md) | mended | a robbed venue's leaf grows by up to 165 KB. After a freeing under protocol 10, each journal reads the old log once |
 |  | [One near liar had every draft of a net expire before it was handed over](clients/a-net-expires-as-it-is-drafted.md) | mended | `draft` takes one more round trip to `f + 1` validators, and says that an id is in use only after it has read the accounts |
 |  | [A payee could not prove a payment](clients/a-payee-could-not-prove-a-payment.md) | mended | `nonce --save` downloads one height, and its file shows the batch's other transactions |
 |  | [A quick hand-over went unseen for ten seconds](clients/a-quick-hand-over-went-unseen.md) | mended | one more canvass after the connections of `f + 1` validators have ended or been made again |
@@ -193,6 +199,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Older venues' commands refused to name an admitted venue](clients/admitted-venue-unknown-to-others.md) | mended | none |
 |  | [An empty cycle file used up its id](clients/an-empty-file-used-up-its-id.md) | mended | a script that submits empty files on purpose must write one `noop` |
 |  | [An id that had ended seemed open, in other ways in each language](clients/an-ended-id-seems-open.md) | mended | none |
+|  | [A thief's use of a freed id hid the venue's own earlier payment](clients/an-id-freed-twice.md) | mended | none |
 |  | [`tidewater nonce` seemed to say that a paid id was unused](clients/an-id-taken-for-a-nonce.md) | mended | none |
 |  | [Python called a trade `id_reused`, and then gave another trade's receipt for it](clients/another-trade-passes-for-ours.md) | mended | none |
 |  | [`used_before` was said while an archive's receipt was on its way](clients/archive-answers-too-late.md) | mended | `used_before` takes up to 5 s longer in Rust if some validator is silent |
@@ -262,6 +269,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Python said that its key was refused, when the validators' clocks had only been set back](clients/stale-credential-taken-for-a-bad-key.md) | mended | none |
 |  | [In a stall, "the highest height on offer" was below confirmed receipts](clients/stalled-export-loses-receipts.md) | mended | none |
 |  | [The manual's recipe after `id_reused` paid lines twice](clients/standby-recipe-pays-twice.md) | mended | none |
+|  | [A stray quote in a directory hid the rows after it](clients/stray-quote-hides-rows.md) | mended | none |
 |  | [`submit` could hide a failure, and named none by its line](clients/submit-hid-a-failure.md) | mended | the report has a line for every failure, however many there are |
 |  | [A sweep from a number to a name kept 100 times too much](clients/sweep-keep-times-100.md) | mended | such a sweep is refused unless it keeps zero |
 |  | [The command ignored `--timeout` for an id of which its journal had only one receipt](clients/timeout-ignored-after-id-reused.md) | mended | none |
@@ -323,12 +331,16 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Old images forked beside a peer that held later heights, and none of their vertices](disks/images-contradict-a-peer-without-vertices.md) | mended | availability: a start waits up to 2 s for heights that any peer claims; a true certificate whose heights are held back delays it by 30 s, if it is over 16 heights above its own; one that far behind catches up before it is cleared to sign |
 |  | [Old images that were shown the newest receipt halted as forked](disks/images-halt.md) | mended | a start waits for a height that it was shown and that no disk in reach leads to, until its holder returns or a hand-over is made |
 |  | [Validators went on after a hand-over of old images was refuted](disks/images-migrate.md) | mended | Whoever holds such a receipt, or a rival hand-over, can halt the chain until the next hand-over. |
+|  | [A validator with an intact disk waited for ever for a receipt that it had helped to commit](disks/intact-disk-awaits-its-receipt.md) | mended | a validator that serves no reads yet may take up to a second to answer `POST /v1/witness` |
 |  | [Liars that echoed a lone peer's height cut the wait for it to 2 s](disks/liars-echo-a-lone-peer.md) | mended | availability: any validator that starts over 16 heights behind is cleared to sign only once it has the heights that it was shown, or none has come for 30 s |
 |  | [Liars could still use up the override's wait for the only disk](disks/liars-use-up-the-wait-for-the-only-disk.md) | mended | none, since a later fix has replaced this one |
 |  | [One liar's report made all sign a base that no folder could reach](disks/lone-height-strands-a-recovery.md) | mended | The drafter keeps one copy of every reported height, and not only the best report's. |
 |  | [A missing segment was never noticed](disks/lost-segment-never-fetched.md) | mended | a gap that a checkpoint left beside a removed segment is fetched too |
 |  | [A power cut on Btrfs could pass for a restored backup](disks/lost-time-of-birth.md) | mended | on Btrfs, a copy that was born in 1970 or over ten years later passes for an image |
 |  | [A liar could keep a start from ending, by showing each new certificate](disks/new-certificates-stretch-a-start.md) | mended | none |
+|  | [A small `retention_mb` left only one checkpoint](disks/only-one-checkpoint-kept.md) | mended | A very small folder holds up to one more period of heights. |
+|  | [An overdue parcel was ordered from one honest disk](disks/overdue-parcel-on-one-disk.md) | mended | beside `f` silent liars and `f` far validators, payments wait for the far ones |
+|  | [After a restart, an archive with lost heights passed `/health`](disks/restart-hides-an-archives-loss.md) | mended | One small file in the folder. |
 |  | [`history restore` takes another history if it has nothing to hold it against](disks/restore-across-a-gap.md) | mended | files that do not join an archive's heights need `--across-gap`, so after a checkpoint a restore must wait until the export has reached it. A validator stops if a height that it logs does not join its neighbours, and may read two heights to see that |
 |  | [`history restore` took the files of another history for the archive's own](disks/restore-takes-another-history.md) | mended | a restore reads and verifies its files twice |
 |  | [One flipped bit on each validator halted the chain](disks/scattered-damage-halts.md) | mended | a stalled validator looks in its own log every 600 ms |
@@ -348,6 +360,8 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | --- | --- | --- | --- |
 |  | [A net drew on the funder of a member with no net shortfall](ledger/net-draws-beyond-the-shortfall.md) | mended | protocol 11 |
 |  | [A large net failed trades that it covered](ledger/net-in-slices.md) | mended | protocol 11, and that of slices that wait. A net of over 20 MiB of weight needs `--in-parts` |
+|  | [A net whose upload outlasts a checkpoint's period never commits](ledger/slow-net-never-commits.md) | mended | each checkpoint logs what waits, up to 24 MiB; with a period of under 512 heights, an abandoned net waits for up to two sweeps and not one |
+|  | [A thief can use up its venue's quota of accounts for good](ledger/thief-uses-up-the-quota.md) | mended | each new key lets the ledger grow by one more quota, which is up to 25 MB by default |
 
 ## Closed: mempool
 
@@ -418,12 +432,14 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Running `setup` again put back the addresses that a validator had left](operations/setup-undoes-a-move.md) | mended | none |
 |  | [A plain `migrate all` carried out a cancelled `--give-up`](operations/stale-give-up-plan-undoes-receipts.md) | mended | none |
 |  | [A hand-over admitted a replaced key as a new venue](operations/stolen-key-readmitted.md) | mended | none |
+|  | [A running successor forgot its predecessor's stolen keys](operations/stolen-key-returns-on-a-successor.md) | mended | A field in such a genesis. |
 |  | [A successor paid a freed id again](operations/successor-repays-freed-ids.md) | mended | such an export needs an archive |
 |  | [A removed venue's key worked again on a successor](operations/successor-revives-a-removed-key.md) | mended | none |
 |  | [A replaced key worked again on a successor](operations/successor-revives-a-stolen-key.md) | mended | none |
 |  | [A successor chain undid the council's decisions](operations/successor-undoes-the-council.md) | mended | an export with decisions has one more column, which earlier releases refuse; a successor with a suspended venue needs a council |
 |  | [Hostile callers took a validator past its bound on memory, with under half of it in use](operations/the-heap-keeps-every-peak.md) | mended | speed: a heap of over 48 MiB, and 2 more for each validator, gives back what is freed and must touch it again; under `pests` and `standard` at 4 that took no more processor time than runs differ by, and at 150 it had under 0.01% of a profile |
 |  | [A suspended thief kept its key from being replaced](operations/thief-blocks-its-own-rekey.md) | mended | none |
+|  | [A thief's scattered ids made an export fail](operations/thief-blocks-the-export.md) | mended | beyond 3,840 runs, the unused ids between a thief's closest ones are used up on the successor too |
 |  | [A thief's pledges outlasted the manual's recovery](operations/thiefs-pledges-outlast-recovery.md) | mended | one more order in the decree. The council trusts the venue to leave its true pledges alone. |
 
 ## Closed: ordering
@@ -493,12 +509,14 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Books whose time was ahead omitted payments in silence](time/books-stayed-ahead.md) | mended | Books stop while the chain's time and their own clock are both over a day slow. |
 |  | [A clock that was put right kept its validator silent for 30 s](time/clock-put-right.md) | mended | none |
 |  | [Validators that had been cut off helped liars to settle an old draft](time/cut-off-validators-take-an-old-draft.md) | mended | protocol and format change: up to three more bytes in the acknowledgement of a draft; availability: a draft needs `n − f` validators that acknowledge it, where `f + 2` could be enough, so liars and one far validator keep it out; speed: a draft waits for those, drafts and plain batches take turns at a carrier, and liars that carry a draft can have suspects cited and echoed at any size of committee (up to 52 ms more at the median, at 7 and 13 validators; larger ones were not measured) |
+|  | [Liars and one far validator keep every draft out](time/far-validator-keeps-drafts-out.md) | mended | protocol 11. Beside such liars a batch waits for a round trip to the far validators, and at `n = 3f + 1` so do the rounds |
 |  | [With fast validators' clocks, a balance from before a receipt was called current](time/fast-chain-stale-present.md) | mended | a read of the present asks `f + 1` validators twice, and needs that many whose vertices are being ordered |
 |  | [A cycle was paid after its cut-off when a minority of machines had been paused](time/late-slow-clocks.md) | mended | protocol 11. A batch with a deadline needs a majority's acknowledgements |
 |  | [A short leap of the clocks could escape its trial](time/leap-without-trial.md) | mended | availability: after a quorum's clocks leap by less than 34 s, the chain waits up to 4 s longer |
 |  | [Liars could end every draft by making one validator skip rounds](time/liars-end-drafts-by-skipped-rounds.md) | mended | none |
 |  | [A minority of fast clocks moved the chain's time after a pause](time/minority-clocks-leap-after-a-pause.md) | mended | while no linked majority's clocks agree, a validator waits up to 2 s, once, for each peer that returns |
 |  | [A liar and a fast clock end every draft, if the other clocks differ a little](time/skewed-clocks-end-drafts.md) | mended | that of a time that heals |
+|  | [A batch that was sent during a stall ran at a time from before it](time/stall-revives-a-lapsed-pledge.md) | mended | protocol 11. A parcel that lacks `f + 1` timely acknowledgements waits for about three more rounds |
 |  | [Validators that start together end good drafts](time/starts-end-good-drafts.md) | mended | that of a time that heals |
 |  | [The trading page said that a stall ends open drafts](time/trading-page-false-guarantee.md) | mended | none |
 |  | [After a restart, co-signed batches that were signed later expired over and over](time/undated-batches-seem-old.md) | mended | that of a time that heals |
@@ -512,6 +530,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | E5 | [Two checks could fail by chance](tools/E5-tests-that-fail-by-chance.md) | mended | none |
 |  | [A test of the lab failed when its kill came half a second late](tools/a-pest-outruns-the-kill.md) | no bug | none |
 |  | [The lab's `exec` gave no report for a trace that `run` passed](tools/exec-stops-at-a-refused-line.md) | mended | none |
+|  | [The Go verifier followed hand-overs that the product refuses](tools/go-follows-bad-plans.md) | mended | none |
 |  | [The lab reported a duplicate share of `NaN` as a missed target](tools/lab-misses-a-share-of-nothing.md) | mended | none |
 |  | [On a busy machine, a run of the lab took more disk than `--disk-mb`](tools/lab-outgrows-its-disk.md) | mended | a run whose history does not fit its disk makes more checkpoints |
 |  | [A test of memory counted another test's backtrace](tools/memory-test-counts-a-backtrace.md) | mended | none |

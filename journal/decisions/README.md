@@ -42,11 +42,12 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 118 | [A client holds a lease on the newest epoch](118-a-lease-on-the-newest-epoch.md) | A quorum's signatures on a random challenge confirm the newest epoch for ten seconds. Clients renew that in the background, and a hand-over that gives up waits it out. Archives give paths for ended epochs. | in force |
 | 120 | [Ordinary networks, hosted databases, and keys in a token](120-ordinary-networks-and-keys-in-a-token.md) | The client dials with hyper's connectors, the books hold their PostgreSQL connection in a transaction, and a key file may name a key in a PKCS #11 token. | in force |
 | 124 | [A venue's tools stay on its own side](124-a-venues-tools.md) | Cut-offs, names and the check of the books need no rule of the ledger. The one new thing that a validator serves is a proof of whole pages of accounts. | in force |
-| 145 | [A freed id is looked up before it is used](145-a-freed-id-is-looked-up-first.md) | Before it uses an id that a new key has freed, a client searches the journal and history for its earlier uses. It pays nothing if nobody holds that history, unless the caller vouches for the freeing. | in force |
+| 145 | [A freed id is looked up before it is used](145-a-freed-id-is-looked-up-first.md) | Before it uses an id that a new key has freed, a client searches the journal and history for its earlier uses. It pays nothing if nobody holds that history, unless the caller vouches for the freeing. | partly superseded by [169](169-the-leaf-keeps-what-was-freed.md) |
 | 156 | [Reads use an undo log for the past, and a read index for the present](156-reads-of-the-past-and-the-present.md) | Execution can wind its state back to the last certified height for one read. A client takes a height for the present only if `f + 1` validators have each seen one decided after its request. | in force |
 | 160 | [A reader keeps marks, and asks what became of them](160-a-reader-keeps-marks.md) | A cursor holds the digests of two headers, and `Chain::fate` checks a hand-over's claim against them. | in force |
 | 161 | [The books notice a bad restore](161-books-that-notice-a-bad-restore.md) | Each commit notes each table's last key, and how far SQLite's main file had got. Opening checks both. | in force |
 | 162 | [PostgreSQL as it is run](162-postgresql-as-it-is-run.md) | Connections hold no state between transactions, the lock is a lease on a second one, and one table covers every setting of `psql`. | in force |
+| 169 | [A venue's leaf keeps the nonces that were freed](169-the-leaf-keeps-what-was-freed.md) | From protocol 11, freeing ids moves their used nonces to a list in the venue's leaf. A client demands a receipt for each such nonce of an id before it uses that id. Where the leaf has no list, it reads the verified log. | in force |
 | 014 | [Escaping a validator that sits on a batch](014-escaping-a-validator.md) | A venue sends each batch to a near validator and to three near standbys. | superseded by [076](076-quiet-validators.md) |
 | 018 | [A client written from the documents](018-the-python-package.md) | The Python package is a second client, written from the documents alone. | superseded by [087](087-python-is-a-binding.md) |
 | 026 | [Never paying twice](026-never-paying-twice.md) | A cycle has an id, which a journal ties to its signed batches and their answers. | superseded by [080](080-paying-once-by-number.md) |
@@ -88,6 +89,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 123 | [A cycle's slices join in the ledger](123-slices-join-in-the-ledger.md) | No batch grows. The ledger nets as one all the chained nets that commit back to back, and coded parcels order such a cycle whole. | partly superseded by [151](151-slices-wait-beside-the-ledger.md) |
 | 125 | [Towards three million a second, on four validators of two cores](125-three-million-a-second.md) | A checkpoint keeps an undo log, packets are sealed with AES-GCM, the API keeps the last second's heights, and the limits that bound the rate follow from `uplink_mbit`. | in force |
 | 151 | [A net's slices wait beside the ledger](151-slices-wait-beside-the-ledger.md) | The ledger commits a net's slices only together. Execution keeps those that are ordered early, and adds them to the height that orders the last. | in force |
+| 178 | [A checkpoint marks the nets that grow](178-a-checkpoint-marks-the-nets-that-grow.md) | Every checkpoint lists the slices that wait, and lists a net's last one twice if the net has lately gained a slice. A sweep drops only the unmarked. | in force |
 
 ## Links
 
@@ -168,7 +170,9 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 128 | [Tickets travel alone, leaders always ping, laggards vote, and links are signed](128-mending-the-third-attack.md) | The next core sends a ticket outside the rounds, and signs a proof's links. It loses its exceptions for a resting leader, a validator that is left behind, and a padded proof. | on test chains |
 | 130 | [The default core stays, and the next one is a preview](130-the-default-core-stays.md) | The next core did not pass its gate, so real chains keep the released core and its standbys. The next core, last mended at `1189ee40`, stays as a preview for test chains. | in force |
 | 150 | [One program runs protocols 10 and 11](150-one-program-runs-two-protocols.md) | Every rule that changed asks for its epoch's version. A validator runs either, and any hand-over raises a chain to 11. | in force |
-| 152 | [A minority of clocks decides nothing](152-a-minority-of-clocks-decides-nothing.md) | A batch with a deadline needs timely acknowledgements from a majority. A validator keeps its peers' clock readings until better ones come. | in force |
+| 152 | [A minority of clocks decides nothing](152-a-minority-of-clocks-decides-nothing.md) | A batch with a deadline needs timely acknowledgements from a majority. A validator keeps its peers' clock readings until better ones come. | partly superseded by [174](174-confirmations.md) |
+| 173 | [Rounds wait for a far holder, but only in a bare quorum](173-rounds-wait-for-a-far-holder.md) | A parcel always needs `f + 2` holders. If only an absent validator can be the last, five rounds wait for it, each twice as long as the one before. | in force |
+| 174 | [A deadline needs a majority's clocks, and not their vertices](174-confirmations.md) | An old parcel with a deadline is also in time if `f + 1` validators confirm it. Each does so only if a majority's clocks, read after the batch came, had not passed its deadline. | in force |
 | 021 | [How many anchors, and which](021-anchor-schedule.md) | Each round has four anchors, drawn from the best placed third of the validators. | superseded by [047](047-lineups.md) |
 | 023 | [The first second of a fault](023-the-first-second-of-a-fault.md) | Validators shun peers that make them fetch, to shorten the first second of a fault. | superseded by [038](038-doubts.md) |
 | 044 | [A bench of anchors, and one deadline](044-the-bench.md) | A small bench of anchors keeps its seats until they fail, and a round has one deadline. | superseded by [047](047-lineups.md) |
