@@ -50,7 +50,7 @@ pub fn run(options: &Options) -> ExitCode {
     }
     let start = || Node::start(&NodeConfig::load(&options.config)?);
     match with_queued_log(|| Node::run_until_signalled(start)) {
-        Ok(()) => ExitCode::SUCCESS,
+        Ok(()) => Node::exit(0),
         Err(error) => Node::exit(if error.code() == "diverged" { DIVERGED } else { 1 }),
     }
 }

@@ -222,15 +222,37 @@ fn a_disk_that_takes_no_more_stops_it_until_the_cause_is_gone() {
 }
 
 /// The library's destructor stands for AWS-LC's, after which a thread that still runs may abort.
-#[test]
 #[cfg(target_os = "linux")]
-fn a_failure_ends_it_with_status_1_and_runs_no_destructor_under_its_threads() {
-    let site = Site::new();
+fn preload_a_destructor(site: &Site) -> String {
     let source = "void abort(void); __attribute__((destructor)) static void end(void) { abort(); }";
     fs::write(site.path("end.c"), source).unwrap();
     let words = ["-shared", "-fPIC", "-o", "end.so", "end.c"];
     assert!(Command::new("cc").args(words).current_dir(&site.folder).status().unwrap().success());
-    let preload = format!("export LD_PRELOAD='{}';", site.path("end.so").display());
+    format!("export LD_PRELOAD='{}';", site.path("end.so").display())
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_clean_stop_runs_no_destructor_under_its_threads() {
+    let site = Site::new();
+    let (mut process, _) = site.start_after(&preload_a_destructor(&site));
+    let stop = format!("kill {}", process.0.id());
+    eventually(|| {
+        let threads = fs::read_dir(format!("/proc/{}/task", process.0.id())).unwrap();
+        let mut names = threads.filter_map(|it| fs::read(it.unwrap().path().join("comm")).ok());
+        names.any(|name| name == b"signals\n")
+    });
+    assert!(Command::new("sh").args(["-c", &stop]).status().unwrap().success());
+    eventually(|| process.0.try_wait().unwrap().is_some());
+    assert_eq!(process.0.wait().unwrap().code(), Some(0));
+    assert!(process.ending().1.contains("stopped"));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_failure_ends_it_with_status_1_and_runs_no_destructor_under_its_threads() {
+    let site = Site::new();
+    let preload = preload_a_destructor(&site);
     let mut process = site.spawn(&format!("trap '' XFSZ; ulimit -f 64; {preload}"));
     eventually(|| process.0.try_wait().unwrap().is_some());
     assert_eq!(process.0.wait().unwrap().code(), Some(1));
