@@ -577,3 +577,27 @@ async fn history_is_restored_only_once_its_hand_overs_have_been_applied() {
     network.until_ready().await;
     network.assert_archive_is_whole().await;
 }
+
+/// Only that one step is timed, so that the others' slowness cannot stand in for its wait.
+#[tokio::test]
+async fn a_signature_that_gives_heights_up_is_saved_only_once_every_lease_has_ended() {
+    let mut network = Network::start().await;
+    network.pay().await;
+    network.fleet.kill(&[&[ARCHIVE], &OTHERS[..]].concat());
+    for id in 0..4 {
+        network.json(&format!("migrate report --config validator-{id}/config.toml --out r{id}"));
+    }
+    network.json("migrate draft r0 r1 r2 r3 --give-up --out plan");
+    let review = network.json("migrate review plan");
+    let digest = review["digest"].as_str().unwrap_or_else(|| panic!("{review}"));
+
+    let sign = "migrate sign plan --config validator-0/config.toml --out signed --agree";
+    let began = std::time::Instant::now();
+    let mut signer = network.command(&format!("{sign} {digest}")).spawn().unwrap();
+    let is_saved = || fs::read(network.folder.path().join("signed")).is_ok_and(|it| !it.is_empty());
+    while !is_saved() && signer.try_wait().unwrap().is_none() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    let took = began.elapsed();
+    assert!(signer.wait().unwrap().success() && took > CONFIRMED_FOR, "{took:?}");
+}

@@ -246,6 +246,6 @@ async fn the_last_trade_pays_for_the_first(protocol: &str, flags: &str) {
         format!("{}\n", json!({"settle": [[member, -amount], [member + 500, amount]]}))
     };
     desk.write(&String::from_iter((0..2 * HALF).map(trade)));
-    let report = desk.run(&format!("{SUBMIT} {flags} --id 1 --timeout 600"));
+    let report = desk.run(&format!("{SUBMIT} {flags} --id 1"));
     assert_has(report.lines().last().unwrap(), &["100000 trades answered", ": 100000 ok"]);
 }

@@ -74,10 +74,13 @@ impl Network {
 
     /// Has these stopped validators go on from the highest height that any of them holds.
     fn hand_over(&self, ids: &[ValidatorId], flags: &str) {
-        let configs = ids.iter().map(|id| format!(" validator-{id}/config.toml"));
-        let plan =
-            self.json(&format!("migrate all --give-up{flags}{}", String::from_iter(configs)));
+        let plan = self.try_hand_over(ids, flags);
         assert_eq!(plan["epoch"], 1, "{plan}");
+    }
+
+    fn try_hand_over(&self, ids: &[ValidatorId], flags: &str) -> Value {
+        let configs = ids.iter().map(|id| format!(" validator-{id}/config.toml"));
+        self.json(&format!("migrate all --give-up{flags}{}", String::from_iter(configs)))
     }
 
     async fn until_ready(&mut self) {
@@ -209,9 +212,12 @@ async fn a_receipt_that_comes_too_late_halts_the_fork_until_its_history_is_given
         }
     }
 
+    let status = network.until_status(IMAGES[0], |_| true).await;
+    let shown = status["fork"]["height"].as_u64().unwrap();
     network.fleet.kill(&IMAGES);
-    // A certificate may be on a later header than the receipt's own.
-    network.hand_over(&IMAGES, &format!(" --discard-to {}", height + 64));
+    let refusal = network.try_hand_over(&IMAGES, &format!(" --discard-to {}", height - 1));
+    assert!(refusal["error"].to_string().contains(&format!("`--discard-to {shown}`")), "{refusal}");
+    network.hand_over(&IMAGES, &format!(" --discard-to {shown}"));
     network.start(&IMAGES);
     let paid = network.json(&next_payment);
     assert!(paid["error"].is_null(), "{paid}");

@@ -95,7 +95,14 @@ impl Attack {
 
     /// Plays it on `internet`, scaled to its committee.
     pub fn play(&self) -> Figures {
-        Figures::of(&self.plan(), ONSET, PATIENCE)
+        self.play_with(|_| ())
+    }
+
+    /// The same, after a `change` to its plan.
+    pub fn play_with(&self, change: impl FnOnce(&mut Plan)) -> Figures {
+        let mut plan = self.plan();
+        change(&mut plan);
+        Figures::of(&plan, ONSET, PATIENCE)
     }
 
     /// What the targets allow it.

@@ -85,6 +85,7 @@ impl Plan {
         // A stream of its own, so that a seed has the same incidents at either rigour.
         let rng = &mut ChaCha8Rng::seed_from_u64(seed ^ (size as u64) << 48);
         rng.set_stream(1);
+        plan.shows_witness = seed.is_multiple_of(2);
         plan.draw_darkness();
         plan.draw_machines(rng);
         plan.protocol.leader_set_size =

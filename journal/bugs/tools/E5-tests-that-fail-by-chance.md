@@ -30,7 +30,7 @@ None of these was seen to fail on a commit that was kept.
 | Test | What it left to chance | Now |
 | --- | --- | --- |
 | `a_quiet_venue_is_served…` and `strangers_and_busy_venues…` | A step of over 5 ms of the processor's time made the venue busy. | In these tests a step counts for 0.2 ms at most. |
-| `a_venue_moves_to_the_quiet_thread…` | The same, since its 100 requests came at once. | As it was. Pauses between them made it [less strict](../../reviews/checking-the-changed-tests.md#the-tests-that-changed-since-6daeed9). |
+| `a_venue_moves_to_the_quiet_thread…` | The same, since its 100 requests came at once. | A trial in which the venue stays counts unless a request took over 2 ms, and a new server is then tried. Pauses between them made it [less strict](../../reviews/checking-the-changed-tests.md#the-tests-that-changed-since-6daeed9). |
 | `machines::receipts_hold…` | A network that hung at its start was set up again, like a slow one. | A late one must first commit, on five of its seven. A slow one is still set up again, since the lab fixes the time of its start beforehand. |
 | `commits_agree_under_collection…`, both | They demand an indirect anchor, which 53 and 56 seeds of 150 had, and the first a skipped one, which 57 had. They played 3 and 12. | Each plays 24 seeds, and the old ones must still show those cases. |
 | `a_crash_in_the_middle_of_catching_up_by_heights…` | Its crash fell in the catching up on 4 seeds of 7, and it played 3. | It plays 12, with the same demand of the first 3. |

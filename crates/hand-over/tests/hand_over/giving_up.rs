@@ -273,6 +273,19 @@ fn damage_does_not_bring_back_a_height_that_was_given_up() {
             !lost.keys().filter_map(|height| network.logged(0, *height)).any(is_lost),
             "{name}"
         );
+        let lacking = |it: &Network| {
+            let is_held = |at| it.logged(0, at).is_some_and(|it| it.header() == kept[&at].header());
+            (1..=300).map(Height).rfind(|at| !is_held(*at))
+        };
+        let mut scrubber = Scrubber::new(network.reader(0), Retention::Archive);
+        for _ in 0..100 {
+            if lacking(&network).is_none() {
+                break;
+            }
+            scrubber.step().into_iter().for_each(|lost| network.validator(0).mend(lost));
+            network.run_ms(100);
+        }
+        assert_eq!(lacking(&network), None, "{name}");
         network.stop_all();
     }
 }

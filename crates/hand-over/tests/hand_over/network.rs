@@ -211,6 +211,10 @@ impl Network {
         self.certified.iter().map(|it| it.height()).max().unwrap_or_default()
     }
 
+    pub fn reader(&self, id: u16) -> tidewater_store::StoreReader {
+        self.running[&id].1.reader.clone()
+    }
+
     pub fn logged(&self, id: u16, height: Height) -> Option<Arc<HeightRecord>> {
         self.running[&id].1.reader.height(height)
     }

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use rand::seq::IndexedRandom;
-use tidewater_client::{Client, LogStart, Options};
+use tidewater_client::{Client, Fault, LogStart, Options};
 use tidewater_types::ValidatorId;
 use tidewater_workload::to_ms;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Outlook;
 use crate::record::VenuesRecord;
@@ -50,21 +50,35 @@ pub async fn visit(outlook: Arc<Outlook>) -> Visits {
     let mut visits = JoinSet::new();
     for (number, at_ms) in (from_ms..outlook.run.script_end_ms()).step_by(EVERY_MS).enumerate() {
         outlook.clock.reach(at_ms).await;
-        // A validator that the scenario is just killing or restarting cannot be expected to listen.
+        // A validator that the scenario is about to kill cannot be expected to listen.
         let (patience_ms, mut sources) = (PATIENCE.as_millis() as u64, outlook.best_sources());
-        for near_ms in (at_ms.saturating_sub(patience_ms)..=at_ms + patience_ms).step_by(EVERY_MS) {
+        for near_ms in (at_ms..=at_ms + patience_ms).step_by(EVERY_MS) {
             let standing = outlook.run.scenario.standing(near_ms);
             sources.retain(|&id| standing.is_running(id));
         }
         let Some(&id) = sources.choose(&mut rand::rng()) else { continue };
         let (outlook, has_key) = (outlook.clone(), number % 2 == 0);
+        let mut lately = (at_ms.saturating_sub(patience_ms)..at_ms).step_by(EVERY_MS);
+        let is_restarting = lately.any(|ms| !outlook.run.scenario.standing(ms).is_running(id));
         visits.spawn(async move {
+            if is_restarting {
+                // One that takes longer than this turns the visitor away.
+                _ = timeout(PATIENCE, until_it_listens(&outlook, id)).await;
+            }
             let visit = timeout(PATIENCE, get_in(outlook, id, has_key)).await;
             let failure = visit.unwrap_or_else(|_| Err(anyhow!("no height in {PATIENCE:?}"))).err();
             (has_key, failure.map(|why| format!("validator {id}: {why:#}")))
         });
     }
     Visits(visits.join_all().await)
+}
+
+async fn until_it_listens(outlook: &Outlook, id: ValidatorId) -> Result<()> {
+    let dial = || Client::unsurveyed(outlook.chain().clone(), Options::default());
+    while let Err(Fault::Unreachable(_)) = dial()?.validator(id).health().await {
+        sleep(Duration::from_millis(50)).await;
+    }
+    Ok(())
 }
 
 async fn get_in(outlook: Arc<Outlook>, id: ValidatorId, has_key: bool) -> Result<()> {

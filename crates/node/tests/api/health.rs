@@ -9,12 +9,17 @@ use crate::network::{Network, eventually, pay};
 
 /// A vertex of four validators fits, and no packet of a parcel does, of any size.
 const ONLY_VERTICES: usize = 380;
+/// The narrowest path that is supported.
+const NARROWEST: usize = 390;
 
 async fn behind_a_path_of(bytes: usize) -> Network {
     Network::start_with(|config| {
         config.emulation.max_packet_bytes = Some(bytes);
-        // One that starts late could never catch up behind the narrowest path.
-        config.timers = [("unhealthy_after_ms", 2000), ("hear_all_within_ms", 60_000)].into();
+        config.timers = match bytes {
+            NARROWEST.. => [("unhealthy_after_ms", 2000)].into(),
+            // No height fits, so one that started late could never catch up.
+            _ => [("unhealthy_after_ms", 2000), ("hear_all_within_ms", 60_000)].into(),
+        };
     })
     .await
 }
@@ -27,6 +32,21 @@ async fn a_chain_behind_a_path_that_drops_full_packets_settles() {
     let metrics = network.get(0, "/metrics").await.1;
     let metrics = metrics.as_str().unwrap();
     assert!(metrics.contains("tidewater_peer_packet_bytes{peer=\"1\"}"), "{metrics}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn behind_the_narrowest_path_every_validators_heights_go_on_though_one_starts_late() {
+    let mut network = behind_a_path_of(NARROWEST).await;
+    network.stop(3);
+    let venue = network.venue(0, Options::default()).await;
+    venue.settle(Cycle::new(vec![pay(0, 1, 1); 1000])).unwrap().await.unwrap();
+    let late = venue.client().verified_height() + 40;
+    eventually(async || network.handle(0).recent().height() > late).await;
+    network.restart(3);
+    for id in 0..4 {
+        eventually(async || network.handle(id).recent().height() > late + 10).await;
+        network.until_healthy(id).await;
+    }
 }
 
 /// No height fits such a path either, so a validator that once falls behind stays behind, and its

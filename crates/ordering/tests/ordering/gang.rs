@@ -41,7 +41,11 @@ impl Gang {
     /// A committee in eight regions, with liars at random, who are honest as yet. Validator 0, in
     /// Virginia, leads the first term.
     pub fn new(size: usize, seed: u64, first_leader_lies: bool) -> Self {
-        let mut world = World::new(size, seed);
+        Self::in_world(World::new(size, seed), first_leader_lies)
+    }
+
+    pub fn in_world(mut world: World, first_leader_lies: bool) -> Self {
+        let size = world.nodes.len();
         let one_way = |cell: &str| ms(cell.trim().parse().unwrap()) / 2;
         let rows = ROUND_TRIPS.lines().skip(1);
         world.regions = rows.map(|row| row.split(',').skip(1).map(one_way).collect()).collect();

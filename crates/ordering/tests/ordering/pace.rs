@@ -3,6 +3,7 @@
 use tidewater_ordering::{MAX_UNCERTIFIED, Params, Standing};
 use tidewater_types::ValidatorSet;
 
+use crate::fixture::epoch_with_id_of;
 use crate::liars::{Liar, Lie};
 use crate::world::{PAYMENT, World};
 use crate::{id, ms};
@@ -360,11 +361,18 @@ fn pipelined_rounds_give_way_while_cpu_is_short() {
     assert_eq!(is_quicker, [true, false, true], "{pipelined:?} against {plain:?}");
 }
 
-/// The simulator allows 1.89 s on a network as quick as this one.
+/// The simulator allows 1.89 s on a network as quick as this one. Only some lots pass that.
 #[test]
 #[should_panic(expected = "known issue a-lying-leader-outlasts-the-bound")]
 fn one_lying_leader_keeps_a_stall_within_the_bound_soon_after_a_slow_spell() {
-    let (mut world, _) = warm(7, 1);
+    for version in [11, 10] {
+        let epoch = epoch_with_id_of(version, 7, 1, Default::default());
+        lie_after_a_slow_spell(World::in_epoch(epoch, 1));
+    }
+}
+
+fn lie_after_a_slow_spell(mut world: World) {
+    world.run(7000);
     (1..=2)
         .for_each(|at| world.nodes[at].liar = Some(Liar::new(Lie::Abstain, ValidatorSet::EMPTY)));
     world.nodes[6].distance = ms(2000);

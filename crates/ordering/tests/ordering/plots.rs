@@ -13,9 +13,11 @@ use tidewater_ordering::{
 };
 use tidewater_types::{Round, Ticket, ValidatorSet};
 
+use crate::fixture::epoch_with_id_of;
 use crate::gang::{Gang, head, set};
 use crate::liars::{Liar, Lie};
 use crate::padding::setting;
+use crate::world::World;
 use crate::{key, ms};
 
 fn on_seeds<T: Debug>(seeds: Range<u64>, leader_lies: bool, plot: impl Fn(Gang) -> T) -> Vec<T> {
@@ -307,6 +309,14 @@ fn a_winner_leads_though_one_validator_alone_is_shown_a_distant_commit() {
     println!("{runs:?}");
     assert!(!runs.is_empty(), "the liars never had a decision");
     assert!(runs.iter().all(|(lost, _)| *lost == 0), "an honest winner lost its term");
+}
+
+/// The plot needs two lying winners and then an honest one, which about one draw in fourteen has.
+#[test]
+fn a_distant_commit_unseats_no_winner_of_other_lots() {
+    let world = |seed| World::in_epoch(epoch_with_id_of(11, 64, seed, Default::default()), seed);
+    let run = (15..200).find_map(|seed| leave_behind(Gang::in_world(world(seed), true)));
+    assert_eq!(run.expect("the liars never had a decision").0, 0, "an honest winner lost its term");
 }
 
 /// While a liar leads, those who lack the earlier terms' anchors get their proofs one by one. Gives

@@ -83,7 +83,11 @@ impl World {
     }
 
     pub fn with(size: usize, seed: u64, params: Params) -> Self {
-        let (epoch, mut rng) = (epoch(size, seed, params), ChaCha8Rng::seed_from_u64(seed));
+        Self::in_epoch(epoch(size, seed, params), seed)
+    }
+
+    pub fn in_epoch(epoch: Epoch, seed: u64) -> Self {
+        let (size, mut rng) = (epoch.committee().size(), ChaCha8Rng::seed_from_u64(seed));
         let mut node =
             |_| Node { distance: ms(rng.random_range(1..=40)), is_busy: true, ..Node::default() };
         let mut world = Self {

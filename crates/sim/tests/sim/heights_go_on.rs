@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use tidewater_sim::{Bounds, Count, Figures, Plan, Rigour, Tally, Traitor, simulate, sweep};
+use tidewater_sim::{
+    Bounds, Count, Figures, Plan, Promise, Rigour, Tally, Traitor, Violation, simulate, sweep,
+};
 use tidewater_types::{Committee, ValidatorId};
 use tidewater_workload::Behaviour::{self, *};
 
@@ -10,13 +12,18 @@ const ONSET: Duration = Duration::from_secs(1);
 const TARGET: Duration = Duration::from_secs(5);
 
 /// Every third validator lies for `seconds`.
-#[track_caller]
-fn keeps_the_target(behaviour: Behaviour, size: usize, seconds: u64) -> Tally {
+fn among(behaviour: Behaviour, size: usize, seconds: u64) -> Plan {
     let liars = (0..Committee::of(size).max_faulty() as u16).map(|nth| ValidatorId(3 * nth));
     let traitors = liars.map(|id| (id, Traitor::Liar(behaviour, ONSET))).collect();
     let calm = ONSET + Duration::from_secs(seconds);
     let mut plan = Plan { traitors, calm, rate: 200, ..Plan::internet(size, 0) };
     plan.scale_bytes();
+    plan
+}
+
+#[track_caller]
+fn keeps_the_target(behaviour: Behaviour, size: usize, seconds: u64) -> Tally {
+    let plan = among(behaviour, size, seconds);
     let figures = Figures::of(&plan, ONSET, TARGET);
     let bounds = Bounds { wait: TARGET, ..Bounds::of(&plan) };
     assert!(figures.are_within(bounds), "under `{behaviour}`: {figures:?}");
@@ -26,6 +33,19 @@ fn keeps_the_target(behaviour: Behaviour, size: usize, seconds: u64) -> Tally {
 #[test]
 fn a_conviction_in_every_third_round_does_not_keep_the_slots_undecided() {
     assert!(keeps_the_target(Spoil, 31, 9).of(Count::Convictions) >= 5);
+}
+
+/// Only some draws of the leaders pass the target, and the first that does ends the test.
+#[test]
+#[should_panic(expected = "known issue C5")]
+fn such_convictions_keep_the_target_whichever_leaders_are_drawn() {
+    for renamings in 0..20 {
+        let plan = Plan { version_in_id: 11, renamings, ..among(Spoil, 31, 9) };
+        let figures = Figures::of(&plan, ONSET, 12 * TARGET);
+        assert!(figures.violation.is_none() && figures.unanswered == 0, "{figures}");
+        let longest = Duration::from_millis(figures.longest_ms());
+        assert!(longest <= TARGET, "known issue C5: {renamings}: {figures}");
+    }
 }
 
 /// With fewer validators two full vertices fit one share.
@@ -76,4 +96,19 @@ fn seeds_that_once_waited_too_long_keep_their_bound() {
 #[test]
 fn a_parcel_does_not_wait_for_suspicion_to_expire() {
     assert_eq!(simulate(&Plan::draw(4, 310_352, Rigour::Full)).violation, None);
+}
+
+/// Seed 9800024, up to its first incident. It keeps its bound only by its draw of the
+/// leaders, and about one draw in five does not.
+#[test]
+#[should_panic(expected = "known issue C5")]
+fn a_liar_that_follows_a_failed_leader_keeps_no_batch_waiting_beyond_the_bound() {
+    for renamings in 3..40 {
+        let mut plan = Plan { renamings, ..Plan::draw(28, 9_800_024, Rigour::Cargo) };
+        (plan.incidents, plan.calm) = (Vec::new(), Duration::from_secs(8));
+        if let Some(Violation { promise, evidence }) = simulate(&plan).violation {
+            assert_eq!(promise, Promise::BoundedWait, "{evidence}");
+            panic!("known issue C5: {renamings}: {evidence}");
+        }
+    }
 }

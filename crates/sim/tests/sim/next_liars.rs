@@ -18,8 +18,11 @@ fn plan(size: usize, behaviour: Behaviour, with_leader: bool) -> Plan {
 
 fn plan_under(preview: Preview, size: usize, behaviour: Behaviour, with_leader: bool) -> Plan {
     let plan = Plan { rate: 200, calm: Duration::from_secs(8), ..Plan::internet(size, 0) };
-    let (mut plan, committee) = (plan.previewing(preview), Committee::of(size));
-    let leader = plan.winner_of(1);
+    with_liars(plan.previewing(preview), behaviour, with_leader)
+}
+
+fn with_liars(mut plan: Plan, behaviour: Behaviour, with_leader: bool) -> Plan {
+    let (leader, committee) = (plan.winner_of(1), Committee::of(plan.size));
     let others = committee.members().filter(|id| *id != leader);
     let liars =
         with_leader.then_some(leader).into_iter().chain(others).take(committee.max_faulty());
@@ -168,4 +171,14 @@ fn liars_and_a_hostile_venue_keep_coded_parcels_within_the_bound_on_memory() {
             "known issue a-hostile-venue-fills-coded-memory: seed {seed}: {figures}"
         );
     }
+}
+
+/// Only they see both twins. In this draw the validator whose tally counts is not among them.
+#[test]
+fn those_who_are_shown_a_leaders_losing_chain_convict_it() {
+    let plan = Plan { version_in_id: 11, traitors: [].into(), ..plan(10, LeadTwins, true) };
+    let plan = with_liars(plan, LeadTwins, true);
+    let figures = figures_of(&plan);
+    assert!(figures.unanswered == 0 && figures.are_within(Bounds::of(&plan)), "{figures}");
+    assert!(figures.convicts.contains(plan.winner_of(1)), "{figures}");
 }

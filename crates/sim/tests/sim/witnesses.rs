@@ -2,7 +2,7 @@
 //! stop old images from contradicting it, and must stop no chain that has only lost power.
 
 use tidewater_sim::Count::*;
-use tidewater_sim::{Fault, Harm, Moment};
+use tidewater_sim::{Crash, Fault, Harm, Moment, Plan, Rigour, simulate};
 use tidewater_workload::Behaviour;
 
 use crate::script::*;
@@ -26,10 +26,10 @@ fn a_quorum_of_old_images_certifies_nothing_that_contradicts_a_venue() {
         };
         // On the next core they compute another header of its height, unless it is too far for that.
         let [near, near_on_the_next] = after(1500);
-        near.keeps_its_promises_through(&[DisksHarmed, WitnessesAhead]);
         near_on_the_next.keeps_its_promises_through(&[DisksHarmed, WitnessesAhead, Forks]);
-        for far in after(8000) {
-            far.keeps_its_promises_through(&[DisksHarmed, WitnessesAhead]);
+        for script in after(8000).into_iter().chain([near]) {
+            let tallies = script.keeps_its_promises_through(&[DisksHarmed, WitnessesAhead]);
+            assert!(tallies.iter().all(|tally| tally.of(Forks) == 0), "{tallies:?}");
         }
     }
 }
@@ -59,4 +59,21 @@ fn a_witness_stops_no_chain_whose_slow_disks_lose_power() {
             .during(8000..8500, 0..4, power_cut(Moment::Now))
             .keeps_its_promises_on(8, &[PowerCuts, WitnessesAhead]);
     }
+}
+
+/// A drawn run has a witness on even seeds. This plays the fixed share's old disks the other way too.
+#[test]
+fn an_old_disk_learns_of_its_age_with_a_witness_or_from_peers_alone() {
+    let is_old = |fault| matches!(fault, Fault::Crash(Crash { harm: Some(Harm::RollBack), .. }));
+    let mut forgettings = [0; 2];
+    for seed in 0..52 {
+        let mut plan = Plan::draw(4 + seed as usize % 13, seed, Rigour::MET);
+        plan.shows_witness ^= true;
+        if plan.incidents.iter().any(|incident| is_old(incident.fault)) {
+            let outcome = simulate(&plan);
+            assert_eq!(outcome.violation, None, "seed {seed}");
+            forgettings[usize::from(plan.shows_witness)] += outcome.tally.of(Forgettings);
+        }
+    }
+    assert!(!forgettings.contains(&0), "{forgettings:?}");
 }

@@ -202,12 +202,18 @@ fn a_council_that_a_hand_over_founds_must_sign_the_next() {
     usurping.charter.councillors[0] = councillor(200);
     usurping.charter.councillors[1] = councillor(201);
     let mut by_usurpers = (*signed(&chain, usurping.clone(), &QUORUM, &[2])).clone();
-    assert!(chain.follow(by_usurpers.clone().into()).is_err());
+    let no_council = Err(ProofError::BadHandOver("is not signed by enough of the council"));
+    assert_eq!(chain.follow(by_usurpers.clone().into()), no_council);
     by_usurpers.councillors =
         [0, 1].map(|at| (at, usurping.sign(&chain, &key(200 + u16::from(at))))).into();
-    assert!(chain.follow(by_usurpers.into()).is_err());
-    assert!(chain.follow(signed(&chain, plan.clone(), &[0, 1, 2, 3], &[2])).is_err());
-    assert!(chain.follow(signed(&chain, plan.clone(), &[0, 1], &[0, 1, 2])).is_err());
+    assert_eq!(chain.follow(by_usurpers.into()), no_council);
+    assert_eq!(chain.follow(signed(&chain, plan.clone(), &[0, 1, 2, 3], &[2])), no_council);
+    let no_quorum = Err(ProofError::BadHandOver("is not signed by a quorum of the validators"));
+    assert_eq!(chain.follow(signed(&chain, plan.clone(), &[0, 1], &[0, 1, 2])), no_quorum);
+
+    let apart = chain.afresh();
+    apart.follow_all(&chain.hand_overs()).unwrap();
+    assert_eq!(apart.follow(signed(&chain, usurping, &QUORUM, &[0, 2])), Ok(true));
     assert_eq!(chain.follow(signed(&chain, plan, &QUORUM, &[0, 2])), Ok(true));
 }
 

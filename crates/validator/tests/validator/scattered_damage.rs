@@ -1,12 +1,14 @@
 //! Every validator starts on a log with a gap, so none can replay as far as the chain had come.
 
-use tidewater_types::Height;
+use tidewater_store::CoreKind;
+use tidewater_types::{Header, Height};
 use tidewater_validator::Record;
 
 use crate::network::Network;
 
 /// Each running validator loses one height, and one `part` in so many of its log from there on.
-fn resumes_after_losing(lost: &[u64], part: usize) {
+/// The first `forgetful` lose their last vertex too. Returns the header of height 200.
+fn after_losing(lost: &[u64], part: usize, forgetful: u16) -> (Network, Header) {
     let mut network = Network::of(4);
     network.keeps_logs = true;
     let ids = 0..lost.len() as u16;
@@ -22,10 +24,22 @@ fn resumes_after_losing(lost: &[u64], part: usize) {
             let is_lost = |it: &Record| matches!(it, Record::Height { record, .. } if record.height() == lost);
             let at = log.iter().position(is_lost).unwrap();
             log.drain(at..at + (log.len() - at) / part);
+            if id < forgetful {
+                let is_signed = |it: &Record| match it {
+                    Record::Core(record) => record.kind == CoreKind::Signed,
+                    other => matches!(other, Record::Signed(_)),
+                };
+                log.remove(log.iter().rposition(is_signed).unwrap());
+            }
         });
         network.add_heights(id, later.into_iter());
     }
     network.run_ms(20_000);
+    (network, last)
+}
+
+fn resumes_after_losing(lost: &[u64], part: usize, forgetful: u16) {
+    let ((network, last), ids) = (after_losing(lost, part, forgetful), 0..lost.len() as u16);
     let statuses = ids.clone().map(|id| network.status(id));
     let reached = Vec::from_iter(
         statuses.map(|it| (it.phase, it.round, it.proposed_round, it.certified_height)),
@@ -38,16 +52,34 @@ fn resumes_after_losing(lost: &[u64], part: usize) {
 
 #[test]
 fn the_chain_resumes_although_every_log_has_a_gap() {
-    resumes_after_losing(&[40, 60, 80, 100], 2);
+    resumes_after_losing(&[40, 60, 80, 100], 2, 0);
 }
 
 /// The vertices after each gap are far more than can be parked.
 #[test]
 fn the_chain_resumes_although_every_graph_has_an_early_gap() {
-    resumes_after_losing(&[10, 20, 30, 40], 200);
+    resumes_after_losing(&[10, 20, 30, 40], 200, 0);
 }
 
 #[test]
 fn the_chain_resumes_although_a_height_is_only_beyond_the_gap_of_one_log() {
-    resumes_after_losing(&[40, 100, 100], 2);
+    resumes_after_losing(&[40, 100, 100], 2, 0);
+}
+
+#[test]
+fn the_chain_resumes_although_f_of_them_have_lost_their_last_vertex_too() {
+    resumes_after_losing(&[40, 60, 80, 100], 2, 1);
+    resumes_after_losing(&[100, 80, 60, 40], 2, 1);
+    resumes_after_losing(&[10, 20, 30, 40], 200, 1);
+}
+
+/// Too few know what they have signed, so the chain waits for a hand-over.
+#[test]
+fn every_height_comes_back_although_all_have_lost_their_last_vertex_too() {
+    let (network, last) = after_losing(&[40, 60, 80, 100], 2, 4);
+    for id in 0..4 {
+        let status = network.status(id);
+        assert!(status.certified_height >= Height(200) && status.proposals == 0, "{status:?}");
+        assert_eq!(*network.record(id, Height(200)).header(), last);
+    }
 }

@@ -185,6 +185,17 @@ fn a_peer_that_comes_back_with_the_other_history_halts_the_fork() {
     assert!(have_halted(&network, 0..4));
 }
 
+/// The other defence by itself: nobody is shown a header, and it is served their next height.
+#[test]
+#[should_panic(expected = "validator 3: this validator's")]
+fn a_peer_that_comes_back_with_the_other_history_stops_at_its_peers_next_height() {
+    let (mut network, ..) = on_old_images(3000);
+    network.run_ms(30_000);
+    network.unwitnessed.extend(0..4);
+    network.link(3, true);
+    network.run_ms(5000);
+}
+
 /// The other two have forked already, with the help of validator 2 before it lost its disk.
 #[test]
 fn a_validator_does_not_catch_up_past_its_witness_on_another_history() {

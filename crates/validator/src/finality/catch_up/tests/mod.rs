@@ -167,7 +167,7 @@ impl Scene {
     fn step(&mut self, act: &dyn Fn(Asked) -> Act) {
         self.now_ms += STEP_MS;
         self.cx.now = Duration::from_millis(self.now_ms);
-        for peer in self.past.chain.committee().members().skip(1) {
+        for peer in self.catch_up.chain.committee().members().skip(1) {
             self.cx.peers.connect(peer);
             self.cx.peers.get_mut(peer).height = Height(self.chain_height());
         }
