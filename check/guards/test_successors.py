@@ -94,3 +94,12 @@ def test_a_paid_id_that_was_freed_is_not_paid_again(chain: Harbour) -> None:
     with successor_of(chain) as successor:
         successor.attempt("submit", successor.write_lines("cycle", payment), *successor.desk(1, 7))
         assert successor.run("account", 101, "--key", "w0/venue.key")["account"]["balance"] == "1001"
+
+
+def test_an_export_at_a_base_has_the_suspension_that_its_hand_over_made(chain: Harbour) -> None:
+    chain.hand_over("--orders", chain.write_lines("changes", [{"suspend": 1}]))
+    reader = ["--key", "w0/venue.key"]
+    base = chain.run("epochs", *reader)["first_height"] - 1
+    export = chain.run("export-accounts", "out.csv", "--validator", 0, "--to-height", base, *reader)
+    assert export["council"]["suspended"] == [1]
+    assert "suspended" in (chain.home / "out.csv").read_text()

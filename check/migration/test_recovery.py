@@ -167,13 +167,7 @@ def test_the_numbers_that_a_discarded_height_gave_out_are_retired(programs: Cons
     chain.run("genesis", "assemble", *successor, *members)
 
 
-UNKNOWN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue give-up-renumbers-accounts"
-)
-
-
-@pytest.mark.parametrize("is_shown", [True, pytest.param(False, marks=UNKNOWN)])
-def test_a_number_that_no_disk_remembers_goes_to_no_other_venue(programs: Consortium, is_shown: bool) -> None:
+def test_a_number_that_no_disk_remembers_goes_to_no_other_venue(programs: Consortium) -> None:
     chain = programs
     chain.program = chain.today
     chain.found()
@@ -188,6 +182,6 @@ def test_a_number_that_no_disk_remembers_goes_to_no_other_venue(programs: Consor
     for v in EVERYONE:
         shutil.rmtree(chain.home / f"v{v}/data")
         shutil.move(chain.home / f"backup{v}", chain.home / f"v{v}/data")
-    chain.migrate("--give-up", *["--receipt", f"saved/0-{1 << 20}.json"] * is_shown)
+    chain.migrate("--give-up")
     chain.start()
     assert outcome(chain, 1, 1, OPEN)["opened"] > given_up

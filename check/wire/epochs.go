@@ -136,6 +136,7 @@ type epoch struct {
 	charter  *Charter
 	base     *Header // nil in epoch 0
 	setbacks uint64  // the fewest that a header has
+	closes   bool    // whether its signatures count on headers of the epoch before
 }
 
 func (v *Verifier) epoch(number uint64) (e epoch, isKnown bool) {
@@ -175,7 +176,8 @@ func (v *Verifier) Follow(handOvers ...*HandOver) error {
 			setbacks = h.Base.Setbacks
 		}
 		v.mutex.Lock()
-		v.handOvers, v.epochs = append(v.handOvers, h), append(v.epochs, epoch{id, h.Charter, &h.Base, setbacks})
+		closes := h.Online == nil && h.Charter.Version >= 11
+		v.handOvers, v.epochs = append(v.handOvers, h), append(v.epochs, epoch{id, h.Charter, &h.Base, setbacks, closes})
 		v.mutex.Unlock()
 	}
 	return nil

@@ -187,11 +187,15 @@ func (v *Verifier) Certified(c *Certified) error {
 		return fmt.Errorf("only %d signatures", len(c.Votes))
 	}
 	seats := epoch.charter.seats()
+	next, _ := v.epoch(c.Epoch + 1)
 	for i, vote := range c.Votes {
 		if vote.Validator >= uint64(len(seats)) || (i > 0 && vote.Validator <= c.Votes[i-1].Validator) {
 			return errors.New("the signers are unknown or do not rise")
 		}
-		if !v.signed(MessageIn("tidewater/header", epoch.id, c.Epoch, digest), seats[vote.Validator].Key, vote.Signature) {
+		signedIn := func(id Digest, number uint64) bool {
+			return v.signed(MessageIn("tidewater/header", id, number, digest), seats[vote.Validator].Key, vote.Signature)
+		}
+		if !signedIn(epoch.id, c.Epoch) && !(next.closes && signedIn(next.id, c.Epoch+1)) {
 			return fmt.Errorf("the signature of validator %d is false", vote.Validator)
 		}
 	}

@@ -1,6 +1,6 @@
 # A hand-over reads the graphs, and certifies the heights that no log holds
 
-**State:** in force
+**State:** partly superseded by [166](166-a-closing-height-is-signed-in-the-next-epoch.md)
 **Area:** disks
 **Decision:** The drafter joins the reports' graphs, orders them by the closing rule, and executes the result on a reported state. Each signer does so again, and signs those headers with the plan.
 **Cost:** An undrained folder's report holds its whole state, and so does a plan for folders that have none. Councillors who sign such a plan see every balance.

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use serde::Serialize;
-use tidewater_client::{Client, Fault, Remote};
-use tidewater_types::{Digest, Height, ValidatorId};
+use tidewater_client::{Client, Error, Fault, Remote};
+use tidewater_types::{Digest, Height, ProofError, ValidatorId};
 use tokio::time::timeout;
 
 use crate::output::{Failure, Format};
@@ -44,6 +44,9 @@ struct Shown {
     answer_ms: Option<u128>,
     /// Why it is not healthy, by its own word or by our failure to reach it.
     problem: Option<String>,
+    /// Why its newest header does not count.
+    #[serde(skip)]
+    refuted: Option<ProofError>,
 }
 
 pub fn run(options: &Options) -> ExitCode {
@@ -68,6 +71,11 @@ async fn gather(options: &Options) -> Result<Status, Failure> {
             break shown;
         }
     };
+    for shown in &validators {
+        if let Some(ProofError::RivalHandOver(epoch)) = shown.refuted {
+            return Err(Error::RivalHandOvers(epoch).into());
+        }
+    }
     Ok(Status {
         chain_id: chain.id(),
         height: validators.iter().filter_map(|shown| shown.height).max(),
@@ -79,14 +87,19 @@ async fn gather(options: &Options) -> Result<Status, Failure> {
 
 async fn ask(validator: ValidatorId, remote: Remote, patience: Duration) -> Shown {
     let problem = Some(Fault::TimedOut.to_string());
-    let mut shown = Shown { validator, height: None, answer_ms: None, problem };
+    let mut shown = Shown { validator, height: None, answer_ms: None, problem, refuted: None };
     let asking = async {
         // A stranger is refused this, and may still ask for health.
-        shown.height = remote.latest_header().await.ok().map(|latest| latest.header.height);
+        match remote.latest_header().await {
+            Ok(latest) => shown.height = Some(latest.header.height),
+            Err(Fault::False(why)) => shown.refuted = Some(why),
+            Err(_) => {}
+        }
         let asked_at = Instant::now();
         let health = remote.health().await;
         shown.answer_ms = health.is_ok().then(|| asked_at.elapsed().as_millis());
-        shown.problem = health.err().map(|fault| fault.to_string());
+        shown.problem =
+            health.err().or(shown.refuted.map(Fault::False)).map(|fault| fault.to_string());
     };
     _ = timeout(patience, asking).await;
     shown
@@ -96,7 +109,7 @@ impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { chain_id, healthy, quorum, validators, .. } = self;
         writeln!(f, "Chain {chain_id}\nValidator      Height  Health")?;
-        for Shown { validator, height, answer_ms, problem } in validators {
+        for Shown { validator, height, answer_ms, problem, .. } in validators {
             let height = height.map_or("-".into(), |height| height.to_string());
             let well = answer_ms.map(|ms| format!("ok, in {ms} ms"));
             let health = problem.as_deref().or(well.as_deref()).unwrap_or_default();

@@ -233,8 +233,8 @@ impl Remote {
 /// rival of it.
 fn may_lack_a_hand_over(why: ProofError, header: &Header) -> bool {
     match why {
-        ProofError::UnknownEpoch(_) | ProofError::Untrusted => true,
-        ProofError::OutsideEpoch(_) | ProofError::BadSignature => header.epoch() > Epoch(0),
+        ProofError::UnknownEpoch(_) | ProofError::Untrusted | ProofError::BadSignature => true,
+        ProofError::OutsideEpoch(_) => header.epoch() > Epoch(0),
         _ => false,
     }
 }

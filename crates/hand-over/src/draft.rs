@@ -11,14 +11,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_types::state::CouncilState;
 use tidewater_types::{
-    AccountId, CertifiedHeader, Chain, Digest, Header, Height, Order, Plan, Position, ProofError,
-    ValidatorId,
+    CertifiedHeader, Chain, Digest, Header, Height, Order, Plan, ProofError, ValidatorId,
 };
 use tidewater_validator::{Closing, Remains, Unlogged};
 
 use crate::pool::Pool;
 use crate::rebuilt::execute;
-use crate::{Heights, Numbers, Orders, Proposal, Rebuilt, Refusal, Report, Snapshot};
+use crate::{Heights, Orders, Proposal, Rebuilt, Refusal, Report, Snapshot};
 
 /// A plan in the making. It takes one report at a time, and keeps one copy of what they share,
 /// and one state.
@@ -38,6 +37,8 @@ pub struct Draft {
     state: Option<(Header, Snapshot)>,
     /// The headers of the receipts that were shown.
     receipts: Vec<Arc<CertifiedHeader>>,
+    /// The highest of them that an earlier hand-over has left out.
+    lost_before: Option<Height>,
     /// One copy of each vertex and parcel, which most reports share.
     shared: BTreeSet<Bytes>,
     /// Headers that are known to be certified.
@@ -55,7 +56,6 @@ struct Reported {
     landmarks: Vec<(Height, Digest)>,
     remains: Remains,
     unlogged: Heights,
-    numbers: Option<Numbers>,
 }
 
 impl Draft {
@@ -74,6 +74,7 @@ impl Draft {
             best: None,
             pool: Pool::default(),
             receipts: Vec::new(),
+            lost_before: None,
             state: None,
             shared: BTreeSet::new(),
             certified: Vec::new(),
@@ -120,6 +121,7 @@ impl Draft {
             }
         }
         let offer = offered.and_then(|at| self.pool.down_from(heights.get(at)?.header()).next());
+        let offer = offer.filter(|it| !self.chain.has_lost(it.header()));
         if is_on_side
             && offered > self.best.map(|it| it.height)
             && offered >= Some(report.replays_from)
@@ -147,10 +149,9 @@ impl Draft {
                 None => _ = self.shared.insert(bytes.clone()),
             }
         }
-        let numbers = report.numbers;
         self.reported.insert(
             validator,
-            Reported { token, last, passes_wanted, landmarks, remains, unlogged, numbers },
+            Reported { token, last, passes_wanted, landmarks, remains, unlogged },
         );
         Ok(())
     }
@@ -158,7 +159,15 @@ impl Draft {
     /// Takes the header of a receipt. A plan that leaves it out is refused, or says so.
     pub fn show(&mut self, certified: &CertifiedHeader) -> Result<(), ProofError> {
         certified.refuse_fork(&self.chain).or_else(|why| self.gives_up.then_some(()).ok_or(why))?;
-        self.note(certified).map(|()| self.receipts.push(Arc::new(certified.clone())))
+        let header = &certified.header;
+        if !self.chain.has_lost(header) {
+            return self.note(certified).map(|()| self.receipts.push(Arc::new(certified.clone())));
+        }
+        // An earlier hand-over has gone on without it, so every base lacks it.
+        certified.verify_signatures(&self.chain)?;
+        self.lost_before = self.lost_before.max(Some(header.height));
+        let by = self.chain.ending_of(header.epoch()).expect("its epoch has ended").plan.epoch();
+        self.gives_up.then_some(()).ok_or(ProofError::GivenUp { height: header.height, by })
     }
 
     fn note(&mut self, certified: &CertifiedHeader) -> Result<(), ProofError> {
@@ -183,13 +192,12 @@ impl Draft {
         let all_reach = self.reported.iter().try_for_each(|(id, it)| self.reaches(*id, it.last));
         let all_reach = if self.gives_up { all_reach.is_ok() } else { all_reach.map(|()| true)? };
         let closing = self.close().unwrap_or_default();
-        let lacks_a_parcel = closing.heights.iter().any(|it| it.batches.is_none());
         let rebuilt = self.rebuild(closing, all_reach);
 
         let kept = self.heights.followed_by(rebuilt.as_ref());
         let base = *kept.last().unwrap_or(&logged);
         let left_out = self.certified.iter().filter(|it| kept.leave_out_payments_of(it));
-        let leaves_out = left_out.map(|header| header.height).max();
+        let leaves_out = left_out.map(|header| header.height).max().max(self.lost_before);
         if let Some(height) = leaves_out.filter(|_| !self.gives_up) {
             return Err(Refusal::Refuted(height));
         }
@@ -206,8 +214,6 @@ impl Draft {
         let council = below.iter().find(|(it, _)| it.next_position() == base.next_position());
         let (charter, suspends) = orders.carry_out(&self.chain, council.map(|it| &*it.1))?;
 
-        let given = self.numbers_given(&kept, lacks_a_parcel);
-
         let on_side = self.reported.iter().filter(|(id, it)| self.reaches(**id, it.last).is_ok());
         let landmarks = on_side.map(|(_, it)| &it.landmarks).filter(|it| !it.is_empty());
         let landmarks = landmarks.min_by_key(|it| it[0].0).cloned().unwrap_or_default();
@@ -221,10 +227,7 @@ impl Draft {
             state.map(|(_, it)| it).filter(|it| !all_reach && it.place_in(&heights).is_some());
         let tokens = reported.into_iter().map(|(validator, it)| (validator, it.token)).collect();
         let mut plan = Plan { gives_up, tokens, charter, suspends, ..Plan::after(&chain, base) };
-        let end = given.min(plan.most_to_retire(&chain).into());
-        if gives_up && end > chain.fewest_accounts() {
-            plan.retires_below = Some(AccountId(end as u32));
-        }
+        plan.retires_below = plan.due_to_retire(&chain);
         plan.check(&chain)?;
         Ok(Proposal {
             rebuilt,
@@ -235,22 +238,6 @@ impl Draft {
             receipts,
             ..Proposal::new(plan, heights)
         })
-    }
-
-    /// The most account numbers that any known history which `kept` leaves out can have given.
-    fn numbers_given(&self, kept: &Heights, lacks_a_parcel: bool) -> u64 {
-        if lacks_a_parcel {
-            return self.chain.most_accounts(Position(u64::MAX));
-        }
-        let cut = (self.reported.iter())
-            .filter(|(id, it)| it.passes_wanted || self.reaches(**id, it.last).is_err());
-        let mut cut = Vec::from_iter(cut.filter_map(|(_, it)| it.numbers));
-        if self.ends_at_wanted() {
-            cut = self.reported.values().filter_map(|it| it.numbers).collect();
-        }
-        let known = self.certified.iter().chain(self.chain.base());
-        let left_out = Vec::from_iter(known.filter(|it| kept.leave_out_payments_of(it)).copied());
-        Numbers::most(&cut, &left_out, &self.pool, &self.chain)
     }
 
     /// Chooses the certified heights: those up to `best`, and any that damage had cut off from it.
@@ -307,8 +294,11 @@ impl Draft {
     fn rebuild(&self, mut closing: Closing, all_reach: bool) -> Option<Rebuilt> {
         let last = self.heights.all().last()?;
         let whole = closing.heights.iter().take_while(|it| it.batches.is_some()).count();
-        let is_due =
-            |it: &Unlogged| it.is_decided && self.wanted.is_none() || self.gives_up && it.may_pay();
+        // Only an absent validator may hold the votes that decided a height.
+        let lacks_votes = self.reported.len() < self.chain.committee().size();
+        let is_due = |it: &Unlogged| {
+            (it.is_decided || lacks_votes) && self.wanted.is_none() || self.gives_up && it.may_pay()
+        };
         let count = 1 + closing.heights[..whole].iter().rposition(is_due)?;
         closing.heights.truncate(count);
 

@@ -19,7 +19,6 @@
 mod draft;
 mod heights;
 mod in_hex;
-mod numbers;
 mod orders;
 mod pool;
 mod proposal;
@@ -28,10 +27,10 @@ mod refusal;
 mod report;
 mod seat;
 mod snapshot;
+mod split;
 
 pub use draft::Draft;
 pub use heights::Heights;
-pub use numbers::Numbers;
 pub use orders::Orders;
 pub use proposal::Proposal;
 pub use rebuilt::Rebuilt;
@@ -39,3 +38,4 @@ pub use refusal::Refusal;
 pub use report::Report;
 pub use seat::{Applied, Consent, Progress, Seat};
 pub use snapshot::Snapshot;
+pub use split::Split;

@@ -158,7 +158,7 @@ impl Proposal {
         });
         merge(validators, &[]);
         merge(councillors, &[]);
-        self.rebuilt.iter_mut().for_each(|rebuilt| rebuilt.sift(&ending));
+        self.rebuilt.iter_mut().for_each(|rebuilt| rebuilt.sift(&ending, plan));
         Ok(self)
     }
 

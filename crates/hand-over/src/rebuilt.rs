@@ -2,14 +2,15 @@
 //!
 //! Invariants:
 //! - A validator signs such a header only if it has ordered and executed that height itself.
-//! - A plan that gives nothing up has only heights that the ordinary commit rule decides. Their
-//!   certificates are true even if the plan is abandoned.
+//! - A plan that is abandoned leaves no false certificate. The old epoch could still decide
+//!   otherwise a height that only the closing rule gives, so the signatures on that one count only
+//!   once the plan is enacted.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::{
-    Certificate, CertifiedHeader, Chain, Claim, HeightRecord, Kind, SecretKey, Signature,
+    Certificate, CertifiedHeader, Chain, Claim, HeightRecord, Kind, Plan, SecretKey, Signature,
     ValidatorId,
 };
 use tidewater_validator::{Computed, Execution, Remains, Unlogged};
@@ -51,34 +52,49 @@ pub(crate) fn has_ended(execution: &Execution, chain: &Chain) -> bool {
 }
 
 impl Rebuilt {
-    /// Orders and executes the heights again, on a ledger that stands at `last`.
+    /// Orders and executes the heights again, on a ledger that stands at `last`. Unless it
+    /// `may_close`, the ordinary commit rule must decide them all.
     pub(crate) fn redo(
         &self,
         chain: &Chain,
         last: &HeightRecord,
         execution: &mut Execution,
-        gives_up: bool,
+        may_close: bool,
     ) -> Result<(), Refusal> {
         let mut ordered = Remains::close(chain, Some(last), &[&self.remains]).heights;
         ordered.truncate(self.heights.all().len());
-        ordered.retain(|it| gives_up || it.is_decided);
+        ordered.retain(|it| may_close || it.is_decided);
         let is_true = execute(execution, chain, &ordered).last() == self.heights.last();
         is_true.then_some(()).ok_or(Refusal::FalselyRebuilt(self.copied_from))
     }
 
-    pub(crate) fn sign(&mut self, chain: &Chain, seat: ValidatorId, key: &SecretKey) {
-        let sign = |it: &Arc<HeightRecord>| key.sign(Kind::Header, chain, it.header().digest());
-        merge(&mut self.signatures, &[(seat, self.heights.all().iter().map(sign).collect())]);
+    /// Signs each header, once they have been [redone](Self::redo) from `last`.
+    pub(crate) fn sign(
+        &mut self,
+        (chain, plan): (&Chain, &Plan),
+        last: &HeightRecord,
+        seat: ValidatorId,
+        key: &SecretKey,
+    ) {
+        let ordered = Remains::close(chain, Some(last), &[&self.remains]).heights;
+        let sign = |(record, ordered): (&Arc<HeightRecord>, Unlogged)| match ordered.is_decided {
+            true => key.sign(Kind::Header, chain, record.header().digest()),
+            false => plan.sign_header(record.header().digest(), key),
+        };
+        let signatures = self.heights.all().iter().zip(ordered).map(sign).collect();
+        merge(&mut self.signatures, &[(seat, signatures)]);
     }
 
     /// Drops each signer that has not truly signed every header.
-    pub(crate) fn sift(&mut self, ending: &Chain) {
+    pub(crate) fn sift(&mut self, ending: &Chain, plan: &Plan) {
         let digests = Vec::from_iter(self.heights.all().iter().map(|it| it.header().digest()));
         self.signatures.retain(|(seat, signatures)| {
             let Some(key) = ending.validator_key(*seat) else { return false };
-            let claim = |(digest, it): (&_, _)| Claim::new(Kind::Header, ending, *digest, key, it);
-            signatures.len() == digests.len()
-                && digests.iter().zip(signatures).map(claim).all(|claim| claim.holds())
+            let holds = |(digest, it): (&_, _)| {
+                Claim::new(Kind::Header, ending, *digest, key, it).holds()
+                    || plan.has_signed_header(*digest, key, it)
+            };
+            signatures.len() == digests.len() && digests.iter().zip(signatures).all(holds)
         });
         merge(&mut self.signatures, &[]);
     }

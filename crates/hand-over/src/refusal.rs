@@ -50,6 +50,11 @@ pub enum Refusal {
         })
     )]
     FalselyRebuilt(Option<ValidatorId>),
+    #[error(
+        "this plan goes back to a height {0} that is of a fork's side which an earlier hand-over gave \
+         up. Draft again with `--height`, and list first a report of the side that was kept"
+    )]
+    LostSide(Height),
     #[error("the plan's {0}; draft it again")]
     BadOrders(#[from] Flaw),
     #[error(
@@ -74,9 +79,18 @@ pub enum Refusal {
     ForkUnplaced { validator: ValidatorId, start: Height },
     #[error(
         "this folder is sealed for the plan {0}, and a validator signs one plan only. Finish that \
-         plan; or, if a quorum signs another, `apply` that one"
+         plan; or, if a quorum signs another, `apply` that one. If the signers have split, give \
+         every validator's signed copy as `--split`"
     )]
     Sealed(Digest),
+    #[error(
+        "this folder is sealed for the plan {0}, which could still gain a quorum by the copies that \
+         are given. Give every validator's signed copy as `--split`, this one's too. If those are \
+         all, the others must come over to this plan"
+    )]
+    StillOpen(Digest),
+    #[error("by the copies that are given, the plan that all must sign is {0}; sign that one")]
+    OtherWayOn(Digest),
     #[error(
         "this folder has forgotten what it signed, and the plan lacks its latest token, so it \
          could not help to start the new epoch. Make a new report, and draft again"
@@ -122,14 +136,17 @@ impl Refusal {
             Self::BadOrders(_) => "bad_orders",
             Self::Behind { .. } => "too_far_behind",
             Self::SideUnknown { .. } | Self::ForkUnplaced { .. } => "side_unknown",
-            Self::Sealed(_) => "already_signed",
+            Self::Sealed(_) | Self::StillOpen(_) | Self::OtherWayOn(_) => "already_signed",
             Self::StaleToken => "stale_token",
             Self::BadReport { .. } => "bad_report",
             Self::TooFew { .. } => "too_few",
             Self::NoBase(_) => "no_base",
             Self::TooManyAbsent { .. } => "too_many_absent",
             Self::BadPlan(ProofError::RivalHandOver(_)) => "forked",
-            Self::OtherPlan(..) | Self::FalselyRebuilt(_) | Self::BadPlan(_) => "bad_plan",
+            Self::OtherPlan(..)
+            | Self::FalselyRebuilt(_)
+            | Self::LostSide(_)
+            | Self::BadPlan(_) => "bad_plan",
             Self::NotACouncillor => "not_a_councillor",
             Self::Store(error) => error.code(),
             Self::NoOpening(_) => "bad_accounts_file",

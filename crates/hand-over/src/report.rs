@@ -7,7 +7,7 @@ use tidewater_types::state::CouncilProof;
 use tidewater_types::{CertifiedHeader, Digest, Height, ValidatorId};
 use tidewater_validator::Remains;
 
-use crate::{Heights, Numbers, Snapshot};
+use crate::{Heights, Snapshot};
 
 /// What one stopped validator says of its folder. It is not signed, and nobody trusts it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,7 +48,4 @@ pub struct Report {
     /// What the council had decided at the highest height that it can replay.
     #[serde(default)]
     pub council: Option<(Arc<CertifiedHeader>, CouncilProof)>,
-    /// The account numbers that its history has given out, if it has any height.
-    #[serde(default)]
-    pub numbers: Option<Numbers>,
 }

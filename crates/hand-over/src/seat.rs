@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - A signature exists only once the folder is durably sealed for that plan. So a validator signs
-//!   one plan, and nothing more in the epoch that it ends.
+//!   nothing more in the epoch that it ends, and no other plan unless a [`Split`] allows that.
 //! - Unless a plan says that it gives heights up, its signer held nothing that could have been paid
 //!   above the base.
 //! - If it does, its signer holds no payment that it leaves out, beyond a height that the operator
@@ -21,7 +21,7 @@ use tidewater_validator::{Execution, Remains};
 use self::place::{Kept, landmarks, logged_and_left_out, shown_and_left_out};
 use crate::proposal::merge;
 use crate::rebuilt::execute;
-use crate::{Heights, Numbers, Proposal, Refusal, Report, Snapshot};
+use crate::{Heights, Proposal, Refusal, Report, Snapshot, Split};
 
 /// A validator syncs its log in every round, so it has served reads at about two heights that its
 /// log lacks. This allows for a slow disk.
@@ -46,6 +46,8 @@ pub struct Consent {
     pub give_up: bool,
     /// The validator has never run in the new epoch, from this disk or any other.
     pub never_ran: bool,
+    /// The validator has had another folder in the new epoch, so this one cannot vouch for that.
+    pub was_replaced: bool,
     /// If the folder is of a fork's other side, the last height that both sides share.
     pub shared_to: Option<Height>,
 }
@@ -96,10 +98,8 @@ impl Seat<'_> {
         let is_passed = |it: &Height| at.record.as_ref().is_some_and(|last| *it < last.height());
         let lower = height.filter(is_passed).and_then(|height| folder.height(height));
         let problem = self.undrained(&folder, &at)?;
-        let remains = self.remains(&folder, &at)?;
-        let numbers =
-            at.record.as_ref().map(|it| Numbers::of(*it.header(), &at.execution, &remains));
-        let remains = if lower.is_none() { remains } else { Remains::default() };
+        let remains =
+            if lower.is_none() { self.remains(&folder, &at)? } else { Remains::default() };
 
         let last = at.record.as_deref();
         let council = last.map(|it| it.certified.clone()).zip(at.execution.state().prove_council());
@@ -129,7 +129,6 @@ impl Seat<'_> {
             state,
             certificates: highest.into_iter().chain(folder.witness()?.map(|it| it.shown)).collect(),
             council,
-            numbers,
             token: folder.new_token(random)?,
         })
     }
@@ -169,7 +168,7 @@ impl Seat<'_> {
         shared_to: Option<Height>,
         leads_to_base: impl FnMut(&Header) -> Option<bool>,
     ) -> Result<(), Refusal> {
-        let (folder, _) = self.judge(proposal, discard_to)?;
+        let (folder, _) = self.judge(proposal, discard_to, &Split::new(&self.chain()))?;
         let (ending, plan) = (&self.chain(), proposal.plan());
         let kept =
             Kept { ending, plan, heights: &proposal.heights, landmarks: &proposal.landmarks };
@@ -206,13 +205,24 @@ impl Seat<'_> {
         proposal: &mut Proposal,
         discard_to: Option<Height>,
     ) -> Result<Option<Height>, Refusal> {
-        let (mut folder, gives_up) = self.judge(proposal, discard_to)?;
+        self.sign_after(&Split::new(&self.chain()), proposal, discard_to)
+    }
+
+    /// The same, even if the folder is sealed for another plan, which `split` shows to have failed.
+    pub fn sign_after(
+        &self,
+        split: &Split,
+        proposal: &mut Proposal,
+        discard_to: Option<Height>,
+    ) -> Result<Option<Height>, Refusal> {
+        let (mut folder, gives_up) = self.judge(proposal, discard_to, split)?;
         folder.seal(proposal.plan().digest())?;
         let signature = proposal.plan().sign(&self.chain(), &self.key);
         let seat = self.options.chain.seat_of(self.options.validator).expect("it is a validator");
         merge(&mut proposal.hand_over.validators, &[(seat, signature)]);
         if let Some(rebuilt) = &mut proposal.rebuilt {
-            rebuilt.sign(&self.chain(), seat, &self.key);
+            let last = proposal.heights.all().last().expect("the proposal has been checked");
+            rebuilt.sign((&self.chain(), &proposal.hand_over.plan), last, seat, &self.key);
         }
         Ok(gives_up)
     }
@@ -322,6 +332,7 @@ impl Seat<'_> {
             let seat = ended.and_then(|ended| ended.seat_of(self.options.validator));
             it.validators.iter().any(|(signer, _)| Some(*signer) == seat)
         });
+        let is_current = is_current && (consent.never_ran || !consent.was_replaced);
         // An image of a whole disk looks intact. It is an old one if it lacks that plan's seal.
         let is_old_image =
             last_signed.is_some_and(|it| folder.sealed_for() != Some(it.plan.digest()));

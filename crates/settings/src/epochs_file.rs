@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tidewater_types::api::Epochs;
 use tidewater_types::{Chain, Epoch, HandOver, MAX_VALIDATORS, ProofError, PublicKey, ValidatorId};
 
-use crate::{FileError, FileKind, NodeConfig, load_chain, publish};
+use crate::{FileError, FileKind, NodeConfig, load_chain, publish, sync_name};
 
 const EPOCHS: FileKind = FileKind::new("epochs file", "bad_epochs");
 const RIVAL_EPOCHS: FileKind = FileKind::new("epochs file", "forked");
@@ -62,6 +62,24 @@ impl NodeConfig {
             return Ok(None);
         }
         Ok(read(&path)?.hand_overs.into_iter().find(|it| chain.is_forked_by(it)))
+    }
+
+    /// Durably notes, outside the data folder, that this epoch has been given a folder which does
+    /// not know what the key has signed. One that was moved aside then knows that no longer either.
+    pub fn note_replaced_in(&self, chain: &Chain) -> Result<(), FileError> {
+        let path = self.replaced_file(chain);
+        let noted = fs::write(&path, "").and_then(|()| sync_name(&path));
+        noted.map_err(|error| EPOCHS.error(&path, error))
+    }
+
+    /// Whether that has been [noted](Self::note_replaced_in).
+    pub fn was_replaced_in(&self, chain: &Chain) -> Result<bool, FileError> {
+        let path = self.replaced_file(chain);
+        path.try_exists().map_err(|error| EPOCHS.error(&path, error))
+    }
+
+    fn replaced_file(&self, chain: &Chain) -> PathBuf {
+        self.epochs_file.with_added_extension(format!("forgot-in-{}", chain.epoch()))
     }
 
     fn rival_file(&self) -> PathBuf {

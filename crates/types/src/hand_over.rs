@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::contribution::check_name;
+use crate::keys::{message, statement_in};
 use crate::protocol::council::{MAX_ASSETS, MAX_COUNCILLORS, MAX_NOTICE_S};
 use crate::protocol::{OLDEST_RUNNING_VERSION, VERSION};
 use crate::state::VenueSet;
@@ -20,6 +21,10 @@ use crate::{
 };
 
 const PLAN: Domain = Domain::new("tidewater/hand-over");
+
+/// The most accounts that the heights which one plan gives up are taken to have opened. A retired
+/// number takes memory, so a chain with quotas of billions could not retire them all.
+const MOST_OPENED_AND_LOST: u64 = 1 << 24;
 
 /// What the signers of a hand-over agree on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,9 +159,35 @@ impl Plan {
         key.sign_timeless(Kind::HandOver, chain.id(), self.digest())
     }
 
+    /// A signature on a header of the ending epoch that counts only once this plan is enacted.
+    pub fn sign_header(&self, header: Digest, key: &SecretKey) -> Signature {
+        key.sign_statement(Kind::Header, &statement_in(self.digest(), self.epoch().0, header))
+    }
+
+    /// Whether `signature` is [such a one](Self::sign_header).
+    pub fn has_signed_header(
+        &self,
+        header: Digest,
+        key: &PublicKey,
+        signature: &Signature,
+    ) -> bool {
+        let statement = statement_in(self.digest(), self.epoch().0, header);
+        key.verifies(&message(Kind::Header, &statement), signature)
+    }
+
+    /// The `retires_below` that its signers demand.
+    ///
+    /// A batch names accounts by number alone, and stays valid in the new epoch. No disk need
+    /// remember a height that is given up, so every number that one could have given out goes.
+    pub fn due_to_retire(&self, ending: &Chain) -> Option<AccountId> {
+        let reached = Position(self.base.next_position().0.saturating_add(MOST_OPENED_AND_LOST));
+        let end = ending.most_accounts(reached).min(self.most_to_retire(ending).into());
+        (self.gives_up && end > ending.fewest_accounts()).then_some(AccountId(end as u32))
+    }
+
     /// The highest that `retires_below` may be. No history can have given out more numbers, and
     /// every venue's quota must still fit above it.
-    pub fn most_to_retire(&self, ending: &Chain) -> u32 {
+    fn most_to_retire(&self, ending: &Chain) -> u32 {
         let quotas = ending.quotas(&self.charter);
         let room = (u64::from(u32::MAX) - MAX_ASSETS as u64).saturating_sub(quotas);
         ending.most_accounts(Position(u64::MAX)).min(room) as u32

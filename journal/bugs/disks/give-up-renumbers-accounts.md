@@ -1,7 +1,7 @@
 # After a `--give-up`, a repeated id can pay another venue's account
 
 **State:** partly mended
-**Cost:** A field in the plan. A repeated payment to a discarded account fails, even if its keeper would have got the same number. After a loss that no folder holds, numbers jump by up to every venue's quota, and an export lists each.
+**Cost:** After every `--give-up`, even one that lost nothing, numbers jump by all venues' quotas. Each takes about 11 bytes, and a line in an export. A repeated payment to a discarded account fails.
 
 ## How it showed
 
@@ -13,7 +13,9 @@ An independent test of the core gave up heights in which two venues had each ope
 
 ## The fix
 
-The plan retires those numbers. Each report says how many its folder has given out, and how many more its parcels ask for. For a certified header that no folder holds, or an ordered parcel that none has, the plan assumes the most that the positions and the quotas allow. A signer refuses a plan that frees a number in its own reported log.
+The plan retires every number that the quotas allow, and a signer refuses one that retires any fewer.
+
+The first fix retired only what the reports and the receipts showed, so that numbers stayed dense after a recovery that lost nothing. But four old images report just what four current disks would, so no drafter can know that. It was deleted.
 
 A retired number is a meter on no account. The ledger, the books and the supply already pass over meters, so the state's layout is unchanged, and only `room` and an accounts file needed a rule.
 
@@ -26,14 +28,9 @@ Two other fixes were weighed by reading:
 
 ## What is still open
 
-- Heights that no report and no `--receipt` shows. A venue's journal may hold their receipts, but no client checks its numbers against those.
-- Of that kind too: the unlogged heights of the first release and of the next core, whose parcels no report reads.
-- A receipt that the drafter cannot see to be newly lost, if no folder of its side reports: one of a fork more than 255 heights below the base, or one that an earlier hand-over left out.
-- A chain whose quotas already fill 32 bits, which has no number to spare.
-- A lying drafter can leave out what no signer has logged. `review` shows the number.
-
-Retiring every quota in each `--give-up` would close the first three. It would also move the numbers after every recovery that has lost nothing.
+- **A fork whose sides both gave out one number.** That takes more than `f` faults. The kept side's account is in use, so it cannot be retired. A repeat from the lost side has the very bytes of a true payment to that account, so no rule of the chain can tell them apart. A client could, for an account that its own journal saw opened. That is not built.
+- **Two limits.** The lost heights are taken to have opened at most 2^24 accounts, since quotas of billions could not be retired in any memory. And no number is retired once the quotas fill 32 bits, which takes 700 such plans at 60 venues.
 
 ## The test
 
-In `check/migration/test_recovery.py`: `test_the_numbers_that_a_discarded_height_gave_out_are_retired`, and `test_a_number_that_no_disk_remembers_goes_to_no_other_venue`, whose case without the receipt is expected to fail.
+In `check/migration/test_recovery.py`: `test_the_numbers_that_a_discarded_height_gave_out_are_retired` and `test_a_number_that_no_disk_remembers_goes_to_no_other_venue`. In `crates/hand-over/tests/hand_over/forks.rs`, `a_repeat_from_a_forks_lost_side_pays_no_other_venue` is expected to fail.

@@ -1,22 +1,20 @@
-# Signers who split between two plans have no safe way on
+# Signers who split between two plans had no safe way on
 
-**State:** open
-**Cost:** none
+**State:** mended
+**Cost:** A flag, `sign --split`. After it is used, a liar that signed both plans in secret can show a rival hand-over.
 
 ## How it showed
 
-A review of the design noted it. If two of four sign each of two plans, neither has a quorum, and no folder starts.
+A review of the design noted it. If two of four signed each of two plans, neither had a quorum, and no folder started.
 
 ## The cause
 
-A validator signs one plan, and signing has one round.
+A validator signed one plan, and nothing could release it.
 
-## Why it is open
+## The fix
 
-No rule can release a signer safely after one round. A plan with `f + 1` honest signatures may have been completed in secret by `f` liars, who also signed the other. In an even split that holds for both plans, and nobody can tell which two lie. A fix needs a round of promises before any signature, as in PBFT, which is one more step for every operator in every hand-over. That was not built.
-
-Removing the seals by hand risks a rival hand-over, which is reported as a fork.
+Plans have a rank, and a signer may move up once the signed copies show that its own plan cannot gain a quorum. [Decision 165](../../decisions/165-a-split-ends-at-the-higher-plan.md) has the argument, and what a liar can still do.
 
 ## The test
 
-`signers_who_split_between_two_plans_can_still_agree_on_one` in `crates/hand-over/tests/hand_over/signing.rs`. It is expected to fail.
+`signers_who_split_between_plans_come_to_exactly_one` and the one after it, in `crates/hand-over/tests/hand_over/signing.rs`. On real processes, the first test of `check/migration/test_tools.py`.

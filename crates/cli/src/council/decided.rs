@@ -4,8 +4,8 @@ use std::fmt;
 
 use serde::Serialize;
 use tidewater_ledger::{Decision, State};
-use tidewater_types::state::{AssetState, VenueSet};
-use tidewater_types::{Administration, AssetId, Chain, Epoch, VenueId};
+use tidewater_types::state::{AssetState, CouncilState, VenueSet};
+use tidewater_types::{Administration, AssetId, Chain, Epoch, Header, VenueId};
 
 #[derive(Serialize)]
 pub struct Decided {
@@ -17,9 +17,14 @@ pub struct Decided {
 }
 
 impl Decided {
-    /// `None` on a chain that has no council.
-    pub fn of(chain: &Chain, state: &State) -> Option<Self> {
-        let council = state.council().filter(|_| chain.has_council())?;
+    /// `None` on a chain that has no council. If `last`, the header of `state`, is a hand-over's
+    /// base, what that hand-over decided of these venues counts too.
+    pub fn of(chain: &Chain, state: &State, last: Option<&Header>) -> Option<Self> {
+        let mut council = CouncilState::clone(state.council().filter(|_| chain.has_council())?);
+        for hand_over in chain.hand_overs().iter().filter(|it| Some(&it.plan.base) == last) {
+            council = council.after_hand_over(&hand_over.plan).expect("its plan has been checked");
+        }
+        let council = &council;
         let assets = (0..=u16::MAX).map(AssetId).zip(council.assets.iter().cloned());
         let listed = assets.skip(chain.genesis().assets.len()).collect();
         // A genesis with a file of accounts may have had its assets from an earlier council.
@@ -37,6 +42,12 @@ impl Decided {
                 }
             }
         }
+        in_force.retain(|it| match it {
+            Decision::Suspended { venue, .. } | Decision::Removed(venue, _) => {
+                venue.index() < state.venues().len()
+            }
+            _ => true,
+        });
         Some(Self {
             decrees: council.serial,
             listed,

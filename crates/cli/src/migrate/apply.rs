@@ -98,6 +98,7 @@ pub fn run(options: &Options) -> Result<Converted, Failure> {
             give_up: options.give_up,
             never_ran: options.never_ran,
             shared_to: options.shared_to.map(Height),
+            ..Consent::default()
         },
         |last| upholds(&home.chain().latest().into(), identity.clone(), last).ok(),
     )
@@ -111,10 +112,14 @@ pub fn convert(
     leads_to_base: impl FnMut(&Header) -> Option<bool>,
 ) -> Result<Converted, Failure> {
     let chain = home.chain().latest();
+    let consent = Consent { was_replaced: home.file.config.was_replaced_in(&chain)?, ..consent };
     let applied = home.seat.apply(proposal, consent, rand::random(), leads_to_base, || {
         save_epochs(&home.file.config.epochs_file, &chain)?;
         home.file.comment_out().map_err(Failure::from)
     })?;
+    if applied.is_some_and(|it| it.has_forgotten) {
+        home.file.config.note_replaced_in(&chain)?;
+    }
     Ok(Converted {
         validator: home.validator(),
         epoch: chain.epoch(),

@@ -78,12 +78,13 @@ impl Terms {
         let file = self.orders_file()?;
         let mut draft = Draft::new(chain, self.height.map(Height), self.give_up);
         for path in &self.receipt {
-            match draft.show(&RECEIPT.load::<Shown>(path)?.certified) {
-                Ok(()) | Err(ProofError::GivenUp { .. }) => {}
-                Err(why) => {
-                    return Err(Failure::new("bad_receipt", format!("{}: {why}", path.display())));
-                }
-            }
+            draft.show(&RECEIPT.load::<Shown>(path)?.certified).map_err(|why| {
+                let advice = match why {
+                    ProofError::GivenUp { .. } => "; give that venue's newest receipt that stands",
+                    _ => "",
+                };
+                Failure::new("bad_receipt", format!("{}: {why}{advice}", path.display()))
+            })?;
         }
         for report in reports {
             draft.add(report?)?;

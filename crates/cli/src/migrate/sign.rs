@@ -4,7 +4,7 @@ use std::fmt;
 use std::path::PathBuf;
 
 use serde::Serialize;
-use tidewater_hand_over::Proposal;
+use tidewater_hand_over::{Proposal, Split};
 use tidewater_settings::KeyFile;
 use tidewater_types::api::CONFIRMED_FOR;
 use tidewater_types::{Digest, Height, ValidatorId};
@@ -30,6 +30,10 @@ pub struct Options {
     /// Sign although the plan undoes payments up to this height, which this validator holds.
     #[arg(long, value_name = "H", requires = "config")]
     discard_to: Option<u64>,
+    /// If the signers have split between plans: every validator's signed copy. This validator then
+    /// leaves its own plan, if they show that it cannot gain a quorum.
+    #[arg(long, value_name = "FILE", num_args = 1.., requires = "config")]
+    split: Vec<PathBuf>,
     /// Where to write the signed plan.
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -59,8 +63,15 @@ pub fn run(options: &Options) -> Result<Signed, Failure> {
     PLAN.save(&options.out, || {
         if let Some(config) = &options.config {
             let home = Home::open(config, &Expected { genesis: options.known.genesis.clone() })?;
+            let mut split = Split::new(home.chain());
+            for path in &options.split {
+                let added = split.add(PLAN.load(path)?);
+                added.map_err(|why| {
+                    Failure::new(why.code(), format!("{}: {why}", path.display()))
+                })?;
+            }
             signed.given_up_height =
-                home.seat.sign_discarding(&mut proposal, options.discard_to.map(Height))?;
+                home.seat.sign_after(&split, &mut proposal, options.discard_to.map(Height))?;
             outwait_leases(&proposal);
             signed.validator = Some(home.validator());
         } else if let Some(key) = &options.key {

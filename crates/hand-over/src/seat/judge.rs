@@ -9,7 +9,7 @@ use tidewater_validator::{Execution, Remains, Unlogged};
 use super::Seat;
 use super::place::{Kept, logged_and_left_out, shown_and_left_out};
 use crate::rebuilt::has_ended;
-use crate::{Heights, Proposal, Refusal};
+use crate::{Proposal, Refusal, Split};
 
 /// The highest heights with payments that a plan leaves out, as one folder sees them.
 #[derive(Clone, Copy, Default)]
@@ -26,18 +26,35 @@ impl Seat<'_> {
         &self,
         proposal: &Proposal,
         discard_to: Option<Height>,
+        split: &Split,
     ) -> Result<(Stopped, Option<Height>), Refusal> {
         let (plan, validator, chain) = (proposal.plan(), self.options.validator, self.chain());
         let ending = proposal.check(&chain)?;
         plan.check(&chain)?;
         let folder = self.open_for_a_plan()?;
-        if let Some(other) = folder.bound_to().filter(|sealed| *sealed != plan.digest()) {
-            return Err(Refusal::Sealed(other));
+        let has_signed = folder.bound_to() == Some(plan.digest());
+        if let Some(other) = folder.bound_to().filter(|_| !has_signed) {
+            if folder.was_keeping().is_some() {
+                return Err(Refusal::Sealed(other));
+            }
+            split.allow(other, plan.digest())?;
+        }
+        // A plan of an earlier release retires nothing, and must be finished once it is signed.
+        if plan.retires_below != plan.due_to_retire(&chain) && !has_signed {
+            return Err(ProofError::BadHandOver("could give an account's number out again").into());
         }
         let heights = proposal.heights.followed_by(proposal.rebuilt.as_ref());
         let kept =
             Kept { ending: &ending, plan, heights: &heights, landmarks: &proposal.landmarks };
         let keeps = kept.last_in_common(&folder).unwrap_or(kept.before_any_fork());
+        // Clients have been told that such a side's receipts are given up.
+        let is_placed = folder.epoch() == Some(chain.epoch());
+        let parts = folder.highest_up_to(plan.base.height).is_some_and(|it| it.height() > keeps);
+        if plan.base.height < chain.base_height()
+            && (chain.has_lost(&plan.base) || is_placed && parts)
+        {
+            return Err(Refusal::LostSide(plan.base.height));
+        }
         let at = self.reach_base(&folder, keeps, proposal)?;
         let is_at_base = at.record.as_ref().is_some_and(|it| *it.header() == plan.base);
         let council = at.execution.council().filter(|_| is_at_base);
@@ -73,9 +90,6 @@ impl Seat<'_> {
             Some(_) => self.unlogged_and_left_out(&folder, &at, proposal)?,
             None => Loss::default(),
         };
-        if is_at_base && logged.is_some() {
-            self.check_numbers(&folder, plan, at)?;
-        }
         // Clients have been told that all below the last hand-over's base is anchored.
         let anchored = ending.base().filter(|it| it.next_position() > plan.base.next_position());
         // No review could name the loss of an old receipt, so that too needs consent.
@@ -84,7 +98,7 @@ impl Seat<'_> {
         // What no reporter holds is gone, whatever the plan. But an absent validator may hold it.
         let avoidable = held.max(known.filter(|_| !proposal.absent(&ending).is_empty()));
         match avoidable {
-            Some(height) if Some(height) > discard_to && folder.bound_to().is_none() => {
+            Some(height) if Some(height) > discard_to && !has_signed => {
                 Err(Refusal::NeedsConsent { validator, height })
             }
             _ => Ok((folder, held.max(known))),
@@ -128,7 +142,8 @@ impl Seat<'_> {
         if let Some(rebuilt) = &proposal.rebuilt
             && at.record.as_ref().is_some_and(|it| it.header() == last.header())
         {
-            rebuilt.redo(&self.chain(), last, &mut at.execution, proposal.plan().gives_up)?;
+            let may_close = proposal.plan().gives_up || !proposal.absent(&self.chain()).is_empty();
+            rebuilt.redo(&self.chain(), last, &mut at.execution, may_close)?;
             at.record = rebuilt.heights.all().last().cloned();
         }
         Ok(at)
@@ -146,35 +161,11 @@ impl Seat<'_> {
         let reported = plan.tokens.iter().find(|(of, _)| *of == validator).map(|(_, it)| *it);
         if reported.is_some() && reported == folder.token()? {
             return Ok(());
-        } else if folder.has_forgotten() {
+        } else if folder.has_forgotten() && folder.bound_to().is_none() {
+            // One that is sealed can make no new report, and its signature may be needed.
             return Err(Refusal::StaleToken);
         }
         reported.and(above).map_or(Ok(()), |height| Err(Refusal::Outrun { validator, height }))
-    }
-
-    /// Refuses a plan that frees an account number which this folder has reported as given out.
-    fn check_numbers(
-        &self,
-        folder: &Stopped,
-        plan: &Plan,
-        at_base: Replayed<Execution>,
-    ) -> Result<(), Refusal> {
-        let chain = self.chain();
-        let token = folder.token()?.map(|token| (self.options.validator, token));
-        let has_reported = token.is_some_and(|token| plan.tokens.contains(&token));
-        if !has_reported || folder.epoch() != Some(chain.epoch()) {
-            return Ok(());
-        }
-        let retired = plan.retires_below.map_or(0, |end| end.0);
-        let used = at_base.execution.state().account_count().max(retired);
-        // Two states may not fit in memory.
-        drop(at_base);
-        let (top, _) = self.replay(folder, Height(u64::MAX), &Heights::default(), None)?;
-        let given = top.execution.state().account_count().min(plan.most_to_retire(&chain));
-        if given > used && u64::from(given) > chain.fewest_accounts() {
-            return Err(ProofError::BadHandOver("would give an account's number out again").into());
-        }
-        Ok(())
     }
 
     /// The payments that this folder's graph and the plan's together order, and the plan lacks.

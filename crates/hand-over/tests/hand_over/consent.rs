@@ -89,3 +89,21 @@ fn old_images_get_no_plain_plan_beside_a_receipt_that_they_lack() {
         }
     }
 }
+
+#[test]
+fn a_receipt_that_an_earlier_hand_over_left_out_is_not_passed_over_in_silence() {
+    for was_admitted in [false, true] {
+        let [mut network, mut images] = [(); 2].map(|()| Network::drained(4, Preview::NONE));
+        ALL.into_iter().for_each(|id| network.start(id));
+        network.run_ms(1000);
+        let receipt = network.pay(0, 1);
+        images.hand_over(&ALL, was_admitted);
+        images.stop_all();
+        assert!(Draft::new(&images.chain, None, false).show(&receipt.certified).is_err());
+
+        let mut draft = Draft::new(&images.chain, None, true);
+        draft.show(&receipt.certified).unwrap();
+        ALL.into_iter().for_each(|id| draft.add(images.report(id).unwrap()).unwrap());
+        assert_eq!(draft.finish().unwrap().leaves_out, Some(receipt.height()));
+    }
+}

@@ -33,6 +33,7 @@ fn a_validator_that_may_have_signed_an_online_hand_over_is_not_drained() {
     assert_eq!(code(network.draft(&[0, 1, 2, 3], false)), "not_drained");
     let mut proposal = network.draft(&[0, 1, 2, 3], true).unwrap();
     proposal.hand_over.plan.gives_up = false;
+    proposal.hand_over.plan.retires_below = None;
     let refusal = network.seat(0).sign(&mut proposal).unwrap_err().to_string();
     assert!(refusal.contains("a decree has ended the epoch"), "{refusal}");
 }

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use tidewater_hand_over::{Consent, Proposal, Refusal};
-use tidewater_types::{Height, HeightRecord, Preview, ValidatorId, Wire};
+use tidewater_types::{Height, HeightRecord, Preview, Transaction, ValidatorId, Wire};
 use tidewater_validator::{Message, Witness};
 
-use crate::network::{Network, code};
+use crate::network::{COUNCILLOR, Network, code, key};
 
 struct Fork {
     /// Validator 0 is of the lost side, and the others of the kept one.
@@ -127,4 +127,52 @@ fn a_receipt_of_the_other_side_is_noticed_however_far_below_the_base_it_lies() {
             assert_eq!(code(network.seat(1).consider(&proposal, None, None, |_| None)), expected);
         }
     }
+}
+
+/// Validator 0 stops early on the side that is lost, and 1 earlier still on the side that is kept.
+/// Every disk with the base is then lost.
+#[test]
+fn going_back_never_takes_a_side_that_is_known_to_have_been_given_up() {
+    for lost_payments in [1, 5] {
+        let [mut lost, mut network] = [(); 2].map(|()| Network::of(4, Preview::NONE, 0));
+        (0..lost_payments).for_each(|nonce| _ = lost.pay(0, 10 + nonce));
+        lost.run_ms(2000);
+        lost.stop_all();
+        let kept = network.pay(0, 0);
+        network.run_ms(1000);
+        network.stop(1);
+        assert!(network.runs_until(120_000, |it| it.highest() > lost.highest() + 300));
+        network.stop_all();
+        let first = network.hand_over(&[0, 2, 3], true);
+        network.stop_all();
+        let stays_behind = Proposal { state: None, ..first };
+        network.apply(1, &stays_behind).unwrap();
+        [2, 3].into_iter().for_each(|id| network.wipe(id));
+        network.disks[0] = lost.disk(0).clone();
+
+        let mut back = network.draft(&[0, 1, 2, 3], true).unwrap();
+        let is_of_kept_side = network.seat(1).joins(kept.header(), &back.plan().base) == Some(true);
+        assert_eq!(is_of_kept_side, lost_payments == 5, "the base shows only a longer side");
+        let signed = network.seat(1).sign_discarding(&mut back, Some(Height(u64::MAX)));
+        assert_eq!(code(signed), if is_of_kept_side { "ok" } else { "bad_plan" });
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue give-up-renumbers-accounts")]
+fn a_repeat_from_a_forks_lost_side_pays_no_other_venue() {
+    let [open, funding] = [r#"{"open": {"asset": 0}}"#, r#"{"settle": [[0, -1], [1, 1]]}"#]
+        .map(|json| serde_json::from_str::<Transaction>(json).unwrap());
+    let [mut lost, mut network] = [(); 2].map(|()| Network::with_a_ledger());
+    lost.commit(0, 0, open.clone());
+    let paid = lost.commit(0, 1, funding.clone());
+    network.commit(1, 0, open);
+    network.stop_all();
+    let mut proposal = network.draft(&[0, 1, 2, 3], true).unwrap();
+    proposal.approve(&network.chain, &key(COUNCILLOR)).unwrap();
+    network.enact(&mut proposal, &[0, 1, 2, 3]);
+    (0..4).for_each(|id| network.join(id, &proposal));
+    let repeated = network.commit(0, 1, funding);
+    let is_paid = repeated.results[0].outcomes == paid.results[0].outcomes;
+    assert!(!is_paid, "known issue give-up-renumbers-accounts");
 }

@@ -13,7 +13,8 @@ use tidewater_validator::{Execution, Message, Witness};
 
 use crate::network::{BOTH_CORES, Network, code};
 
-const GIVE_UP: Consent = Consent { give_up: true, never_ran: false, shared_to: None };
+const GIVE_UP: Consent =
+    Consent { give_up: true, never_ran: false, was_replaced: false, shared_to: None };
 
 /// Under load, more than `f` disks are lost, damaged, or put back to a copy.
 #[test]

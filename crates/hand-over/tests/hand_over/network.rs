@@ -51,6 +51,7 @@ pub fn key(number: u16) -> SecretKey {
 }
 
 const VENUE: u16 = 255;
+pub const COUNCILLOR: u16 = 100;
 
 impl Network {
     /// All its validators are running.
@@ -59,12 +60,27 @@ impl Network {
     }
 
     pub fn with_council(council: Option<Council>, size: u16, preview: Preview, seed: u64) -> Self {
+        Self::founded(size, preview, seed, |genesis| genesis.council = council)
+    }
+
+    /// Four, with a councillor and two venues that may open accounts. Venue 0 keeps account 0.
+    pub fn with_a_ledger() -> Self {
+        Self::founded(4, Preview::NONE, 0, |genesis| {
+            let members = vec![key(COUNCILLOR).public()];
+            genesis.council = Some(Council { threshold: 1, notice_s: 0, members });
+            genesis.venues.push(key(VENUE - 1).public());
+            genesis.open_quota = 4;
+            let range = serde_json::json!([{"count": 1, "asset": 0, "venue": 0, "balance": 100}]);
+            genesis.accounts = serde_json::from_value(range).unwrap();
+        })
+    }
+
+    fn founded(size: u16, preview: Preview, seed: u64, edit: impl FnOnce(&mut Genesis)) -> Self {
         let entry =
             |id| ValidatorEntry { key: key(id).public(), address: "".into(), api: "".into() };
-        let genesis = Genesis {
+        let mut genesis = Genesis {
             name: "hand-overs".into(),
             test: true,
-            council,
             open_quota: 0,
             assets: vec!["USD".into()],
             venues: vec![key(VENUE).public()],
@@ -72,6 +88,7 @@ impl Network {
             validators: (0..size).map(entry).collect(),
             ..Genesis::default()
         };
+        edit(&mut genesis);
         let mut network = Self {
             chain: Chain::new(genesis).unwrap(),
             disks: (0..size).map(|_| SimulatedDisk::default()).collect(),
@@ -261,6 +278,19 @@ impl Network {
         let receipt = |network: &Self| network.certified[earlier..].iter().find(pays).cloned();
         self.submit(id, nonce);
         assert!(self.runs_until(10_000, |it| receipt(it).is_some()), "nonce {nonce} is not paid");
+        receipt(self).unwrap()
+    }
+
+    /// Has validator 0 carry one transaction, and gives the height that commits it.
+    pub fn commit(&mut self, venue: u16, nonce: u64, it: Transaction) -> Arc<HeightRecord> {
+        let (chain, first_nonce) = (self.chain.id(), Nonce(nonce));
+        let terms = BatchTerms { chain, venue: VenueId(venue), first_nonce, ..Default::default() };
+        let batch = Batch::sign(&self.chain, &key(VENUE - venue), terms, &[it]).unwrap();
+        let (earlier, digest) = (self.certified.len(), batch.digest());
+        let commits = |it: &&Arc<HeightRecord>| it.results.iter().any(|it| it.batch == digest);
+        let receipt = |network: &Self| network.certified[earlier..].iter().find(commits).cloned();
+        self.validator(0).submit(Verified::vouch(batch), Duration::ZERO).unwrap();
+        assert!(self.runs_until(10_000, |it| receipt(it).is_some()), "it does not commit");
         receipt(self).unwrap()
     }
 

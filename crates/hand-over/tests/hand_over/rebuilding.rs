@@ -6,7 +6,7 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 use tidewater_hand_over::{Draft, Heights, Proposal, Refusal, Report};
 use tidewater_store::Disk;
-use tidewater_types::{CertifiedHeader, Height, HeightRecord, Nonce, Preview};
+use tidewater_types::{CertifiedHeader, Height, HeightRecord, Nonce, Preview, ProofError};
 
 use crate::network::{Network, code};
 
@@ -264,4 +264,33 @@ fn a_plain_plan_certifies_no_height_that_only_the_closing_rule_gives() {
     let mut proposal = network.draft(&ALL, true).unwrap();
     proposal.hand_over.plan.gives_up = false;
     assert!(matches!(network.seat(0).sign(&mut proposal), Err(Refusal::FalselyRebuilt(_))));
+}
+
+/// The old epoch could be run on, and decide the last height otherwise.
+#[test]
+fn a_plan_that_is_never_enacted_certifies_no_height_that_only_the_closing_rule_gives() {
+    let (mut network, _) = with_an_unlogged_receipt(10);
+    [2, 3].into_iter().for_each(|id| network.wipe(id));
+    let mut proposal = network.draft(&ALL, true).unwrap();
+    network.enact(&mut proposal, &ALL);
+    network.join(0, &proposal);
+    let base = network.logged(0, proposal.plan().base.height).unwrap();
+    assert_eq!(base.verify(&network.chain), Ok(()));
+    assert_eq!(base.verify(&network.chain.afresh()), Err(ProofError::BadSignature));
+}
+
+#[test]
+fn a_plain_hand_over_takes_back_no_height_that_only_an_absent_validator_could_decide() {
+    for seed in 0..24 {
+        let mut network = Network::of(4, Preview::NONE, seed);
+        network.stall_percent = 50;
+        network.pay(0, 0);
+        network.run_ms(1000);
+        let before = network.highest();
+        assert!(network.runs_until(60_000, |it| it.highest() > before));
+        network.stop_all();
+        let mut proposal = network.draft(&[0, 1, 2], false).unwrap();
+        assert!(proposal.plan().base.height >= network.highest(), "seed {seed}");
+        network.enact(&mut proposal, &[0, 1, 2]);
+    }
 }

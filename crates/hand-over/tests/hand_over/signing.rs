@@ -1,7 +1,7 @@
 //! A plan that claims to give nothing up undoes no receipt, and no validator signs two.
 
 use rand::RngExt;
-use tidewater_hand_over::{Draft, Orders};
+use tidewater_hand_over::{Draft, Orders, Split};
 use tidewater_store::Disk;
 use tidewater_types::{Contribution, KeyUse, Nonce, Order, Preview, Role, ValidatorId};
 
@@ -219,14 +219,52 @@ fn a_liars_false_signatures_do_not_spoil_those_of_a_quorum() {
     assert_eq!(code(honest.enact(&network.chain, false)), "ok");
 }
 
+/// Each operator sees any of the copies, and tries every plan. At last all see all of them.
 #[test]
-#[should_panic(expected = "known issue split-signers-stay-sealed")]
-fn signers_who_split_between_two_plans_can_still_agree_on_one() {
+fn signers_who_split_between_plans_come_to_exactly_one() {
+    for (size, count) in [(4, 2), (4, 3), (4, 4), (6, 2), (7, 2), (7, 3)] {
+        let (mut network, ids) = (Network::drained(size, Preview::NONE), Vec::from_iter(0..size));
+        let gives_up = count == 2;
+        (0..2 * u16::from(gives_up)).for_each(|id| network.wipe(id));
+        let mut plans = vec![network.draft(&ids, gives_up).unwrap(); count];
+        for (nth, plan) in (0..).zip(&mut plans) {
+            plan.hand_over.plan.tokens[3].1.0[0] ^= nth;
+        }
+        for id in &ids {
+            network.seat(*id).sign(&mut plans[usize::from(*id) % count]).unwrap();
+        }
+        for percent_seen in [50, 70, 90, 100] {
+            for (id, nth) in ids.iter().flat_map(|id| (0..count).map(move |nth| (*id, nth))) {
+                let mut split = Split::new(&network.chain);
+                for mut copy in plans.clone() {
+                    let signers = &mut copy.hand_over.validators;
+                    signers.retain(|_| network.rng.random_ratio(percent_seen, 100));
+                    split.add(copy).unwrap();
+                }
+                let signed = network.seat(id).sign_after(&split, &mut plans[nth], None);
+                assert!(["ok", "already_signed"].contains(&code(signed)));
+            }
+        }
+        plans.retain(|it| it.enact(&network.chain.afresh(), false).is_ok());
+        assert_eq!(plans.len(), 1, "{size} among {count}");
+        plans[0].enact(&network.chain, false).unwrap();
+        ids.iter().for_each(|id| network.join(*id, &plans[0]));
+        assert!(network.goes_on(), "{size} among {count}");
+    }
+}
+
+/// Validator 3 signs both, and so one of the plans may have been applied already.
+#[test]
+fn nobody_leaves_a_plan_on_the_word_of_one_who_signed_it_too_or_of_a_forger() {
     let mut network = Network::drained(4, Preview::NONE);
     let mut plans = [(); 2].map(|()| network.draft(&ALL, false).unwrap());
-    for id in ALL {
-        network.seat(id).sign(&mut plans[usize::from(id % 2)]).unwrap();
+    plans.sort_by_key(|it| it.plan().digest());
+    for (id, plan) in (0..).zip(&mut plans) {
+        network.seat(id).sign(plan).unwrap();
+        let signature = plan.plan().sign(&network.chain, &key(3));
+        plan.hand_over.validators.extend([2, 3].map(|id| (ValidatorId(id), signature)));
     }
-    let signers = ALL.into_iter().filter(|id| network.seat(*id).sign(&mut plans[1]).is_ok());
-    assert!(signers.count() >= 3, "known issue split-signers-stay-sealed");
+    let mut split = Split::new(&network.chain);
+    plans.iter().for_each(|copy| split.add(copy.clone()).unwrap());
+    assert_eq!(code(network.seat(0).sign_after(&split, &mut plans[1], None)), "already_signed");
 }

@@ -92,6 +92,11 @@ impl Chain {
         }
     }
 
+    /// Whether a hand-over's base itself shows that the chain has gone on without what `header` paid.
+    pub fn has_lost(&self, header: &Header) -> bool {
+        matches!(self.fate(header.into()), Fate::GivenUp | Fate::Forked)
+    }
+
     /// The fate of a header of `epoch` that has been shown not to be of the chain's history.
     pub fn fate_of_lost(&self, epoch: Epoch) -> Fate {
         let is_admitted =

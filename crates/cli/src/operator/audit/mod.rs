@@ -8,6 +8,7 @@
 mod auditor;
 mod checkpoint;
 mod freed;
+mod newest;
 #[cfg(test)]
 mod tests;
 
@@ -165,7 +166,8 @@ fn audit(options: &Options, export_to: Option<&Path>) -> Result<Passed, Failure>
         let id = ValidatorId(options.validator.expect("one of the two is required"));
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.map_err(|error| Failure::new("system", error))?;
-        runtime.block_on(audit_validator(&chain, id, options.from.unwrap_or(usual), options))?
+        let start = options.from.unwrap_or(usual);
+        runtime.block_on(audit_validator(&chain, id, start, export_to.is_some(), options))?
     };
     if let Some(Err(venue)) = export_to.map(|_| auditor.end_freed_ids()) {
         let message = format!(
@@ -174,7 +176,7 @@ fn audit(options: &Options, export_to: Option<&Path>) -> Result<Passed, Failure>
         );
         return Err(Failure::new("too_many_runs", message));
     }
-    let council = Decided::of(&chain, auditor.state());
+    let council = Decided::of(&chain, auditor.state(), auditor.last());
     let export = |path| {
         let decisions = council.as_ref().map_or(&[][..], |decided| &decided.in_force);
         progress::during("Writing the accounts", || {
@@ -232,11 +234,12 @@ fn audit_files(
     Ok(())
 }
 
-/// Also says whether a quorum has confirmed the newest epoch.
+/// Also says whether the newest epoch is known.
 async fn audit_validator<'a>(
     chain: &'a Arc<Chain>,
     id: ValidatorId,
     start: Start,
+    exports: bool,
     options: &Options,
 ) -> Result<(Auditor<'a>, bool), Failure> {
     if chain.last_entry(id).is_none() {
@@ -252,7 +255,8 @@ async fn audit_validator<'a>(
     let remote = client.validator(id);
     check_chain(&remote, id, chain.id()).await?;
     client.follow_epochs().await?;
-    let is_confirmed = client.knows_newest_epoch();
+    let is_confirmed = client.knows_newest_epoch()
+        || options.api.is_some() && newest::is_running(&remote, chain).await;
     let to_height = options.to_height.map(Height);
     let mut auditor = match opening {
         Some(auditor) => auditor,
@@ -270,6 +274,10 @@ async fn audit_validator<'a>(
         Some(height) => height,
         None => present(&client, "--to-height").await?,
     };
+
+    if exports && !is_confirmed {
+        newest::rule_out_a_hand_over(&client).await?;
+    }
 
     let progress = progress::heights(auditor.next_height(), Some(last));
     let mut attempts = 0;
@@ -301,6 +309,11 @@ async fn check_chain(remote: &Remote, id: ValidatorId, chain: Digest) -> Result<
     if status["chain"] != chain.to_string().as_str() {
         let message = format!("validator {id} is on chain {}; check the genesis", status["chain"]);
         return Err(Failure::new("wrong_chain", message));
+    }
+    // No certificate shows whose `operator_listen` it is.
+    if let Some(other) = status["validator"].as_u64().filter(|it| *it != u64::from(id.0)) {
+        let message = format!("that address is validator {other}'s, and not {id}'s; check --api");
+        return Err(Failure::new("wrong_validator", message));
     }
     Ok(())
 }

@@ -1,0 +1,98 @@
+"""What the operator's commands say and write around a hand-over."""
+
+import shutil
+
+import pytest
+
+from consortium import ARCHIVE, EVERYONE, Consortium, until
+
+READER = ["--key", "w0/venue.key"]
+
+
+@pytest.fixture
+def today(programs: Consortium) -> Consortium:
+    """A chain that today's program has founded, and is running."""
+    programs.program = programs.today
+    programs.found()
+    programs.start()
+    return programs
+
+
+def config(v: int) -> list[str]:
+    return ["--config", f"v{v}/config.toml"]
+
+
+def draft(chain: Consortium, plan: str) -> list[str]:
+    """Gives the arguments with which that plan is signed."""
+    for v in EVERYONE:
+        chain.run("migrate", "report", *config(v), "--out", f"report-{v}")
+    review = chain.run("migrate", "draft", *(f"report-{v}" for v in EVERYONE), "--out", plan)
+    return [plan, "--agree", review["digest"]]
+
+
+def test_signers_who_split_between_two_plans_go_on_with_one(today: Consortium) -> None:
+    receipts = today.pay(0)
+    today.drain()
+    plans, copies = [draft(today, name) for name in "ab"], [f"signed-{v}" for v in EVERYONE]
+    for v in EVERYONE:
+        today.run("migrate", "sign", *plans[v % 2], *config(v), "--out", copies[v])
+
+    def comes_over(v: int) -> bool:
+        sign = ["migrate", "sign", *plans[1 - v % 2], *config(v), "--out", f"again-{v}"]
+        assert today.refusal(*sign) == "already_signed"
+        return "error" not in today.attempt(*sign, "--split", *copies)
+
+    moved = list(filter(comes_over, EVERYONE))
+    assert moved in ([0, 2], [1, 3])
+    signed = [f"again-{v}" if v in moved else copies[v] for v in EVERYONE]
+    for v in EVERYONE:
+        today.run("migrate", "apply", *signed, *config(v))
+    today.start()
+    assert today.pay(0, journal="empty-journal") == receipts
+
+
+def test_a_sealed_folder_that_is_put_back_does_not_vouch_for_the_new_epoch(today: Consortium) -> None:
+    today.drain()
+    plan, copies = draft(today, "plan"), [f"signed-{v}" for v in EVERYONE]
+    for v in EVERYONE:
+        today.run("migrate", "sign", *plan, *config(v), "--out", copies[v])
+    for v in (0, 1, 2):
+        assert not today.run("migrate", "apply", *copies, *config(v))["forgotten"]
+    data, aside = today.home / "v3/data", today.home / "aside"
+    data.rename(aside)
+    shutil.copy(today.home / "v0/epochs.json", today.home / "v3")
+    today.start()
+    today.kill([3])
+    shutil.rmtree(data)
+    aside.rename(data)
+    assert today.run("migrate", "apply", *copies, *config(3))["forgotten"]
+
+
+def test_an_audit_with_no_key_is_anchored_and_of_the_validator_that_it_names(today: Consortium) -> None:
+    [(height, _)] = today.pay(0)
+    way = ["--to-height", height, "--api", f"http://127.0.0.1:{today.first_port + 2}"]
+    assert today.refusal("audit", "--validator", 1, *way) == "wrong_validator"
+    until("it is anchored", lambda: today.run("audit", "--validator", 0, *way)["anchored"])
+
+
+def test_no_balances_are_exported_that_a_hidden_hand_over_may_have_undone(today: Consortium) -> None:
+    [(height, _)] = today.pay(0)
+    today.paid(0, ARCHIVE, height)
+    export = ["export-accounts", "--validator", ARCHIVE, "--to-height", height, *READER]
+    today.kill([2, 3])
+    today.run(*export, "stalled.csv")
+    today.kill([1])
+    assert today.refusal(*export, "alone.csv") == "unanchored"
+    assert not (today.home / "alone.csv").exists()
+    today.run(*export, "alone.csv", "--trust", today.status(ARCHIVE)["chain"])
+
+
+def test_status_fails_among_validators_of_a_rival_epoch(today: Consortium) -> None:
+    today.drain()
+    for v in EVERYONE:
+        shutil.copytree(today.home / f"v{v}", today.home / f"copy{v}")
+    today.migrate()
+    today.run("migrate", "all", "--give-up", *(f"copy{v}/config.toml" for v in EVERYONE))
+    today.start()
+    today.run("status", *READER)
+    assert today.refusal("status", *READER, "--epochs", "copy0/epochs.json") == "forked"
