@@ -23,7 +23,7 @@ The completing height lists the whole net, so audits, books and statements need 
 
 ## Bounds
 A net weighs at most 20 MiB. The worst 100,000 trades of four postings, with 64-byte references and 63-bit amounts, weigh 20.8 million.
-A net takes places for all its slices at once, so that two half-held nets cannot block each other. When places run out, the venue that has most gives way to one that would have fewer.
+A net takes places for all its slices at once, so that two half-held nets cannot block each other. When places run out, the venue that has most gives way to one that would have fewer. [That rule has been replaced.](179-the-net-that-ends-soonest-goes-first.md)
 
 ## On real processes
 These are single waits for a ring of 100,000 trades of four postings, in the test profile on an overloaded machine. Every trade settled in every run.

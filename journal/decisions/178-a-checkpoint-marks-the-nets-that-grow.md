@@ -25,5 +25,5 @@ A checkpoint by transactions is known only once the height has run, so I meant t
 would have checked that the ledger drops them. Which batches commit is settled before any runs, so that step is now tried on a copy of the nonces.
 
 ## What it leaves
-- An abandoned net keeps its places for 512 heights, or two sweeps, and is logged at each checkpoint meanwhile. No rule can tell it sooner from one on a slow uplink. Its withdrawal or deadline frees them at once.
-- Nets that need over 96 places take turns, and one can miss its deadline meanwhile. It then settles nothing.
+An abandoned net waits for 512 heights, or two sweeps, and is logged at each checkpoint meanwhile. No rule can tell it sooner from one on a slow uplink.
+Its withdrawal or deadline ends that at once, and [it gives way to any other net](179-the-net-that-ends-soonest-goes-first.md).

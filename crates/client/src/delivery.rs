@@ -86,6 +86,8 @@ struct Delivery<'a> {
     unsent_slices: usize,
     /// Whether a validator has read the part, and none has since said that it needs sending again.
     is_handed_in: bool,
+    /// Who is to be sent the part once the upload that is under way has ended.
+    deferred: Vec<Recipient>,
 }
 
 /// Sends a part's batches to its first recipients, and then to whoever it takes. It gives
@@ -127,6 +129,7 @@ pub(crate) async fn deliver(
         slices: slices.clone(),
         unsent_slices: batches.iter().filter(|batch| batch.slice().is_some()).count(),
         is_handed_in: false,
+        deferred: Vec::new(),
         batches,
         uploading: FuturesUnordered::new(),
         listening: FuturesUnordered::new(),
@@ -172,7 +175,8 @@ impl Delivery<'_> {
             }
             let stuck_at = self.pass.stuck_at();
             // A liar can reply before it has read a request, and so make a thin uplink look wide.
-            let is_timing_out = self.read_less_timed_out < 0 && self.pass.can_shrink();
+            let is_timing_out =
+                self.read_less_timed_out < 0 && (self.pass.can_shrink() || self.pass.is_crowded());
             if is_timing_out || stuck_at.is_some_and(|at| at <= now) {
                 self.pass.stuck();
                 return Ok(None);
@@ -201,7 +205,13 @@ impl Delivery<'_> {
     }
 
     /// Sends every batch that has no answer, in order.
-    fn send(&mut self, Recipient { validator, hold, .. }: Recipient) {
+    fn send(&mut self, recipient: Recipient) {
+        // Two copies of a full `net` at once would both run out of time.
+        let is_heavy = self.pass.fills_the_uplink() && self.batches.iter().all(Batch::is_net);
+        if is_heavy && !self.is_handed_in && !self.uploading.is_empty() {
+            return self.deferred.push(recipient);
+        }
+        let Recipient { validator, hold, .. } = recipient;
         let places: Vec<_> =
             (0..self.batches.len()).filter(|&place| self.settled[place].is_none()).collect();
         let batches: Vec<_> = places.iter().map(|&place| self.batches[place].clone()).collect();
@@ -252,6 +262,7 @@ impl Delivery<'_> {
             Ok(replies) => self.listen(attempt, replies),
             Err(fault) => self.hear(attempt, Err(fault)),
         }
+        std::mem::take(&mut self.deferred).into_iter().for_each(|one| self.send(one));
     }
 
     fn listen(&mut self, attempt: Attempt, mut replies: Replies) {

@@ -220,6 +220,17 @@ impl Pass<'_> {
         (self.count > 1 || self.all_bytes > self.bytes) && self.all_bytes > LEAST_UPLOAD_BYTES
     }
 
+    /// Whether other parts are uploading beside it, which the least limit would have kept waiting.
+    pub fn is_crowded(&self) -> bool {
+        let uploading = self.window.state().uploading_bytes[self.lane];
+        self.is_uploading && self.bytes.min(uploading - self.all_bytes) > LEAST_UPLOAD_BYTES
+    }
+
+    /// Whether one copy of the part is more than the uplink carries in a span.
+    pub fn fills_the_uplink(&self) -> bool {
+        self.bytes > self.window.state().upload_limit
+    }
+
     /// When the part is stuck, if it is still uploading then.
     pub fn stuck_at(&self) -> Option<Instant> {
         (self.is_uploading && self.can_shrink()).then(|| self.admitted_at + 2 * SPAN)

@@ -10,9 +10,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_types::protocol::slices::{MAX_SLICES, WAITING_HEIGHTS, WAITING_SLICES};
+use tidewater_types::protocol::slices::{
+    LEAST_SLICE_BYTES, MAX_SLICES, WAITING_BYTES, WAITING_HEIGHTS,
+};
 use tidewater_types::{
-    Batch, DecodeError, Digest, DropReason, HeightRecord, Nonce, Reader, Slice, Time, VenueId, Wire,
+    Batch, DecodeError, Digest, DropReason, HeightRecord, Nonce, Reader, Slice, Time, VenueId,
+    Wire, wire_struct,
 };
 
 use crate::{Block, State};
@@ -29,15 +32,34 @@ struct Name {
 /// Some slices of one net, by index.
 type Slices = BTreeMap<u8, Batch>;
 
+#[derive(Default)]
 struct Waiting {
     slices: Slices,
-    /// The heights since one brought a new slice.
-    idle_heights: u64,
-    /// Whether one has since the last sweep. Unlike the count, this outlasts a checkpoint.
-    has_gained: bool,
+    pace: Pace,
 }
 
-/// The nets that have had some of their slices ordered. Each has a **place** for all of them.
+/// How a net's slices have been coming. A checkpoint starts both counts again.
+#[derive(Clone, Copy, Default)]
+struct Pace {
+    /// The heights since the first.
+    heights: u32,
+    /// The heights since one brought a new slice.
+    idle_heights: u64,
+    /// Whether one has since the last sweep.
+    has_gained: bool,
+}
+wire_struct!(Pace { heights, idle_heights, has_gained });
+
+impl Waiting {
+    /// How long the net would take to have `count` slices at its pace, in 64ths of a height.
+    fn time_to_finish(&self, count: u8) -> u64 {
+        let held = self.slices.len() as u64;
+        let mean_gap = 64 * (u64::from(self.pace.heights) + 1) / held;
+        (u64::from(count) - held) * mean_gap.max(64 * self.pace.idle_heights)
+    }
+}
+
+/// The nets that have had some of their slices ordered.
 #[derive(Default)]
 pub struct Gathering(BTreeMap<Name, Waiting>);
 
@@ -92,13 +114,10 @@ impl Gathering {
                 && is_live(batch, state, now)
         };
         let mut list = Vec::from_iter(batches.iter().filter(|it| !is_moved(it)).cloned());
-        // Those that have places come first, and so keep them.
-        let mut nets = Vec::from_iter(nets);
-        nets.sort_by_key(|(name, _)| !self.0.contains_key(name));
         for (name, slices) in nets {
             let before = self.0.get(&name);
             let gains = before.is_none_or(|net| net.slices.len() < slices.len());
-            let has_gained = gains || before.is_some_and(|net| net.has_gained);
+            let has_gained = gains || before.is_some_and(|net| net.pace.has_gained);
             let is_marked = if sweeps { gains } else { has_gained };
             if has_gained || !sweeps {
                 let mark = slices.values().next_back().filter(|_| is_marked);
@@ -125,8 +144,9 @@ impl Gathering {
             .for_each(|net| net.slices.retain(|_, it| is_live(it, state, block.time)));
         let waited = self.slices();
         self.0.retain(|_, net| {
-            net.idle_heights += 1;
-            !net.slices.is_empty() && net.idle_heights < WAITING_HEIGHTS
+            net.pace.heights = net.pace.heights.saturating_add(1);
+            net.pace.idle_heights += 1;
+            !net.slices.is_empty() && net.pace.idle_heights < WAITING_HEIGHTS
         });
         let listed = Vec::from_iter(block.batches.iter().filter_map(Name::of));
         let is_checkpoint = !(self.0.is_empty() && listed.is_empty()) && is_checkpoint();
@@ -134,23 +154,21 @@ impl Gathering {
             self.0.clear();
         }
         let ends = BTreeMap::from_iter(listed.iter().enumerate().map(|(at, it)| (it.0, at)));
-        let mut nets = Vec::from_iter(self.extended_by(block.batches, state, block.time));
-        nets.sort_by_key(|(name, _)| ends[name]);
-        for (name, slices) in nets {
+        for (name, slices) in self.extended_by(block.batches, state, block.time) {
             if name.is_whole(&slices, state) {
                 // The ledger has dropped it for some other reason.
                 self.0.remove(&name);
-            } else if self.0.contains_key(&name) || self.make_room(name) {
-                let same = self.0.get(&name).filter(|net| net.slices.len() == slices.len());
-                let idle_heights = same.map_or(0, |net| net.idle_heights);
-                let has_gained = match is_checkpoint {
-                    true => listed[..ends[&name]].last() == Some(&listed[ends[&name]]),
-                    false => same.is_none_or(|net| net.has_gained),
-                };
-                self.0.insert(name, Waiting { slices, idle_heights, has_gained });
+                continue;
             }
+            let net = self.0.entry(name).or_default();
+            if is_checkpoint {
+                net.pace.has_gained = listed[..ends[&name]].last() == Some(&listed[ends[&name]]);
+            } else if net.slices.len() < slices.len() {
+                net.pace = Pace { idle_heights: 0, has_gained: true, ..net.pace };
+            }
+            net.slices = slices;
         }
-        assert!(self.places_of(|_| true) <= WAITING_SLICES);
+        self.trim();
 
         let waits = |batch: &&Batch| {
             Name::of(batch).is_some_and(|(name, index)| {
@@ -189,56 +207,52 @@ impl Gathering {
         nets
     }
 
-    /// Finds places for a new net. If there are too few, venues that have more than its venue would
-    /// then have give up theirs. So a venue's nets never displace each other, and one always ends.
-    fn make_room(&mut self, name: Name) -> bool {
-        let wanted = self.places_of(|venue| venue == name.venue) + usize::from(name.count);
-        if wanted > MAX_SLICES {
-            return false;
+    /// Keeps as many slices as there is room for, first of the nets that should finish soonest. So
+    /// an abandoned net gives way, and of several that do not fit together, one stays ahead and ends.
+    fn trim(&mut self) {
+        let mut nets = Vec::from_iter(&mut self.0);
+        nets.sort_by_key(|(name, net)| net.time_to_finish(name.count));
+        let (mut room, mut counts) = (WAITING_BYTES, BTreeMap::<VenueId, usize>::new());
+        for (name, net) in nets {
+            let count = counts.entry(name.venue).or_default();
+            net.slices.retain(|_, slice| {
+                let fits = *count < MAX_SLICES && room_for(slice) <= room;
+                if fits {
+                    (*count, room) = (*count + 1, room - room_for(slice));
+                }
+                fits
+            });
         }
-        while self.places_of(|_| true) + usize::from(name.count) > WAITING_SLICES {
-            let names = Vec::from_iter(self.0.keys().copied());
-            let places = |own: &[Name]| own.iter().map(|it| usize::from(it.count)).sum::<usize>();
-            let venues = names.chunk_by(|one, next| one.venue == next.venue);
-            match venues.map(|own| (places(own), own[own.len() - 1])).max() {
-                Some((places, last)) if places > wanted => self.0.remove(&last),
-                _ => return false,
-            };
-        }
-        true
-    }
-
-    fn places_of(&self, counts: impl Fn(VenueId) -> bool) -> usize {
-        self.0.keys().filter(|name| counts(name.venue)).map(|name| usize::from(name.count)).sum()
+        self.0.retain(|_, net| !net.slices.is_empty());
     }
 }
 
-/// Each slice, with how idle its net is. A hand-over passes this on beside a ledger that is of
+fn room_for(slice: &Batch) -> usize {
+    slice.bytes().len().max(LEAST_SLICE_BYTES)
+}
+
+/// Each slice, with its net's pace. A hand-over passes this on beside a ledger that is of
 /// no checkpoint.
 impl Wire for Gathering {
     fn put(&self, out: &mut Vec<u8>) {
-        let each = self.0.values().flat_map(|net| {
-            net.slices.values().map(|it| ((net.idle_heights, net.has_gained), it.clone()))
-        });
+        let each =
+            self.0.values().flat_map(|net| net.slices.values().map(|it| (net.pace, it.clone())));
         Vec::from_iter(each).put(out);
     }
 
     fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         const INVALID: DecodeError = DecodeError::Invalid("list of waiting slices");
         let mut gathering = Self::default();
-        let slices: Vec<((u64, bool), Batch)> =
-            reader.list(WAITING_SLICES, "number of waiting slices")?;
-        for ((idle_heights, has_gained), slice) in slices {
+        let slices: Vec<(Pace, Batch)> =
+            reader.list(WAITING_BYTES / LEAST_SLICE_BYTES, "number of waiting slices")?;
+        let bytes: usize = slices.iter().map(|(_, slice)| room_for(slice)).sum();
+        for (pace, slice) in slices {
             let (name, index) =
-                Name::of(&slice).filter(|_| idle_heights < WAITING_HEIGHTS).ok_or(INVALID)?;
-            let net = gathering.0.entry(name).or_insert(Waiting {
-                slices: Slices::new(),
-                idle_heights,
-                has_gained,
-            });
+                Name::of(&slice).filter(|_| pace.idle_heights < WAITING_HEIGHTS).ok_or(INVALID)?;
+            let net = gathering.0.entry(name).or_insert(Waiting { slices: Slices::new(), pace });
             net.slices.insert(index, slice);
         }
-        (gathering.places_of(|_| true) <= WAITING_SLICES).then_some(gathering).ok_or(INVALID)
+        (bytes <= WAITING_BYTES).then_some(gathering).ok_or(INVALID)
     }
 }
 

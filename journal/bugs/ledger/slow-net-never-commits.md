@@ -13,10 +13,10 @@ Waiting slices are let go once in each period, even if their net is gaining slic
 
 ## The fix
 
-A checkpoint keeps [every net that has gained a slice lately](../../decisions/178-a-checkpoint-marks-the-nets-that-grow.md). Two faults of the same kind went with it.
-A checkpoint that the count of transactions caused let everything go, since nobody knew of it before the height ran. And at any checkpoint a newcomer with more slices took a slow net's places.
+A checkpoint keeps [every net that has gained a slice lately](../../decisions/178-a-checkpoint-marks-the-nets-that-grow.md). A fault of the same kind went with it.
+A checkpoint that the count of transactions caused let everything go, since nobody knew of it before the height ran.
 
 ## The test
 
-`a_net_that_gains_a_slice_every_500_heights_commits_whatever_causes_checkpoints` in `crates/validator/tests`, two tests of sweeps in `crates/ledger/tests/nets/gathering.rs`,
+`a_net_that_gains_a_slice_every_500_heights_commits_whatever_causes_checkpoints` in `crates/validator/tests`, a test of sweeps in `crates/ledger/tests/nets/gathering.rs`,
 and `test_a_net_whose_upload_outlasts_a_checkpoints_period_commits` in `check/guards`. The case that showed it now pays in 46 s.

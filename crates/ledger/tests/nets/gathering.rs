@@ -1,5 +1,7 @@
 //! A net in slices settles as one, however its slices are ordered.
 
+use std::collections::VecDeque;
+
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -120,10 +122,72 @@ fn a_sweep_lets_go_only_of_a_net_that_has_gained_no_slice_since_the_last() {
     assert_eq!([false, true].map(|sweeps| heights.checkpoint(&copies, sweeps)), [4, 0]);
 }
 
+/// A venue that sends a net of full slices, one in every `gap` heights, and again if it is told to.
+struct Upload {
+    slices: Vec<Batch>,
+    unsent: VecDeque<Batch>,
+    gap: usize,
+}
+
+impl Upload {
+    fn new(venue: u16, first_nonce: u64, count: u8, gap: usize) -> Self {
+        let postings =
+            [(0, -1 << 60), (1, 1 << 60)].map(|(at, delta)| Posting { account: AccountId(at), delta });
+        let reference = Reference::new(&"r".repeat(64)).unwrap();
+        let trade = Transaction::Settle(postings.into()).with_reference(reference);
+        let net = [Net::try_from(vec![trade; 2800]).unwrap().into()];
+        let slice = |at| sliced(&batch(terms(venue, first_nonce + u64::from(at)), &net), at, count);
+        let slices = Vec::from_iter((0..count).map(slice));
+        Self { unsent: slices.clone().into(), slices, gap }
+    }
+}
+
+impl Heights {
+    /// Runs so many heights, and says which of the `uploads` have committed.
+    fn run(&mut self, count: usize, uploads: &mut [Upload]) -> Vec<bool> {
+        for height in 0..count {
+            let due = uploads.iter_mut().enumerate().filter(|(at, it)| (height + at) % it.gap == 0);
+            let ordered = Vec::from_iter(due.filter_map(|(_, it)| it.unsent.pop_front()));
+            for (digest, _) in self.order(&ordered).dropped {
+                for Upload { slices, unsent, .. } in &mut *uploads {
+                    unsent.extend(slices.iter().find(|it| it.digest() == digest).cloned());
+                }
+            }
+            let held: usize = self.1.slices().iter().map(|it| it.bytes().len()).sum();
+            assert!(held <= 24 << 20);
+        }
+        let is_used =
+            |it: &Batch| self.0.used_nonces(it.terms().venue).unwrap().overlaps(it.nonces());
+        uploads.iter().map(|it| is_used(&it.slices[0])).collect()
+    }
+}
+
 #[test]
-fn a_checkpoint_gives_no_nets_places_to_a_newcomer() {
-    let (mut heights, first) = (Heights::new(), ring(0, 40, 40));
-    heights.order(&first[..1]);
-    heights.checkpoint(&ring(0, 0, 40)[..9], false);
-    assert_eq!(heights.settled_by(&first[1..]), 40);
+fn abandoned_nets_give_way_to_the_next_of_any_venue() {
+    for (sent, venue) in [(1, 0), (1, 1), (48, 0), (48, 1), (53, 0), (53, 1)] {
+        let mut heights = Heights::new();
+        heights.run(sent, &mut [Upload::new(1, 0, 54, 1), Upload::new(2, 0, 54, 1)]);
+        heights.run(20, &mut []);
+        assert_eq!(heights.run(90, &mut [Upload::new(venue, 64, 54, 1)]), [true], "{sent} {venue}");
+    }
+}
+
+#[test]
+fn a_large_net_on_a_fast_link_does_not_wait_for_smaller_ones_on_slow_links() {
+    let mut heights = Heights::new();
+    let mut uploads =
+        Vec::from_iter((0..4).map(|n| Upload::new(1 + n % 2, 64 * u64::from(n), 24, 5)));
+    heights.run(90, &mut uploads);
+    uploads.push(Upload::new(0, 0, 28, 1));
+    assert!(heights.run(28, &mut uploads)[4]);
+    assert_eq!(heights.run(130, &mut uploads), [true; 5]);
+}
+
+#[test]
+fn nets_that_do_not_fit_together_end_no_later_than_if_they_took_turns() {
+    for gap in [1, 7] {
+        let mut uploads =
+            Vec::from_iter((0..6).map(|n| Upload::new(n % 3, 64 * u64::from(n), 54, gap)));
+        assert_eq!(Heights::new().run(6 * 54 * gap, &mut uploads), [true; 6]);
+    }
 }

@@ -114,6 +114,20 @@ async fn a_net_in_slices_gets_through_a_thin_uplink() {
     assert!(netting.outcomes().iter().all(|outcome| *outcome == Some(Outcome::Ok)));
 }
 
+/// A full slice takes over 4 s, so two at once would take longer than a request may.
+#[tokio::test]
+async fn a_net_gets_through_the_least_uplink() {
+    let network = Network::start().await;
+    let thin = behind(&network, |near, far, free_at| relay(near, far, free_at, 62_500.0));
+    let client = Client::connect(thin, Options::default()).await.unwrap();
+    let venue = Venue::open(client, VenueId(0), venue_key(0), &network.folder().join("journal"));
+    let reference = Reference::new(&"r".repeat(64)).unwrap();
+    let trade = |n: u32| pay(n % 2, 1 - n % 2, 1).with_reference(reference.clone());
+    let trades = Vec::from_iter((0..10_000).map(trade));
+    let netting = timeout(2 * PATIENCE, venue.unwrap().net(1, &trades)).await.unwrap().unwrap();
+    assert!(netting.outcomes().iter().all(|outcome| *outcome == Some(Outcome::Ok)));
+}
+
 #[tokio::test]
 async fn coded_parcels_get_through_a_thin_uplink() {
     a_large_cycle_is_paid_once_and_a_small_one_passes_it(crate::coded::start().await, true).await;

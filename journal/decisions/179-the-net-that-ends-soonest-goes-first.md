@@ -1,0 +1,25 @@
+# The net that should end soonest has the room
+
+**State:** in force
+**Area:** ledger
+**Decision:** Waiting slices count by their bytes, and nothing is reserved. Over 24 MiB, the nets with the longest time left lose slices.
+**Cost:** While the room stays full, the slowest net waits, and uploads slices again.
+
+## The problem
+A net's first slice reserved places for all, of 96. So [an abandoned net kept others out](../bugs/ledger/abandoned-net-blocks-others.md), and [the largest net starved](../bugs/ledger/large-net-is-crowded-out.md).
+
+## The options
+Only the last was built. The others were thought through.
+
+| Who keeps the room | Verdict |
+| --- | --- |
+| Reservations, but a net that is idle for a few heights gives way | At 0.5 Mbit/s a slice comes once in 85 heights, so no slow net would end beside others. |
+| The first to ask | A fast net waits for slow ones, and a hostile venue can trickle for 64 times the limit on idleness. |
+| The latest to gain a slice | Equal nets that do not fit together each gain one slice and lose one, for ever. |
+| **The least time left, at its pace so far** | Chosen. It is shortest remaining time first. An idle net's estimate grows with every height. A net that loses a slice looks slower still, so the leader stays ahead. |
+
+Counting bytes halves what a net takes on average, and a hostile venue must upload, within its rate limit, all the room that it wants to deny.
+
+## What it leaves
+- A checkpoint starts the counts again. With a period of a few heights, the rule is nearly "the fewest missing slices first", and a nearly whole abandoned net keeps its room until a sweep.
+- Hostile venues that keep 24 MiB of nearly whole nets waiting can keep a slow net out, until they are suspended. One alone can take 16 MiB.
