@@ -20,6 +20,10 @@ Only the last was built. The others were thought through.
 
 Counting bytes halves what a net takes on average, and a hostile venue must upload, within its rate limit, all the room that it wants to deny.
 
+## A wrong guess
+I took the estimate to be enough for abandoned nets. One that lacks a single slice gains 1 in each height, while a net that it keeps at 11 slices of 54 gains 4, and so never passes it.
+A net that has been idle for far longer than its longest gap now comes last. The mean gap would not serve for that: after a checkpoint it makes every slow net look abandoned.
+
 ## What it leaves
 - A checkpoint starts the counts again. With a period of a few heights, the rule is nearly "the fewest missing slices first", and a nearly whole abandoned net keeps its room until a sweep.
 - Hostile venues that keep 24 MiB of nearly whole nets waiting can keep a slow net out, until they are suspended. One alone can take 16 MiB.

@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_types::protocol::slices::{
-    LEAST_SLICE_BYTES, MAX_SLICES, WAITING_BYTES, WAITING_HEIGHTS,
+    LEAST_SLICE_BYTES, MAX_SLICES, STALL_HEIGHTS, WAITING_BYTES, WAITING_HEIGHTS,
 };
 use tidewater_types::{
     Batch, DecodeError, Digest, DropReason, HeightRecord, Nonce, Reader, Slice, Time, VenueId,
@@ -38,19 +38,26 @@ struct Waiting {
     pace: Pace,
 }
 
-/// How a net's slices have been coming. A checkpoint starts both counts again.
+/// How a net's slices have been coming. A checkpoint starts the counts again.
 #[derive(Clone, Copy, Default)]
 struct Pace {
     /// The heights since the first.
     heights: u32,
     /// The heights since one brought a new slice.
     idle_heights: u64,
+    /// The most that `idle_heights` has been when one did.
+    longest_gap: u32,
     /// Whether one has since the last sweep.
     has_gained: bool,
 }
-wire_struct!(Pace { heights, idle_heights, has_gained });
+wire_struct!(Pace { heights, idle_heights, longest_gap, has_gained });
 
 impl Waiting {
+    /// Whether the net has been idle for far longer than ever before, and so seems abandoned.
+    fn has_stalled(&self) -> bool {
+        self.pace.idle_heights > STALL_HEIGHTS + 4 * u64::from(self.pace.longest_gap)
+    }
+
     /// How long the net would take to have `count` slices at its pace, in 64ths of a height.
     fn time_to_finish(&self, count: u8) -> u64 {
         let held = self.slices.len() as u64;
@@ -164,7 +171,8 @@ impl Gathering {
             if is_checkpoint {
                 net.pace.has_gained = listed[..ends[&name]].last() == Some(&listed[ends[&name]]);
             } else if net.slices.len() < slices.len() {
-                net.pace = Pace { idle_heights: 0, has_gained: true, ..net.pace };
+                let longest_gap = net.pace.longest_gap.max(net.pace.idle_heights as u32);
+                net.pace = Pace { idle_heights: 0, longest_gap, has_gained: true, ..net.pace };
             }
             net.slices = slices;
         }
@@ -211,7 +219,7 @@ impl Gathering {
     /// an abandoned net gives way, and of several that do not fit together, one stays ahead and ends.
     fn trim(&mut self) {
         let mut nets = Vec::from_iter(&mut self.0);
-        nets.sort_by_key(|(name, net)| net.time_to_finish(name.count));
+        nets.sort_by_key(|(name, net)| (net.has_stalled(), net.time_to_finish(name.count)));
         let (mut room, mut counts) = (WAITING_BYTES, BTreeMap::<VenueId, usize>::new());
         for (name, net) in nets {
             let count = counts.entry(name.venue).or_default();

@@ -131,8 +131,8 @@ struct Upload {
 
 impl Upload {
     fn new(venue: u16, first_nonce: u64, count: u8, gap: usize) -> Self {
-        let postings =
-            [(0, -1 << 60), (1, 1 << 60)].map(|(at, delta)| Posting { account: AccountId(at), delta });
+        let postings = [(0, -1 << 60), (1, 1 << 60)]
+            .map(|(at, delta)| Posting { account: AccountId(at), delta });
         let reference = Reference::new(&"r".repeat(64)).unwrap();
         let trade = Transaction::Settle(postings.into()).with_reference(reference);
         let net = [Net::try_from(vec![trade; 2800]).unwrap().into()];
