@@ -2,6 +2,7 @@
 
 import os
 import socket
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
@@ -23,6 +24,9 @@ def test_every_route_refuses_a_parameter_that_it_lacks_and_signs_nothing(chain: 
     for route, methods in gateway.description["paths"].items():
         for method in methods:
             answer = gateway.call(method.upper(), route.format(id=5, number=5) + "?dry_run=true")
+            if route in ("/health", "/metrics"):  # Probes add parameters of their own.
+                assert answer.status == 200
+                continue
             assert answer.status == 400, (method, route)
             assert "dry_run" in answer.body["error"]["message"]
     gateway.ok("PUT", "/cycles/5", pay(0, 1, 1))
@@ -60,3 +64,14 @@ def test_the_gateway_speaks_http2(chain: Chain) -> None:
     with socket.create_connection(("127.0.0.1", Gateway(chain, 0, "http2").port)) as link:
         link.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + settings)
         assert link.recv(9, socket.MSG_WAITALL)[3:] == settings[3:]
+
+
+def test_the_timeout_begins_once_the_body_has_arrived(chain: Chain) -> None:
+    gateway, body = Gateway(chain, 0, "slow", "--timeout 8"), pay(4, 5, 1)
+    head = f"PUT /cycles/8 HTTP/1.1\r\nAuthorization: Bearer {gateway.token}\r\nContent-Length: {len(body)}"
+    with socket.create_connection(("127.0.0.1", gateway.port)) as link:
+        link.sendall(f"{head}\r\n\r\n".encode() + body[:-9])
+        for byte in body[-9:]:
+            time.sleep(1)
+            link.sendall(bytes([byte]))
+        assert link.recv(12, socket.MSG_WAITALL) == b"HTTP/1.1 200"

@@ -11,6 +11,7 @@ import time
 import urllib.request
 from contextlib import closing, suppress
 
+import pytest
 from tidewater import Client, Genesis, Key, Settle, Venue
 
 from consortium import until
@@ -31,11 +32,17 @@ def first_signing(journal: bytes) -> list[bytes]:
     return [entry.read(number(entry)) for _ in range(count)]
 
 
-def test_a_net_whose_second_part_was_paid_first_is_finished_without_the_flag(empty: Harbour) -> None:
+@pytest.mark.parametrize("journal", ["journal-0", "standby"])
+def test_a_net_whose_second_part_was_paid_first_is_finished_without_the_flag(
+    empty: Harbour, journal: str
+) -> None:
     empty.found_from()
     trades = [{"settle": [[n % 2, -1], [1 - n % 2, 1]], "ref": f"{n:064}"} for n in range(9000)]
     submit = "submit", empty.write_lines("net", trades), "--net", "--unordered", *empty.desk(0)
     empty.attempt(*submit, "--in-parts", "--timeout", 1)
+    repeat = [journal if word == "journal-0" else word for word in submit]
+    if journal == "standby":  # It signs the net whole.
+        empty.attempt(*repeat, "--timeout", 1)
     empty.start()
     second = first_signing((empty.home / "journal-0").read_bytes())[1]
     url = json.loads(empty.spawn("proxy", 0, "--key", "w0/venue.key").stdout.readline())["url"]
@@ -43,7 +50,7 @@ def test_a_net_whose_second_part_was_paid_first_is_finished_without_the_flag(emp
     frame = bytes([1, size & 127 | 128, size >> 7 & 127 | 128, size >> 14]) + second
     post = urllib.request.Request(f"{url}v1/batches?wait_ms=10000", frame, {"Content-Type": BINARY})
     OPENER.open(post).read()
-    assert "error" not in empty.attempt(*submit, "--timeout", 10)
+    assert "error" not in empty.attempt(*repeat, "--timeout", 10 if journal == "journal-0" else 30)
 
 
 def page_height(chain: Harbour, v: int) -> int | None:

@@ -39,6 +39,34 @@ if os.fork():
 signal.alarm(60)
 asyncio.run(pay(2 * int(sys.argv[1]) + 1))
 """
+# SoftHSM, but that `C_Sign`, the 44th in its list, never returns once the file `hang` exists.
+HANGING_MODULE = """
+#include <dlfcn.h>
+#include <unistd.h>
+static long (*sign)(long, void *, long, void *, void *);
+static void hang(void) { while (access("hang", F_OK) == 0) sleep(1); }
+static long sign_later(long a, void *b, long c, void *d, void *e) { hang(); return sign(a, b, c, d, e); }
+__attribute__((destructor)) static void unload(void) { hang(); }
+long C_GetFunctionList(void ***list) {
+    void *module = dlopen("/usr/lib/softhsm/libsofthsm2.so", RTLD_NOW);
+    long result = ((long (*)(void ***))dlsym(module, "C_GetFunctionList"))(list);
+    if (!sign) sign = (*list)[44];
+    (*list)[44] = sign_later;
+    return result;
+}
+"""
+HANGS = """
+import asyncio, os, sys
+from tidewater import Client, Genesis, Key, Noop, TidewaterError, Venue
+
+with Venue(Client(Genesis.load("genesis.toml")), Key.load("w0/venue.key"), "journal") as venue:
+    open("hang", "w").close()
+    try:
+        asyncio.run(venue.settle(1, [Noop()]))
+    except TidewaterError as error:
+        print(error.code, flush=True)
+sys.exit(os.waitstatus_to_exitcode(os.wait()[1]) + 1 if os.fork() else 7)
+"""
 
 
 @pytest.fixture(autouse=True)
@@ -65,3 +93,13 @@ def test_python_neither_hangs_nor_dies(empty: Harbour, program: str) -> None:
     for number in range(1, 50):
         command = [sys.executable, "-c", program, str(number)]
         assert subprocess.run(command, cwd=empty.home, timeout=120).returncode == 0
+
+
+def test_a_token_that_hangs_fails_the_call_and_holds_up_no_fork_or_exit(empty: Harbour) -> None:
+    module = empty.home / "hanging.so"
+    compiler = ["cc", "-shared", "-fPIC", "-o", str(module), "-x", "c", "-"]
+    subprocess.run(compiler, input=HANGING_MODULE, text=True, check=True)
+    empty.run("keygen", "venue", "w0", "--pkcs11", module, "--token", "desk")
+    empty.found_from()
+    ended = subprocess.run([sys.executable, "-c", HANGS], cwd=empty.home, timeout=120, capture_output=True)
+    assert (ended.returncode, ended.stdout) == (8, b"signing_failed\n"), ended.stderr

@@ -103,3 +103,21 @@ def test_an_export_at_a_base_has_the_suspension_that_its_hand_over_made(chain: H
     export = chain.run("export-accounts", "out.csv", "--validator", 0, "--to-height", base, *reader)
     assert export["council"]["suspended"] == [1]
     assert "suspended" in (chain.home / "out.csv").read_text()
+
+
+def test_a_predecessors_id_that_is_freed_is_not_paid_again(chain: Harbour) -> None:
+    payment = [{"settle": [[100, -1], [101, 1]]}]
+    chain.run("submit", chain.write_lines("cycle", payment), *chain.desk(1, 7))
+    with successor_of(chain) as successor:
+        shutil.rmtree(successor.home / "w1")
+        successor.run("keygen", "venue", "w1", "--free-from", 7)
+        successor.hand_over(
+            "--orders", successor.write_lines("changes", [{"rekey": 1, "files": ["w1/venue.toml"]}])
+        )
+        submit = "submit", successor.write_lines("cycle", payment)
+        assert successor.refusal(*submit, *successor.desk(1, 7)) == "not_held"
+        assert successor.run(*submit, *successor.desk(1, 9))["run"] == "new"
+        successor.run(
+            "export-accounts", "out", "--accounts", "accounts.csv", "--validator", 0, "--key", "w0/venue.key"
+        )
+        assert f",{7 << 20}-{(8 << 20) - 1}," in (successor.home / "out").read_text()

@@ -44,4 +44,5 @@ lists over would change `used_before` to `not_held`, and no more, for a new form
 exported as used. The venue reads `used_before`, which is true and claims no payment, and checks the old chain.
 
 If a successor frees ids that its genesis carried over, the leaf shows them, and they are `not_held`. Under protocol 10
-neither its leaf nor its log does, so those are not known to have been used.
+neither its leaf nor its log does, and a client cannot tell a successor from any other chain that began with a file of
+accounts. There every freed id that the log does not show is `not_held`, until the venue passes `--trust-free-from`.

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{fmt, thread};
 
 use serde::Serialize;
@@ -18,8 +18,6 @@ use tidewater_types::{
 
 use crate::output::{Failure, Format};
 use crate::venue::{Caller, Genesis, block_on, known_venue};
-
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 /// What is known of hand-overs before any validator is asked.
 #[derive(clap::Args)]
@@ -93,28 +91,18 @@ fn follow_until(
     if is_known() {
         return Ok(());
     }
-    let (latest, started) = (chain.latest().into(), Instant::now());
+    let latest = chain.latest().into();
     let ask = async {
-        let client = client_of(&latest, identity)?;
-        loop {
-            let why = match client.ask_for_hand_overs().await {
-                _ if is_known() => return Ok(()),
-                Ok(count) if count < client.committee().quorum() => {
-                    format!("only {count} answered")
-                }
-                Err(why @ Error::Unanswered { .. }) => why.to_string(),
-                // The caller then finds it unknown, and says so.
-                Ok(_) | Err(Error::NotAdmitted(_)) => return Ok(()),
-                Err(error) => return Err(error.into()),
-            };
-            if started.elapsed() >= patience {
+        match client_of(&latest, identity)?.follow_until(&is_known, patience).await {
+            Err(why @ (Error::Unanswered { .. } | Error::NoQuorum(_))) => {
                 let message = format!(
                     "{what} is not in the genesis, and the validators could not say whether a \
                      hand-over has brought it in ({why}). Try again, or pass --epochs"
                 );
-                return Err(Failure::new("unanswered", message));
+                Err(Failure::new(why.code(), message))
             }
-            tokio::time::sleep(ASK_AGAIN_AFTER).await;
+            // If it is still unknown, the caller says so.
+            asked => Ok(asked?),
         }
     };
     // Some commands read their key inside a runtime, and one thread cannot run two.

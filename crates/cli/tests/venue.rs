@@ -464,6 +464,12 @@ async fn a_draft_or_a_receipt_replaces_no_file_but_one_of_its_kind() {
         }
     }
     assert!(desk.run("nonce 0 0 --save /dev/stdout").1.starts_with('{'));
+    // A receipt behind a link is not rewritten in place either, where a full disk would spoil it.
+    let inode = || std::os::unix::fs::MetadataExt::ino(&desk.path("own-2").metadata().unwrap());
+    let before = inode();
+    std::os::unix::fs::symlink("own-2", desk.path("latest")).unwrap();
+    desk.json("nonce 0 0 --save latest");
+    assert!(inode() != before && desk.path("latest").is_symlink());
 
     // A draft is renamed into place. Root would so replace `/dev/stdout` itself, or `/dev/null`.
     std::os::unix::fs::symlink("/dev/null", desk.path("link")).unwrap();

@@ -61,6 +61,7 @@ pub(crate) struct Shared {
     /// The caller's own floor for reads, which no hand-over lowers.
     raised_height: AtomicU64,
     verified_setbacks: AtomicU64,
+    pub(crate) answered_parts: AtomicU64,
     /// How much of the log it has ever received.
     pub(crate) log_bytes: AtomicU64,
 }
@@ -125,6 +126,7 @@ impl Client {
             verified: Mutex::default(),
             raised_height: AtomicU64::new(0),
             verified_setbacks: AtomicU64::new(0),
+            answered_parts: AtomicU64::new(0),
             log_bytes: AtomicU64::new(0),
         })))
     }
@@ -154,6 +156,11 @@ impl Client {
         let (epoch, height) = *self.0.verified.lock().expect("no panic under the lock");
         let height = self.chain().end_of(epoch).map_or(height, |base| base.height.min(height));
         height.max(Height(self.0.raised_height.load(Ordering::Relaxed)))
+    }
+
+    /// A count that rises whenever any of its batches get their answers, for showing progress.
+    pub fn answered_parts(&self) -> u64 {
+        self.0.answered_parts.load(Ordering::Relaxed)
     }
 
     /// Has no read go back behind `height`, such as the verified height of an earlier client.

@@ -125,6 +125,49 @@ impl Client {
         Ok(())
     }
 
+    /// Fails unless this client [knows the newest epoch](Client::knows_newest_epoch), and knew it at
+    /// the call. It is for an answer that has no receipt to [mark](Client::is_anchored).
+    pub async fn require_newest_epoch(&self) -> Result<(), Error> {
+        if self.knows_newest_epoch() {
+            return Ok(());
+        }
+        let epoch = self.chain().latest().epoch();
+        let count = self.ask_for_hand_overs().await?;
+        match self.chain().end_of(epoch) {
+            None if count >= self.committee().quorum() => Ok(()),
+            None => Err(Error::NoQuorum(count)),
+            Some(_) => Err(Error::NoQuorum(0)),
+        }
+    }
+
+    /// Asks for hand-overs until one has brought in what `is_known` looks for, or a quorum has shown
+    /// that none does. It waits out an outage for `patience`.
+    ///
+    /// Call it before opening a [`Venue`](crate::Venue) whose key is not in the genesis, on a
+    /// separate client of the same [`Chain`], whose identity is
+    /// [unplaced](tidewater_types::api::Identity::unplaced).
+    pub async fn follow_until(
+        &self,
+        is_known: impl Fn() -> bool,
+        patience: Duration,
+    ) -> Result<(), Error> {
+        let started = Instant::now();
+        while !is_known() {
+            let silence = match self.ask_for_hand_overs().await {
+                _ if is_known() => break,
+                Ok(count) if count < self.committee().quorum() => Error::NoQuorum(count),
+                Err(silence @ Error::Unanswered { .. }) => silence,
+                Ok(_) | Err(Error::NotAdmitted(_)) => break,
+                Err(error) => return Err(error),
+            };
+            if started.elapsed() >= patience {
+                return Err(silence);
+            }
+            sleep(LEAST_INTERVAL).await;
+        }
+        Ok(())
+    }
+
     pub(crate) fn check_unrivalled(&self) -> Result<(), Error> {
         self.following().rival.get().map_or(Ok(()), |&epoch| Err(Error::RivalHandOvers(epoch)))
     }

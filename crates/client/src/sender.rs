@@ -302,6 +302,12 @@ impl Sender {
         self.sign_slice(terms, (old.part(), old.slice()), &old.signers().cosigners, &transactions)
     }
 
+    /// A slice as a batch that commits by itself, on the same terms.
+    pub(crate) fn untied(&self, slice: &Batch) -> Result<Batch, Error> {
+        let (sender, net) = (Self { signing: new_signing(), ..self.clone() }, slice.instructions());
+        sender.sign_batch(*slice.terms(), slice.part(), &[], &Vec::from_iter(net))
+    }
+
     /// Another venue's batch with our signature, if it names us as a cosigner.
     pub(crate) fn cosign(&self, batch: &Batch) -> Result<Option<Batch>, Error> {
         let (chain, id) = (self.client().chain(), self.shared.id);

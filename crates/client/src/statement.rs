@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use tidewater_types::{
-    AccountId, AssetId, Cause, CertifiedHeader, HeightRecord, Line, Nonce, Outcome, Position,
+    AccountId, AssetId, Cause, CertifiedHeader, Fate, HeightRecord, Line, Nonce, Outcome, Position,
     Reference, Seen, Trade, Transaction, VenueId, View, amount, for_each_movement_by_trade,
 };
 
@@ -112,12 +112,21 @@ impl Statement {
             Some(record) => record,
             None => self.current.insert(self.log.next().await?),
         };
+        let cursor = self.log.cursor().expect("the log has returned a height");
         let (certified, failures) = (record.certified().clone(), failures(record, self.venue));
         let movements = match record {
             Seen::Part(view) => movements_in(view),
             Seen::Whole(record) => {
                 let mut movements = movements(record);
                 self.keepers.learn(&self.client, movements.iter().map(|it| it.account)).await?;
+                // Reads after a hand-over that gave this height up tell nothing of its accounts.
+                let fate = self.client.chain().fate(record.header().into());
+                if matches!(fate, Fate::GivenUp | Fate::Forked)
+                    || movements.iter().any(|it| self.keepers.get(it.account).is_none())
+                {
+                    self.client.carry_over(cursor).await?;
+                    return Err(Error::OtherHistory(record.height()));
+                }
                 movements.retain_mut(|moved| {
                     let kept = self.keepers.get(moved.account).expect("it was learnt");
                     let ours = kept.filter(|&(keeper, _)| keeper == self.venue);
@@ -127,7 +136,6 @@ impl Statement {
             }
         };
         self.current = None;
-        let cursor = self.log.cursor().expect("the log has returned a height");
         Ok(Page { certified, movements, failures, cursor })
     }
 }

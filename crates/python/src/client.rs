@@ -43,14 +43,14 @@ impl Connection {
     }
 
     /// Waits for work that the library never gives up. It stops if the chain has forked, or if
-    /// neither the verified height nor `progress` changes for the whole of the patience.
+    /// no batch is answered and `progress` stays the same for the whole of the patience.
     pub async fn patiently<T, P: PartialEq>(
         &self,
         progress: impl Fn() -> P,
         work: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Problem> {
         let client = self.ready().await;
-        let look = || (client.verified_height(), progress());
+        let look = || (client.answered_parts(), progress());
         let (mut work, mut seen, mut since) = (pin!(work), look(), Instant::now());
         let began = Instant::now();
         loop {
@@ -79,7 +79,13 @@ pub struct Client {
 #[pymethods]
 impl Client {
     #[new]
-    fn new(genesis: &Genesis, key: Option<&Key>, patience_s: Seconds) -> PyResult<Self> {
+    fn new(
+        py: Python<'_>,
+        genesis: &Genesis,
+        key: Option<&Key>,
+        patience_s: Seconds,
+    ) -> PyResult<Self> {
+        key.map_or(Ok(()), |key| key.look_for(py, &genesis.0, patience_s.0))?;
         let (identity, patience) =
             (key.map(|key| key.identity(&genesis.0)).transpose()?, patience_s.0);
         let options = Options { identity, read_timeout: patience, ..Options::default() };

@@ -64,7 +64,7 @@ fn of_library(error: &Error) -> PyErr {
         Error::NotHeld | Error::PartlyPruned(_) | Error::FreedUnchecked(_) => "NotHeldError",
         Error::NotCurrent { .. } => "NotCurrentError",
         Error::NotAdmitted(_) | Error::Unmigrated => "NotAdmittedError",
-        Error::Unanswered { .. } => "UnansweredError",
+        Error::Unanswered { .. } | Error::NoQuorum(_) => "UnansweredError",
         Error::BadUrl(..)
         | Error::WrongKey(_)
         | Error::BadId(_)

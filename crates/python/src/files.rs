@@ -1,17 +1,24 @@
 //! The genesis and keys, read as the commands read them.
 
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
+use tidewater_client::{Client, Options};
 use tidewater_settings::{FileError, KeyFile, KeyUse, load_chain, load_epochs};
 use tidewater_types::api::Identity;
 use tidewater_types::{Chain, Digest, SecretKey, VenueId};
+use tokio::time::timeout;
 
 use crate::arguments::Number;
-use crate::errors::invalid;
+use crate::calls::runtime;
+use crate::errors::{Problem, invalid};
 use crate::values::Object;
+
+const HEED_SIGNALS_EVERY: Duration = Duration::from_millis(100);
 
 /// A file that cannot be opened is an `OSError`, as Python's own `open` raises it.
 fn load<T: Send>(
@@ -131,6 +138,27 @@ impl Key {
         self.0.suits(chain).then(|| self.0.clone()).ok_or_else(refuse)
     }
 
+    /// If `chain` lacks this key, asks the validators whether a hand-over has brought it in.
+    pub fn look_for(&self, py: Python<'_>, chain: &Arc<Chain>, patience: Duration) -> PyResult<()> {
+        let file = self.usable(chain)?;
+        let is_known = || file.clone().identity(chain).is_some();
+        if is_known() {
+            return Ok(());
+        }
+        let identity = Some(Identity::unplaced(file.key.clone(), file.delegation.clone()));
+        let client = Client::unsurveyed(chain.clone(), Options { identity, ..Options::default() });
+        let (client, runtime) = (client.map_err(Problem::from)?, runtime(py)?);
+        let mut asking = pin!(client.follow_until(is_known, patience));
+        loop {
+            match py.detach(|| {
+                runtime.block_on(async { timeout(HEED_SIGNALS_EVERY, &mut asking).await })
+            }) {
+                Ok(asked) => return Ok(asked.map_err(Problem::from)?),
+                Err(_) => py.check_signals()?,
+            }
+        }
+    }
+
     pub fn identity(&self, chain: &Chain) -> PyResult<Identity> {
         let refuse = || invalid("bad_key", "this key is neither a venue's nor a read key");
         self.usable(chain)?.identity(chain).ok_or_else(refuse)
@@ -139,12 +167,7 @@ impl Key {
     pub fn venue(&self, chain: &Chain) -> PyResult<(VenueId, SecretKey)> {
         let key = self.usable(chain)?.key;
         let number = chain.latest().charter().venue_of(&key.public());
-        let refuse = || {
-            invalid(
-                "unknown_venue",
-                "this key is not a venue's in this genesis, or in its `epochs`",
-            )
-        };
+        let refuse = || invalid("unknown_venue", "this key is not a venue's on this chain");
         Ok((number.ok_or_else(refuse)?, key))
     }
 }

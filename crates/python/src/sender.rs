@@ -6,7 +6,7 @@ use tidewater_types::{Batch, Nonce, SecretKey};
 
 use crate::arguments::{Decoded, Number, Seconds};
 use crate::calls::Unforked;
-use crate::client::Client;
+use crate::client::{Client, Connection};
 use crate::errors::Problem;
 use crate::files::Key;
 use crate::transactions::Transactions;
@@ -25,12 +25,14 @@ impl Sender {
 impl Sender {
     #[new]
     pub fn new(
+        py: Python<'_>,
         client: &Client,
         key: &Key,
         lifetime_s: Option<Seconds>,
         trust_chain_time: bool,
     ) -> PyResult<Self> {
-        let client = client.scope.get()?.client;
+        let Connection { client, patience, .. } = client.scope.get()?;
+        key.look_for(py, client.chain(), patience)?;
         let (venue, key) = key.venue(client.chain())?;
         let sender = tidewater_client::Sender::new(client, venue, key.clone(), Nonce(0));
         let sender = sender.map_err(Problem::from)?.valid_for(lifetime_s.map(|life| life.0));

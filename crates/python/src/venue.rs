@@ -30,7 +30,9 @@ impl Venue {
     {
         self.0.call(py, |(venue, connection)| {
             let work = job(venue.clone());
-            async move { connection.patiently(|| venue.fetched_at(), work).await }
+            async move {
+                connection.patiently(|| (venue.fetched_at(), venue.watched_height()), work).await
+            }
         })
     }
 
@@ -125,7 +127,10 @@ impl Venue {
         room: Number<u64>,
     ) -> PyResult<Call> {
         let (ids, account, holder) = ([ids.0.0, ids.1.0], AccountId(account.0), VenueId(holder.0));
-        self.call(py, |venue| async move { venue.grant_capped(ids, account, holder, room.0).await })
+        self.call(py, |venue| async move {
+            let meter = venue.grant_capped(ids, account, holder, room.0).await?;
+            venue.client().require_newest_epoch().await.map(|()| meter)
+        })
     }
 
     fn draft(
@@ -184,6 +189,9 @@ impl Venue {
     }
 
     fn close_ids(&self, py: Python<'_>, first: Id, last: Id) -> PyResult<Call> {
-        self.call(py, |venue| async move { venue.close(first.0..=last.0).await })
+        self.call(py, |venue| async move {
+            venue.close(first.0..=last.0).await?;
+            venue.client().require_newest_epoch().await
+        })
     }
 }

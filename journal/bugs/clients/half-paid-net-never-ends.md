@@ -13,7 +13,10 @@ The journal had no receipt, so the client signed it again as one whole net, whic
 
 ## The fix
 
-It is signed again as a whole only if the chain shows that none of it is paid. By reading, a new journal still needs `--in-parts` for such a net, which has not been tried.
+It is signed again as a whole only if the chain shows that none of it is paid.
+
+That was not enough. A second test found the same wait with a new journal, with an ordered repeat, and after any whole signing. So a call that waits for a
+whole net now reads the leaf every 3 s, and unties the slices once one has been paid ahead of an earlier one.
 
 ## The test
 

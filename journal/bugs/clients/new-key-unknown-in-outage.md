@@ -13,8 +13,8 @@ The commands asked for hand-overs once, and took silence for "no".
 
 ## The fix
 
-They ask until a quorum has answered or `--timeout` ends, which is `unanswered`. The libraries open a venue without
-the network, and still need its hand-overs first.
+They ask until a quorum has answered or `--timeout` ends, which is `unanswered`. Python does the same for up to
+`patience_s`, through `Client::follow_until`, which a Rust program calls itself.
 
 ## The test
 

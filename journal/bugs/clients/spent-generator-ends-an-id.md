@@ -16,6 +16,8 @@ A `bool` is an `int`, and a spent generator looks like an empty cycle.
 
 Both are `InvalidError`, as is a cycle that is no list.
 
+A second test found the same with a spent `map`. Any iterable that has no length and gives nothing is now refused, but for a new generator.
+
 ## The test
 
 `test_a_spent_generator_or_a_flag_for_an_amount_uses_no_id`.

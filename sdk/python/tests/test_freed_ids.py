@@ -34,7 +34,6 @@ async def test_no_liar_has_a_freed_id_paid_again_and_an_unused_one_needs_no_hist
             digest = run("council draft orders --out decree")["digest"]
             run(f"council sign decree --key council/councillor-0.key --agree {digest} --out signed")
             run(f"council submit signed --key venues/venue-1.key --journal council.journal --id {number}")
-        (tmp_path / "epochs").write_text(json.dumps(run("epochs")))
 
         def doctor(request: Request) -> bytes | tuple[int, bytes]:
             if "/freed" in request.path and request.api == network.genesis.apis[0]:
@@ -42,7 +41,7 @@ async def test_no_liar_has_a_freed_id_paid_again_and_an_unused_one_needs_no_hist
             return NOT_HELD if "/freed" in request.path or "/log" in request.path else request.forward()
 
         with intercepted(network, doctor) as genesis:
-            async with Client(Genesis.load(genesis, epochs=tmp_path / "epochs")) as client:
+            async with Client(Genesis.load(genesis)) as client:
                 with Venue(client, Key.load(tmp_path / "net/new/venue.key"), tmp_path / "new") as venue:
                     with pytest.raises(NotHeldError):
                         await venue.settle(1, payment)

@@ -422,7 +422,7 @@ async def test_a_spent_generator_or_a_flag_for_an_amount_uses_no_id(network: Net
     assert list(spent)
     async with Client(network.genesis) as client:
         with Venue(client, network.keys[0], tmp_path / "journal") as venue:
-            for cycle in spent, [Settle({0: -1, 1: True})], None:
+            for cycle in spent, filter(None, spent), [Settle({0: -1, 1: True})], None:
                 with pytest.raises(InvalidError):
                     await venue.settle(1, cycle)  # type: ignore[arg-type]
             assert len(await venue.settle(1, (one for one in [PAYMENT]))) == 1

@@ -2,10 +2,11 @@
 
 import asyncio
 import re
+import socket
 import threading
 import time
 from collections.abc import AsyncIterator, Callable, Iterator
-from contextlib import asynccontextmanager
+from contextlib import ExitStack, asynccontextmanager, nullcontext, suppress
 from dataclasses import replace
 from itertools import count
 from pathlib import Path
@@ -29,6 +30,7 @@ from tidewater import (
     Receipt,
     Sender,
     Settle,
+    TidewaterError,
     UnansweredError,
     Venue,
 )
@@ -300,3 +302,39 @@ async def test_a_lost_journal_on_a_slow_clock_pays_nothing_again_though_validato
         account = (await client.account(2000 + lagging)).account
     assert account
     assert account.balance == OPENING_BALANCE + 1
+
+
+@pytest.mark.parametrize("by", [Sender, Venue])
+async def test_a_call_that_gets_nowhere_loses_patience_beside_a_reader(
+    network: Network, tmp_path: Path, by: type
+) -> None:
+    async def read() -> None:
+        while True:
+            with suppress(TidewaterError):
+                await client.latest()
+
+    with intercepted(network, lambda r: 503 if r.body else r.forward()) as genesis:
+        async with Client(Genesis.load(genesis), patience_s=3) as client, asyncio.timeout(60):
+            reader = asyncio.create_task(read())
+            sender = Sender(client, network.keys[3])
+            with Venue(client, network.keys[3], tmp_path / "journal") as venue:
+                batches = sender.sign([Noop()], first_nonce=0)
+                with pytest.raises(UnansweredError):
+                    await (venue.settle(1, [Noop()]) if by is Venue else sender.settle(batches))
+            reader.cancel()
+
+
+async def test_no_answer_without_a_mark_rests_on_one_validator(network: Network, tmp_path: Path) -> None:
+    """That one may have missed a hand-over."""
+    lone = network.genesis_file.read_text()
+    with ExitStack() as ports:
+        for api in network.genesis.apis[1:]:
+            (closed := ports.enter_context(socket.socket())).bind(("127.0.0.1", 0))
+            lone = lone.replace(api, f"http://127.0.0.1:{closed.getsockname()[1]}")
+        (tmp_path / "lone.toml").write_text(lone)
+        for file in network.genesis_file, tmp_path / "lone.toml":
+            async with Client(Genesis.load(file)) as client:
+                with Venue(client, network.keys[1], tmp_path / "journal") as venue:
+                    for call in venue.withdraw(100), venue.grant_capped(101, 102, 2100, 0, room=1):
+                        with pytest.raises(UnansweredError) if file.stem == "lone" else nullcontext():
+                            await call

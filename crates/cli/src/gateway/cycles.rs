@@ -39,6 +39,7 @@ pub async fn settle(
         Ok::<_, Failure>((file.item_lines(), file.into_cycle(manner.net)?))
     })?;
     let cycle = Cycle { ordered: !manner.unordered, in_parts: manner.in_parts, not_after, ..cycle };
+    let open = open.restarted();
     let telling = Telling { receipts: None, format: Format { json: true }, is_netted: manner.net };
     to_the_end(async move {
         let report = submit::settle(&telling, &open, cycle, lines).await?;
@@ -53,7 +54,7 @@ pub async fn look_up(open: Open) -> Result<Json<Standing>, Failure> {
 
 pub async fn withdraw(open: Open) -> Result<Response, Failure> {
     to_the_end(async move {
-        open.in_time(open.venue.withdraw(open.id)).await?;
+        open.in_time(open.venue.withdraw_marked(open.id)).await?;
         Ok(look_up(open).await?.into_response())
     })
     .await

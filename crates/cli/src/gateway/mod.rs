@@ -166,8 +166,6 @@ fn routes(gateway: Arc<Gateway>) -> Router {
         .route("/cycles/{id}/receipts", get(cycles::receipts))
         .route("/drafts/review", post(trades::review))
         .route("/accounts/{number}", get(account))
-        .route("/metrics", get(monitor::metrics))
-        .route("/health", get(monitor::health))
         .route("/openapi.json", get(Json(Arc::new(openapi::describe()))))
         .route_layer(from_extractor::<Parameters<NoParameters>>());
     // Each of these checks its own.
@@ -178,6 +176,9 @@ fn routes(gateway: Arc<Gateway>) -> Router {
         .route("/trades/{id}", put(trades::settle))
         .route("/accounts", get(many_accounts))
         .route("/events", get(events::page))
+        // Probes and scrapers add parameters of their own.
+        .route("/metrics", get(monitor::metrics))
+        .route("/health", get(monitor::health))
         .fallback(unknown)
         .method_not_allowed_fallback(wrong)
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))

@@ -53,6 +53,7 @@ pub async fn draft(
         offer.cosigners.split(',').map(parse_cosigner).collect::<Result<_, _>>()?;
     cosigners.sort_unstable();
     let valid_for = offer.valid_for.map_or(Draft::USUAL_LIFE, Duration::from_secs);
+    let open = open.restarted();
     let drafted = open.venue.draft(open.id, transactions, &cosigners, valid_for);
     Ok(open.before_deadline(drafted).await?.encode())
 }
@@ -67,7 +68,7 @@ pub async fn sign(
     Parameters(terms): Parameters<Agreement>,
     Body(body): Body,
 ) -> Result<Bytes, Failure> {
-    let draft = decode(&body)?;
+    let (draft, open) = (decode(&body)?, open.restarted());
     if draft.batch().digest().to_string() != terms.agree {
         let message = "the body is not the draft that you agreed to; review it again";
         return Err(Failure::new("bad_draft", message));
@@ -86,6 +87,7 @@ pub async fn settle(
     Body(body): Body,
 ) -> Result<Response, Failure> {
     let draft = (!body.is_empty()).then(|| decode(&body)).transpose()?;
+    let open = open.restarted();
     to_the_end(async move {
         let (venue, drafts) = (&open.venue, draft.as_slice());
         let settled = match ending.allow_renewal {

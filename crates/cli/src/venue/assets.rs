@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use tidewater_client::{Client, Draft, DraftError, pages_of};
+use tidewater_client::{Client, Draft, DraftError, Reads, pages_of};
 use tidewater_node::Accounts;
 use tidewater_types::{AccountId, Asset, AssetId, Chain, Height};
 
@@ -91,14 +91,30 @@ impl Assets {
         client: &Client,
         wanted: &BTreeSet<AccountId>,
     ) -> Result<(), Failure> {
-        let now = client.now().await?;
+        // An account's asset never changes, so only one that seems unopened needs the present.
+        let recent = client.header_of_an_honest_validator().await?.header.height;
+        self.learn_pages(client, client.at_least(recent), wanted).await?;
+        let unopened =
+            BTreeSet::from_iter(wanted.iter().copied().filter(|id| !self.proved.contains_key(id)));
+        if !unopened.is_empty() {
+            self.learn_pages(client, client.now().await?, &unopened).await?;
+        }
+        self.listed = client.assets().await?.split_off(self.chain.genesis().assets.len());
+        Ok(())
+    }
+
+    async fn learn_pages(
+        &mut self,
+        client: &Client,
+        from: Reads<'_>,
+        wanted: &BTreeSet<AccountId>,
+    ) -> Result<(), Failure> {
         let in_one_read = client.pages_at_once();
         for pages in pages_of(wanted).chunks(in_one_read.max(QUESTIONS_AT_ONCE)) {
-            let reads = try_join_all(pages.chunks(in_one_read).map(|it| now.pages(it))).await?;
+            let reads = try_join_all(pages.chunks(in_one_read).map(|it| from.pages(it))).await?;
             let accounts = reads.into_iter().flat_map(|read| read.value);
             self.proved.extend(accounts.map(|(id, account)| (id, account.asset)));
         }
-        self.listed = client.assets().await?.split_off(self.chain.genesis().assets.len());
         Ok(())
     }
 

@@ -135,6 +135,11 @@ impl Open {
         Self { venue, id, deadline: Instant::now() + timeout, timeout }
     }
 
+    /// The same job with its whole time again, once its input has been read.
+    pub fn restarted(self) -> Self {
+        Self::new(self.venue, self.id, self.timeout)
+    }
+
     /// Waits for `work` on the job's id. One that is only read from the journal has no time limit.
     pub async fn in_time<T>(
         &self,

@@ -10,6 +10,7 @@ use tidewater_types::{AccountId, Asset, VenueId, amount};
 use super::assets::Assets;
 use super::desk::Desk;
 use super::{known_venue, words};
+use crate::anchored::Anchored;
 use crate::output::{Failure, Format};
 
 #[derive(clap::Args)]
@@ -41,6 +42,8 @@ struct Report {
     room: u64,
     #[serde(skip)]
     asset: Option<Asset>,
+    #[serde(skip_serializing_if = "Anchored::holds")]
+    anchored: Anchored,
 }
 
 pub fn run(options: &Options) -> ExitCode {
@@ -57,18 +60,19 @@ fn grant(options: &Options) -> Result<Report, Failure> {
         let meter = open.before_deadline(granted).await?;
         let mut assets = Assets::new(open.venue.client().chain());
         assets.learn_from_chain(open.venue.client(), &[account]).await;
-        Ok(Report { account, venue, meter, room, asset: assets.of(account).cloned() })
+        let anchored = Anchored(open.venue.client().knows_newest_epoch());
+        Ok(Report { account, venue, meter, room, anchored, asset: assets.of(account).cloned() })
     })
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { account, venue, meter, .. } = self;
+        let Self { account, venue, meter, anchored, .. } = self;
         let room = words::amount(self.asset.as_ref(), self.room);
         write!(
             f,
             "venue {venue} was given a mandate on account {account}, with {room} of room in meter \
-             {meter} (verified)"
+             {meter} (verified){anchored}"
         )
     }
 }

@@ -56,11 +56,12 @@ pub fn save(path: &Path, receipt: SavedReceipt, batch: &Batch) -> Result<(), Fai
     replace_only("a saved receipt", br#"{"certified":"#, path)?;
     let file = ReceiptFile::new(receipt, Some(batch));
     let json = serde_json::to_vec(&file).expect("it holds only text, numbers and lists");
-    if !path.symlink_metadata().is_ok_and(|found| found.is_file()) {
+    if !path.metadata().is_ok_and(|found| found.is_file() && found.len() > 0) {
         return fs::write(path, json).map_err(|why| unwritable(path, why));
     }
     // A full disk must not spoil the receipt that is there.
-    super::write_whole(path, &json, |fresh, old| {
+    let target = path.canonicalize().map_err(|why| unwritable(path, why))?;
+    super::write_whole(&target, &json, |fresh, old| {
         fs::set_permissions(fresh, old.metadata()?.permissions())?;
         tidewater_settings::publish(fresh, old)
     })

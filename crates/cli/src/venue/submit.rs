@@ -287,18 +287,21 @@ fn save(folder: &Path, client: &Client, receipt: &Receipt, batch: &Batch) -> Res
         let why = "it is a receipt of another chain, so name another folder";
         return Err(unwritable(&path, std::io::Error::other(why)));
     }
-    // A nonce that has been freed can have two receipts, and both hold.
-    if let Ok(other) = serde_json::from_slice::<ReceiptFile>(&found) {
-        let (theirs, ours) = (
-            other.into_parts().0.receipt.certified.header.epoch(),
-            receipt.certified.header.epoch(),
-        );
+    let saved = client.to_saved(receipt);
+    if let Ok((other, _)) = serde_json::from_slice(&found).map(ReceiptFile::into_parts) {
+        // Once the height is pruned, that file may have the only path to its epoch's base.
+        let is_same = other.receipt.certified.header == receipt.certified.header;
+        if is_same && other.anchor.is_some() && saved.anchor.is_none() {
+            return Ok(());
+        }
+        // A nonce that has been freed can have two receipts, and both hold.
+        let [theirs, ours] = [&other.receipt, receipt].map(|it| it.certified.header.epoch());
         let chain = client.chain().latest();
         if theirs != ours && !chain.charter().honours(venue, nonce.cycle(), theirs.min(ours)) {
             path.set_extension(format!("epoch-{ours}.json"));
         }
     }
-    let json = serde_json::to_vec(&ReceiptFile::new(client.to_saved(receipt), Some(batch)));
+    let json = serde_json::to_vec(&ReceiptFile::new(saved, Some(batch)));
     write_whole(&path, &json.expect("it holds only text, numbers and lists"), publish)
 }
 
@@ -309,6 +312,9 @@ impl fmt::Display for Report {
             Run::New => {}
             Run::Resumed if self.batches.iter().any(|it| matches!(it, Fate::Expired { .. })) => {
                 writeln!(f, "cycle {id} had been interrupted, and is still not finished")?;
+            }
+            Run::Resumed | Run::Repeated if self.first_lost().is_some() => {
+                writeln!(f, "the id {id} has ended, and the cycle is NOT paid in full")?;
             }
             Run::Resumed => writeln!(f, "cycle {id} had been interrupted, and is now finished")?,
             Run::Repeated => writeln!(f, "cycle {id} was finished before; nothing more was paid")?,

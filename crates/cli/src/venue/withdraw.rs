@@ -56,7 +56,7 @@ fn withdraw(options: &Options) -> Result<Report, Failure> {
             None
         } else {
             let keep = |one| Fate::keep(venue.client(), one, options.receipts.as_deref());
-            let paid = open.in_time(venue.withdraw(id)).await?;
+            let paid = open.in_time(venue.withdraw_marked(id)).await?.batches;
             Some(paid.iter().map(keep).collect::<Result<_, _>>()?)
         };
         let through = through.map(|last| last.to_string());

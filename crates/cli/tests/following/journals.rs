@@ -2,9 +2,13 @@
 
 use std::time::Duration;
 
-use tidewater_client::{Cycle, Error, Options, Settled, Venue};
+use tidewater_client::{Cycle, Error, JournalError, Options, Settled, Stage as Progress, Venue};
 use tidewater_node::wall_clock;
-use tidewater_types::{AccountId, Epoch, Header, Height, Transaction, VenueId};
+use tidewater_settings::{KeyFile, KeyUse};
+use tidewater_types::api::Answer;
+use tidewater_types::{
+    AccountId, Epoch, Header, Height, Instruction, RoomChange, Transaction, VenueId,
+};
 
 use crate::in_time;
 use crate::stage::{Role, Stage, payment, venue_key};
@@ -45,7 +49,8 @@ async fn every_given_up_id_is_unfinished_again_and_resuming_repeats_a_withdrawal
     stage.serve(&old.hand_over_at(2, true).idle(1));
     venue.client().ask_for_hand_overs().await.unwrap();
     assert_eq!(venue.unfinished().await, [1, 2]);
-    assert!(in_time(venue.resume(2)).await.unwrap().is_empty());
+    let resumed = in_time(venue.resume(2)).await.unwrap();
+    assert!(matches!(resumed[..], [Settled { answer: Answer::Superseded(_), .. }]));
     assert!(in_time(venue.paid(2)).await.unwrap().is_withdrawn);
     assert_eq!(in_time(venue.settle(1, payments(2))).await.unwrap_err().code(), "id_reused");
     in_time(venue.settle(1, Cycle::new(vec![payment()]))).await.unwrap();
@@ -202,4 +207,146 @@ async fn a_cycle_whose_withdrawal_was_given_up_is_withdrawn_again_and_not_paid()
     stage.serve(&old.hand_over_at(2, true).idle(1));
     let settled = in_time(stage.venue().await.settle(1, payments(1))).await.unwrap();
     assert!(matches!(settled[0].answer, tidewater_types::api::Answer::Superseded(_)));
+}
+
+#[tokio::test]
+async fn a_mandate_that_waits_for_no_cap_is_not_resumed_once_the_cap_is_given_up() {
+    let (stage, old) = Stage::start().await;
+    let (venue, account, holder) = (stage.venue().await, AccountId(0), VenueId(1));
+    let room = Transaction::Room(RoomChange::set(AccountId(3), 500));
+    let mandate = vec![room, Transaction::Mandate { account, venue: holder, allow: true }];
+    for (id, cycle) in [(1, vec![Transaction::Cap { account, venue: holder }]), (2, mandate)] {
+        headers(in_time(venue.settle(id, Cycle::new(cycle))).await);
+    }
+    let new = old.hand_over_at(2, true);
+    new.run_ahead(600_000);
+    stage.serve(&new.idle(1));
+    venue.client().ask_for_hand_overs().await.unwrap();
+    assert_eq!(in_time(venue.resume(2)).await.unwrap_err().code(), "bad_cycle");
+    assert_eq!(new.height(), 3);
+    new.commit(9, &[Transaction::Open { asset: tidewater_types::AssetId(0) }]);
+    let meter = in_time(venue.grant_capped([1, 2], account, holder, 500)).await;
+    assert_eq!(meter.unwrap(), AccountId(4));
+}
+
+#[tokio::test]
+async fn an_id_of_a_range_whose_withdrawal_was_given_up_is_withdrawn_again() {
+    let (stage, old) = Stage::start().await;
+    in_time(stage.venue().await.close(1..=9)).await.unwrap();
+    stage.serve(&old.hand_over_at(2, true).idle(1));
+    let settled = in_time(stage.venue().await.settle(5, payments(1))).await.unwrap();
+    assert!(matches!(settled[..], [Settled { answer: Answer::Superseded(_), .. }]));
+}
+
+#[tokio::test]
+async fn a_finished_id_is_answered_however_many_cycles_are_stalled() {
+    let (stage, _) = Stage::start().await;
+    let venue = stage.venue().await;
+    let paid = headers(in_time(venue.settle(0, payments(1))).await);
+    (0..4).for_each(|id| stage.cast(id, Role::Silent));
+    let mut stalled = tokio::task::JoinSet::new();
+    for (id, venue) in (1..1100).zip(std::iter::repeat(venue.clone())) {
+        // Calls for one id take room each, and write to the journal once.
+        stalled.spawn(async move { venue.settle(1 + id % 2, payments(1)).await });
+    }
+    while venue.stage(1).await == Progress::New {
+        tokio::task::yield_now().await;
+    }
+    assert_eq!(headers(in_time(venue.settle(0, payments(1))).await), paid);
+}
+
+#[tokio::test]
+async fn the_copy_of_a_damaged_journal_has_the_receipts_beyond_the_flaw() {
+    let (stage, old) = Stage::start().await;
+    let (journal, new) = (stage.path("journal"), old.hand_over_at(2, false).idle(1));
+    stage.serve(&new);
+    drop(stage.venue().await);
+    let (flaw_at, mut paid) = (journal.metadata().unwrap().len() as usize, Vec::new());
+    // The same flaw twice, so that the first copy could pass for the second.
+    for last in [0, 1] {
+        paid.push(headers(in_time(stage.venue().await.settle(last, payments(1))).await));
+        new.prune_below(new.idle(1).height());
+        let mut bytes = std::fs::read(&journal).unwrap();
+        bytes[flaw_at] ^= 1;
+        std::fs::write(stage.path("damaged"), bytes).unwrap();
+        let open = async |path| Venue::open(stage.client().await, VenueId(0), venue_key(), path);
+        let damaged = stage.path("damaged");
+        let Err(Error::Journal { source: JournalError::Salvaged { copy, .. }, .. }) =
+            open(&damaged).await
+        else {
+            panic!("no copy")
+        };
+        let venue = open(&copy).await.unwrap();
+        assert!(venue.unfinished().await.is_empty());
+        for (id, paid) in (0..).zip(&paid) {
+            assert_eq!(headers(in_time(venue.settle(id, payments(1))).await), *paid);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_statement_fails_if_its_height_is_given_up_while_it_reads_the_accounts() {
+    let (stage, old) = Stage::start().await;
+    let open = Transaction::Open { asset: tidewater_types::AssetId(0) };
+    old.commit(1, &[open, serde_json::from_str(r#"{"settle": [[0, -5], [3, 5]]}"#).unwrap()]);
+    let mut statement = stage.client().await.statement(VenueId(0), Height(3));
+    let asked = std::sync::Arc::new(tokio::sync::Notify::new());
+    (0..4).for_each(|id| stage.cast(id, Role::HidesAccounts(old.clone(), asked.clone())));
+    tokio::select! {
+        _ = statement.next() => panic!("nobody shows the account"),
+        () = asked.notified() => {}
+    }
+    stage.serve(&old.hand_over_at(2, true).idle(2));
+    assert_eq!(in_time(statement.next()).await.unwrap_err().code(), "given_up");
+}
+
+#[tokio::test]
+async fn a_given_up_failure_is_not_repeated_while_a_later_id_may_pay_the_same() {
+    let (stage, old) = Stage::start().await;
+    let venue = stage.venue().await;
+    let short: Transaction =
+        serde_json::from_str(r#"{"settle": [[0, -1500], [1, 1500]]}"#).unwrap();
+    let settle = |id| in_time(venue.settle(id, Cycle::new(vec![payment(), short.clone()])));
+    for id in [1, 2] {
+        headers(settle(id).await);
+    }
+    let new = old.hand_over_at(2, true).idle(1);
+    stage.serve(&new);
+    venue.client().ask_for_hand_overs().await.unwrap();
+    assert!(matches!(settle(1).await, Err(Error::Resent { id: 1, later: 2, .. })));
+    assert_eq!(in_time(venue.resume(1)).await.unwrap_err().code(), "given_up");
+    assert_eq!(new.height(), 3);
+    // Once it has failed under the later id too, the first can pay it.
+    for id in [2, 1] {
+        headers(settle(id).await);
+    }
+}
+
+#[tokio::test]
+async fn equal_trades_are_told_apart_by_the_references_of_their_nets() {
+    let (stage, _) = Stage::start().await;
+    let fee = |month| {
+        let line = serde_json::json!({"net": [{"settle": [[0, -5], [1, 5]]}], "ref": month});
+        serde_json::from_value::<Instruction>(line).unwrap()
+    };
+    let venue = stage.venue().await;
+    headers(in_time(venue.settle(1, Cycle::new(vec![fee("FEB")]))).await);
+    let unpaid = in_time(venue.unpaid(1, &[fee("JAN"), fee("FEB")])).await.unwrap();
+    assert_eq!(unpaid, Some(vec![fee("JAN")]));
+}
+
+#[tokio::test]
+async fn a_repeat_keeps_the_anchor_of_a_saved_receipt_whose_height_is_pruned() {
+    let (stage, old) = Stage::start().await;
+    std::fs::write(stage.path("cycle"), serde_json::to_string(&payment()).unwrap()).unwrap();
+    let key = KeyFile { usage: KeyUse::Test, key: venue_key(), delegation: None };
+    key.save(&stage.path("key")).unwrap();
+    let submit = || stage.succeeds("submit cycle --key key --journal journal --id 1 --receipts .");
+    submit().await;
+    let new = old.idle(3).hand_over_at(5, true).idle(2);
+    stage.serve(&new);
+    submit().await;
+    new.prune_below(6);
+    assert_eq!(submit().await["batches"][0]["anchored"], false);
+    assert_eq!(stage.succeeds("verify 0-1048576.json").await["anchored"], true);
 }

@@ -353,6 +353,8 @@ pub enum Role {
     Pruned(Branch),
     /// It serves a branch, and counts the requests for the log.
     Counts(Branch, Arc<AtomicUsize>),
+    /// It serves a branch, but tells of each read of an account, and never answers it.
+    HidesAccounts(Branch, Arc<tokio::sync::Notify>),
 }
 
 impl Role {
@@ -372,6 +374,10 @@ impl Role {
             Self::Pruned(_) if is_of_log => None,
             Self::Silent => std::future::pending().await,
             Self::Withholds(_) if is_of_epochs => std::future::pending().await,
+            Self::HidesAccounts(_, asked) if uri.path().starts_with("/v1/accounts") => {
+                asked.notify_one();
+                std::future::pending().await
+            }
             Self::Invents(branch) if is_of_epochs => {
                 let mut hand_overs = branch.lock().chain.hand_overs();
                 Arc::make_mut(hand_overs.last_mut().unwrap()).validators.pop();
@@ -389,6 +395,7 @@ impl Role {
             | Self::Withholds(branch)
             | Self::Invents(branch)
             | Self::Pruned(branch)
+            | Self::HidesAccounts(branch, _)
             | Self::Counts(branch, _) => branch.lock().answer(signer, uri.path(), &query, &body),
         };
         let not_held = || serde_json::to_vec(&ApiError::new(Code::NotHeld, "not held")).unwrap();

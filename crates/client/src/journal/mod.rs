@@ -7,6 +7,7 @@
 
 mod entry;
 pub(crate) mod file;
+mod salvage;
 #[cfg(test)]
 mod syncs;
 #[cfg(test)]
@@ -73,8 +74,8 @@ pub enum JournalError {
         /// The least that it should be.
         written: u64,
     },
-    /// One of those two, after some whole entries.
-    #[error("{flaw}. Its earlier entries are whole, and are now in the journal {}, which can take its place", copy.display())]
+    /// One of those two, beside some whole entries.
+    #[error("{flaw}. Its earlier entries and all its whole receipts are now in the journal {}, which can take its place", copy.display())]
     Salvaged {
         /// What is wrong with the file.
         flaw: Box<JournalError>,
@@ -129,6 +130,8 @@ struct Index {
     ids: BTreeMap<u64, Places>,
     /// Every `answered` entry, by its id and offset, with the `signed` entry that it refers to.
     answers: BTreeMap<(u64, u64), Option<u64>>,
+    /// Where each id was first signed or answered.
+    begun: BTreeMap<u64, u64>,
     cut_offs: BTreeMap<u64, Timestamp>,
     closed: Vec<RangeInclusive<u64>>,
     erased: BTreeMap<(u64, Digest), UsedNonces>,
@@ -137,6 +140,9 @@ struct Index {
 
 impl Index {
     fn add(&mut self, id: u64, event: &Event, offset: u64) {
+        if matches!(event, Event::Signed(_) | Event::Answered(_)) {
+            self.begun.entry(id).or_insert(offset);
+        }
         match event {
             Event::Signed(_) => {
                 self.ids.insert(id, Places { signed: Some(offset), ..Places::default() });
@@ -153,7 +159,10 @@ impl Index {
             Event::Forgotten => _ = self.ids.remove(&id),
             Event::HandedOver(hand_over) => {
                 let end = (hand_over.plan.base.epoch(), hand_over.plan.base.height);
-                for places in self.ids.values_mut().filter(|places| places.latest > end) {
+                // A salvaged journal learns of a hand-over after receipts of the epoch that it began.
+                let is_undone =
+                    |latest: (Epoch, Height)| latest > end && latest.0 < hand_over.plan.epoch();
+                for places in self.ids.values_mut().filter(|places| is_undone(places.latest)) {
                     places.given_up = places.answered.take().or(places.given_up);
                 }
                 self.hand_overs.push(hand_over.clone());
@@ -214,6 +223,13 @@ impl Journal {
     pub fn finished(&self) -> impl Iterator<Item = (u64, Epoch)> {
         let finished = self.index.ids.iter().filter(|(_, places)| places.answered.is_some());
         finished.map(|(&id, places)| (id, places.latest.0))
+    }
+
+    /// The ids that were begun after `id` was first answered.
+    pub fn begun_since_answer(&self, id: u64) -> Vec<u64> {
+        let first = self.index.answers.range((id, 0)..=(id, u64::MAX)).next();
+        let Some(((_, own), _)) = first else { return Vec::new() };
+        self.index.begun.iter().filter(|(_, offset)| *offset > own).map(|(&id, _)| id).collect()
     }
 
     /// What was last signed under `id`, and every taker that it has ever had, the newest first.

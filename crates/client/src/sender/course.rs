@@ -85,7 +85,10 @@ impl Client {
             tokio::select! {
                 biased;
                 Some((load, settled)) = under_way.next() => match settled? {
-                    Some(settled) => take_in(&mut answers, load, settled, &course.news),
+                    Some(settled) => {
+                        self.0.answered_parts.fetch_add(1, Relaxed);
+                        take_in(&mut answers, load, settled, &course.news);
+                    }
                     None => waiting.push_front(load),
                 },
                 pass = self.window().admit(offer), if next.is_some() => {

@@ -6,6 +6,7 @@
 use std::slice;
 
 use tidewater_types::api::Answer;
+use tidewater_types::state::Capped;
 use tidewater_types::{
     AccountId, Batch, BatchTerms, Epoch, Nonce, Outcome, RoomChange, Time, Transaction, VenueId,
 };
@@ -33,6 +34,18 @@ impl Grant {
         match Vec::from_iter(batch.instructions().map(|it| it.transaction))[..] {
             [Transaction::Room(change), Transaction::Mandate { account, venue, .. }] => {
                 Some(Self { ids, account, venue, room: change.amount })
+            }
+            _ => None,
+        }
+    }
+
+    /// The room and the mandate of a second cycle that does not wait for its cap. Journals of the
+    /// earlier releases have those, and do not name the cap's id.
+    fn unbound_in(recorded: &Recorded) -> Option<(RoomChange, Capped)> {
+        let batch = recorded.signed.first().filter(|batch| batch.terms().after.is_none())?;
+        match Vec::from_iter(batch.instructions().map(|it| it.transaction))[..] {
+            [Transaction::Room(change), Transaction::Mandate { account, venue, allow: true }] => {
+                Some((change, Capped { account, venue }))
             }
             _ => None,
         }
@@ -81,7 +94,7 @@ impl Venue {
             // The mandate waits for the cap's id, which the ledger forgets if it is freed.
             let capped_in = capped[0].answer.certified().header.epoch();
             if !self.client().chain().latest().charter().honours(self.id(), first, capped_in) {
-                self.withdraw(first).await?;
+                self.withdraw_marked(first).await?;
             }
             let mandate = Transaction::Mandate { account, venue, allow: true };
             let cycle = Cycle::new(vec![Transaction::Room(RoomChange::set(meter, room)), mandate]);
@@ -95,6 +108,23 @@ impl Venue {
         }
     }
 
+    /// Fails if `recorded` is a mandate that does not wait for its cap, which has been given up.
+    pub(super) async fn refuse_uncapped(&self, id: u64, recorded: &Recorded) -> Result<(), Error> {
+        let Some((change, capped)) = Grant::unbound_in(recorded) else { return Ok(()) };
+        let any_gave_up = self.client().chain().hand_overs().iter().any(|it| it.plan.gives_up);
+        if !any_gave_up || recorded.was_withdrawn || self.have_all_of(id, &recorded.takers) {
+            return Ok(());
+        }
+        let meter = self.client().account(change.meter).await?.value;
+        if meter.and_then(|it| it.meter_of) == Some(capped) {
+            return Ok(());
+        }
+        Err(Error::BadCycle(
+            "a hand-over has given up this mandate's cap, so alone it would be unlimited. Nothing \
+             was sent. Repeat the whole grant, with both its ids",
+        ))
+    }
+
     async fn sign_mandate(
         &self,
         grant: Grant,
@@ -105,7 +135,9 @@ impl Venue {
         let (sender, [first, second]) = (&self.0.sender, grant.ids);
         // An earlier signing of this grant may name another meter. If so, it has expired.
         let is_ours = Grant::signed_in(recorded) == Some(grant)
-            || recorded.signed.iter().all(|batch| has(batch, &cycle.transactions));
+            || recorded.signed.iter().all(|batch| has(batch, &cycle.transactions))
+            || matches!(Grant::unbound_in(recorded), Some((change, capped))
+                if change == RoomChange::set(change.meter, grant.room) && capped == Capped { account: grant.account, venue: grant.venue });
         if !is_ours && recorded.takers.is_empty() {
             return Err(Error::IdInUse(second));
         }

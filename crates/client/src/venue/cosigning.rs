@@ -115,6 +115,7 @@ impl Venue {
             }
             Draft::dated(batch.clone(), read)
         } else {
+            Box::pin(self.refuse_resent(id, &recorded)).await?;
             let sender = &self.0.sender;
             sender.check_own_clock(deadline, valid_for)?;
             let terms = sender.terms(*Nonce::all_of(id).start(), Some(deadline));
@@ -164,6 +165,7 @@ impl Venue {
                 _ => return Err(DraftError::AnotherBatch.into()),
             }
             consent.check(draft, chain)?;
+            Box::pin(self.refuse_resent(id, &recorded)).await?;
             self.0.sender.check_own_clock(batch.terms().expires_after(), consent.longest)?;
             self.record_signed(id, vec![batch.clone()]).await?;
         }
@@ -353,7 +355,10 @@ impl Venue {
                         return Ok(Fate::Expired(read));
                     }
                 }
-                Ok(_) | Err(Error::Unanswered { .. }) => sleep(WATCH_EVERY).await,
+                Ok(_) | Err(Error::Unanswered { .. }) => {
+                    self.note_watched(client.verified_height());
+                    sleep(WATCH_EVERY).await;
+                }
                 Err(error) => return Err(error),
             }
         }

@@ -36,7 +36,7 @@ impl Venue {
                 return Ok(settled);
             }
         }
-        Box::pin(self.withdraw(id)).await?;
+        Box::pin(self.withdraw_marked(id)).await?;
         // Another signing may have paid the rest first. The journal now has every answer.
         let mut paid = attempt().await?;
         if paid.iter().all(is_paid) {

@@ -5,32 +5,39 @@
 //!
 //! Invariant: no validator's word shows a freed id to have been unused.
 
+use std::ops::RangeInclusive;
+
 use tidewater_types::{Epoch, Header, Height, Nonce, Series, UsedNonces};
 
 use super::Venue;
+use super::takers::runs_of;
 use crate::{Cursor, Error};
 
-/// What each freeing is known to have erased, by its place among the charter's series.
+/// What the leaf shows each freeing to have erased, by its place among the charter's series.
 #[derive(Default)]
 pub(super) struct Erased {
     /// The newest epoch when this was read. A later hand-over may go back behind a freeing.
     epoch: Epoch,
-    nonces: Vec<(u16, UsedNonces)>,
+    in_leaf: Vec<(u16, UsedNonces)>,
 }
 
 impl Venue {
-    /// The nonces that the freeing at `place` erased.
-    pub(super) async fn erased_by(&self, place: u16) -> Result<UsedNonces, Error> {
+    /// The nonces of `id` that the freeing at `place` erased.
+    pub(super) async fn erased_of(
+        &self,
+        id: u64,
+        place: u16,
+    ) -> Result<Vec<RangeInclusive<Nonce>>, Error> {
         // Held throughout, so that many calls make one read.
         let mut known = self.0.erased.lock().await;
         let chain = self.client().chain().latest();
         if known.epoch != chain.epoch() {
             let read =
                 self.client().at_least(chain.base_height() + 1).nonce_read(self.id()).await?;
-            *known = Erased { epoch: chain.epoch(), nonces: read.proof.leaf.erased };
+            *known = Erased { epoch: chain.epoch(), in_leaf: read.proof.leaf.erased };
         }
-        if let Some((_, nonces)) = known.nonces.iter().find(|it| it.0 == place) {
-            return Ok(nonces.clone());
+        if let Some((_, nonces)) = known.in_leaf.iter().find(|it| it.0 == place) {
+            return Ok(runs_of(nonces, id));
         }
         let series = &chain.charter().series[..=place.into()];
         let (freeing, before) = series.split_last().expect("the range includes `place`");
@@ -45,8 +52,13 @@ impl Venue {
                 nonces
             }
         };
-        known.nonces.push((place, nonces.clone()));
-        Ok(nonces)
+        // A file of accounts may have carried the id over from an earlier chain, which no log shows.
+        let is_first = !before.iter().any(|it| it.venue == self.id() && it.from <= id);
+        let runs = runs_of(&nonces, id);
+        if runs.is_empty() && is_first && chain.genesis().accounts_file.is_some() {
+            return Err(Error::NotHeld);
+        }
+        Ok(runs)
     }
 
     /// Reads the log up to `base`, the last height before `freeing`, which followed those `before`.

@@ -10,10 +10,10 @@
 use std::collections::HashSet;
 use std::ops::RangeInclusive;
 
-use tidewater_types::{Batch, Epoch, Instruction, Nonce, Receipt, Transaction, UsedNonces, Wire};
+use tidewater_types::{Batch, Epoch, Instruction, Nonce, Receipt, Transaction, Wire};
 
 use super::Venue;
-use super::takers::{NO_CYCLE, runs_of, spent_of};
+use super::takers::{NO_CYCLE, spent_of};
 use crate::Error;
 use crate::journal::{Recorded, Taker};
 
@@ -99,7 +99,7 @@ impl Venue {
         epochs: RangeInclusive<Epoch>,
     ) -> Result<Vec<Taker>, Error> {
         let found = async {
-            let receipts = self.receipts_in(id, &self.erased_by(place).await?, &epochs).await?;
+            let receipts = self.receipts_in(id, self.erased_of(id, place).await?, &epochs).await?;
             self.takers(id, receipts, &[]).await
         };
         match found.await {
@@ -108,15 +108,15 @@ impl Venue {
         }
     }
 
-    /// The receipts that account for every nonce of `id` among those `erased`.
+    /// The receipts that account for all these nonces of `id`.
     async fn receipts_in(
         &self,
         id: u64,
-        erased: &UsedNonces,
+        mut unexplained: Vec<RangeInclusive<Nonce>>,
         epochs: &RangeInclusive<Epoch>,
     ) -> Result<Vec<Receipt>, Error> {
         let burnt = || self.0.burnt.lock().expect("no panic under the lock");
-        let (mut receipts, mut unexplained) = (Vec::new(), runs_of(erased, id));
+        let mut receipts = Vec::new();
         while let Some((nonce, end)) = unexplained.pop().map(RangeInclusive::into_inner) {
             let known = burnt().iter().find(|it| it.0 == *epochs && it.1.contains(&nonce)).cloned();
             let spent = if let Some((_, spent)) = known {

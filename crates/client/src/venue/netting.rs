@@ -2,12 +2,15 @@
 //!
 //! Where the slices are cut is part of the cycle's digest, so it depends on nothing but the trades.
 
+use std::time::Duration;
+
 use tidewater_types::protocol::slices::{MAX_NET_WEIGHT, MAX_SLICES};
 use tidewater_types::protocol::{SIGNATURE_WEIGHT, TRANSACTION_WEIGHT};
 use tidewater_types::{
-    Chain, Draw, Instruction, MAX_BATCH_BYTES, MAX_NET_POSTINGS, MAX_NET_TRADES, Malformed,
+    Batch, Chain, Draw, Instruction, MAX_BATCH_BYTES, MAX_NET_POSTINGS, MAX_NET_TRADES, Malformed,
     NET_ITEM_WEIGHT, Net, Netted, Outcome, Slice, Transaction, Wire,
 };
+use tokio::time::sleep;
 
 use super::Venue;
 use crate::cycle::MOST_ENVELOPE_BYTES;
@@ -15,6 +18,8 @@ use crate::{Cycle, Error, Settled};
 
 /// The bytes that a slice's trades may take, whoever signs it. Its tag and their count take five.
 const SLICE_BYTES: usize = MAX_BATCH_BYTES - MOST_ENVELOPE_BYTES - 5;
+/// Most nets have committed by then, and need no look.
+const LOOK_FOR_A_SPLIT_EVERY: Duration = Duration::from_secs(3);
 
 impl Cycle {
     /// A cycle that nets `trades`, each of which must be a `settle`.
@@ -110,6 +115,33 @@ impl Venue {
     /// again, put it in a cycle with a new id.
     pub async fn net(&self, id: u64, trades: &[Instruction]) -> Result<Netting, Error> {
         self.settle(id, Cycle::netting(trades)?).await.map(|slices| Netting { slices })
+    }
+
+    /// Waits until a signing in parts has paid a slice ahead of an earlier one. That net can then
+    /// never commit whole, so this gives `batches` again with its slices untied.
+    pub(super) async fn once_split(&self, batches: &[Batch]) -> Result<Vec<Batch>, Error> {
+        let net_of = |it: &Batch| Some(it.terms().first_nonce - u64::from(it.slice()?.index));
+        if !batches.iter().any(|batch| batch.slice().is_some()) {
+            return std::future::pending().await;
+        }
+        loop {
+            sleep(LOOK_FOR_A_SPLIT_EVERY).await;
+            let Ok(read) = self.latest_leaf().await else { continue };
+            let used = &read.proof.leaf.used;
+            let split_by = |batch: &Batch| {
+                let nonce = batch.terms().first_nonce;
+                net_of(batch)
+                    .filter(|&net| net < nonce && used.contains(nonce) && !used.contains(nonce - 1))
+            };
+            let split = Vec::from_iter(batches.iter().filter_map(split_by));
+            let untie = |batch: &Batch| match net_of(batch) {
+                Some(net) if split.contains(&net) => self.0.sender.untied(batch),
+                _ => Ok(batch.clone()),
+            };
+            if !split.is_empty() {
+                return batches.iter().map(untie).collect();
+            }
+        }
     }
 }
 

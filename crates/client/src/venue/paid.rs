@@ -52,8 +52,8 @@ impl Paid {
                 return is_unpaid(&line).then_some(line);
             };
             let mut rest = Net::default();
-            for trade in net.trades().map(Trade::to_instruction).filter(&mut is_unpaid) {
-                rest.push(&trade).expect("it was in a larger net");
+            for (trade, _) in net.trades().zip(items(line.clone())).filter(|it| is_unpaid(&it.1)) {
+                rest.push(&trade.to_instruction()).expect("it was in a larger net");
             }
             (rest.trade_count() > 0).then(|| Instruction { transaction: rest.into(), ..line })
         };
@@ -62,17 +62,13 @@ impl Paid {
 
     /// Each transaction or netted trade that committed, and whether it succeeded.
     fn items(&self) -> impl Iterator<Item = (Instruction, bool)> {
-        self.batches.iter().flat_map(|one| {
-            let outcomes = one.receipt().expect("it committed").result.outcomes.items();
-            let have_settled = outcomes.iter().map(|it| !matches!(it, Outcome::Failed(_)));
-            one.batch.instructions().flat_map(items).zip(Vec::from_iter(have_settled))
-        })
+        self.batches.iter().flat_map(|it| outcomes(&it.batch, it.receipt().expect("it committed")))
     }
 }
 
 impl Venue {
-    /// What has been paid under `id`. Unless the journal has the final answer, this reads the
-    /// present, and so fails while the chain is stalled.
+    /// What has been paid under `id`. Unless the id has ended, this reads the present, and so
+    /// fails while the chain is stalled.
     ///
     /// If a new key has freed the id, and nothing has been paid since, it gives what was paid before.
     pub async fn paid(&self, id: u64) -> Result<Paid, Error> {
@@ -111,7 +107,10 @@ impl Venue {
         if self.have_all_of(id, &recorded.takers) {
             return Ok(());
         }
-        let used = self.client().used_nonces(self.id()).await?.value;
+        let mut used = self.latest_leaf().await?.proof.leaf.used;
+        if !used.contains_all(Nonce::all_of(id)) {
+            used = self.client().used_nonces(self.id()).await?.value;
+        }
         let found = self.takers_of(id, &runs_of(&used, id), &recorded.takers, &[]).await;
         recorded.takers = self.or_used_before(id, found).await?;
         if self.have_all_of(id, &recorded.takers) {
@@ -179,10 +178,21 @@ impl Venue {
     }
 }
 
-/// The trades of a `net`, or else the transaction itself.
+/// Each transaction or netted trade of a batch, and whether its receipt says that it succeeded.
+pub(super) fn outcomes(batch: &Batch, receipt: &Receipt) -> Vec<(Instruction, bool)> {
+    let outcomes = receipt.result.outcomes.items();
+    let have_settled = outcomes.iter().map(|it| !matches!(it, Outcome::Failed(_)));
+    batch.instructions().flat_map(items).zip(have_settled).collect()
+}
+
+/// The trades of a `net`, or else the transaction itself. A trade with no reference has its net's.
 pub(super) fn items(line: Instruction) -> Vec<Instruction> {
+    let referenced = |trade: Instruction| Instruction {
+        reference: trade.reference.or_else(|| line.reference.clone()),
+        ..trade
+    };
     match &line.transaction {
-        Transaction::Net(net) => net.trades().map(Trade::to_instruction).collect(),
+        Transaction::Net(net) => net.trades().map(Trade::to_instruction).map(referenced).collect(),
         _ => vec![line],
     }
 }

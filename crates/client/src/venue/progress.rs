@@ -1,8 +1,11 @@
 //! When a venue's calls last got somewhere, so that no time limit ends one that is making progress.
 
 use std::collections::HashMap;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Instant;
+
+use tidewater_types::Height;
 
 use super::Venue;
 
@@ -33,6 +36,16 @@ impl Venue {
     /// The [`Progress::fetched_at`] of all ids together.
     pub fn fetched_at(&self) -> Option<Instant> {
         self.0.progress.1.fetched_at()
+    }
+
+    /// The latest height at which a draft was seen to be still open. Waiting for its other signers
+    /// is progress towards its deadline, while the chain goes on.
+    pub fn watched_height(&self) -> Height {
+        Height(self.0.watched_height.load(Relaxed))
+    }
+
+    pub(super) fn note_watched(&self, height: Height) {
+        self.0.watched_height.fetch_max(height.0, Relaxed);
     }
 
     pub(super) fn watchers(&self, id: u64) -> Vec<Arc<Progress>> {

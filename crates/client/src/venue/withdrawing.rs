@@ -12,8 +12,8 @@ use tidewater_types::protocol::{CYCLE_NONCES, SPARE_LIMIT};
 use tidewater_types::state::VenueState;
 use tidewater_types::{Batch, Digest, Nonce, Part, Transaction};
 
-use super::Venue;
 use super::takers::{NO_CYCLE, has_room};
+use super::{Paid, Venue};
 use crate::id::check_id;
 use crate::journal::{Recorded, Stage, Taker};
 use crate::sender::Course;
@@ -33,11 +33,25 @@ impl Venue {
     /// **If there are none, nothing was paid under it and nothing ever will be.** Any signer of a
     /// trade can do this, and gets the trade if that came first. Of a cycle that is partly paid, it
     /// cancels the rest.
+    ///
+    /// An empty list can carry no mark, so it fails instead unless a quorum confirms the epoch.
     pub async fn withdraw(&self, id: u64) -> Result<Vec<Settled>, Error> {
+        let confirmed = || async {
+            let paid = self.withdraw_once(id).await?;
+            if paid.batches.is_empty() {
+                self.client().require_newest_epoch().await?;
+            }
+            Ok(paid.batches)
+        };
+        self.client().in_one_history(confirmed).await
+    }
+
+    /// The same for a caller that passes [`Paid::is_anchored`] on, and so needs no quorum.
+    pub async fn withdraw_marked(&self, id: u64) -> Result<Paid, Error> {
         self.client().in_one_history(|| self.withdraw_once(id)).await
     }
 
-    async fn withdraw_once(&self, id: u64) -> Result<Vec<Settled>, Error> {
+    async fn withdraw_once(&self, id: u64) -> Result<Paid, Error> {
         let mut recorded = self.recall(id).await?;
         self.end_id(id, &mut recorded).await?;
         let paid = self.sum_up(id, &recorded).await?;
@@ -50,7 +64,7 @@ impl Venue {
                 return Err(Error::UsedBefore(id));
             }
         }
-        Ok(paid.batches)
+        Ok(paid)
     }
 
     /// Uses up the rest of `id`, and leaves all its takers in `recorded` and in the journal.

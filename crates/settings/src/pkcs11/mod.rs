@@ -1,7 +1,9 @@
 //! A venue's or a councillor's Ed25519 key in a PKCS #11 token, such as an HSM's.
 
 mod gate;
+mod watchdog;
 
+use std::mem::ManuallyDrop;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::{env, fs};
@@ -17,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_types::{PublicKey, SecretKey, Signature, SigningDevice, SigningError};
 
 use self::gate::Pass;
+use self::watchdog::Watchdog;
 
 const PIN_VARIABLE: &str = "TIDEWATER_PIN";
 /// The object identifier of Ed25519, in DER (RFC 8410).
@@ -45,6 +48,12 @@ pub enum TokenError {
     /// Something that was named is not there.
     #[error("{0}")]
     Missing(String),
+    /// The library has not returned in time, from this call or an earlier one.
+    #[error("the token has not answered for 30 s")]
+    Hung,
+    /// No thread could be started for the call.
+    #[error("{0}")]
+    System(#[from] std::io::Error),
 }
 
 impl TokenKey {
@@ -64,11 +73,16 @@ impl TokenKey {
         ];
         let (public, private) = ([&both[..], &public].concat(), [&both[..], &private].concat());
         session.generate_key_pair(&Mechanism::EccEdwardsKeyPairGen, &public, &private)?;
-        self.find()
+        self.find_now()
     }
 
     /// The key pair that has this label.
     pub fn find(&self) -> Result<SecretKey, TokenError> {
+        let place = self.clone();
+        Watchdog::default().call(move || place.find_now())
+    }
+
+    fn find_now(&self) -> Result<SecretKey, TokenError> {
         let pass = Pass::take();
         let token = Token::load(self)?;
         let (session, private) = token.open()?;
@@ -83,7 +97,8 @@ impl TokenKey {
             TokenError::Missing(format!("the key {:?} is not an Ed25519 key", self.label))
         })?;
         *token.open.lock().expect(POISONED) = Some((session, private));
-        Ok(SecretKey::in_device(public, Arc::new(token)))
+        let device = Device { token: Some(Arc::new(token)), watchdog: Watchdog::default() };
+        Ok(SecretKey::in_device(public, Arc::new(device)))
     }
 
     fn pin(&self) -> Result<AuthPin, TokenError> {
@@ -170,20 +185,42 @@ impl Token {
             ))),
         }
     }
-}
 
-impl SigningDevice for Token {
     /// A token that has restarted has forgotten its sessions, so a failure opens a new one.
-    fn sign(&self, message: &[u8]) -> Result<Signature, SigningError> {
+    fn sign(&self, message: &[u8]) -> Result<Vec<u8>, TokenError> {
         let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
         let sign = |(session, key): &(Session, _)| session.sign(&mechanism, *key, message);
-        let _pass = Pass::take();
         let mut open = self.open.lock().expect(POISONED);
-        let signed = open.as_ref().and_then(|open| sign(open).ok()).map(Ok).unwrap_or_else(|| {
+        open.as_ref().and_then(|open| sign(open).ok()).map(Ok).unwrap_or_else(|| {
             *open = None;
             Ok(sign(open.insert(self.open()?))?)
-        });
-        let bytes = signed.map_err(|why: TokenError| SigningError(why.to_string()))?;
+        })
+    }
+}
+
+/// A token whose every call has a time limit.
+struct Device {
+    /// It is taken only to be closed.
+    token: Option<Arc<Token>>,
+    watchdog: Watchdog,
+}
+
+impl SigningDevice for Device {
+    fn sign(&self, message: &[u8]) -> Result<Signature, SigningError> {
+        let (token, message) = (self.token.clone().expect("it is not closed"), message.to_vec());
+        let signed = self.watchdog.call(move || token.sign(&message));
+        let bytes = signed.map_err(|why| SigningError(why.to_string()))?;
         bytes.try_into().map(Signature).or(Err(SigningError("it gave no Ed25519 signature".into())))
+    }
+}
+
+impl Drop for Device {
+    fn drop(&mut self) {
+        // Closing calls the module too, so a token that hangs is left open.
+        let token = ManuallyDrop::new(self.token.take());
+        _ = self.watchdog.call(move || {
+            drop(ManuallyDrop::into_inner(token));
+            Ok(())
+        });
     }
 }

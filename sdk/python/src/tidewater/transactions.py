@@ -7,7 +7,7 @@ import asyncio
 import inspect
 import json
 import operator
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sized
 from dataclasses import dataclass, field
 from typing import Any, Literal
 
@@ -254,14 +254,18 @@ def from_json(form: dict[str, Any]) -> Transaction:
 
 
 def _listed(transactions: Iterable[Given]) -> list[Given]:
-    # A repeat with a spent generator would be an empty cycle, which ends the id and pays nothing.
-    if inspect.isgenerator(transactions) and inspect.getgeneratorstate(transactions) == inspect.GEN_CLOSED:
-        raise InvalidError("this generator has been read already; pass a list, which a repeat can read again")
+    is_unread = (
+        inspect.isgenerator(transactions) and inspect.getgeneratorstate(transactions) == inspect.GEN_CREATED
+    )
     try:
         each = iter(transactions)
     except TypeError:
         raise InvalidError("a cycle is a list of transactions") from None
-    return list(each)
+    listed = list(each)
+    # A repeat with a spent iterator or cursor would be an empty cycle, which ends the id and pays nothing.
+    if not (listed or is_unread or isinstance(transactions, Sized)):
+        raise InvalidError("this iterator is empty, or has been read; pass a list, which can be read again")
+    return listed
 
 
 def gathered(transactions: Iterable[Given]) -> _native.Transactions:

@@ -105,8 +105,8 @@ class Venue:
     async def resume(self, cycle_id: int | str) -> list[Receipt]:
         """The same for a cycle that is in the journal, for a caller who no longer has its transactions.
 
-        A trade is concluded, and has no receipt if it has not committed. Nor has an id that this journal only
-        withdrew.
+        A trade is concluded, and has no receipt if it has not committed. A withdrawn id raises
+        `NonceTakenError`.
         """
         return receipts_of(await wait(self._native.resume(cycle_id)))
 

@@ -269,7 +269,7 @@ fn settle(options: &SettleOptions) -> Result<Fate, Failure> {
 fn withdraw(options: &EndOptions) -> Result<Fate, Failure> {
     options.desk.load()?.online(async |open| {
         let (first_nonce, last_nonce) = Nonce::all_of(open.id).into_inner();
-        match &open.in_time(open.venue.withdraw(open.id)).await?[..] {
+        match &open.in_time(open.venue.withdraw_marked(open.id)).await?.batches[..] {
             [] => {
                 let anchored = Anchored(open.venue.client().knows_newest_epoch());
                 Ok(Fate::Superseded { first_nonce, last_nonce, anchored })

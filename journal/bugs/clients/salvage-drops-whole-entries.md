@@ -1,0 +1,20 @@
+# One flipped bit cost a journal every later receipt
+
+**State:** mended
+**Cost:** a damaged journal is read into memory
+
+## How it showed
+
+An independent test of the clients flipped a bit in the second of 21 ids. The copy had 3 of 42 whole entries. By reading, an older copy of the same name also passed for the new one.
+
+## The cause
+
+Only the bytes before the flaw were copied, to a file named after their number.
+
+## The fix
+
+Every whole receipt after the flaw is copied too, and the name has the copy's checksum. Later signings are left out: the lost entry may be their cut-off.
+
+## The test
+
+`the_copy_of_a_damaged_journal_has_the_receipts_beyond_the_flaw` in `crates/cli/tests/following`.
