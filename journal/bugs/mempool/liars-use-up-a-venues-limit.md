@@ -15,6 +15,8 @@ So liars that hold a limit's worth of live batches keep the venue at its limit w
 1. [A batch that has waited for 64 rounds is forced](a-standbys-wait-never-ends.md#the-fix), whatever the limiter says. So none stays out for ever, but that alone left a trickle.
 2. For 1,024 rounds after another's parcel has lapsed, a carrier may also go on while **its own parcels keep to `1/n` of the limit**, by the same rule.
    No liar's parcel counts against that part. All the parts make one limit, so a liar that causes a lapse for a hostile venue gains it no more than that.
+3. A batch that is heavier than a whole part counts for a random part of its weight, which each carrier draws once in 32 rounds. So about one limit's worth of such batches goes in that time.
+   A draw in every round would, by arithmetic, have let a flood of the heaviest through at four times its rate.
 
 These figures are with the second rule always on, as if a parcel had just lapsed. The simulator's are means of seeds 0 to 2.
 
@@ -40,10 +42,10 @@ On a chain that could certify only 3 MiB/s, what was under way after 20 s was up
 Without the wait for a lapse the rule is simpler, but a flood's worst second then passed the 14 MiB that the model's test allows.
 
 ## What is left
-- A batch that is heavier than a carrier's part still waits to be forced. At 150 validators on an idle chain the part is 55 KiB: a full batch of settles fits, and the widest does not.
+- A batch of `k` parts goes at one carrier in `k`, and at the others waits for the next draw, or to be forced. At 150 validators on an idle chain the part is 55 KiB: a full batch of settles fits, and the widest does not.
 - The venue waits until the first parcel lapses, up to 48 rounds. It then has one part for each honest validator that it hands batches to.
 
 ## The test
 In `crates/validator/tests`, with 31 validators, `hogging::liars_that_use_up_a_venues_limit_do_not_keep_its_batch_out_for_ever` fails with neither rule, and `nor_do_they_slow_it_to_a_trickle` without the second.
 Beside the limiter: `the_largest_usual_cycle_goes_at_once_although_liars…` and `a_flood_keeps_to_its_rate_when_carriers_use_their_own_parts`.
-`a_batch_that_is_heavier_than_a_carriers_part_is_not_held_back_by_liars` is expected to fail.
+For the third rule, `a_batch_that_is_heavier_than_a_carriers_part…` and `a_flood_of_batches_that_are_heavier…`. `liars_hold_back_no_batch_before_their_first_parcel_lapses` is expected to fail.

@@ -3,7 +3,7 @@
 //!
 //! Until its handshake ends, only its address tells a venue's connection from a flood's. So the first few from an
 //! address at which a member has lately proved itself are not counted against it, while such connections have
-//! no more than half of the places. Other addresses wait in line rather than evict each other in mid-handshake.
+//! no more than half of the places. Other addresses wait in a [`Line`] rather than evict each other in mid-handshake.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
@@ -13,6 +13,7 @@ use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
+use super::line::Line;
 use crate::party::Party;
 
 /// How many addresses are remembered for each member, and how many connections each is spared.
@@ -25,7 +26,7 @@ pub(super) struct ConnectionLimit {
     most: usize,
     most_of_one: usize,
     taken: Mutex<Taken>,
-    line: tokio::sync::Mutex<()>,
+    line: Line,
 }
 
 #[derive(Default)]
@@ -110,16 +111,17 @@ impl ConnectionLimit {
             // One that has a connection already makes room by losing its own.
             taken.familiar.contains(&party) || taken.by_party.contains_key(&party)
         };
-        if is_exempt(&self.lock()) || (self.line.try_lock().is_ok() && self.full_until().is_none())
-        {
+        if is_exempt(&self.lock()) || (self.line.is_empty() && self.full_until().is_none()) {
             return;
         }
         let _turn = own_turn.await;
         if is_exempt(&self.lock()) {
             return;
         }
-        let _first = self.line.lock().await;
-        while let Some(until) = self.full_until() {
+        let place = self.line.join(party);
+        loop {
+            place.is_first().await;
+            let Some(until) = self.full_until() else { return place.serve() };
             sleep_until(until).await;
         }
     }

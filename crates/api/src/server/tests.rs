@@ -497,11 +497,37 @@ async fn a_venues_handshake_outlasts_a_flood_from_hundreds_of_addresses() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue S5")]
 async fn a_venue_at_a_new_address_gets_in_beside_a_flood_from_thousands() {
     let server = roomy_server();
     let _flood = flood(&server, 3000, 1).await;
-    assert!(gets_in(&server, REMOTE).await, "known issue S5");
+    assert!(gets_in(&server, REMOTE).await);
+}
+
+/// Its remembered address skips the line, so each of its arrivals evicts another's handshake.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue S5")]
+async fn a_venue_gets_in_beside_a_flood_that_a_hostile_venue_helps() {
+    let server = roomy_server();
+    identify_venue(&*arrive(&server, LOCAL).await);
+    let (mut flood, hostile) = (flood(&server, 600, 1).await, server.clone());
+    flood.spawn(async move {
+        loop {
+            drop(futures_util::future::join_all([LOCAL; 4].map(|it| arrive(&hostile, it))).await);
+            sleep(Duration::from_millis(1)).await;
+        }
+    });
+    for nth in 0..20 {
+        assert!(gets_in(&server, Ipv4Addr::new(198, 51, 100, nth)).await, "known issue S5");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_addresses_get_in_however_long_a_flood_from_thousands_has_lasted() {
+    let server = roomy_server();
+    let _flood = flood(&server, 3000, 1).await;
+    for nth in 0..40 {
+        assert!(gets_in(&server, Ipv4Addr::new(198, 51, 100, nth)).await, "{nth}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -224,13 +224,33 @@ fn on_a_full_chain_a_flood_has_at_most_two_limits_under_way() {
 }
 
 #[test]
-#[should_panic(expected = "known issue liars-use-up-a-venues-limit")]
 fn a_batch_that_is_heavier_than_a_carriers_part_is_not_held_back_by_liars() {
     let mut model = Model::new(150, 40_000 * 40, |_| {});
     model.batch = WIDE;
     model.hoard(0, 100 * MB);
     model.hand(0, 10, WIDE);
+    assert!(model.run(32).iter().sum::<usize>() > 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue liars-use-up-a-venues-limit")]
+fn liars_hold_back_no_batch_before_their_first_parcel_lapses() {
+    let mut model = Model::new(150, 40_000 * 40, |_| {});
+    let slot = Slot { round: Round(model.round), author: ValidatorId(149) };
+    model.limiters.iter_mut().for_each(|limiter| limiter.charge(slot, VenueId(0), 100 * MB));
+    model.hand(0, 10, FULL);
     assert!(model.run(32).iter().sum::<usize>() > 0, "known issue liars-use-up-a-venues-limit");
+}
+
+#[test]
+fn a_flood_of_batches_that_are_heavier_than_a_part_keeps_to_its_rate() {
+    for batch in [WIDE, MB] {
+        let mut model = Model::new(150, 2 * MB, |_| {});
+        model.batch = batch;
+        model.hoard(0, 100 * MB);
+        let carried = model.flooded_by(1);
+        assert!((1..=4).contains(&mb_per_s(&carried)), "{batch}: {carried:?}");
+    }
 }
 
 #[test]
