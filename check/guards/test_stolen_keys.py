@@ -118,6 +118,17 @@ def test_a_stream_that_is_open_ends_with_its_keys_rights(chain: Harbour, remedy:
         assert b"a secret" not in stream.result()
 
 
+def test_a_suspended_key_reads_the_heights_from_before_it_came(chain: Harbour) -> None:
+    before = pay(chain, 0, 50, "before")
+    recover(chain)
+    chain.decree([{"suspend": 1}])
+    later = pay(chain, 0, 51, "a secret")
+    chain.hand_over()
+    pay(chain, 0, 52, "another")
+    with connect(chain, "w1/venue.key") as link:
+        assert [ask(link, f"/v1/log?from_height={at}")[0] for at in (before, later)] == [200, 403]
+
+
 def test_a_venue_revokes_one_read_key_for_good(chain: Harbour) -> None:
     chain.run("delegate", "kept.key", "--key", "w1/venue.key")
     revoking_id = chain.run("delegate", "stolen.key", "--key", "w1/venue.key")["revoking_id"]

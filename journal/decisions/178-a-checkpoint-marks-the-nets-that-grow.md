@@ -24,6 +24,9 @@ Only the last was built.
 A checkpoint by transactions is known only once the height has run, so I meant to append the slices afterwards. But a private chain's seed covers the list, and nothing
 would have checked that the ledger drops them. Which batches commit is settled before any runs, so that step is now tried on a copy of the nonces.
 
+At first only periodic checkpoints were sweeps. An independent test then kept an abandoned net for thousands of heights, by a load whose checkpoints restarted its count of idle heights.
+A sweep need not be a checkpoint at all, and is now every 512th height.
+
 ## What it leaves
-An abandoned net waits for 512 heights, or two sweeps, and is logged at each checkpoint meanwhile. No rule can tell it sooner from one on a slow uplink.
+An abandoned net waits for 512 to 1,024 heights, and is logged at each checkpoint meanwhile. No rule can tell it sooner from one on a slow uplink.
 Its withdrawal or deadline ends that at once, and [it gives way to any other net](179-the-net-that-ends-soonest-goes-first.md).

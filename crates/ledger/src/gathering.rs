@@ -6,7 +6,8 @@
 //! Invariant: what waits follows from the heights since the last checkpoint, that one included, and
 //! from nothing else. Every validator has those heights, so nothing here is ever stored. A
 //! checkpoint's list therefore ends with the slices that are to wait on, and has a net's last one
-//! twice if that net has gained a slice since the last **sweep**.
+//! twice if that net has gained a slice since the last **sweep**. Every 512th height is a sweep, and
+//! lets go of the nets that have gained none.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,8 +15,8 @@ use tidewater_types::protocol::slices::{
     LEAST_SLICE_BYTES, MAX_SLICES, STALL_HEIGHTS, WAITING_BYTES, WAITING_HEIGHTS,
 };
 use tidewater_types::{
-    Batch, DecodeError, Digest, DropReason, HeightRecord, Nonce, Reader, Slice, Time, VenueId,
-    Wire, wire_struct,
+    Batch, DecodeError, Digest, DropReason, Height, HeightRecord, Nonce, Reader, Slice, Time,
+    VenueId, Wire, wire_struct,
 };
 
 use crate::{Block, State};
@@ -74,7 +75,7 @@ impl Gathering {
     /// What waits at a checkpoint, whose height is `record` and whose ledger is `state`.
     pub fn after(record: &HeightRecord, state: &State) -> Self {
         let mut gathering = Self::default();
-        gathering.note(Block::of(record), state, || true, &mut Vec::new());
+        gathering.note(Block::of(record), record.height(), state, || true, &mut Vec::new());
         gathering
     }
 
@@ -101,15 +102,16 @@ impl Gathering {
         batches
     }
 
-    /// What a checkpoint lists in place of these [completed](Self::complete) `batches`, if any net
-    /// is unfinished. One that `sweeps` leaves out the nets that have gained nothing since the last.
+    /// What a checkpoint at `height` lists in place of these [completed](Self::complete) `batches`,
+    /// if any net is unfinished.
     pub fn at_checkpoint(
         &self,
         batches: &[Batch],
         state: &State,
         now: Time,
-        sweeps: bool,
+        height: Height,
     ) -> Option<Vec<Batch>> {
+        let sweeps = is_sweep(height);
         let mut nets = self.extended_by(self.slices().iter().chain(batches), state, now);
         // Only a height that orders something may pay anything.
         nets.retain(|name, slices| !name.is_whole(slices, state));
@@ -134,7 +136,7 @@ impl Gathering {
         Some(list)
     }
 
-    /// Keeps the slices of a `block` that has just led to `state`. If its height `is_checkpoint`,
+    /// Keeps the slices of a `block` that has just led to `state`. If its `height` `is_checkpoint`,
     /// it keeps no others.
     ///
     /// Venues send again what is `dropped`. So that loses the slices that wait, and gains those that
@@ -142,6 +144,7 @@ impl Gathering {
     pub fn note(
         &mut self,
         block: Block<'_>,
+        height: Height,
         state: &State,
         is_checkpoint: impl FnOnce() -> bool,
         dropped: &mut Vec<(Digest, DropReason)>,
@@ -153,7 +156,8 @@ impl Gathering {
         self.0.retain(|_, net| {
             net.pace.heights = net.pace.heights.saturating_add(1);
             net.pace.idle_heights += 1;
-            !net.slices.is_empty() && net.pace.idle_heights < WAITING_HEIGHTS
+            let is_swept = is_sweep(height) && !std::mem::take(&mut net.pace.has_gained);
+            !is_swept && !net.slices.is_empty() && net.pace.idle_heights < WAITING_HEIGHTS
         });
         let listed = Vec::from_iter(block.batches.iter().filter_map(Name::of));
         let is_checkpoint = !(self.0.is_empty() && listed.is_empty()) && is_checkpoint();
@@ -233,6 +237,10 @@ impl Gathering {
         }
         self.0.retain(|_, net| !net.slices.is_empty());
     }
+}
+
+fn is_sweep(height: Height) -> bool {
+    height.0.is_multiple_of(WAITING_HEIGHTS)
 }
 
 fn room_for(slice: &Batch) -> usize {

@@ -1,7 +1,7 @@
 # A net whose upload outlasts a checkpoint's period never commits
 
 **State:** mended
-**Cost:** each checkpoint logs what waits, up to 24 MiB; with a period of under 512 heights, an abandoned net waits for up to two sweeps and not one
+**Cost:** each checkpoint logs what waits, up to 24 MiB; an abandoned net that meets a checkpoint waits for up to 1,024 heights, and not 512
 
 ## How it showed
 

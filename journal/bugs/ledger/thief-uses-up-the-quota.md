@@ -20,4 +20,4 @@ A chain whose quotas already fill 32 bits must still be able to replace a key. S
 
 ## The test
 
-`test_a_recovered_venue_opens_an_account` and `test_a_new_key_brings_one_whole_quota`, in `check/guards/test_stolen_keys.py`. The ledger's model and the Go judge have the rule too.
+`test_a_recovered_venue_opens_an_account` and `test_a_new_key_brings_one_whole_quota`, in `check/guards/test_stolen_keys.py`. The Go judge has the rule too.

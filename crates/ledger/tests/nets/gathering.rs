@@ -22,17 +22,18 @@ impl Heights {
     fn order(&mut self, ordered: &[Batch]) -> Executed {
         let batches = self.1.complete(ordered.into(), &self.0, NOW.into());
         let mut executed = reference::execute(&mut self.0, block(&batches));
-        self.1.note(block(&batches), &self.0, || false, &mut executed.dropped);
+        self.1.note(block(&batches), Height(1), &self.0, || false, &mut executed.dropped);
         executed
     }
 
     /// A checkpoint that orders these. It gives how many slices wait after it.
     fn checkpoint(&mut self, ordered: &[Batch], sweeps: bool) -> usize {
-        let batches = self.1.at_checkpoint(ordered, &self.0, NOW.into(), sweeps).unwrap();
+        let height = Height(if sweeps { WAITING_HEIGHTS } else { 1 });
+        let batches = self.1.at_checkpoint(ordered, &self.0, NOW.into(), height).unwrap();
         assert_eq!(reference::execute(&mut self.0, block(&batches)).results, []);
         let mut restarted = Gathering::default();
         for gathering in [&mut self.1, &mut restarted] {
-            gathering.note(block(&batches), &self.0, || true, &mut Vec::new());
+            gathering.note(block(&batches), height, &self.0, || true, &mut Vec::new());
         }
         assert_eq!(restarted.encode(), self.1.encode());
         self.1.slices().len()

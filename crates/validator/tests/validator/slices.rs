@@ -104,3 +104,13 @@ fn an_abandoned_net_leaves_the_log_and_its_venue_is_told() {
         assert!((0..4096).all(|_| order(Vec::new()).batches.is_empty()));
     }
 }
+
+#[test]
+fn checkpoints_that_a_load_causes_do_not_keep_an_abandoned_net() {
+    let (network, mut execution) =
+        execution(Protocol { checkpoint_transactions: 200, ..Protocol::default() });
+    let mut order = |batch| execution.execute(Time::default(), vec![batch], Bytes::new());
+    order(slices(&network, 0, 2).remove(0));
+    let others = (100..1124).map(|it| network.batch(it, u64::MAX, &[Transaction::Noop {}]));
+    assert_eq!(others.flat_map(|other| order(other).executed.dropped).count(), 1);
+}
