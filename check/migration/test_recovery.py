@@ -75,20 +75,15 @@ def lose_two_disks_after_an_unlogged_receipt(chain: Consortium, program: Path) -
     pytest.fail("no kill came before the receipt's height was synced")
 
 
-def test_a_receipt_that_the_second_release_never_logged_outlives_two_disks(programs: Consortium) -> None:
-    chain, second_release = programs, Path(os.environ["RELEASED_10"], "tidewater")
-    number, height, position = lose_two_disks_after_an_unlogged_receipt(chain, second_release)
+@pytest.mark.parametrize("release", ["RELEASED", "RELEASED_10"])
+def test_a_receipt_that_a_release_never_logged_outlives_two_disks(programs: Consortium, release: str) -> None:
+    chain, program = programs, Path(os.environ[release], "tidewater")
+    number, height, position = lose_two_disks_after_an_unlogged_receipt(chain, program)
     plan = chain.migrate("--give-up")
     assert plan["height"] >= height > plan["height"] - plan["rebuilt"]
     chain.start()
     assert chain.pay(number, journal="empty-journal") == [(height, position)]
     assert [chain.paid(number, v, height) for v in EVERYONE] == [1] * 4
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue migration-reads-no-graph")
-def test_a_receipt_that_the_first_release_never_logged_outlives_two_disks(programs: Consortium) -> None:
-    _, height, _ = lose_two_disks_after_an_unlogged_receipt(programs, programs.released)
-    assert programs.migrate("--give-up")["height"] >= height
 
 
 def test_a_rival_hand_over_that_one_validator_is_shown_stops_them_all(chain: Consortium) -> None:

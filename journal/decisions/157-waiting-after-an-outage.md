@@ -1,9 +1,9 @@
-# After a long outage a start waits up to ten minutes for the silent
+# After a long outage a start waits ten minutes for the silent
 
 **State:** in force
 **Area:** disks
-**Decision:** If a validator's last vertex is over a minute old, and at most `f` peers answer that they are signing, it waits for every silent peer. It waits as long as that vertex is old, and at most ten minutes. SIGUSR1 ends the wait.
-**Cost:** Beside a dead validator, an outage of nearly all lasts up to twice as long, and at most ten minutes longer, unless `f + 1` operators act.
+**Decision:** If a validator's last vertex is over a minute old, and at most `f` peers answer that they are signing, it waits for every silent peer. It waits ten minutes, unless its machine's uptime shows that it ran within the last minute. SIGUSR1 ends the wait.
+**Cost:** Beside a dead validator, an outage of nearly all lasts ten minutes longer, unless `f + 1` operators act.
 
 ## The problem
 [Old images cannot be told from an honest restart](../bugs/disks/A3-old-backup-forks.md). One current validator stops the fork, but it was given only 2 s to answer.
@@ -13,7 +13,8 @@
 | --- | --- |
 | Wait until all answer or an operator acts | One dead validator would then keep the chain from resuming by itself. |
 | Ten minutes, if the outage was over ten minutes | An image of nine minutes would still get 2 s. |
-| As long as the outage, from one minute to ten | Chosen. A quick restart stays quick. |
+| As long as the outage, from one minute to ten | Built first. An image of 61 s gave the current validator only 61 s to boot, though its boot does not depend on that age. |
+| Ten minutes, if the outage was over one | Chosen. A quick restart stays quick. |
 | End the wait by a setting or a flag | It would stay in the config or the unit, and disarm the next start. A signal acts once. |
 
 A peer answers that it is signing only once its own start is over. Any `f + 1` such peers include one of each quorum, so a validator that returns to a running chain does not wait.
@@ -21,7 +22,7 @@ A peer answers that it is signing only once its own start is over. Any `f + 1` s
 We first overlooked that vertices are hours apart in a long stall, so a restart with `hurry_after_start` waited too. In such a stall that setting now ends the wait.
 
 ## A cost that a sweep found
-If most clocks jump forward while nearly all validators are down, that looks just like a long outage. Beside a dead validator the chain then waits too. Two of 3,120 fresh seeds drew that when this was written: 923119 at 5 validators, and 920984 at 6. Both failed the simulator's bound of 60 s on progress. That bound is unchanged, so a large sweep may show it again.
+Two of 3,120 fresh seeds failed the simulator's demand for progress: 923119 at 5 validators, and 920984 at 6. [Wrong clocks had faked an outage](../bugs/time/fast-clocks-fake-an-outage.md).
 
 ## What it does not cover
 An image that is under a minute old by the validators' clocks, or that has signed nothing in its epoch, gets the 2 s. A machine that is resumed with its memory makes no start at all.

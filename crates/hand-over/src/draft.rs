@@ -9,18 +9,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_types::state::CouncilState;
+use tidewater_types::state::{CouncilState, VenueSet};
 use tidewater_types::{
-    CertifiedHeader, Chain, Digest, Header, Height, Order, Plan, ProofError, ValidatorId,
+    Batch, CertifiedHeader, Chain, Digest, Header, Height, HeightRecord, Order, Outcome, Plan,
+    ProofError, ValidatorId,
 };
 use tidewater_validator::{Closing, Remains, Unlogged};
 
 use crate::pool::Pool;
 use crate::rebuilt::execute;
-use crate::{Heights, Orders, Proposal, Rebuilt, Refusal, Report, Snapshot};
+use crate::{Heights, Landmarks, Orders, Proposal, Rebuilt, Refusal, Report, Snapshot};
 
-/// A plan in the making. It takes one report at a time, and keeps one copy of what they share,
-/// and one state.
+/// A plan in the making. It takes one report at a time, and keeps one copy of what they share.
 pub struct Draft {
     chain: Chain,
     wanted: Option<Height>,
@@ -33,8 +33,9 @@ pub struct Draft {
     pool: Pool,
     /// Once all have reported, the certified heights that the plan carries.
     heights: Heights,
-    /// The highest true state, and the header that it stands at.
-    state: Option<(Header, Snapshot)>,
+    /// The lowest true state of each run of heights, and its header, in rising order. A liar's higher
+    /// one could hide slices that wait, or a gap below it.
+    states: Vec<(Header, Snapshot)>,
     /// The headers of the receipts that were shown.
     receipts: Vec<Arc<CertifiedHeader>>,
     /// The highest of them that an earlier hand-over has left out.
@@ -53,7 +54,7 @@ struct Reported {
     last: Option<Header>,
     /// Whether its folder goes on from its own header of the wanted height.
     passes_wanted: bool,
-    landmarks: Vec<(Height, Digest)>,
+    landmarks: Landmarks,
     remains: Remains,
     unlogged: Heights,
 }
@@ -75,7 +76,7 @@ impl Draft {
             pool: Pool::default(),
             receipts: Vec::new(),
             lost_before: None,
-            state: None,
+            states: Vec::new(),
             shared: BTreeSet::new(),
             certified: Vec::new(),
             councils: Vec::new(),
@@ -128,12 +129,9 @@ impl Draft {
         {
             self.best = offer.map(|it| *it.header()).or(self.best);
         }
-        if let Some((own, state)) = heights.last().zip(report.state).filter(|_| !passes_wanted)
-            && self.state.as_ref().is_none_or(|(other, _)| own.height > other.height)
-        {
-            let verified = state.advance(&self.chain, &self.pool.down_from(own).take(1).collect());
-            verified.ok_or_else(|| bad("is false: its state is not certified"))?;
-            self.state = Some((*own, state));
+        if let Some(state) = report.state.filter(|_| !passes_wanted) {
+            self.add_state(state, &heights)
+                .ok_or_else(|| bad("is false: its state is not certified"))?;
         }
         self.pool.add_guesses(&unlogged);
         // A folder of an ended epoch may hold certificates that were given up long ago.
@@ -154,6 +152,18 @@ impl Draft {
             Reported { token, last, passes_wanted, landmarks, remains, unlogged },
         );
         Ok(())
+    }
+
+    /// Keeps a report's state, unless a lower one leads to it. `None` if it is false.
+    fn add_state(&mut self, state: Snapshot, heights: &Heights) -> Option<()> {
+        let (own, pool) = (*heights.all()[state.place_in(heights)?].header(), &self.pool);
+        if self.states.iter().all(|(lower, _)| pool.distance(lower, &own).is_none()) {
+            state.advance(&self.chain, &pool.down_from(&own).take(1).collect())?;
+            self.states.retain(|(higher, _)| pool.distance(&own, higher).is_none());
+            self.states.push((own, state));
+            self.states.sort_by_key(|(header, _)| header.height);
+        }
+        Some(())
     }
 
     /// Takes the header of a receipt. A plan that leaves it out is refused, or says so.
@@ -196,35 +206,43 @@ impl Draft {
 
         let kept = self.heights.followed_by(rebuilt.as_ref());
         let base = *kept.last().unwrap_or(&logged);
-        let left_out = self.certified.iter().filter(|it| kept.leave_out_payments_of(it));
+        let mut landmarks = Landmarks::default();
+        for (_, on_side) in
+            self.reported.iter().filter(|(id, it)| self.reaches(**id, it.last).is_ok())
+        {
+            landmarks.merge(&on_side.landmarks, &self.chain);
+        }
+        let is_of_a_fork = |it: &Header| kept.contradict(it) || landmarks.contradict(it);
+        let is_left_out = |header: &Header| {
+            kept.leave_out_payments_of(header)
+                || kept.get(header.height).is_none()
+                    && self.pool.down_from(header).any(|it| is_of_a_fork(it.header()))
+        };
+        let left_out = self.certified.iter().filter(|it| is_left_out(it));
         let leaves_out = left_out.map(|header| header.height).max().max(self.lost_before);
         if let Some(height) = leaves_out.filter(|_| !self.gives_up) {
             return Err(Refusal::Refuted(height));
         }
-        self.receipts
-            .retain(|it| kept.get(it.header.height).is_none() && it.header.height < base.height);
-        let (undone, below): (Vec<_>, Vec<_>) =
-            self.councils.iter().partition(|(header, _)| kept.leave_out_payments_of(header));
-        for venue in undone.iter().flat_map(|(_, council)| council.suspended_keys.iter()) {
+        for venue in self.suspended_by(is_left_out, &base).iter() {
             if !orders.orders.contains(&Order::Suspend(venue)) {
                 orders.orders.push(Order::Suspend(venue));
             }
         }
         // Only a transaction changes who is suspended.
-        let council = below.iter().find(|(it, _)| it.next_position() == base.next_position());
+        let is_as_base =
+            |it: &Header| it.next_position() == base.next_position() && !is_left_out(it);
+        let council = self.councils.iter().find(|(header, _)| is_as_base(header));
         let (charter, suspends) = orders.carry_out(&self.chain, council.map(|it| &*it.1))?;
 
-        let on_side = self.reported.iter().filter(|(id, it)| self.reaches(**id, it.last).is_ok());
-        let landmarks = on_side.map(|(_, it)| &it.landmarks).filter(|it| !it.is_empty());
-        let landmarks = landmarks.min_by_key(|it| it[0].0).cloned().unwrap_or_default();
+        self.receipts
+            .retain(|it| kept.get(it.header.height).is_none() && it.header.height < base.height);
         // A plan is copied once for each signer, so it carries no trades that all of them have.
         let heights_held = self.reported.values().map(|it| it.last.map(|last| last.height));
         if let Some(held) = heights_held.min().flatten().filter(|_| !self.gives_up) {
             self.heights.drop_batches_up_to(held);
         }
-        let Self { chain, gives_up, reported, heights, state, receipts, .. } = self;
-        let state =
-            state.map(|(_, it)| it).filter(|it| !all_reach && it.place_in(&heights).is_some());
+        let Self { chain, gives_up, reported, heights, states, receipts, .. } = self;
+        let state = states.into_iter().next().map(|(_, it)| it).filter(|_| !all_reach);
         let tokens = reported.into_iter().map(|(validator, it)| (validator, it.token)).collect();
         let mut plan = Plan { gives_up, tokens, charter, suspends, ..Plan::after(&chain, base) };
         plan.retires_below = plan.due_to_retire(&chain);
@@ -240,22 +258,55 @@ impl Draft {
         })
     }
 
+    /// The venues whose suspensions a plan with this `base` could undo.
+    fn suspended_by(&self, is_left_out: impl Fn(&Header) -> bool, base: &Header) -> VenueSet {
+        // A damaged folder's council is of a lower height than its last decrees.
+        let has_decree =
+            |it: &&Arc<HeightRecord>| it.batches.iter().any(|it| it.approval_count() > 0);
+        let mut records = Vec::from_iter(self.pool.records().filter(has_decree));
+        records.retain(|it| is_left_out(it.header()));
+        records.sort_by_key(|it| it.height());
+        let mut decreed = VenueSet::default();
+        for record in records {
+            for result in &record.results {
+                let batch = record.batches.iter().find(|it| it.digest() == result.batch);
+                let has_passed = !result.outcomes.iter().any(|it| matches!(it, Outcome::Failed(_)));
+                let decree = batch.and_then(Batch::decree).filter(|_| has_passed);
+                for order in decree.iter().flat_map(|it| &it.orders) {
+                    if let Order::Suspend(venue) | Order::Resume(venue) = order {
+                        decreed = decreed.with(*venue, matches!(order, Order::Suspend(_)));
+                    }
+                }
+            }
+        }
+        // A suspended venue whose key works was suspended before the hand-over that re-keyed it.
+        let goes_back = base.height < self.chain.base_height();
+        let undone = self.councils.iter().filter(|(header, _)| is_left_out(header));
+        let shown =
+            undone.map(|(_, it)| if goes_back { &it.suspended } else { &it.suspended_keys });
+        shown.flat_map(VenueSet::iter).chain(decreed.iter()).collect()
+    }
+
     /// Chooses the certified heights: those up to `best`, and any that damage had cut off from it.
     fn join_heights(&mut self, best: &Header) {
-        let own = self.state.as_ref().map(|(own, _)| *own);
-        let to_state = |pool: &Pool| pool.down_from(best).position(|it| Some(*it.header()) == own);
         // A liar may report the newest height alone. The graphs then give those between.
-        if let Some((own, state)) = self.state.as_ref().filter(|_| to_state(&self.pool).is_none()) {
-            let start = Heights::from_iter(self.pool.down_from(own).take(1));
-            let all = Vec::from_iter(self.reported.values().map(|it| &it.remains));
-            let closing = Remains::close(&self.chain, start.all().last().map(|it| &**it), &all);
-            let mut execution = state.advance(&self.chain, &start).expect("it was verified");
-            self.pool.add_guesses(&execute(&mut execution, &self.chain, &closing.heights));
+        let all = Vec::from_iter(self.reported.values().map(|it| &it.remains));
+        for (own, state) in self.states.iter().filter(|(own, _)| own.height < best.height) {
+            if self.pool.distance(own, best).is_none() {
+                let run: Heights =
+                    self.pool.down_from(own).take(1).chain(self.pool.after(own)).collect();
+                let closing = Remains::close(&self.chain, run.all().last().map(|it| &**it), &all);
+                if let Some(mut execution) = state.advance(&self.chain, &run) {
+                    self.pool.add_guesses(&execute(&mut execution, &self.chain, &closing.heights));
+                }
+            }
         }
+        self.states.retain(|(own, _)| self.pool.distance(own, best).is_some());
+        let to_state = self.states.first().and_then(|(own, _)| self.pool.distance(own, best));
         let line = Vec::from_iter(self.pool.down_from(best));
         let find = |height| line.get(best.height.since(height) as usize).cloned();
         let usual = Heights::up_to(find(best.height), find).all().len();
-        let count = usual.max(to_state(&self.pool).map_or(0, |at| at + 1));
+        let count = usual.max(to_state.map_or(0, |at| at + 1));
         let later = self.pool.after(best).take_while(|_| self.wanted.is_none());
         self.heights = line[..count].iter().rev().cloned().chain(later).collect();
     }
@@ -303,7 +354,7 @@ impl Draft {
         closing.heights.truncate(count);
 
         let execution =
-            self.state.as_ref().and_then(|(_, it)| it.advance(&self.chain, &self.heights));
+            self.states.first().and_then(|(_, it)| it.advance(&self.chain, &self.heights));
         let (heights, copied_from) = match execution {
             Some(mut execution) => (execute(&mut execution, &self.chain, &closing.heights), None),
             None if all_reach => self.best_copy(last.header(), &closing.heights)?,

@@ -84,8 +84,12 @@ impl Heights {
 
     /// Whether the history of `header` may have payments that the history of these lacks.
     pub(crate) fn leave_out_payments_of(&self, header: &Header) -> bool {
-        self.contradict(header)
-            || self.last().is_some_and(|last| header.next_position() > last.next_position())
+        // A later header that begins at an earlier position is of a fork.
+        let adds_or_parts = |last: &Header| {
+            header.next_position() > last.next_position()
+                || header.height > last.height && header.first_position < last.next_position()
+        };
+        self.contradict(header) || self.last().is_some_and(adds_or_parts)
     }
 
     /// Checks that these follow `last`, and fit their headers. No certificate is checked.

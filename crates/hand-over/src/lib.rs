@@ -19,6 +19,7 @@
 mod draft;
 mod heights;
 mod in_hex;
+mod landmarks;
 mod orders;
 mod pool;
 mod proposal;
@@ -31,6 +32,7 @@ mod split;
 
 pub use draft::Draft;
 pub use heights::Heights;
+pub use landmarks::Landmarks;
 pub use orders::Orders;
 pub use proposal::Proposal;
 pub use rebuilt::Rebuilt;

@@ -49,6 +49,16 @@ impl Pool {
         successors(self.certified.get(&last.digest()).cloned(), |child| self.parent_of(child))
     }
 
+    /// How many heights lead from `lower` to `higher`, if all of them are known.
+    pub(crate) fn distance(&self, lower: &Header, higher: &Header) -> Option<usize> {
+        self.down_from(higher).position(|it| it.header() == lower)
+    }
+
+    /// Every record that came with a certificate, in no order.
+    pub(crate) fn records(&self) -> impl Iterator<Item = &Arc<HeightRecord>> {
+        self.certified.values()
+    }
+
     /// The heights that follow `header`.
     pub(crate) fn after(&self, header: &Header) -> impl Iterator<Item = Arc<HeightRecord>> {
         let child = |parent: &Header| self.children.get(&parent.digest()).cloned();

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewater_types::state::CouncilState;
 use tidewater_types::{
-    CertifiedHeader, Chain, Claim, Digest, HandOver, Height, Kind, Plan, ProofError, PublicKey,
-    SecretKey, Signature, ValidatorId,
+    CertifiedHeader, Chain, Claim, HandOver, Height, Kind, Plan, ProofError, PublicKey, SecretKey,
+    Signature, ValidatorId,
 };
 use tidewater_validator::Remains;
 
-use crate::{Heights, Orders, Rebuilt, Refusal, Snapshot};
+use crate::{Heights, Landmarks, Orders, Rebuilt, Refusal, Snapshot};
 
 /// A plan, the signatures on it so far, and the heights that lead to its base.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,9 +26,9 @@ pub struct Proposal {
     /// A state at one of `heights`, if some reporter's folder has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub state: Option<Snapshot>,
-    /// The digests of some earlier headers, by which a folder finds where its fork began.
+    /// Some earlier headers, by which a folder finds where its fork began.
     #[serde(default)]
-    pub landmarks: Vec<(Height, Digest)>,
+    pub landmarks: Landmarks,
     /// The orders from which the plan's charter follows.
     #[serde(default)]
     pub orders: Orders,
@@ -49,7 +49,7 @@ impl Proposal {
             heights,
             rebuilt: None,
             state: None,
-            landmarks: Vec::new(),
+            landmarks: Landmarks::default(),
             orders: Orders::default(),
             leaves_out: None,
             receipts: Vec::new(),
@@ -159,6 +159,8 @@ impl Proposal {
         merge(validators, &[]);
         merge(councillors, &[]);
         self.rebuilt.iter_mut().for_each(|rebuilt| rebuilt.sift(&ending, plan));
+        let claimed = std::mem::take(&mut self.landmarks);
+        self.landmarks.merge(&claimed, chain);
         Ok(self)
     }
 
@@ -170,9 +172,7 @@ impl Proposal {
         }
         merge(&mut self.hand_over.validators, &copy.hand_over.validators);
         merge(&mut self.hand_over.councillors, &copy.hand_over.councillors);
-        self.landmarks.append(&mut copy.landmarks);
-        self.landmarks.sort();
-        self.landmarks.dedup();
+        self.landmarks.merge(&copy.landmarks, chain);
         self.heights = self.heights.joined_with(&copy.heights, chain);
         let count = |it: &Self| it.rebuilt.as_ref().map(|it| it.heights.all().len());
         if count(&copy) < count(self) {

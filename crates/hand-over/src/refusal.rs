@@ -65,9 +65,10 @@ pub enum Refusal {
     #[error(
         "validator {validator}'s folder stops at height {height}, and nothing shows whether that \
          leads to the base or is of a fork. Run `apply` while a validator that holds the heights \
-         between is running, with `--key` if strangers may not read it. If none holds them, move \
-         this folder aside, and go on with an empty one. But if no disk has the base any longer, \
-         keep it: give it another validator's epochs.json, and hand over again with `--give-up`"
+         between is running, with `--key` if strangers may not read it. If none holds them, pass \
+         `--shared-to {height}` if the chain has not forked, or else the last height before the \
+         fork. But if no disk has the base any longer, keep this folder as it is: give it another \
+         validator's epochs.json, and hand over again with `--give-up`"
     )]
     SideUnknown { validator: ValidatorId, height: Height },
     #[error(

@@ -7,7 +7,7 @@ use tidewater_types::state::CouncilProof;
 use tidewater_types::{CertifiedHeader, Digest, Height, ValidatorId};
 use tidewater_validator::Remains;
 
-use crate::{Heights, Snapshot};
+use crate::{Heights, Landmarks, Snapshot};
 
 /// What one stopped validator says of its folder. It is not signed, and nobody trusts it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,16 +30,16 @@ pub struct Report {
     /// If its log is damaged, the heights that it holds beyond that. Others may fill the gaps.
     #[serde(default)]
     pub stranded: Heights,
-    /// The digests of some earlier headers, from just below the lowest that it holds.
+    /// Some earlier headers, from the lowest that it holds.
     #[serde(default)]
-    pub landmarks: Vec<(Height, Digest)>,
+    pub landmarks: Landmarks,
     /// Its vertices and parcels above those, from which later heights can be made again.
     #[serde(default, with = "crate::in_hex::OfRemains")]
     pub remains: Remains,
     /// If it is drained, the heights that it has made of those. They have no certificates.
     #[serde(default)]
     pub unlogged: Heights,
-    /// If it is not, its state at the last of `heights`, so that the drafter can make them.
+    /// If it is not, its state at one of `heights`, so that the drafter can make them.
     #[serde(default)]
     pub state: Option<Snapshot>,
     /// The highest certificate in its log, and the highest that it has been shown.

@@ -13,15 +13,15 @@ mod place;
 
 use std::sync::Arc;
 
-use tidewater_ledger::State;
+use tidewater_ledger::{Gathering, State};
 use tidewater_store::{AtBase, Conversion, Disk, Options, Replayed, Stopped, StoreError};
-use tidewater_types::{Chain, Header, Height, HeightRecord, Plan, SecretKey};
+use tidewater_types::{Chain, Header, Height, HeightRecord, Plan, SecretKey, Wire};
 use tidewater_validator::{Execution, Remains};
 
-use self::place::{Kept, landmarks, logged_and_left_out, shown_and_left_out};
+use self::place::{Kept, logged_and_left_out, shown_and_left_out};
 use crate::proposal::merge;
 use crate::rebuilt::execute;
-use crate::{Heights, Proposal, Refusal, Report, Snapshot, Split};
+use crate::{Heights, Landmarks, Proposal, Refusal, Report, Snapshot, Split};
 
 /// A validator syncs its log in every round, so it has served reads at about two heights that its
 /// log lacks. This allows for a slow disk.
@@ -107,21 +107,31 @@ impl Seat<'_> {
         if problem.is_none() {
             let closing = Remains::close(&chain, last, &[&remains]);
             unlogged = execute(&mut at.execution, &chain, &closing.heights);
-        } else if !(remains.vertices.is_empty() && remains.parcels.is_empty()) {
-            state = last.map(|last| Snapshot::of(at.execution, last.header()));
+        } else if !(remains.vertices.is_empty() && remains.parcels.is_empty())
+            && let Some(last) = at.record.clone()
+        {
+            state = Some(self.snapshot(&folder, at.execution, last)?);
         }
         let highest = folder.highest().map(|it| it.certified.clone());
         let reached = at.record.as_ref().map_or(0, |it| it.height().0);
         let top = highest.as_ref().filter(|_| lower.is_none()).map_or(0, |it| it.header.height.0);
         let stranded = (reached + 1..=top.min(end.0)).filter_map(|at| folder.height(Height(at)));
         let heights = Heights::up_to(lower.or(at.record), |height| folder.height(height));
+        let (stands_at, state) = state.unzip();
+        let lowest = heights.all().first().map_or(0, |it| it.height().0);
+        let earlier = stands_at.map_or(lowest, |it| it.0)..lowest;
+        let earlier = earlier.filter_map(|at| folder.height(Height(at)));
+        let heights = Heights::from_iter(earlier.chain(heights.all().iter().cloned()));
         Ok(Report {
             validator: self.options.validator,
             previous: chain.epoch_id(),
             drained: problem.is_none(),
             problem,
             replays_from: folder.replays_from(),
-            landmarks: landmarks(&folder, heights.last().map(|it| it.height).unwrap_or_default()),
+            landmarks: Landmarks::of(
+                &folder,
+                heights.last().map(|it| it.height).unwrap_or_default(),
+            ),
             heights,
             stranded: Heights::first_of(stranded),
             remains,
@@ -131,6 +141,29 @@ impl Seat<'_> {
             council,
             token: folder.new_token(random)?,
         })
+    }
+
+    /// The state at `record`, or at a lower height from which the slices that wait there follow.
+    fn snapshot(
+        &self,
+        folder: &Stopped,
+        mut execution: Execution,
+        mut record: Arc<HeightRecord>,
+    ) -> Result<(Height, Snapshot), Refusal> {
+        let (last, mut back) = (record.height(), 16);
+        let lowest = folder.checkpoint_up_to(last).max(Height(1));
+        while record.height() > lowest
+            && Gathering::after(&record, execution.state()).encode()
+                != execution.gathering_mut().encode()
+        {
+            // Two states may not fit in memory.
+            drop(execution);
+            let (at, _) =
+                self.replay(folder, lowest.max(last - back), &Heights::default(), None)?;
+            (execution, record) = (at.execution, at.record.expect("it has been replayed before"));
+            back *= 4;
+        }
+        Ok((record.height(), Snapshot::of(execution, record.header())))
     }
 
     fn remains(&self, folder: &Stopped, at: &Replayed<Execution>) -> Result<Remains, Refusal> {
@@ -172,7 +205,8 @@ impl Seat<'_> {
         let (ending, plan) = (&self.chain(), proposal.plan());
         let kept =
             Kept { ending, plan, heights: &proposal.heights, landmarks: &proposal.landmarks };
-        self.last_to_keep(&folder, &kept, shared_to, leads_to_base).map(drop)
+        self.last_to_keep(&folder, &kept, proposal.state.is_some(), shared_to, leads_to_base)
+            .map(drop)
     }
 
     /// Whether the folder holds any header of `height`.
@@ -299,9 +333,13 @@ impl Seat<'_> {
         let signing = chain.in_epoch(chain.epoch() - 1).expect("every earlier epoch is known");
         let heights = &proposal.map(|it| it.certified_heights(&signing)).unwrap_or_default();
 
-        let landmarks = proposal.map_or(&[][..], |it| &it.landmarks);
+        let landmarks = &proposal.map(|it| it.landmarks.clone()).unwrap_or_default();
         let kept = Kept { ending: &ending, plan: first, heights, landmarks };
-        let keeps = self.last_to_keep(folder, &kept, consent.shared_to, leads_to_base)?;
+        let state = proposal.and_then(|it| it.state.as_ref());
+        let is_true = |it: &Snapshot| it.advance(&chain, heights).is_some();
+        let has_state = kept.unplaced(folder).is_some() && state.is_some_and(is_true);
+        let keeps =
+            self.last_to_keep(folder, &kept, has_state, consent.shared_to, leads_to_base)?;
         let logged = logged_and_left_out(folder, &first.base, keeps);
         let gave_up = logged.max(shown_and_left_out(folder, &first.base)?);
         // Its signers gave up what the reports showed, and not what this validator has paid since.
@@ -316,7 +354,6 @@ impl Seat<'_> {
             return Err(Refusal::PaidAboveBase(height));
         }
 
-        let state = proposal.and_then(|it| it.state.as_ref());
         let (Replayed { execution, record, .. }, taken) =
             self.replay(folder, keeps, heights, state)?;
         let at_base = record.filter(|it| *it.header() == latest.base).map(|base| AtBase {
@@ -361,8 +398,12 @@ impl Seat<'_> {
             return Ok(folder);
         };
         let Some(ending) = own.ending_of(own.epoch()) else { return Ok(folder) };
-        let kept =
-            Kept { ending: &own, plan: &ending.plan, heights: &Heights::default(), landmarks: &[] };
+        let kept = Kept {
+            ending: &own,
+            plan: &ending.plan,
+            heights: &Heights::default(),
+            landmarks: &Landmarks::default(),
+        };
         match kept.unplaced(&folder) {
             Some(_) => Ok(folder),
             None => Err(StoreError::EpochEnded(own.epoch()).into()),

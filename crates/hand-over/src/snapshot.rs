@@ -1,9 +1,12 @@
 //! The ledger's state at one height, for a drafter or a signer that has no folder to execute on.
+//!
+//! No header covers the slices that wait, so a snapshot has none. It stands at a height before any of
+//! them was ordered, or at a checkpoint, and the certified heights since then give them.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_ledger::{Gathering, Restore};
-use tidewater_types::{Batch, Chain, Digest, Header, Wire};
+use tidewater_ledger::Restore;
+use tidewater_types::{Chain, Digest, Header};
 use tidewater_validator::Execution;
 
 use crate::Heights;
@@ -14,21 +17,18 @@ use crate::Heights;
 pub struct Snapshot {
     /// The digest of the header that it stands at.
     header: Digest,
-    /// The slices that wait, the manifest, and then each piece in order. No header covers the
-    /// slices, so only their signatures are checked.
+    /// The manifest, and then each piece in order.
     #[serde(with = "crate::in_hex")]
     parts: Vec<Bytes>,
 }
 
 impl Snapshot {
-    pub(crate) fn of(mut execution: Execution, header: &Header) -> Self {
-        let waiting = execution.gathering_mut().encode();
+    pub(crate) fn of(execution: Execution, header: &Header) -> Self {
         let mut state = execution.into_state();
         let manifest = state.begin_checkpoint(header);
         let mut pieces = Vec::from_iter(std::iter::from_fn(|| state.next_piece()));
         pieces.sort_by_key(|(index, _)| *index);
-        let parts =
-            [waiting, manifest].into_iter().chain(pieces.into_iter().map(|(_, bytes)| bytes));
+        let parts = [manifest].into_iter().chain(pieces.into_iter().map(|(_, bytes)| bytes));
         Self { header: header.digest(), parts: parts.collect() }
     }
 
@@ -40,16 +40,13 @@ impl Snapshot {
     /// The ledger at the last of `heights`, unless this is false or is not of one of them.
     pub(crate) fn advance(&self, chain: &Chain, heights: &Heights) -> Option<Execution> {
         let (own, later) = heights.all()[self.place_in(heights)?..].split_first()?;
-        let ([waiting, manifest], pieces) = self.parts.split_first_chunk()?;
-        let waiting = Gathering::decode(waiting).ok()?;
-        Batch::verify_all(&waiting.slices(), &chain.in_epoch(own.header().epoch())?).ok()?;
+        let (manifest, pieces) = self.parts.split_first()?;
         let mut restore = Restore::of_checkpoint(chain, own.header(), manifest).ok()?;
         for index in 0..restore.piece_count() {
             restore.add(index, pieces.get(index as usize)?).ok()?;
         }
         let state = restore.finish().ok()?;
         let mut execution = Execution::new(chain.latest().into(), 1, state, Some(own));
-        *execution.gathering_mut() = waiting;
         for record in later {
             record.verify_unanchored(chain).ok()?;
             execution.replay(record).ok()?;

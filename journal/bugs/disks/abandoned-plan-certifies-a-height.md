@@ -19,4 +19,4 @@ Those signatures count only once the plan is enacted. A plain plan now takes suc
 
 ## The test
 
-The last two tests of `crates/hand-over/tests/hand_over/rebuilding.rs`.
+`a_plan_that_is_never_enacted_certifies_no_height_that_only_the_closing_rule_gives` and the one after it, in `crates/hand-over/tests/hand_over/rebuilding.rs`.

@@ -6,10 +6,7 @@ use tidewater_store::{Retention, Stopped};
 use tidewater_types::{Chain, Digest, Header, Height, Plan};
 
 use super::Seat;
-use crate::{Heights, Refusal};
-
-/// How many landmarks a report has, at most.
-const LANDMARKS: u64 = 128;
+use crate::{Heights, Landmarks, Refusal};
 
 /// What a signer or a converter knows of the history that a plan keeps.
 pub(super) struct Kept<'a> {
@@ -18,16 +15,7 @@ pub(super) struct Kept<'a> {
     pub plan: &'a Plan,
     /// They end with the base, unless there are none.
     pub heights: &'a Heights,
-    /// Nothing proves these, so they count only for a folder that is shown to be of a fork.
-    pub landmarks: &'a [(Height, Digest)],
-}
-
-/// The digests of some evenly spaced headers below `last`, from just below the folder's lowest.
-pub(super) fn landmarks(folder: &Stopped, last: Height) -> Vec<(Height, Digest)> {
-    let lowest = folder.retained_from();
-    let spacing = last.since(lowest).div_ceil(LANDMARKS).max(1) as usize;
-    let records = (lowest.0..=last.0).step_by(spacing).filter_map(|at| folder.height(Height(at)));
-    records.map(|record| (record.height() - 1, record.header().previous)).collect()
+    pub landmarks: &'a Landmarks,
 }
 
 impl Kept<'_> {
@@ -48,12 +36,8 @@ impl Kept<'_> {
     }
 
     /// The last landmark that the folder shares, given that its header of `parted` is of a fork.
-    /// Their reporter holds every height from there on.
     fn landmark_below(&self, folder: &Stopped, parted: Height) -> Option<Height> {
-        let start = self.before_any_fork();
-        let shared = compare(folder, self.landmarks.iter().copied().filter(|it| it.0 < parted));
-        let covers_the_epoch = self.landmarks.iter().any(|(height, _)| *height <= start);
-        highest_agreeing(&shared).max(covers_the_epoch.then_some(start))
+        self.landmarks.last_shared(folder, [self.before_any_fork(), parted, self.plan.base.height])
     }
 
     /// The height up to which every folder of the ending epoch shares the history of the base.
@@ -101,17 +85,22 @@ impl Seat<'_> {
         &self,
         folder: &Stopped,
         kept: &Kept,
+        has_state: bool,
         shared_to: Option<Height>,
         mut leads_to_base: impl FnMut(&Header) -> Option<bool>,
     ) -> Result<Height, Refusal> {
         let (validator, start) = (self.options.validator, kept.before_any_fork());
+        let prunes = matches!(self.options.retention, Retention::Bytes(_));
         let mut common = kept.last_in_common(folder);
         if let Some(earlier) = folder.was_keeping() {
             return Ok(common.map_or(earlier, |common| common.min(earlier)));
         }
         if let Some(last) = kept.unplaced(folder) {
             let unknown = Refusal::SideUnknown { validator, height: last.height };
-            if !leads_to_base(&last).or(shared_to.and(Some(false))).ok_or(unknown)? {
+            // A pruning validator needs none of its own heights beside the state of the plan.
+            let is_spare = has_state && prunes;
+            let by_operator = shared_to.map(|shared| shared == last.height);
+            if !leads_to_base(&last).or(by_operator).or(is_spare.then_some(false)).ok_or(unknown)? {
                 common = kept.landmark_below(folder, last.height);
             }
         }
@@ -123,7 +112,7 @@ impl Seat<'_> {
         let may_be_shared = |it: &Height| Some(*it) < last && *it + 1 < lowest || *it <= start;
         match common.or(shared_to.filter(may_be_shared)) {
             Some(common) => Ok(common.max(start)),
-            None if self.options.retention != Retention::Archive => Ok(start),
+            None if prunes => Ok(start),
             None => Err(Refusal::ForkUnplaced { validator, start }),
         }
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_hand_over::{Consent, Proposal, Refusal};
+use tidewater_store::Retention;
 use tidewater_types::{Height, HeightRecord, Preview, Transaction, ValidatorId, Wire};
 use tidewater_validator::{Message, Witness};
 
@@ -175,4 +176,43 @@ fn a_repeat_from_a_forks_lost_side_pays_no_other_venue() {
     let repeated = network.commit(0, 1, funding);
     let is_paid = repeated.results[0].outcomes == paid.results[0].outcomes;
     assert!(!is_paid, "known issue give-up-renumbers-accounts");
+}
+
+#[test]
+fn an_archive_drops_no_shared_history_on_landmarks_that_a_liar_has_thinned() {
+    let Fork { mut network, .. } = long_fork();
+    let mut proposal = network.draft(&[1, 2, 3], true).unwrap();
+    network.enact(&mut proposal, &[1, 2, 3]);
+    let mut landmarks = serde_json::to_value(&proposal.landmarks).unwrap();
+    landmarks.as_array_mut().unwrap().truncate(1);
+    proposal.landmarks = serde_json::from_value(landmarks).unwrap();
+    let (consent, done) = (Consent::default(), || Ok::<_, Refusal>(()));
+    let applied = network.seat(0).apply(Some(&proposal), consent, [0; 32], |_| None, done);
+    assert_eq!(code(applied), "side_unknown");
+}
+
+/// Validator 0 is gone, 1 has lost its disk, and no peer can say which side 3 is on.
+#[test]
+fn a_bare_quorum_starts_although_one_signer_had_long_been_down() {
+    for is_archive in [false, true] {
+        let mut network = Network::of(4, Preview::NONE, 0);
+        network.run_ms(1000);
+        network.stop(3);
+        assert!(network.runs_until(120_000, |it| it.highest() > Height(320)));
+        network.pay(2, 0);
+        network.stop_all();
+        network.wipe(1);
+        let last = network.report(3).unwrap().heights.last().map(|it| it.height);
+        let mut proposal = network.draft(&[1, 2, 3], true).unwrap();
+        network.enact(&mut proposal, &[1, 2, 3]);
+        let (mut seat, mut consent) = (network.seat(3), Consent::default());
+        match is_archive {
+            true => consent.shared_to = last,
+            false => seat.options.retention = Retention::Bytes(u64::MAX),
+        }
+        seat.apply(Some(&proposal), consent, [0; 32], |_| None, || Ok::<_, Refusal>(())).unwrap();
+        (1..4).for_each(|id| network.join(id, &proposal));
+        assert!(!is_archive || network.logged(3, last.unwrap()).is_some());
+        assert!(network.goes_on());
+    }
 }

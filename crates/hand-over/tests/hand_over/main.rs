@@ -4,6 +4,7 @@
 mod consent;
 mod converting;
 mod decrees;
+mod forging;
 mod forks;
 mod giving_up;
 mod members;
@@ -11,3 +12,4 @@ mod network;
 mod paths;
 mod rebuilding;
 mod signing;
+mod suspensions;

@@ -8,6 +8,7 @@ use tidewater_hand_over::{Draft, Heights, Proposal, Refusal, Report};
 use tidewater_store::Disk;
 use tidewater_types::{CertifiedHeader, Height, HeightRecord, Nonce, Preview, ProofError};
 
+use crate::forging;
 use crate::network::{Network, code};
 
 const ALL: [u16; 4] = [0, 1, 2, 3];
@@ -293,4 +294,111 @@ fn a_plain_hand_over_takes_back_no_height_that_only_an_absent_validator_could_de
         assert!(proposal.plan().base.height >= network.highest(), "seed {seed}");
         network.enact(&mut proposal, &[0, 1, 2]);
     }
+}
+
+/// Validator 3 lies, 2 has lost its disk, and 1 stopped long ago. So only 0 knows what waits.
+#[test]
+fn a_liars_state_hides_no_slice_that_waits() {
+    let mut network = Network::of(4, Preview::NONE, 0);
+    network.pay(0, 0);
+    network.stop(1);
+    assert!(network.runs_until(120_000, |it| it.highest().0 > 300 && it.highest().0 % 32 == 1));
+    network.submit_slice(0, Nonce(1), 0);
+    network.run_ms(700);
+    network.submit_slice(0, Nonce(1), 1);
+    assert!(network.runs_until(10_000, |it| it.certified.iter().any(|it| it.results.len() == 2)));
+    network.stop_all();
+    network.wipe(2);
+    let mut draft = Draft::new(&network.chain, None, true);
+    let lie = forging::at_its_last_height(&mut network, 3);
+    draft.add(lie).unwrap();
+    (0..3).for_each(|id| draft.add(network.report(id).unwrap()).unwrap());
+    let mut proposal = draft.finish().unwrap();
+    network.enact(&mut proposal, &[0, 1, 2]);
+    network.apply(0, &proposal).unwrap();
+    assert_keeps_every_receipt(&network, &proposal, 0, "a net");
+}
+
+/// As the first test, but the liars' reports and signed copies are forged, and a report is left out
+/// only if a refusal names it. Every honest validator must then sign, and hold every receipt.
+#[test]
+fn no_receipt_is_given_up_among_forgers_convicts_power_cuts_and_lost_disks() {
+    let times = std::env::var("TIMES").map_or(1, |times| times.parse().unwrap());
+    let (mut runs, mut refused, mut with_convicts) = (0, 0, 0);
+    for (size, seeds) in [(4, 40), (7, 6)] {
+        for seed in 0..seeds * times {
+            let (mut network, run) =
+                (Network::of(size, Preview::NONE, seed), format!("{size}, {seed}"));
+            let (mut ids, most) = (Vec::from_iter(0..size), network.chain.committee().max_faulty());
+            ids.shuffle(&mut network.rng);
+            let (liars, honest) = ids.split_at(network.rng.random_range(1..=most));
+            let lost = network.rng.random_range(0..=2).min(1) * (most + 1 - liars.len());
+            liars.iter().for_each(|id| network.start_a_second_face(*id));
+            network.stall_percent = [0, 50, 80][network.rng.random_range(0..3)];
+            network.pay(honest[0], 0);
+            network.submit_slice(honest[0], Nonce(1 << 20), 0);
+            network.run_ms(1000);
+            cut_under_load(&mut network, 1, seed % 3 > 0);
+            honest[..lost].iter().for_each(|id| network.wipe(*id));
+
+            let mut reports = Vec::from_iter(honest.iter().map(|id| network.report(*id).unwrap()));
+            reports.extend(liars.iter().map(|id| forging::report(&mut network, *id)));
+            reports.shuffle(&mut network.rng);
+            let plan = loop {
+                let mut draft = Draft::new(&network.chain, None, true);
+                let drafted = (reports.iter().try_for_each(|it| draft.add(it.clone())))
+                    .and_then(|()| draft.finish())
+                    .and_then(|plan| {
+                        network
+                            .seat(honest[lost])
+                            .consider(&plan, None, None, |_| None)
+                            .map(|()| plan)
+                    });
+                match drafted {
+                    Err(
+                        Refusal::BadReport { validator, .. }
+                        | Refusal::FalselyRebuilt(Some(validator)),
+                    ) => {
+                        assert!(liars.contains(&validator.0), "{run}: an honest report is blamed");
+                        reports.retain(|it| it.validator != validator);
+                        refused += 1;
+                    }
+                    other => break other.expect(&run),
+                }
+            };
+            let mut copies = Vec::from_iter(honest.iter().map(|id| {
+                let mut copy = plan.clone();
+                network.seat(*id).sign(&mut copy).expect(&run);
+                copy
+            }));
+            copies.extend(liars.iter().map(|id| forging::copy(&mut network, *id, plan.clone())));
+            copies.shuffle(&mut network.rng);
+            let mut copies = copies.into_iter().filter_map(|it| it.sifted(&network.chain).ok());
+            let mut signed = copies.next().unwrap();
+            copies.for_each(|copy| signed.merge(copy, &network.chain).expect(&run));
+            signed.enact(&network.chain, false).expect(&run);
+
+            honest.iter().for_each(|id| _ = network.apply(*id, &signed).expect(&run));
+            honest.iter().for_each(|id| assert_keeps_every_receipt(&network, &signed, *id, &run));
+            honest.iter().for_each(|id| network.start(*id));
+            network.stall_percent = 0;
+            assert!(network.goes_on(), "{run}");
+            with_convicts += u64::from(network.has_convicted);
+            runs += 1;
+        }
+    }
+    assert!((1..runs).contains(&refused) && with_convicts > runs / 4, "{refused}, {with_convicts}");
+}
+
+#[test]
+#[should_panic(expected = "known issue migration-reads-no-graph")]
+fn the_next_core_keeps_an_unlogged_receipt_through_two_lost_disks() {
+    let mut network = Network::of(4, Preview::CORE, 0);
+    network.pay(0, 0);
+    network.run_ms(3000);
+    let receipt = network.pay(0, 1);
+    network.stop_all();
+    [2, 3].into_iter().for_each(|id| network.wipe(id));
+    let base = network.draft(&ALL, true).unwrap().plan().base;
+    assert!(base.height >= receipt.height(), "known issue migration-reads-no-graph");
 }

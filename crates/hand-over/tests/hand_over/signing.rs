@@ -268,3 +268,19 @@ fn nobody_leaves_a_plan_on_the_word_of_one_who_signed_it_too_or_of_a_forger() {
     plans.iter().for_each(|copy| split.add(copy.clone()).unwrap());
     assert_eq!(code(network.seat(0).sign_after(&split, &mut plans[1], None)), "already_signed");
 }
+
+/// Validator 0 acknowledged a payment's parcel, and lost it with its disk. Nothing brings it back.
+#[test]
+fn a_folder_that_was_emptied_is_not_drained_while_it_lacks_a_payment() {
+    let mut network = Network::of(4, Preview::NONE, 0);
+    network.run_ms(1000);
+    let receipt = network.pay(1, 0);
+    network.wipe(0);
+    network.starved.push(0);
+    network.start(0);
+    network.runs_until(10_000, |it| it.status(0).proposals > 0);
+    network.stop_all();
+    let report = network.report(0).unwrap();
+    assert!(report.heights.last().is_none_or(|last| last.height < receipt.height()));
+    assert!(!report.drained);
+}

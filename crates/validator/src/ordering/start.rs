@@ -15,7 +15,7 @@ use super::Ordering;
 use crate::sync::HORIZON_ROUNDS;
 
 /// After a shorter outage, silent peers get only `hear_all_within`.
-const LONG_OUTAGE: Duration = Duration::from_secs(60);
+pub const LONG_OUTAGE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct StartWaits {
@@ -61,7 +61,7 @@ impl Ordering {
         peers.collect::<ValidatorSet>() - self.rejoin.counted(&self.intake.graph)
     }
 
-    /// As long as this validator seems to have been down, up to a limit. For an image that is its age.
+    /// How long silent peers are waited for. An image seems to have been down for as long as its age.
     ///
     /// If `f + 1` peers answer that they are signing, one was in any quorum that went on without
     /// this disk, or has had this wait itself.
@@ -73,7 +73,7 @@ impl Ordering {
         if outage < LONG_OUTAGE || are_others_up || self.start.is_excused || self.is_hurried() {
             return Duration::ZERO;
         }
-        outage.min(self.config.tuning.hear_all_after_outage)
+        self.config.tuning.hear_all_after_outage
     }
 
     /// Whether the operator has restarted it to end a long stall, in which vertices are hours apart.

@@ -263,7 +263,7 @@ fn heights_that_the_honest_can_order_from_their_own_disks_do_not_stretch_a_start
 
 /// Images of 0 and 1 are taken as 2 stops, and those two then commit a payment with 3. An hour later
 /// 0 and 1 start on the images, beside 2. Returns the last header that 3 holds.
-fn after_an_outage() -> (Network, Header) {
+fn after_an_outage(ms: u64) -> (Network, Header) {
     let mut network = patient(4);
     (0..4).for_each(|id| network.start(id));
     network.run_ms(2000);
@@ -274,7 +274,7 @@ fn after_an_outage() -> (Network, Header) {
     network.link(3, false);
     network.run_ms(1000);
     network.drop_in_flight();
-    network.freeze_ms(3_600_000);
+    network.freeze_ms(ms);
     for id in 0..3 {
         let is_later =
             |it: &Record| matches!(it, Record::Signed(it) if it.vertex.round() > imaged + 1);
@@ -288,15 +288,17 @@ fn after_an_outage() -> (Network, Header) {
 
 #[test]
 fn old_images_wait_for_a_current_validator_that_starts_nine_minutes_late() {
-    let (mut network, last) = after_an_outage();
-    network.run_ms(9 * 60_000);
-    for status in (0..3).map(|id| network.status(id)) {
-        assert_eq!(status.proposals, 0);
-        assert!(status.start_warning().unwrap().contains("validators [3]"));
+    for outage_ms in [61_000, 3_600_000] {
+        let (mut network, last) = after_an_outage(outage_ms);
+        network.run_ms(9 * 60_000);
+        for status in (0..3).map(|id| network.status(id)) {
+            assert_eq!(status.proposals, 0);
+            assert!(status.start_warning().unwrap().contains("validators [3]"));
+        }
+        network.link(3, true);
+        network.run_ms(10_000);
+        assert!((0..3).all(|id| *network.record(id, last.height).header() == last));
     }
-    network.link(3, true);
-    network.run_ms(10_000);
-    assert!((0..3).all(|id| *network.record(id, last.height).header() == last));
 }
 
 /// All have run, and after an hour in which nothing moves `restarted` start again. Validator 3 is dead.

@@ -1,0 +1,80 @@
+//! Some certified headers far below a base, by which a folder finds where its fork began.
+//!
+//! A certificate does not say which side its header is of, and a liar can leave any out. So they count
+//! only for a folder that is shown to be of a fork, and only if they close in on its beginning.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidewater_store::Stopped;
+use tidewater_types::{CertifiedHeader, Chain, Header, Height};
+
+/// Neighbours are no further apart than their distance from the last height, divided by this.
+const DENSITY: u64 = 32;
+
+/// Certified headers, lowest first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Landmarks(Vec<Arc<CertifiedHeader>>);
+
+impl Landmarks {
+    /// From the folder's lowest height up to `last`. They are at round heights, so that most reports
+    /// have the same ones.
+    pub(crate) fn of(folder: &Stopped, last: Height) -> Self {
+        let next = |at: &u64| {
+            let spacing = 1 << (last.0.saturating_sub(*at) / DENSITY).max(1).ilog2();
+            Some((at + 1).next_multiple_of(spacing))
+        };
+        let heights = std::iter::successors(Some(folder.retained_from().0), next);
+        let records =
+            heights.take_while(|at| *at <= last.0).filter_map(|at| folder.height(Height(at)));
+        Self(records.map(|record| record.certified.clone()).collect())
+    }
+
+    /// Adds those of `others` that are new and truly certified.
+    pub(crate) fn merge(&mut self, others: &Self, chain: &Chain) {
+        for other in &others.0 {
+            if !self.at(other.header.height).any(|own| *own == other.header)
+                && other.verify_unanchored(chain).is_ok()
+            {
+                let place = self.0.partition_point(|it| it.header.height < other.header.height);
+                self.0.insert(place, other.clone());
+            }
+        }
+    }
+
+    /// Whether they have its height, and only with other headers.
+    pub(crate) fn contradict(&self, header: &Header) -> bool {
+        self.at(header.height).next().is_some() && self.at(header.height).all(|own| own != header)
+    }
+
+    /// The last height that the folder shares with them, given that it shares `start` and not
+    /// `parted`. `None` if they leave more heights in doubt than true ones could.
+    pub(crate) fn last_shared(
+        &self,
+        folder: &Stopped,
+        [start, parted, base]: [Height; 3],
+    ) -> Option<Height> {
+        let (mut shared, mut first_other) = (start, parted);
+        let between = self.0.iter().map(|it| &it.header).filter(|it| it.height > start);
+        for header in between.take_while(|it| it.height <= parted) {
+            let Some(own) = folder.height(header.height) else { continue };
+            if own.header() == header {
+                shared = header.height;
+                continue;
+            }
+            first_other = header.height;
+            if own.header().previous == header.previous {
+                shared = header.height - 1;
+            }
+            break;
+        }
+        // A report may end 256 heights above a chosen base.
+        let widest = (base.since(shared) + 256) / DENSITY;
+        (shared < first_other && first_other.since(shared) <= widest).then_some(shared)
+    }
+
+    fn at(&self, height: Height) -> impl Iterator<Item = &Header> {
+        let from = self.0.partition_point(|it| it.header.height < height);
+        self.0[from..].iter().map(|it| &it.header).take_while(move |it| it.height == height)
+    }
+}
