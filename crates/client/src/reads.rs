@@ -108,7 +108,14 @@ impl Client {
 
     /// A verified read of a venue's whole leaf.
     pub(crate) async fn nonce_read(&self, venue: VenueId) -> Result<NonceRead, Error> {
-        self.at_least(Height(0)).nonce_read(venue).await
+        self.at_least(self.freed_at(venue)).nonce_read(venue).await
+    }
+
+    /// The first height since any of a venue's ids were last freed, or 0. An older leaf shows them used.
+    pub(crate) fn freed_at(&self, venue: VenueId) -> Height {
+        let chain = self.chain().latest();
+        let last = chain.charter().series_of(venue, u64::MAX);
+        last.and_then(|it| chain.end_of(it.epoch - 1)).map_or(Height(0), |base| base.height + 1)
     }
 
     /// The encoded proof of an account's asset and keeper, to be shown to another venue. A private

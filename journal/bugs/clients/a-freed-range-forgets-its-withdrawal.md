@@ -18,7 +18,7 @@ The journal did not record its own ranges.
 
 The journal records each range that it ends, and withdraws any of those ids again before it could be paid.
 
-Without that journal the range is still reopened. The venue's range and a thief's then give the same chain, the same
+Without that journal, or if an earlier release ended the range, it is still reopened. The venue's range and a thief's then give the same chain, the same
 `--free-from` and the same command, and the second must be paid. [A review](../../reviews/the-tests-that-protocol-11-changed.md) found that sound, unless
 the venue says more. It proposed that the new key name the last height that the venue vouches for. That was not built:
 it would be a second number to get right, for a venue that got the first one wrong.

@@ -24,4 +24,4 @@ A later check [got round the skimming](false-meters-hold-up-python.md), which is
 
 ## The test
 
-`test_false_results_are_refused_before_any_draw_is_read` in `sdk/python/tests/test_vectors.py` fails without the fix.
+Python now uses Rust's decoder, whose test is `false_draws_take_few_steps_to_refuse_whatever_their_integers` in `crates/types`.

@@ -23,4 +23,4 @@ The 100 accounts now take 7 and 32 s, and the lookups 5 and 7 s. A draft of 32 a
 
 ## The test
 
-`test_false_meters_take_few_steps_to_refuse` and `test_false_draws_take_few_steps_to_refuse…`, in `sdk/python/tests/test_vectors.py`. Each fails without its fix.
+Python now uses Rust's decoder, whose test is `false_meters_take_few_steps_to_refuse` in `crates/types`.

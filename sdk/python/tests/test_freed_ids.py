@@ -8,7 +8,7 @@ from typing import Any
 import pytest
 from network import OPENING_BALANCE, PROGRAM, Request, intercepted, localnet
 
-from tidewater import Client, Genesis, Key, NotHeldError, Settle, Venue
+from tidewater import Client, Genesis, Key, NotHeldError, Settle, UnansweredError, Venue
 
 NOT_HELD = 404, b'{"code": "not_held", "message": "pruned"}'
 
@@ -24,6 +24,8 @@ async def test_no_liar_has_a_freed_id_paid_again_and_an_unused_one_needs_no_hist
         async with Client(network.genesis) as client:
             with Venue(client, network.keys[0], tmp_path / "lost") as venue:
                 await venue.settle(1, payment)
+        path = f"/v1/venues/0/nonces?min_height={client.height}"
+        old_leaf = Request(network.genesis, network.genesis.apis[0], path, b"").forward()
         run("keygen venue new --test --free-from 0")
         for number, order in enumerate(
             [{"suspend": 0}, {"rekey": 0, "files": ["new/venue.toml"]}, {"resume": 0}]
@@ -47,5 +49,12 @@ async def test_no_liar_has_a_freed_id_paid_again_and_an_unused_one_needs_no_hist
                         await venue.settle(1, payment)
                     await venue.settle(2, payment)
                 account = (await client.account(1)).account
+
+        # Nor may a leaf from before the freeing show the id as used, which would end a live trade.
+        with intercepted(network, lambda r: old_leaf if "/nonces" in r.path else r.forward()) as genesis:
+            (tmp_path / "epochs").write_text(json.dumps(run("epochs")))
+            async with Client(Genesis.load(genesis, epochs=tmp_path / "epochs"), patience_s=2) as client:
+                with pytest.raises(UnansweredError):
+                    await client.latest_nonces(0)
     assert account
     assert account.balance == OPENING_BALANCE + 2

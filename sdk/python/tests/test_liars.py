@@ -27,10 +27,10 @@ from tidewater import (
     Client,
     Genesis,
     Noop,
+    NotCurrentError,
     Receipt,
     Sender,
     Settle,
-    TidewaterError,
     UnansweredError,
     Venue,
 )
@@ -310,7 +310,7 @@ async def test_a_call_that_gets_nowhere_loses_patience_beside_a_reader(
 ) -> None:
     async def read() -> None:
         while True:
-            with suppress(TidewaterError):
+            with suppress(NotCurrentError, UnansweredError):
                 await client.latest()
 
     with intercepted(network, lambda r: 503 if r.body else r.forward()) as genesis:

@@ -110,6 +110,7 @@ async def test_a_statement_makes_one_read_for_a_page_of_opened_accounts(network:
     assert (credited, len({page for page, _ in reads})) == (list(opened[250:]), 2)
     # A slow read is put to another validator too, but no page is read again for each of its accounts.
     assert len(reads) <= 2 * len(network.genesis.apis), reads
+    assert len(set(reads)) == len(reads), "a second call would ask the same validator again"
 
 
 def test_the_chain_id_covers_a_file_of_accounts_that_is_never_read(tmp_path: Path) -> None:
@@ -205,6 +206,33 @@ async def test_it_carries_on_when_the_validator_that_it_asks_first_stops(
         finally:
             if fault == signal.SIGSTOP:
                 os.kill(pid, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+@pytest.mark.parametrize("call", ["/v1/batches?hold_ms=0&", "/v1/accounts", "/v1/log"])
+async def test_it_carries_on_when_a_validator_stops_as_it_is_asked(
+    network: Network, call: str, fault: int
+) -> None:
+    stopped = list[int]()
+
+    async def answer(number: int, path: str, body: bytes) -> tuple[int, bytes]:
+        if path.startswith(call) and not stopped:
+            stopped.append(network.description["validators"][number]["pid"])
+            os.kill(stopped[0], fault)
+        return await keeper.answer(number, path, body)
+
+    keeper, file = Keeper(network.genesis.apis, lambda: True), network.genesis_file.with_name("near.toml")
+    try:
+        async with standing_in(network.genesis_file, file, answer), Client(Genesis.load(file)) as client:
+            venue = Sender(client, network.keys[0])
+            [receipt] = await venue.settle(venue.sign([PAYMENT], first_nonce=0))
+            assert await balance(client, 1) == OPENING_BALANCE + 1
+            statement = client.statement(0, until=receipt.header.height)
+            assert [moved.delta async for _, movements in statement for moved in movements] == [-1, 1]
+    finally:
+        if stopped and fault == signal.SIGSTOP:
+            os.kill(stopped[0], signal.SIGCONT)
+    assert stopped
 
 
 async def test_without_a_quorum_it_gives_up_and_signs_nothing_new(network: Network) -> None:

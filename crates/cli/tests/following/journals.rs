@@ -260,8 +260,12 @@ async fn the_copy_of_a_damaged_journal_has_the_receipts_beyond_the_flaw() {
     let (stage, old) = Stage::start().await;
     let (journal, new) = (stage.path("journal"), old.hand_over_at(2, false).idle(1));
     stage.serve(&new);
-    drop(stage.venue().await);
+    let venue = stage.venue().await;
     let (flaw_at, mut paid) = (journal.metadata().unwrap().len() as usize, Vec::new());
+    // The first entry, which gets the flaw, is the hand-over.
+    venue.client().ask_for_hand_overs().await.unwrap();
+    venue.unfinished().await;
+    drop(venue);
     // The same flaw twice, so that the first copy could pass for the second.
     for last in [0, 1] {
         paid.push(headers(in_time(stage.venue().await.settle(last, payments(1))).await));
@@ -349,4 +353,36 @@ async fn a_repeat_keeps_the_anchor_of_a_saved_receipt_whose_height_is_pruned() {
     new.prune_below(6);
     assert_eq!(submit().await["batches"][0]["anchored"], false);
     assert_eq!(stage.succeeds("verify 0-1048576.json").await["anchored"], true);
+}
+
+#[tokio::test]
+async fn a_signed_cycle_that_lost_its_id_does_not_get_it_back_by_a_give_up() {
+    for has_looked_it_up in [false, true] {
+        let (stage, old) = Stage::start().await;
+        let venue = stage.venue().await;
+        old.stall_at(0);
+        let is_signed = async {
+            while venue.stage(8).await == Progress::New {
+                tokio::task::yield_now().await;
+            }
+        };
+        tokio::select! {
+            _ = venue.settle(8, payments(1)) => panic!("nothing commits"),
+            () = is_signed => {}
+        }
+        // The rival is paid on a branch that no request for this signing can reach.
+        let (elsewhere, rival) = Stage::start().await;
+        headers(in_time(elsewhere.venue().await.settle(8, payments(2))).await);
+        assert!(old.tries(rival.batch()));
+        if has_looked_it_up {
+            in_time(venue.paid(8)).await.unwrap();
+        }
+        let refusal = async || in_time(venue.settle(8, payments(1))).await.unwrap_err().code();
+        assert_eq!(refusal().await, "id_reused");
+
+        stage.serve(&old.hand_over_at(2, true).idle(1));
+        venue.client().ask_for_hand_overs().await.unwrap();
+        assert!(in_time(venue.resume(8)).await.is_err());
+        assert_eq!(refusal().await, "id_reused");
+    }
 }

@@ -9,6 +9,7 @@ mod journals;
 mod leases;
 mod narrow_links;
 mod near_liars;
+mod patience;
 mod stage;
 
 use std::time::Duration;

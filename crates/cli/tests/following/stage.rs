@@ -353,6 +353,8 @@ pub enum Role {
     Pruned(Branch),
     /// It serves a branch, and counts the requests for the log.
     Counts(Branch, Arc<AtomicUsize>),
+    /// It serves a branch, and takes this long to find a receipt or a height.
+    Rummages(Branch, Duration),
     /// It serves a branch, but tells of each read of an account, and never answers it.
     HidesAccounts(Branch, Arc<tokio::sync::Notify>),
 }
@@ -369,6 +371,11 @@ impl Role {
         let is_of_log = uri.path() == "/v1/log";
         if let Self::Counts(_, requests) = &self {
             requests.fetch_add(is_of_log.into(), Ordering::Relaxed);
+        }
+        if let Self::Rummages(_, time) = &self
+            && (is_of_log || uri.path().contains("/nonces/"))
+        {
+            tokio::time::sleep(*time).await;
         }
         let answer = match self {
             Self::Pruned(_) if is_of_log => None,
@@ -395,6 +402,7 @@ impl Role {
             | Self::Withholds(branch)
             | Self::Invents(branch)
             | Self::Pruned(branch)
+            | Self::Rummages(branch, _)
             | Self::HidesAccounts(branch, _)
             | Self::Counts(branch, _) => branch.lock().answer(signer, uri.path(), &query, &body),
         };

@@ -135,6 +135,33 @@ async fn a_thiefs_use_between_two_freeings_hides_no_earlier_payment() {
 }
 
 #[tokio::test]
+async fn a_cycle_that_a_thief_kept_out_gets_its_freed_id_unless_it_was_sent_again() {
+    let desk = Desk::before_a_theft(NodeConfig::default()).await;
+    desk.write("loot", r#"{"settle": [[1, -7], [3, 7]]}"#);
+    for (id, amount) in [(4, 20), (5, 10), (6, 100)] {
+        desk.json(&format!("submit loot --key venues/venue-0.key --journal thief --id {id}"));
+        desk.write(
+            &format!("own-{id}"),
+            &json!({"settle": [[0, -amount], [2, amount]]}).to_string(),
+        );
+        assert_eq!(desk.code(&format!("submit own-{id} {}", signer(0, id))), "id_reused");
+    }
+    desk.json(&format!("paid {}", signer(0, 6)));
+    desk.free_every_id();
+    let run = |command, id| desk.with_new_key(command, "0.journal", id);
+    assert_eq!(run("submit own-5", 7)["run"], "new");
+    assert_eq!(run("submit own-4", 4)["run"], "new");
+    assert_eq!(run("submit own-5", 5)["error"]["code"], "id_reused");
+
+    // While something of the venue's may yet commit, the thief's old use does not end the id.
+    assert!(
+        run("cosign draft own-6 --cosigner 1:6 --valid-for 600 --out draft", 6)["error"].is_null()
+    );
+    assert_eq!(run("submit pay", 6)["error"]["code"], "id_in_use");
+    assert_eq!(desk.json("account 2")["account"]["balance"], "31");
+}
+
+#[tokio::test]
 async fn a_journal_keeps_its_own_range_ended_and_its_own_id_from_another_cycle() {
     let desk = Desk::before_a_theft(NodeConfig::default()).await;
     desk.json(&format!("withdraw {} --through 9", signer(0, 2)));

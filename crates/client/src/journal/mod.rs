@@ -130,6 +130,8 @@ struct Index {
     ids: BTreeMap<u64, Places>,
     /// Every `answered` entry, by its id and offset, with the `signed` entry that it refers to.
     answers: BTreeMap<(u64, u64), Option<u64>>,
+    /// Every `signed` entry that was forgotten, by its id and offset, and in which epoch.
+    forgotten: BTreeMap<(u64, u64), Epoch>,
     /// Where each id was first signed or answered.
     begun: BTreeMap<u64, u64>,
     cut_offs: BTreeMap<u64, Timestamp>,
@@ -156,7 +158,11 @@ impl Index {
                 places.answered = Some(offset);
                 places.latest = event.receipts().map(|(place, _)| place).max().unwrap_or_default();
             }
-            Event::Forgotten => _ = self.ids.remove(&id),
+            Event::Forgotten => {
+                let signed = self.ids.remove(&id).and_then(|places| places.signed);
+                let epoch = Epoch(self.hand_overs.len() as u64);
+                self.forgotten.extend(signed.map(|signed| ((id, signed), epoch)));
+            }
             Event::HandedOver(hand_over) => {
                 let end = (hand_over.plan.base.epoch(), hand_over.plan.base.height);
                 // A salvaged journal learns of a hand-over after receipts of the epoch that it began.
@@ -225,10 +231,12 @@ impl Journal {
         finished.map(|(&id, places)| (id, places.latest.0))
     }
 
-    /// The ids that were begun after `id` was first answered.
-    pub fn begun_since_answer(&self, id: u64) -> Vec<u64> {
-        let first = self.index.answers.range((id, 0)..=(id, u64::MAX)).next();
-        let Some(((_, own), _)) = first else { return Vec::new() };
+    /// The ids that were begun after `id` was first answered, or signed in vain.
+    pub fn begun_since_end_of(&self, id: u64) -> Vec<u64> {
+        let of_id = (id, 0)..=(id, u64::MAX);
+        let answered = self.index.answers.range(of_id.clone()).map(|(key, _)| key);
+        let first = answered.chain(self.index.forgotten.range(of_id).map(|(key, _)| key)).min();
+        let Some((_, own)) = first else { return Vec::new() };
         self.index.begun.iter().filter(|(_, offset)| *offset > own).map(|(&id, _)| id).collect()
     }
 
@@ -240,6 +248,15 @@ impl Journal {
             recorded.takers.extend(self.read_at(id, signed, Some(answered))?.takers);
         }
         Ok(recorded)
+    }
+
+    /// Each signing that found `id` to have gone to something else, and in which epoch.
+    pub fn forgotten(&mut self, id: u64) -> Result<Vec<(Vec<Batch>, Epoch)>, JournalError> {
+        self.follow_path()?;
+        let entries = self.index.forgotten.range((id, 0)..=(id, u64::MAX));
+        let entries = Vec::from_iter(entries.map(|(&(_, signed), &epoch)| (signed, epoch)));
+        let read = |(signed, epoch)| Ok((self.read_at(id, Some(signed), None)?.signed, epoch));
+        entries.into_iter().map(read).collect()
     }
 
     fn signed(&mut self, id: u64) -> Result<Recorded, JournalError> {

@@ -34,6 +34,7 @@ impl Venue {
         if known.epoch != chain.epoch() {
             let read =
                 self.client().at_least(chain.base_height() + 1).nonce_read(self.id()).await?;
+            self.0.burnt.lock().expect("no panic under the lock").clear();
             *known = Erased { epoch: chain.epoch(), in_leaf: read.proof.leaf.erased };
         }
         if let Some((_, nonces)) = known.in_leaf.iter().find(|it| it.0 == place) {

@@ -1,34 +1,82 @@
-//! Transactions that failed in a height which a hand-over has since given up.
+//! Payments that were refused for good, until a hand-over undid the refusal.
 //!
-//! The venue was told that the failure was final, and may have sent the transaction again under
-//! another id. A repeat of the first id could succeed this time, and both would then be paid.
-//! Only the journal knows of either, so it is searched for an equal transaction.
+//! A venue that is told of a failure, or of a reused id, may send those transactions under another
+//! id. Once a hand-over has given that height up, or freed the id, a repeat of the first id could
+//! succeed, and both would be paid. Only the journal knows of either.
 
-use std::collections::HashMap;
+use std::collections::HashSet;
 
-use bytes::Bytes;
-use tidewater_types::{Batch, Wire};
+use tidewater_types::{Batch, Epoch, Instruction, Transaction, Wire};
 
 use super::Venue;
+use super::cycles::digest_of;
 use super::paid::{items, outcomes};
+use super::takers::is_touched;
 use crate::Error;
 use crate::journal::{Recorded, Taker};
 
 impl Venue {
-    /// Fails if repeating `id` could pay something that a later id has paid, or may yet.
+    /// Fails if a given-up transaction of `id` had failed, and a later id may pay the same.
     pub(super) async fn refuse_resent(&self, id: u64, recorded: &Recorded) -> Result<(), Error> {
         let is_open =
             |it: &&Taker| self.taker_of(&recorded.takers, it.nonces_of(self.id())).is_none();
         let lost = recorded.given_up.iter().filter(is_open);
         let failed = lost.flat_map(|it| outcomes(&it.batch, &it.receipt)).filter(|it| !it.1);
-        let failed: HashMap<Bytes, _> = failed.map(|(item, _)| (item.encode(), item)).collect();
-        if failed.is_empty() {
+        let failed = Vec::from_iter(failed.map(|it| it.0));
+        match self.sent_again(id, failed).await? {
+            Some((later, equal)) => Err(Error::Resent { id, later, transaction: equal.into() }),
+            None => Ok(()),
+        }
+    }
+
+    /// Fails if `id` is unused, but had gone to another cycle than that of `batches`.
+    ///
+    /// Ids are freed so that the venue can have them back from a thief. So after a freeing this
+    /// fails only if a later id may pay some of the same.
+    pub(super) async fn refuse_again(
+        &self,
+        id: u64,
+        batches: &[Batch],
+        recorded: &Recorded,
+    ) -> Result<(), Error> {
+        let (chain, digest) = (self.client().chain().latest(), digest_of(batches));
+        // A mandate's digest changes with its meter's number, and granting it twice pays nothing.
+        if chain.epoch() == Epoch(0) || batches[0].terms().after.is_some() {
             return Ok(());
         }
-        let equal_in = |batch: &Batch| {
-            batch.instructions().flat_map(items).find_map(|item| failed.get(&item.encode()))
-        };
-        for later in self.on_disk(move |journal| Ok(journal.begun_since_answer(id))).await? {
+        let any_foreign = |takers: &[Taker]| takers.iter().any(|it| it.is_foreign_to(digest));
+        let (mut is_given_up, mut is_freed) =
+            (any_foreign(&recorded.given_up), any_foreign(&recorded.freed));
+        for (signed, epoch) in self.on_disk(move |journal| journal.forgotten(id)).await? {
+            if !chain.charter().honours(self.id(), id, epoch) {
+                is_freed = true;
+            } else if digest_of(&signed) == digest {
+                let mut since = chain.hand_overs().into_iter().skip(epoch.0 as usize);
+                is_given_up |= since.any(|it| it.plan.gives_up);
+            }
+        }
+        let ours = || batches.iter().flat_map(Batch::instructions).flat_map(items).collect();
+        let is_refused = is_given_up || is_freed && self.sent_again(id, ours()).await?.is_some();
+        if is_refused && !is_touched(&self.latest_leaf().await?, id) {
+            return Err(Error::IdReused(id));
+        }
+        Ok(())
+    }
+
+    /// An id that was begun after `id` had ended, and has paid one of `refused` or may yet.
+    async fn sent_again(
+        &self,
+        id: u64,
+        refused: Vec<Instruction>,
+    ) -> Result<Option<(u64, Instruction)>, Error> {
+        let pays = |item: &&Instruction| item.transaction != Transaction::Noop {};
+        let refused: HashSet<_> = refused.iter().filter(pays).map(Wire::encode).collect();
+        if refused.is_empty() {
+            return Ok(None);
+        }
+        let is_equal = |item: &Instruction| refused.contains(&item.encode());
+        let equal_in = |batch: &Batch| batch.instructions().flat_map(items).find(is_equal);
+        for later in self.on_disk(move |journal| Ok(journal.begun_since_end_of(id))).await? {
             let other = self.on_disk(move |journal| journal.read(later)).await?;
             self.note_fetched(id);
             let mut batches = other.signed.iter().chain(other.takers.iter().map(|it| &it.batch));
@@ -36,12 +84,11 @@ impl Venue {
             let takers = self.recall(later).await?.takers;
             let mut answers = takers.iter().flat_map(|it| outcomes(&it.batch, &it.receipt));
             if !self.have_all_of(later, &takers)
-                || answers
-                    .any(|(item, has_settled)| has_settled && failed.contains_key(&item.encode()))
+                || answers.any(|(item, has_settled)| has_settled && is_equal(&item))
             {
-                return Err(Error::Resent { id, later, transaction: Box::new(equal.clone()) });
+                return Ok(Some((later, equal)));
             }
         }
-        Ok(())
+        Ok(None)
     }
 }
