@@ -20,12 +20,12 @@ An independent check got past that. A request about several vertices can list tw
 So a twin that differs from the listed one now goes there only if a vertex that is asked about cites it directly. One further down is asked for once its citer has come.
 Both changes came after the last check under load, and the second was [attacked only by reading](../../reviews/attacking-young-chains-and-pauses.md).
 
+With only one peer to ask, 7 of 49 twins were still in no sure part. Now, if the sure part of an answer to such a request does not fit, it gets the larger room, and the guesses get the smaller. That holds all `f` twins of one vertex among up to 250 validators.
+
 ## The test
 `twins_that_do_not_fit_one_sure_part_come_in_another_peers` and `twins_that_are_held_in_a_lower_listed_round…`, in `crates/validator/tests/validator/resending.rs`, each fail without their change.
-They write the request themselves, and read only first parts. So does `…come_in_the_same_peers_next`, which is expected to fail.
+They write the request themselves, and read only first parts. So does `…come_in_the_same_peers_next`, which failed before the third change.
 
 ## What is left
-If only one peer has sent the citing vertex, 7 of its 49 twins are in no sure part. With three peers of neighbouring numbers it was 5. The asker then depends on later parts, as before. No wait was measured for this.
-A server that began elsewhere each time would not help against a network that chooses which answer is read. The request would have to say which twins have come, which changes its format.
-
-By reading, the same holds if the twins that one vertex cites lie in two rounds, both are listed, and those of the first are held and fill the room.
+Among 320 validators one vertex's twins can fill a whole message, so some are in no sure part of one peer. The asker then depends on later parts, as before. No wait was measured for this.
+The request would have to say which twins have come, which changes its format. `one_peer_sends_every_cited_twin_in_the_largest_committee` is expected to fail.

@@ -190,10 +190,10 @@ fn twins_that_do_not_fit_one_sure_part_come_in_another_peers() {
 
 /// The asker holds another twin in each liar's slot of round 5, and the vertex that it asks about cites loaded ones. So it is in
 /// round 4, but there it has both. Returns how many of those of round 5 are in no sure part that `servers` send.
-fn twins_in_no_sure_part(servers: &[u16], disputed: &[u64]) -> usize {
-    let (mut network, liars) = (Network::of(150), 101..150);
+fn twins_in_no_sure_part(size: u16, servers: &[u16], disputed: &[u64]) -> usize {
+    let (mut network, liars) = (Network::of(size), size - (size - 1) / 3..size);
     let is_liars = |it: &&Vertex| liars.contains(&it.author().0);
-    let rounds = rounds(&network, (6, 20..150), |_, id| liars.contains(&id));
+    let rounds = rounds(&network, (6, 20..size), |_, id| liars.contains(&id));
     let twins = |round: usize| {
         liars
             .clone()
@@ -220,13 +220,19 @@ fn twins_in_no_sure_part(servers: &[u16], disputed: &[u64]) -> usize {
 /// Round 4 is listed for the sake of another vertex that is asked about.
 #[test]
 fn twins_that_are_held_in_a_lower_listed_round_do_not_fill_the_sure_part() {
-    assert_eq!(twins_in_no_sure_part(&[0, 16], &[4, 5]), 0);
+    assert_eq!(twins_in_no_sure_part(150, &[0, 16], &[4, 5]), 0);
 }
 
 /// Nobody else has sent the vertex, so nobody else is asked.
 #[test]
-#[should_panic(expected = "known issue twins-outgrow-the-sure-part")]
 fn twins_that_do_not_fit_one_sure_part_come_in_the_same_peers_next() {
-    let lacking = twins_in_no_sure_part(&[0, 0], &[5]);
+    assert_eq!(twins_in_no_sure_part(150, &[0, 0], &[5]), 0);
+    assert_eq!(twins_in_no_sure_part(250, &[0, 0], &[5]), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue twins-outgrow-the-sure-part")]
+fn one_peer_sends_every_cited_twin_in_the_largest_committee() {
+    let lacking = twins_in_no_sure_part(320, &[0, 0], &[5]);
     assert_eq!(lacking, 0, "known issue twins-outgrow-the-sure-part");
 }
