@@ -132,6 +132,7 @@ fn graph(chain: &Chain, parcels: &[Parcel]) -> Graph {
                 slot: Slot { round, author },
                 timestamp: Timestamp(round.0),
                 salt: SALT,
+                ticket: None,
                 layers: layers.clone(),
                 accusations: ValidatorSet::default(),
                 convicts: ValidatorSet::default(),

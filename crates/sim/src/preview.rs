@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tidewater_consensus::leaders::lot_input;
 use tidewater_ordering::Epoch;
-use tidewater_types::{Preview, Ticket, ValidatorId, ValidatorSet};
+use tidewater_types::{Chain, Digest, Preview, Round, Ticket, ValidatorId, ValidatorSet};
 use tidewater_validator::core_params;
 use tidewater_workload::Behaviour;
 
@@ -15,6 +16,11 @@ use crate::world::World;
 
 pub(super) const NEEDS_CORE: &str =
     "`parcels` needs the next core, and `pipeline` needs both; give --preview core,parcels";
+
+fn winner(chain: &Chain, input: Digest) -> ValidatorId {
+    let lot = |id: &_| Ticket::draw(&venues::validator_key(*id), input).lot();
+    chain.committee().members().min_by_key(lot).expect("a committee is not empty")
+}
 
 impl Plan {
     /// The same network, load and incidents under `preview`. For the next core the seed draws the
@@ -56,8 +62,13 @@ impl Plan {
     /// Who has the lowest ticket for a term of the next core, and so leads it if all take part.
     pub fn winner_of(&self, term: u64) -> ValidatorId {
         let epoch = Epoch { chain: venues::chain(self), first_leader: None, params: core_params() };
-        let lot = |id: &_| Ticket::draw(&venues::validator_key(*id), epoch.lot_of(term)).lot();
-        epoch.committee().members().min_by_key(lot).expect("a committee is not empty")
+        winner(&epoch.chain, epoch.lot_of(term))
+    }
+
+    /// Who has the lowest ticket for a round of the default core. No liar knows that beforehand.
+    pub fn winner_of_round(&self, round: Round) -> ValidatorId {
+        let chain = venues::chain(self);
+        winner(&chain, lot_input(&chain, round))
     }
 
     /// The chain id covers the previews, and seeds the lot. A leader's place and honesty decide more

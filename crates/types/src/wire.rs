@@ -160,6 +160,11 @@ impl<'a> Reader<'a> {
         }
         Ok(items)
     }
+
+    /// Reads the next byte if it is `byte`, and says whether it was.
+    pub fn skips(&mut self, byte: u8) -> bool {
+        self.rest.strip_prefix(&[byte]).map(|rest| self.rest = rest).is_some()
+    }
 }
 
 /// Appends a list in the form that `Vec<T>` decodes.

@@ -103,6 +103,11 @@ pub(crate) trait Core: Send {
     /// Those who may anchor `round`, the likeliest first.
     fn leaders_of(&self, round: Round) -> Vec<ValidatorId>;
 
+    /// Whether the vertices of `round` draw lots for its anchor.
+    fn is_by_lot(&self, _round: Round) -> bool {
+        false
+    }
+
     fn describe(&self, peers: &Peers, status: &mut Status);
 
     /// The operator has ended the wait for silent peers after an outage.

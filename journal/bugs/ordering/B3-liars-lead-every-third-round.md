@@ -1,7 +1,7 @@
 # B3: Liars that led every third round halted the chain
 
 **State:** partly mended
-**Cost:** protocol: the ordering state holds a drawn seed. The graph may hold 294 rounds at 150 validators, and not 192. In a stall every vertex is echoed.
+**Cost:** protocol: the ordering state holds a drawn seed. The graph may hold 294 rounds at 150 validators, and not 192. In a stall every vertex is echoed, and in protocol 11 is 81 bytes longer.
 
 ## How it showed
 The liars of `cordon` were both primaries and the leaders of every third round of the rotation. They sent nothing but their anchors, each to two honest validators.
@@ -46,11 +46,13 @@ These were prototypes, on one seed of the simulator with `--scaled` limits. Each
 `the_pause_does_not_double_before_every_validator_has_had_its_turn_to_lead` and `the_rotation_is_drawn_from_the_first_anchor_and_again_every_1024_rounds` fail without their fixes.
 `cordoned::liars_that_are_chosen_before_the_draw_do_not_lead_every_third_round` runs the attack at 64 validators, and guards the draw. It passes under the old pacing too, which took about 100 validators to halt.
 
-## What is left
-An attacker that can corrupt validators of its choice within two minutes of a draw still stalls the chain, for three rounds of 2.9 s for each liar. It then resumes.
-In the simulator a cycle waited 56 to 78 s at 31 validators, 166 s at 64, and 276 s at 100. By arithmetic it is about seven minutes at 150. `liars_that_are_chosen_after_the_draw_keep_no_cycle_waiting_for_long` is expected to fail.
+## The second fix
+An attacker that corrupted validators of its choice after a draw still stalled the chain, for 56 to 78 s at 31 validators, 166 s at 64, and 276 s at 100. A lying leader could also try digests for the draw.
+In protocol 11, [later rounds are led by lot](../../decisions/175-leaders-by-lot-in-a-stall.md), which nobody can foresee or grind. The same attack now gets 2 to 13 s at 31 validators.
+`the_lowest_true_ticket_leads_and_a_lower_false_one_does_not` and `liars_that_are_chosen_after_the_draw_do_not_lead_every_third_round` need it.
 
-Liars that are both primaries need corrupt nobody more. They know the order for two minutes, and choose when to strike. By arithmetic, at 150 the best place in one draw gives
-about four turns, or 20 s, and the best in an hour about seven, or 45 s. A lying leader whose anchor makes a draw can also try digests, and gets one more turn for each threefold of its work. A million tries give about 12 turns, which is 85 s. No liar does that yet.
-No schedule that is known beforehand can end this: without chance, agreement takes `f + 1` rounds in the worst case (Fischer and Lynch, 1982), and a lying leader can use up a wait in each.
-It takes leaders whom nobody can foresee or grind, from a threshold coin or a verifiable random function. Either is new cryptography in the commit rule, and neither was built.
+## What is left
+Liars that are both primaries still get the first twelve rounds, which take about 8 s under attack. They then get a further turn with a chance of one in three, again and again, which is [C5](C5-waits-over-six-seconds.md).
+They know their own lots, and can choose when to strike. By calculation, at 150 the best moment in an hour gives 3.9 such turns on average, where a known order gave 8.7.
+
+`liars_that_are_chosen_after_the_draw_keep_no_cycle_waiting_for_long` allows 6 s, takes 8.1, and is expected to fail.

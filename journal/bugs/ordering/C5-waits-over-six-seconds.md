@@ -41,7 +41,7 @@ At 31 validators we ran 12 seeds twice, before and after other fixes had shifted
 tidewater-lab measure split smother --validators 31 --scaled --rate 300 --seconds 12 --fault-at-s 3 --seeds 0..12
 ```
 
-Six seconds is not a bound. Once liars have left the scheduled slots undecided, the stall goes on for as long as every third leader of the rotation is a liar. A third of the validators, picked at random, lead three such turns about once in 27 times.
+Six seconds is not a bound. Once liars have left the scheduled slots undecided, the stall goes on for as long as every third leader is a liar, and [lots](../../decisions/175-leaders-by-lot-in-a-stall.md) do not change that chance. A third of the validators, picked at random, lead three such turns about once in 27 times.
 A cycle then waited 14 s or more at 31 validators. `liars_that_happen_to_lead_three_turns_keep_no_cycle_waiting_for_long` is expected to fail.
 The pause cannot stay short meanwhile, since a validator cannot tell a lying leader from an honest one whose votes the liars delay.
 

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use crate::leaders::lot_input;
 use crate::{Draft, Graph, Layer, ParcelId, Slot, Valid, Vertex};
 use tidewater_types::protocol::MIN_PARCEL_WEIGHT;
 use tidewater_types::{
-    Chain, Digest, Genesis, Protocol, Round, SecretKey, Timestamp, ValidatorEntry, ValidatorId,
+    Chain, Digest, Genesis, Protocol, Round, SecretKey, Ticket, Timestamp, ValidatorEntry,
+    ValidatorId,
 };
 
 pub struct Fixture {
@@ -96,6 +98,10 @@ impl Fixture {
             &self.keys[draft.slot.author.index()],
             Draft { timestamp, ..draft },
         )
+    }
+
+    pub fn ticket(&self, Slot { round, author }: Slot) -> Box<Ticket> {
+        Box::new(Ticket::draw(&self.keys[author.index()], lot_input(&self.chain, round)))
     }
 
     pub fn build(&self, slot: Slot, twin: u8, parents: Vec<Vertex>) -> Built {

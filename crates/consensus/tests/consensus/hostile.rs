@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
-use tidewater_consensus::{Layer, ParcelId, Valid, Vertex};
+use tidewater_consensus::{Draft, Layer, ParcelId, Valid, Vertex};
 use tidewater_types::protocol::{MAX_LAYERS, MAX_PARCEL_WEIGHT};
 use tidewater_types::{Digest, Round, ValidatorId};
 
@@ -55,6 +55,33 @@ pub fn hostile_graph(fixture: &Fixture, rng: &mut ChaCha8Rng) -> Vec<Built> {
                 );
                 weather.slots.entry((round, author)).or_default().push(vertex.clone());
                 all.push(Built { valid: Valid::logged(vertex, &fixture.chain).unwrap(), parents });
+            }
+        }
+    }
+    all
+}
+
+/// A graph in which all draw lots. Each liar's twins show its ticket, none, or another round's.
+pub fn graph_with_tickets(fixture: &Fixture, rng: &mut ChaCha8Rng) -> Vec<Built> {
+    let committee = fixture.chain.committee();
+    let mut authors: Vec<_> = (0..committee.size()).collect();
+    let (generosity, conformity) = (rng.random_range(0.0..1.0), rng.random_range(0.5..1.0));
+    let mut weather = Weather { fixture, rng, generosity, conformity, slots: BTreeMap::new() };
+    let mut all = Vec::new();
+    for round in 1..=ROUNDS / 2 {
+        authors.shuffle(weather.rng);
+        for author in 0..committee.size() {
+            let mut tickets = vec![Some(round)];
+            if author >= committee.quorum() {
+                tickets.extend([None, Some(round + 1)]);
+                tickets.shuffle(weather.rng);
+            }
+            for drawn_for in tickets {
+                let ticket = drawn_for.map(|round| fixture.ticket(slot(round, author)));
+                let draft = Draft { slot: slot(round, author), ticket, ..Draft::default() };
+                let built = fixture.build_draft(draft, weather.parents(round, &authors));
+                weather.slots.entry((round, author)).or_default().push(built.vertex().clone());
+                all.push(built);
             }
         }
     }

@@ -187,7 +187,11 @@ impl Core for Ordering {
     }
 
     fn leaders_of(&self, round: Round) -> Vec<ValidatorId> {
-        self.orderer.leaders_of(round)
+        self.orderer.leaders_in(&self.intake.graph, round)
+    }
+
+    fn is_by_lot(&self, round: Round) -> bool {
+        self.orderer.is_by_lot(round)
     }
 
     fn stop_waiting(&mut self) {

@@ -181,8 +181,10 @@ fn only(author: ValidatorId) -> ValidatorSet {
 
 /// The votes that count are those for the first leader of two rounds back that could still commit.
 fn goals(graph: &Graph, orderer: &Orderer, round: Round) -> Vec<ValidatorSet> {
-    let slots =
-        orderer.leaders_of(round - 2).into_iter().map(|author| Slot { round: round - 2, author });
+    let slots = orderer
+        .leaders_in(graph, round - 2)
+        .into_iter()
+        .map(|author| Slot { round: round - 2, author });
     let could_commit = |slot: &Slot| {
         graph.authors(slot.round).contains(slot.author)
             && abstainers(graph, *slot).len() <= graph.committee().max_faulty()
