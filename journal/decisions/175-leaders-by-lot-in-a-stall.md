@@ -29,7 +29,7 @@ The longest wait under `cordon`, in seconds, in the scene of `crates/sim/tests/s
 | The attacker | 31 validators, 12 seeds | 64, 6 seeds | 100, 3 seeds |
 | --- | --- | --- | --- |
 | Knows the rotation, with no lots (the earlier runs, on fewer seeds) | 56 to 78 | 166 | 276 |
-| **Knows the rotation** | 2.2 to 12.6, median 7.7 | 9, 12, 16, 17, 26, 48 | M100 |
+| **Knows the rotation** | 2.2 to 12.6, median 7.7 | 9, 12, 16, 17, 26, 48 | 7.8, 8.5, 9.2 |
 | Knows every secret key, as a control | 8 to 66, median 42 | | |
 
 In the run of 48 s the liars won five lots in a row, which has a chance of one in 260. No leader that is picked by chance can rule that out.

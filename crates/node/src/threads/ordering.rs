@@ -280,6 +280,9 @@ impl Outlets {
             Effect::Broadcast(message, urgency) => {
                 self.mesh.broadcast(&message, Message::lane(&message), urgency, now);
             }
+            Effect::Lapsed(round) => {
+                self.mesh.withdraw(Lane::Parcel, |sent| Message::is_parcel_of(round, sent), now);
+            }
             Effect::Append(record) => self.log.append(record, now),
             Effect::Sync(unsent) => self.log.sync(unsent),
             Effect::Execute(job) => _ = self.execution.send(Task::Run(job)),

@@ -63,6 +63,17 @@ impl Sender {
         self.queue.push_back(Queued { message, unacknowledged });
     }
 
+    /// Drops the `stale` messages that are not yet open. The receiver has heard none of their numbers.
+    pub fn withdraw(&mut self, stale: impl Fn(&Bytes) -> bool) {
+        let open = self.place(self.fresh.message) + usize::from(self.fresh.index > 0);
+        for queued in self.queue.split_off(open) {
+            match stale(&queued.message) {
+                true => self.queued_bytes -= queued.message.len() + ENTRY_BYTES,
+                false => self.queue.push_back(queued),
+            }
+        }
+    }
+
     /// The numbers of the messages that have not been sent whole even once. They may wrap.
     pub fn unsent(&self) -> Range<u32> {
         self.fresh.message..self.first.wrapping_add(self.queue.len() as u32)

@@ -11,4 +11,4 @@ mod window;
 
 pub(crate) use queue::{Capacity, Elsewhere, Queue};
 pub(crate) use uplink::Uplink;
-pub(crate) use window::{NARROWEST, Window};
+pub(crate) use window::{MAX_LEAD, NARROWEST, Window};

@@ -18,7 +18,9 @@ const MAX_WAITING: usize = 32;
 pub const CHECKED_TOGETHER: usize = 256;
 
 pub(super) struct Inbox {
-    /// Each with the graph's round when it came.
+    /// The graph's round.
+    pub(super) top: Round,
+    /// Each with the round from which it is due to be checked. That is usually when it came.
     waiting: Vec<VecDeque<(Parcel, Round)>>,
     /// The highest round of each carrier's that [`Inbox::glance`] has returned.
     glanced: Vec<Round>,
@@ -35,7 +37,14 @@ impl Inbox {
         let waiting = vec![VecDeque::new(); committee.size()];
         let glanced = vec![Round(0); committee.size()];
         let rests_until = glanced.clone();
-        Self { waiting, glanced, rests_until, carriers: ValidatorSet::default(), turn: me }
+        Self {
+            top: Round(0),
+            waiting,
+            glanced,
+            rests_until,
+            carriers: ValidatorSet::default(),
+            turn: me,
+        }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -56,7 +65,8 @@ impl Inbox {
     pub(super) fn glance(&mut self, carrier: ValidatorId, bytes: usize) -> Option<Parcel> {
         let glanced = &mut self.glanced[carrier.index()];
         let is_new = |parcel: &&Parcel| parcel.slot().round > *glanced && parcel.bytes() <= bytes;
-        let parcel = self.waiting[carrier.index()].iter().map(|(parcel, _)| parcel).find(is_new)?;
+        let due = self.waiting[carrier.index()].iter().filter(|(_, due)| *due <= self.top);
+        let parcel = due.map(|(parcel, _)| parcel).find(is_new)?;
         *glanced = parcel.slot().round;
         Some(parcel.clone())
     }
@@ -69,8 +79,9 @@ impl Inbox {
         top: Round,
     ) -> Option<Parcel> {
         let rests_until = self.rests_until[carrier.index()];
-        let is_due = |(_, came_in): &mut (Parcel, Round)| top >= rests_until.max(*came_in + rounds);
-        self.waiting[carrier.index()].pop_front_if(is_due).map(|(parcel, _)| parcel)
+        take_first(&mut self.waiting[carrier.index()], |due| {
+            top >= rests_until.max(due) && top.since(due) >= rounds
+        })
     }
 
     pub(super) fn rest(&mut self, carrier: ValidatorId, until: Round) {
@@ -86,10 +97,10 @@ impl Inbox {
     }
 
     /// Takes a parcel from its carrier, and returns how many of its oldest had to make way.
-    pub(super) fn add(&mut self, parcel: Parcel, top: Round, most_bytes: usize) -> u64 {
+    pub(super) fn add(&mut self, parcel: Parcel, due: Round, most_bytes: usize) -> u64 {
         let carrier = parcel.slot().author;
         let waiting = &mut self.waiting[carrier.index()];
-        waiting.push_back((parcel, top));
+        waiting.push_back((parcel, due));
         self.carriers.insert(carrier);
         let before = waiting.len();
         while waiting.len() > MAX_WAITING
@@ -115,7 +126,7 @@ impl Inbox {
             waiting.retain(|(parcel, _)| {
                 resume.is_open(parcel.slot()) && !store.has_checked_slot(parcel.slot())
             });
-            let parcel = waiting.pop_front_if(|_| may(carrier)).map(|(parcel, _)| parcel);
+            let parcel = take_first(waiting, |due| due <= self.top && may(carrier));
             if waiting.is_empty() {
                 self.carriers.remove(carrier);
             }
@@ -126,6 +137,14 @@ impl Inbox {
         }
         None
     }
+}
+
+fn take_first(
+    waiting: &mut VecDeque<(Parcel, Round)>,
+    may: impl Fn(Round) -> bool,
+) -> Option<Parcel> {
+    let place = waiting.iter().position(|(_, due)| may(*due))?;
+    waiting.remove(place).map(|(parcel, _)| parcel)
 }
 
 /// Whether the carrier's signature on the parcel is valid, and so is every signature on its batches.

@@ -34,6 +34,19 @@ fn a_vertex_waits_neither_for_a_lost_one_nor_for_a_full_window() {
 }
 
 #[test]
+fn a_withdrawn_message_arrives_only_if_it_had_begun() {
+    let mut pair = Pair::warm();
+    for len in [MAX_MESSAGE_BYTES, PARCEL + 1, PARCEL, PARCEL + 1] {
+        pair.send(0, len, Lane::Parcel);
+    }
+    pair.run(10);
+    pair.ends[0].withdraw(Lane::Parcel, |message| message.len() > PARCEL);
+    pair.run(5000);
+    let lengths = Vec::from_iter(pair.arrivals().into_iter().map(|(_, len)| len));
+    assert_eq!((lengths, pair.ends[0].queued_bytes()), (vec![MAX_MESSAGE_BYTES, PARCEL], 0));
+}
+
+#[test]
 fn a_parcel_overtakes_history() {
     let mut pair = Pair::warm();
     pair.send(0, MAX_MESSAGE_BYTES, Lane::History);

@@ -6,7 +6,12 @@ use crate::fixture::{config, key};
 use crate::parcels::{ParcelStore, Spent};
 
 const MB: usize = 1 << 20;
-const AMPLE: Capacity = Capacity { weight: usize::MAX >> 8, takes_any: true, bytes: usize::MAX };
+const AMPLE: Capacity = Capacity {
+    weight: usize::MAX >> 8,
+    takes_any: true,
+    bytes: usize::MAX,
+    with_deadlines: usize::MAX,
+};
 
 fn sized(venue: u16, nonce: u64, noops: usize) -> Batch {
     thread_local!(static CONFIG: Config = config(1));
