@@ -20,8 +20,7 @@
 ## Why it is safe
 One of `f + 1` confirmers is honest. One of its majority has a right clock, which was read after the batch came and had not passed the deadline.
 
-A fast clock counts as the confirmer's own if it had the same lead, to within a second, before a majority last showed that the confirmer was not slow. A pause of the confirmer changes that lead.
-
 ## Wrong guesses
+- We let a fast clock count as right while its lead stayed what a majority had seen, since a pause changes the lead. But [so do other things](../bugs/time/slow-link-passes-for-a-fast-clock.md), and they can cancel out.
 - At first every acknowledgement of an old parcel was a confirmation, so one that came late could not be acknowledged plainly. A test of suspended machines failed on that. Now only every second round confirms.
 - A far clock's answer comes after the parcel has lapsed. So arrivals are remembered by batch, and not by parcel.

@@ -12,7 +12,7 @@ A height's time is the median of its anchor's parents, which may have been signe
 ## The fix
 Every parcel needs `f + 1` acknowledgements that are stamped by the height's time, give or take the clocks' 2 s. No clock may keep a plain payment out, so one also counts if every parent of the anchor has it in its history: the stamps then came after it.
 
-The next core's preview keeps no such histories. It counts a late acknowledgement one height later, which passes the test and is no proof. Coded parcels are unchanged.
+The next core's preview keeps no such histories. It counts a late acknowledgement one height later, which passes this test and [is not enough](core-stale-time.md). [Paused clocks](paused-minority-revives-a-pledge.md) needed a second fix.
 
 ## The test
 `a_payment_that_comes_after_a_stall_never_runs_at_a_time_from_before_it`, in `crates/validator/tests/validator/drafts.rs`.

@@ -24,7 +24,7 @@ pub const EARLIEST: i64 = -(TRUE_MS as i64);
 pub const LATEST: i64 = i64::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Chain {
+pub enum Chain {
     Released,
     Next,
     /// With payments all the time, so that it never rests.
@@ -104,7 +104,7 @@ pub struct Scene {
 }
 
 impl Scene {
-    fn new(chain: Chain, size: u16) -> Self {
+    pub fn new(chain: Chain, size: u16) -> Self {
         let mut protocol = Protocol { checkpoint_heights: 64, ..Protocol::default() };
         protocol.preview.core = chain != Chain::Released;
         let mut trial = Network::resting(size, protocol);

@@ -1,0 +1,18 @@
+# After a short pause of a minority, a payment ran at that minority's time
+
+**State:** mended
+**Cost:** if any stamp disputes a height's time, a parcel waits for a majority's timely acknowledgements, or three rounds. Each liar can make a validator wait for the clocks once in ten minutes, for 2 s at most
+
+## How it showed
+An independent test of [the first fix](stall-revives-a-lapsed-pledge.md) paused three machines of seven for 3 s, with their clocks. A pledge and a decree that had lapsed meanwhile still acted, in 7 pauses of 8.
+
+## The cause
+No link dropped and no clock stepped, so the three signed with old stamps until their next questions were answered. They were the median of five parents, and `f + 1` timely acknowledgements.
+
+## The fix
+A validator that sees a peer's stamp leap reads the clocks afresh before it signs. And a parcel whose time is disputed needs a majority. Failing that, the parents must have seen its late acknowledgements, and so have read the clocks.
+
+Slow clocks that cannot hear a right majority still make the time, which was never promised to be right then.
+
+## The test
+`a_payment_never_runs_at_the_time_of_a_minority_that_was_paused`, in `crates/validator/tests/validator/drafts.rs`.
