@@ -55,7 +55,10 @@ pub(crate) fn by_lot(graph: &Graph, round: Round) -> impl Iterator<Item = Valida
     }));
     entries.sort_by_key(|&(lot, author, _)| (lot, author));
     let mut last = None;
-    entries.into_iter().filter_map(move |(_, author, entry)| {
-        (last != Some(author) && entry.is_true()).then(|| *last.insert(author))
-    })
+    let is_new = move |&(_, author, entry): &(_, ValidatorId, &Entry)| {
+        let counts = last != Some(author) && entry.is_true();
+        last = if counts { Some(author) } else { last };
+        counts
+    };
+    entries.into_iter().filter(is_new).map(|(_, author, _)| author)
 }
