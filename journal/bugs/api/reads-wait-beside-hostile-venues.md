@@ -48,3 +48,5 @@ The lab's `pests` passed at 4 validators in seven such pairs of runs, with every
 - **A new connection** begins on that thread too. Beside the handshakes a payment that dialled anew took 0.3 to 0.6 s for 0.13, before and after.
 - **Dozens of hostile venues can each ask as little as an honest one,** and nothing tells them apart. They get 40% of the quiet thread, or all of it if the machine gives that thread less. That was so in the last row. With more of a core, its median was 0.5 ms.
 - Execution and the workers are shared as before. So a venue that has just read much with its own key still waits [five times as long](small-users-starve-a-large-venue.md) for a large cycle, which was not run again.
+
+Mending the first would take a scheduler that picks among a thread's ready connections by party. The runtime has none, and none was tried.

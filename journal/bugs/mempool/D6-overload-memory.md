@@ -66,5 +66,8 @@ The budgets also add up to more than the bound, and an overload that is deep and
 That case held 69 MB with a queue of 8 MiB, which an operator can set as `queue_mb`. It held 83 with half the carriers' windows, and 64 with a quarter. Neither became the default: a small queue turns honest bursts away,
 and the windows are also how much of a carrier's a validator accepts while it is behind, which was not tried against liars.
 
+A queue that shrinks to an eighth only while some venue's backlog has stood for a while, as in CoDel, would spare honest bursts. It was tried, and did too little. On the test's six seeds the peaks were
+80 to 105 MB without it, 81 to 99 with a wait of 5 s, and 74 to 103 with 1 s.
+
 At 150 validators with 2 million accounts and full CPUs, [the independent check](../../reviews/checks-of-the-first-fixes.md#at-150-validators) saw 606 MB where 404 are allowed, and a wait of 55 s among 49 liars. That was before most of these fixes,
 and no overload at 150 has been measured since. On an idle machine at `97d446f` that run held 302 MB, and `check run -full` 617 of its 800.

@@ -52,6 +52,18 @@ Beside the code: `a_standby_rests_only_after_a_needless_copy…` and `slow_heigh
 Near its capacity, a larger committee still spends up to half its work on copies. Thirteen at 70 times the price, offered 50,000, carried 0.16 to 0.78 for each that committed, and committed 42,000 to 53,000, on twelve seeds at 5921227. Nothing stops copies below 4 MiB, and all that is due goes when a rest ends.
 Holding back more would let liars starve a venue. `costs::a_larger_committee_at_its_capacity_carries_few_copies` is expected to fail.
 
+Lower thresholds were tried on that test's twelve seeds, and none was kept:
+
+| A rest applies with this much under way | Copies for each commit | Committed, thousands a second |
+| --- | ---: | ---: |
+| 4 MiB, as now | 0.16 to 1.07 | 37 to 52 |
+| 1 MiB | 0.07 to 0.19 | 45 to 52 |
+| 1 MiB while rounds average over 200 ms | 0.17 to 0.87 | 42 to 52 |
+| The same over 300 ms | No change | No change |
+
+The second row passes. But 1 MiB is the usual load at 40,000 a second, so by reasoning, liars could then add 16 rounds to a wait on a chain with spare CPU. That is worse than the copies.
+The time of a round does not tell the two apart: its median is 172 ms here, and 155 ms was measured with `f` validators down.
+
 The rate also fell as an overload went on, and at 22 validators by over a quarter within 30 s. That had [another cause, which is mended](../catching-up/a-busy-validator-fetches-what-it-has.md), and the tables above are from before that.
 Those 22 now commit 67,000 of 70,000, 114,000 of 150,000 and 136,000 of 300,000, in the last 10 s of one run each.
 
