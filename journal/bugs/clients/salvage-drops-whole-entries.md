@@ -13,7 +13,7 @@ Only the bytes before the flaw were copied, to a file named after their number.
 
 ## The fix
 
-Every whole receipt after the flaw is copied too, and the name has the copy's checksum. Later signings are left out: the lost entry may be their cut-off.
+Every whole receipt after the flaw is copied too, even if the head fails its checksum, and the name has the copy's checksum. Later signings are left out: the lost entry may be their cut-off.
 
 ## The test
 

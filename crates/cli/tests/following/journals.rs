@@ -266,8 +266,8 @@ async fn the_copy_of_a_damaged_journal_has_the_receipts_beyond_the_flaw() {
     venue.client().ask_for_hand_overs().await.unwrap();
     venue.unfinished().await;
     drop(venue);
-    // The same flaw twice, so that the first copy could pass for the second.
-    for last in [0, 1] {
+    // The same flaw twice, so that the first copy could pass for the second. Then one in the head.
+    for (last, flaw_at) in [(0, flaw_at), (1, flaw_at), (2, flaw_at - 1)] {
         paid.push(headers(in_time(stage.venue().await.settle(last, payments(1))).await));
         new.prune_below(new.idle(1).height());
         let mut bytes = std::fs::read(&journal).unwrap();
