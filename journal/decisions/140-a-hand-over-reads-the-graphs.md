@@ -36,7 +36,7 @@ Letting the hand-over itself be the base's certificate would close that gap. But
 
 ## What the tests draw
 Real validators and stores in memory, at 4, 6, 7 and 10, with two-faced liars, stalling links, a power cut and lost disks. The liars hide what they hold, and do not sign. No receipt may be given up.
-A sweep of 690 seeds lost none.
+A sweep of 690 seeds lost none. A second test has the liars forge their reports and their signed copies, and a sweep of 552 seeds lost none.
 On real processes, 30 recoveries by the manual lost none: 24 among four validators and 6 among seven, each after a kill under load and `f + 1` lost disks. 23 of them made a height again.
 The simulator proper still draws no offline hand-over, so its other attacks have not met one.
 

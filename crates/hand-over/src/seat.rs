@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use tidewater_ledger::{Gathering, State};
 use tidewater_store::{AtBase, Conversion, Disk, Options, Replayed, Stopped, StoreError};
-use tidewater_types::{Chain, Header, Height, HeightRecord, Plan, SecretKey, Wire};
+use tidewater_types::{Chain, Header, Height, HeightRecord, Plan, SecretKey};
 use tidewater_validator::{Execution, Remains};
 
 use self::place::{Kept, logged_and_left_out, shown_and_left_out};
@@ -153,8 +153,7 @@ impl Seat<'_> {
         let (last, mut back) = (record.height(), 16);
         let lowest = folder.checkpoint_up_to(last).max(Height(1));
         while record.height() > lowest
-            && Gathering::after(&record, execution.state()).encode()
-                != execution.gathering_mut().encode()
+            && Gathering::after(&record, execution.state()) != *execution.gathering()
         {
             // Two states may not fit in memory.
             drop(execution);

@@ -15,8 +15,7 @@ use tidewater_types::protocol::slices::{
     LEAST_SLICE_BYTES, MAX_SLICES, STALL_HEIGHTS, WAITING_BYTES, WAITING_HEIGHTS,
 };
 use tidewater_types::{
-    Batch, DecodeError, Digest, DropReason, Height, HeightRecord, Nonce, Reader, Slice, Time,
-    VenueId, Wire, wire_struct,
+    Batch, Digest, DropReason, Height, HeightRecord, Nonce, Slice, Time, VenueId,
 };
 
 use crate::{Block, State};
@@ -33,14 +32,14 @@ struct Name {
 /// Some slices of one net, by index.
 type Slices = BTreeMap<u8, Batch>;
 
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 struct Waiting {
     slices: Slices,
     pace: Pace,
 }
 
 /// How a net's slices have been coming. A checkpoint starts the counts again.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 struct Pace {
     /// The heights since the first.
     heights: u32,
@@ -51,7 +50,6 @@ struct Pace {
     /// Whether one has since the last sweep.
     has_gained: bool,
 }
-wire_struct!(Pace { heights, idle_heights, longest_gap, has_gained });
 
 impl Waiting {
     /// Whether the net has been idle for far longer than ever before, and so seems abandoned.
@@ -68,7 +66,7 @@ impl Waiting {
 }
 
 /// The nets that have had some of their slices ordered.
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 pub struct Gathering(BTreeMap<Name, Waiting>);
 
 impl Gathering {
@@ -245,31 +243,6 @@ fn is_sweep(height: Height) -> bool {
 
 fn room_for(slice: &Batch) -> usize {
     slice.bytes().len().max(LEAST_SLICE_BYTES)
-}
-
-/// Each slice, with its net's pace. A hand-over passes this on beside a ledger that is of
-/// no checkpoint.
-impl Wire for Gathering {
-    fn put(&self, out: &mut Vec<u8>) {
-        let each =
-            self.0.values().flat_map(|net| net.slices.values().map(|it| (net.pace, it.clone())));
-        Vec::from_iter(each).put(out);
-    }
-
-    fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
-        const INVALID: DecodeError = DecodeError::Invalid("list of waiting slices");
-        let mut gathering = Self::default();
-        let slices: Vec<(Pace, Batch)> =
-            reader.list(WAITING_BYTES / LEAST_SLICE_BYTES, "number of waiting slices")?;
-        let bytes: usize = slices.iter().map(|(_, slice)| room_for(slice)).sum();
-        for (pace, slice) in slices {
-            let (name, index) =
-                Name::of(&slice).filter(|_| pace.idle_heights < WAITING_HEIGHTS).ok_or(INVALID)?;
-            let net = gathering.0.entry(name).or_insert(Waiting { slices: Slices::new(), pace });
-            net.slices.insert(index, slice);
-        }
-        (bytes <= WAITING_BYTES).then_some(gathering).ok_or(INVALID)
-    }
 }
 
 impl Name {

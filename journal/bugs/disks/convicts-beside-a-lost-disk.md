@@ -52,3 +52,13 @@ A convict that signs still counts as silent in three cases.
 [The override](../../../docs/operators/running.md), on the one validator, ended the first in memory, and the second in 12 s. See `the_override_ends_a_stall_beside_convicts`. It was not tried on real processes.
 
 A hand-over has since replaced the override. `no_receipt_is_given_up_among_liars_power_cuts_and_lost_disks`, in `crates/hand-over`, shows that one beside two-faced liars keeps every receipt.
+
+## Why no rule can promise progress here
+Take `3f + 1` validators, with `f` liars and one lost disk. Only `2f` honest ones know what they have signed, which is one short of a quorum.
+
+1. The liars can withhold their vertices at any moment, so no rule that cites them can be relied on. Mending the three cases would only change how they stall the chain.
+2. So the one that has forgotten would have to sign in a round that it may have signed before.
+3. Its earlier vertex may have reached only liars, which nobody else can tell from there being none. Then `f + 1` authors have twins.
+4. Two quorums need share only `f + 1`, so two anchors could be committed for one slot.
+
+So a rule gives up either progress or safety. A hand-over escapes that because its signers seal the old epoch first.

@@ -19,4 +19,4 @@ Always starting from a checkpoint would be a full proof, but every report would 
 
 ## The test
 
-`a_liars_state_hides_no_slice_that_waits` and `no_receipt_is_given_up_among_forgers_convicts_power_cuts_and_lost_disks`, in `crates/hand-over/tests/hand_over/rebuilding.rs`.
+`a_liars_state_hides_no_slice_that_waits` and `a_liar_that_reports_only_the_newest_height_strands_nobody`, in `crates/hand-over/tests/hand_over/rebuilding.rs`.

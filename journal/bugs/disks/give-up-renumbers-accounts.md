@@ -28,9 +28,9 @@ Two other fixes were weighed by reading:
 
 ## What is still open
 
-- **A fork whose sides both gave out one number.** That takes more than `f` faults. The kept side's account is in use, so it cannot be retired. A repeat from the lost side has the very bytes of a true payment to that account, so no rule of the chain can tell them apart. A client could, for an account that its own journal saw opened. That is not built.
+- **A fork whose sides both gave out one number.** That takes more than `f` faults. The kept side's account is in use, so it cannot be retired. A repeat from the lost side has the very bytes of a true payment to that account, so no rule of the chain can tell them apart. The client refuses a given-up id that names an account which its own journal saw opened there, at the cost of reading that whole journal. A payment to another venue's new account, or from a new journal, is not caught, nor any on a private chain.
 - **Two limits.** The lost heights are taken to have opened at most 2^24 accounts, since quotas of billions could not be retired in any memory. And no number is retired once the quotas fill 32 bits, which takes 700 such plans at 60 venues.
 
 ## The test
 
-In `check/migration/test_recovery.py`: `test_the_numbers_that_a_discarded_height_gave_out_are_retired` and `test_a_number_that_no_disk_remembers_goes_to_no_other_venue`. In `crates/hand-over/tests/hand_over/forks.rs`, `a_repeat_from_a_forks_lost_side_pays_no_other_venue` is expected to fail.
+In `check/migration/test_recovery.py`: `test_the_numbers_that_a_discarded_height_gave_out_are_retired` and `test_a_number_that_no_disk_remembers_goes_to_no_other_venue`. In `crates/cli/tests/following`: `a_repeat_pays_no_account_whose_number_a_forks_kept_side_gave_to_another`. In `crates/hand-over/tests/hand_over/forks.rs`, `a_repeat_from_a_forks_lost_side_pays_no_other_venue` is expected to fail.

@@ -11,9 +11,14 @@ A review of the design noted it. Without the council's threshold there is no han
 
 Every verifier demands the council's signatures on a hand-over.
 
-## Why it is open
+## Why no fix exists
 
-No verifier can tell a council that has lost its keys from one that refuses. To let the validators go on alone would let them undo receipts and decrees against its will, which the manual promises that they cannot. The way on is a successor chain, founded from exported accounts.
+1. A council that has lost its keys sends what one that refuses sends: nothing. So any hand-over that verifiers take in the first case, they take in the second.
+2. It is promised that every hand-over needs the council's threshold. So they may take none.
+3. No narrower exception holds either. A restart after lost disks gives heights up, and no verifier can see what those held. Validators could so drop any decree, such as one that suspends their accomplice.
+4. A waiting time only moves the question. The council would have to object on the chain, which is halted, or run by the validators that it objects to.
+
+Only a second authority that the genesis had named could stand in, and backups of the councillors' keys are just that. The way on is a successor chain, founded from exported accounts, which works from a stalled chain.
 
 ## The test
 

@@ -213,7 +213,10 @@ impl fmt::Display for Report {
                  file does not show that the chain went on from it. Look its nonce up on the chain."
             )?;
         } else if epoch_ended {
-            write!(f, "\nIt is of epoch {epoch}, which has ended, and the chain has kept it.")?;
+            write!(
+                f,
+                "\nIt is of epoch {epoch}, which has ended, and no known hand-over gave it up."
+            )?;
         }
         for cosigner in self.cosigners.iter().flatten() {
             write!(f, "\nVenue {cosigner} co-signed the batch.")?;

@@ -327,6 +327,25 @@ async fn a_given_up_failure_is_not_repeated_while_a_later_id_may_pay_the_same() 
 }
 
 #[tokio::test]
+async fn a_repeat_pays_no_account_whose_number_a_forks_kept_side_gave_to_another() {
+    let (stage, lost) = Stage::start().await;
+    let (venue, kept) = (stage.venue().await, lost.fork_at(lost.height()));
+    let parse = |json: &str| serde_json::from_str::<Transaction>(json).unwrap();
+    let number = stage.chain().genesis().account_count();
+    let open = parse(r#"{"open": {"asset": 0}}"#);
+    let funding = parse(&format!(r#"{{"settle": [[0, -5], [{number}, 5]]}}"#));
+    let settle = |id, it: &Transaction| in_time(venue.settle(id, Cycle::new(vec![it.clone()])));
+    headers(settle(1, &open).await);
+    headers(settle(2, &funding).await);
+
+    kept.commit(9, std::slice::from_ref(&open)).hand_over(true);
+    stage.serve(&kept.idle(1));
+    venue.client().ask_for_hand_overs().await.unwrap();
+    headers(settle(1, &open).await);
+    assert!(matches!(settle(2, &funding).await, Err(Error::Renumbered { id: 2, .. })));
+}
+
+#[tokio::test]
 async fn equal_trades_are_told_apart_by_the_references_of_their_nets() {
     let (stage, _) = Stage::start().await;
     let fee = |month| {

@@ -115,6 +115,7 @@ impl Venue {
             }
             Draft::dated(batch.clone(), read)
         } else {
+            Box::pin(self.refuse_renumbered(id, &recorded)).await?;
             Box::pin(self.refuse_resent(id, &recorded)).await?;
             let sender = &self.0.sender;
             sender.check_own_clock(deadline, valid_for)?;
@@ -165,6 +166,7 @@ impl Venue {
                 _ => return Err(DraftError::AnotherBatch.into()),
             }
             consent.check(draft, chain)?;
+            Box::pin(self.refuse_renumbered(id, &recorded)).await?;
             Box::pin(self.refuse_resent(id, &recorded)).await?;
             self.0.sender.check_own_clock(batch.terms().expires_after(), consent.longest)?;
             self.record_signed(id, vec![batch.clone()]).await?;

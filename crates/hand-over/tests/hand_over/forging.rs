@@ -19,7 +19,7 @@ fn record(network: &Network, height: u64) -> Arc<HeightRecord> {
 }
 
 /// The true state at any certified height, whatever slices wait there.
-fn snapshot(network: &Network, height: Height) -> Snapshot {
+pub fn snapshot(network: &Network, height: Height) -> Snapshot {
     let opening = State::genesis(network.chain.genesis());
     let mut execution = Execution::new(network.chain.latest().into(), 1, opening, None);
     (1..=height.0).for_each(|at| execution.replay(&record(network, at)).unwrap());

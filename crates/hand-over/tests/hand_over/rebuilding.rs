@@ -229,7 +229,7 @@ fn an_unlogged_receipt_is_kept_although_its_nets_first_slice_was_ordered_long_be
 /// Validator 3 lies, and 2 has lost its disk. The chain is cut until no honest log nears the top.
 #[test]
 fn a_liar_that_reports_only_the_newest_height_strands_nobody() {
-    for is_loaded in [true, false] {
+    for (is_loaded, has_state) in [(true, false), (false, false), (true, true)] {
         let cut = |seed| {
             let mut network = Network::of(4, Preview::NONE, seed);
             network.stall_percent = 80;
@@ -247,7 +247,8 @@ fn a_liar_that_reports_only_the_newest_height_strands_nobody() {
         let newest = network.certified.iter().max_by_key(|it| it.height()).cloned();
         let mut draft = Draft::new(&network.chain, None, true);
         let lie = hiding(network.report(3).unwrap());
-        draft.add(Report { heights: newest.into_iter().collect(), ..lie }).unwrap();
+        let state = has_state.then(|| forging::snapshot(&network, network.highest()));
+        draft.add(Report { heights: newest.into_iter().collect(), state, ..lie }).unwrap();
         (0..3).for_each(|id| draft.add(network.report(id).unwrap()).unwrap());
         let mut proposal = draft.finish().unwrap();
         network.enact(&mut proposal, &[0, 1, 2]);
@@ -282,13 +283,19 @@ fn a_plan_that_is_never_enacted_certifies_no_height_that_only_the_closing_rule_g
 
 #[test]
 fn a_plain_hand_over_takes_back_no_height_that_only_an_absent_validator_could_decide() {
-    for seed in 0..24 {
+    for seed in 0..8 {
         let mut network = Network::of(4, Preview::NONE, seed);
-        network.stall_percent = 50;
+        network.stall_percent = 80;
         network.pay(0, 0);
-        network.run_ms(1000);
-        let before = network.highest();
-        assert!(network.runs_until(60_000, |it| it.highest() > before));
+        network.run_ms(2000);
+        // Validator 0 is rounds behind, so the last height needed the vote of 3.
+        loop {
+            let before = network.highest();
+            assert!(network.runs_until(60_000, |it| it.highest() > before));
+            if network.status(0).round + 1 < network.status(3).round {
+                break;
+            }
+        }
         network.stop_all();
         let mut proposal = network.draft(&[0, 1, 2], false).unwrap();
         assert!(proposal.plan().base.height >= network.highest(), "seed {seed}");

@@ -35,7 +35,7 @@ impl Heights {
         for gathering in [&mut self.1, &mut restarted] {
             gathering.note(block(&batches), height, &self.0, || true, &mut Vec::new());
         }
-        assert_eq!(restarted.encode(), self.1.encode());
+        assert!(restarted == self.1);
         self.1.slices().len()
     }
 
