@@ -2,7 +2,7 @@
 
 **State:** in force
 **Area:** disks
-**Decision:** If a validator's last vertex is over a minute old, and at most `f` peers answer that they are signing, it waits for every silent peer. It waits ten minutes, unless its machine's uptime shows that it ran within the last minute. SIGUSR1 ends the wait.
+**Decision:** If a validator's last vertex is over a minute old, and at most `f` peers answer that they are signing, it waits for every silent peer. It waits ten minutes. SIGUSR1 ends the wait.
 **Cost:** Beside a dead validator, an outage of nearly all lasts ten minutes longer, unless `f + 1` operators act.
 
 ## The problem

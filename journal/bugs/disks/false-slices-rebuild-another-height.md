@@ -13,7 +13,7 @@ No header covers the slices that wait. And the drafter kept only the highest sta
 
 ## The fix
 
-A snapshot carries no slices. An honest reporter goes back to a height at which none waited, or to its last checkpoint, and the certified heights since then give them. The drafter uses the lowest state that leads to the base, and closes the graphs above every state that does not.
+A snapshot carries no slices. An honest reporter goes back to a height at which none waited, or to its last checkpoint, and the certified heights since then give them. The drafter uses the lowest state that leads to the base, and closes the graphs above every state that does not. A signer whose own graph would fill the gap below a plan asks for consent.
 
 Always starting from a checkpoint would be a full proof, but every report would carry up to 4,096 heights. A liar's still lower state can differ only if the true run dropped slices for want of places, and a signer with its own ledger then refuses the plan.
 

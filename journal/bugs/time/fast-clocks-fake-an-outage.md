@@ -1,7 +1,7 @@
-# Fast clocks made a quick restart wait as after a long outage
+# Fast clocks make a quick restart wait as after a long outage
 
-**State:** mended
-**Cost:** A small file, written once a second and never synced. After a reboot the wait remains, as a limit.
+**State:** open
+**Cost:** none
 
 ## How it showed
 
@@ -9,16 +9,20 @@ A sweep of the simulator met it twice in 3,120 seeds, and an independent test of
 
 ## The cause
 
-A start took the age of its last vertex, by its own clock, for the length of the outage.
+A start takes the age of its last vertex, by its own clock, for the length of the outage.
 
-## The fix
+## A fix that was undone
 
-A running validator notes its machine's boot id and uptime. A start on the same boot goes by that.
+A running validator noted its machine's boot id and uptime, and a start on the same boot went by that. It passed the test on real processes. But a virtual machine that is restored with its memory has its old boot id and uptime too. If its validator is then started, only the wall clock shows the image's age, and the note overruled it. A fork is worse than ten minutes.
 
-After a reboot no fix exists that keeps the guard. Take three intact folders whose clocks have jumped an hour, and three images that are an hour old under right clocks. Each validator reads the same disk and the same clock, and gets the same answers, so it waits in both cases or in neither. One peer with a right clock could tell it, but then so could one liar, or one image that came back with its old clock. A fork is worse than ten minutes, so it waits, and SIGUSR1 ends that.
+## Why no fix keeps the guard
 
-Both seeds were of that kind. So the simulator now plays the operator, only where a run has wrong clocks and the outage was truly under a minute. Its bound on progress is unchanged.
+1. Take three intact machines whose clocks have jumped an hour, and three images that are an hour old under right clocks.
+2. Each validator reads the same disk and the same clocks, and gets the same answers. So it waits in both cases or in neither.
+3. Where one peer's clock has not jumped, it could say so. But so could one liar, or one image that came back with its old clock.
+
+Both of the simulator's seeds were of this kind. So it now plays the operator who sends SIGUSR1, only where a run has wrong clocks and the outage was truly under a minute. Its bound on progress is unchanged.
 
 ## The test
 
-`only_a_recent_note_of_this_boot_shows_a_quick_restart` in `crates/node/src/threads/uptime.rs`.
+`after_an_outage_that_only_fast_clocks_show_the_chain_resumes_at_once` in `crates/validator/tests/validator/images.rs`. It is expected to fail.

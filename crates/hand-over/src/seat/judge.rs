@@ -186,6 +186,18 @@ impl Seat<'_> {
         let left_out = &ordered[kept.count()..];
         let whole = left_out.iter().take_while(|it| it.batches.is_some()).count();
         let highest = |of: &[Unlogged]| of.iter().rfind(|it| it.may_pay()).map(|it| it.height);
-        Ok(Loss { held: highest(&left_out[..whole]), known: highest(left_out) })
+
+        // A plan that begins just above this folder's log may leave the heights between in no log.
+        let below = proposal.heights.all()[0].height() - 1;
+        let skipped =
+            folder.highest().filter(|logged| logged.height() < below).and_then(|logged| {
+                let own = Remains::new(&chain, Some(&logged), &core, &parcels);
+                let between = Remains::close(&chain, Some(&logged), &[&own]).heights.into_iter();
+                between
+                    .take_while(|it| it.batches.is_some())
+                    .map(|it| it.height)
+                    .find(|at| *at == below)
+            });
+        Ok(Loss { held: highest(&left_out[..whole]).max(skipped), known: highest(left_out) })
     }
 }

@@ -409,3 +409,28 @@ fn the_next_core_keeps_an_unlogged_receipt_through_two_lost_disks() {
     let base = network.draft(&ALL, true).unwrap().plan().base;
     assert!(base.height >= receipt.height(), "known issue migration-reads-no-graph");
 }
+
+#[test]
+fn a_drafter_who_skips_heights_that_only_a_signers_graph_holds_needs_its_consent() {
+    let cut = |seed| {
+        let mut network = Network::of(4, Preview::NONE, seed);
+        network.stall_percent = 80;
+        network.run_ms(2000);
+        cut_under_load(&mut network, 0, true);
+        let logged = [0, 1].map(|id| network.report(id).unwrap().heights.last().unwrap().height);
+        logged.iter().all(|it| *it + 2 <= network.highest()).then_some(network)
+    };
+    let mut network = (0..200).find_map(cut).unwrap();
+    let heights =
+        network.certified.iter().max_by_key(|it| it.height()).cloned().into_iter().collect();
+    let state = Some(forging::snapshot(&network, network.highest()));
+    let mut draft = Draft::new(&network.chain, None, true);
+    draft.add(Report { heights, state, ..hiding(network.report(3).unwrap()) }).unwrap();
+    (0..3).for_each(|id| {
+        draft
+            .add(Report { heights: Heights::default(), ..hiding(network.report(id).unwrap()) })
+            .unwrap()
+    });
+    let mut proposal = draft.finish().unwrap();
+    assert!([0, 1].map(|id| code(network.seat(id).sign(&mut proposal))).contains(&"would_give_up"));
+}

@@ -13,7 +13,6 @@ pub(crate) mod history;
 mod inbox;
 pub(crate) mod log;
 pub(crate) mod ordering;
-pub(crate) mod uptime;
 mod watch;
 
 use std::panic::{self, AssertUnwindSafe};

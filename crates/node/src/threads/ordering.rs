@@ -35,7 +35,6 @@ pub(crate) struct Outlets {
     pub log: LogQueue,
     pub execution: Sender<Task>,
     pub history: SyncSender<Asked>,
-    pub uptime: SyncSender<()>,
     pub recent: Recent,
     pub metrics: Arc<Metrics>,
 }
@@ -199,10 +198,6 @@ impl<P: Participant> Driver<P> {
         if self.watch.is_due(now) {
             let status = self.status(now);
             self.watch.look(&status, now);
-            // A start that still waits must not be excused by a restart.
-            if status.proposals > 0 {
-                _ = self.outlets.uptime.try_send(());
-            }
             crate::heap::trim(status.peers.len());
         }
         Ok(ControlFlow::Continue(()))

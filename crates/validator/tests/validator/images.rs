@@ -332,3 +332,15 @@ fn after_an_outage_the_chain_resumes_beside_a_dead_validator_by_itself_or_when_t
 fn one_that_returns_late_to_running_peers_does_not_wait_for_a_dead_one() {
     assert!(resumes_within(&mut beside_a_dead_validator(0..1), 10_000));
 }
+
+#[test]
+#[should_panic(expected = "known issue fast-clocks-fake-an-outage")]
+fn after_an_outage_that_only_fast_clocks_show_the_chain_resumes_at_once() {
+    let mut network = patient(4);
+    (0..4).for_each(|id| network.start(id));
+    network.run_ms(2000);
+    network.fast.extend((0..3).map(|id| (id, 3_600_000)));
+    (0..3).for_each(|id| network.cut_power(id));
+    network.link(3, false);
+    assert!(resumes_within(&mut network, 60_000), "known issue fast-clocks-fake-an-outage");
+}
