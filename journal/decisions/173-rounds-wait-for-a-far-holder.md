@@ -17,6 +17,6 @@ At `n = 3f + 1`, either [far validators kept batches out](../bugs/time/far-valid
 | **Slow them only while a bare quorum is present, for a present carrier's parcel** | Chosen. It changes no header, so it mends protocol 10 too. |
 
 A liar in a bare quorum can already make the rounds wait, by falling silent. A liar outside it cannot leave a parcel short, unless `f` honest validators leave an honest carrier's useful parcel unread until it is 20 rounds old. The wait then ends in the round in which one reads it.
-Validators that are down, or are catching up and sign nothing, are not waited for.
+Validators that are down, or are catching up and sign nothing, are not waited for. With no liar, `f` far validators beside `f` that get parcels over a second late also slow the rounds, since each parcel needs one of them.
 
 In memory, with the far ones 2.5 s away, a payment settles within the 10 s that the test had allowed the rule of fewer holders.

@@ -22,11 +22,12 @@ All carry the batch before they see each other's parcels. Its fifth copy and lat
 With the budget for waste lifted, the fourth row's cycles took 650 / 730 ms. [The design foresaw this](../../decisions/058-a-pace-for-each-venue.md#what-a-hostile-venue-can-still-do), and nobody had measured it.
 
 ## What is left
-All of it. The venue's rate limit and [the reading of debtors' parcels](liars-indebt-a-carrier.md) limit the harm. A peer cannot tell such a carrier from a liar that copies, and neither of these was built:
+All of it. The venue's rate limit and [the reading of debtors' parcels](liars-indebt-a-carrier.md) limit the harm. A peer cannot tell such a carrier from a liar that copies, and none of these is in the code:
 
 | Option | What stands in its way |
 | --- | --- |
-| Charge no waste for a batch that we were handed too | The venue need only leave out a third of the validators. Liars could also use up an honest venue's limit at its carriers for nothing. |
+| Charge no waste for a batch that we were handed too | Tried: the test then passes. But by reading, the venue need only leave out a third of the validators. Liars could also use up an honest venue's limit at its carriers for nothing. |
+| Read a debtor's clean parcels, however heavy | Tried: the median stayed 850 ms, and the longest rose from 1,770 to 3,410. |
 | Have a batch name its carriers | It changes what venues sign, and a venue could no longer try other carriers with the same batch. |
 
 ## The test

@@ -81,7 +81,7 @@ fn a_parcel_lapses_with_its_round() {
 }
 
 #[test]
-fn a_height_with_a_time_from_before_a_stall_orders_nothing_that_came_during_it() {
+fn what_came_after_a_heights_time_waits_for_the_next_height_and_with_a_deadline_for_its_time() {
     let (mut heights, plain, day_ms) = (Heights::new(), parcel(0, 0), 86_400_000);
     let draft = ParcelId { has_deadline: true, ..parcel(1, 0) };
     let stamp = |author| if author < 2 { 0 } else { day_ms };
