@@ -17,6 +17,8 @@ VENUES = [f"w{n}/venue.toml" for n in range(3)]
 
 
 class Harbour(Consortium):
+    has_council = True
+
     def __init__(self, home: Path, program: Path) -> None:
         super().__init__(home, program, program)
         self.ids = count(1)
@@ -37,8 +39,10 @@ class Harbour(Consortium):
                 self.run("keygen", "venue", Path(venue).parent)
         self.run("keygen", "councillor", "chair")
         (self.home / "ledger.toml").write_text(ledger)
-        members = [*(f"v{v}/validator.toml" for v in EVERYONE), *VENUES, "chair/councillor.toml"]
-        terms = ["--name", "harbour", "--ledger", "ledger.toml", "--threshold", 1]
+        members = [*(f"v{v}/validator.toml" for v in EVERYONE), *VENUES]
+        if self.has_council:
+            members += ["chair/councillor.toml", "--threshold", "1"]
+        terms = ["--name", "harbour", "--ledger", "ledger.toml"]
         return str(self.run("genesis", "assemble", *terms, *flags, *members)["chain_id"])
 
     def set_up(self, chain_id: str, *flags: object, validators: Iterable[int] = EVERYONE) -> None:

@@ -11,13 +11,13 @@ from harbour import ASSETS, Harbour
 
 
 @contextmanager
-def successor_of(chain: Harbour) -> Iterator[Harbour]:
+def successor_of(chain: Harbour, has_council: bool = True) -> Iterator[Harbour]:
     """It runs with the venues' present keys, and the first chain's `ledger.toml`."""
     (chain.home / "next").mkdir()
     chain.run("export-accounts", "next/accounts.csv", "--validator", 0, "--key", "w0/venue.key")
     chain.kill()
     with closing(Harbour(chain.home / "next", chain.program)) as successor:
-        successor.ids = chain.ids
+        successor.ids, successor.has_council = chain.ids, has_council
         for venue in range(3):
             shutil.copytree(chain.home / f"w{venue}", successor.home / f"w{venue}")
         successor.found_from(ASSETS, "--accounts", "accounts.csv")
@@ -70,7 +70,7 @@ def test_a_replaced_key_comes_back_on_no_later_chain(chain: Harbour) -> None:
     stolen = (chain.home / "w1").rename(chain.home / "stolen")
     chain.run("keygen", "venue", "w1")
     chain.hand_over("--orders", chain.write_lines("changes", [rekey]))
-    with successor_of(chain) as second, successor_of(second) as third:
+    with successor_of(chain, has_council=False) as second, successor_of(second) as third:
         shutil.copytree(stolen, third.home / "w1", dirs_exist_ok=True)
         with pytest.raises(AssertionError, match="already has or had"):
             third.hand_over("--orders", third.write_lines("changes", [rekey]))

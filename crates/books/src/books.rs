@@ -422,7 +422,7 @@ impl Summary {
         let version = version[0].unsigned();
         let notes = match version {
             schema::OLDEST_VERSION => {
-                wholeness::check_empty_tables(database)?;
+                wholeness::check_empty_tables(database, 100_000)?;
                 Notes::default()
             }
             schema::VERSION => {

@@ -38,6 +38,7 @@ pub(crate) fn with_own_names(mut database: Box<dyn Database>) -> Result<Box<dyn 
 
 /// Adds whatever books of version 2 lack, within the caller's transaction.
 pub(crate) fn upgrade(database: &mut dyn Database, chain: &Chain) -> Result<(), Error> {
+    wholeness::check_empty_tables(database, i64::MAX)?;
     for (table, schema) in [
         ("trades", include_str!("trades.sql")),
         ("hand_overs", include_str!("hand_overs.sql")),

@@ -9,6 +9,8 @@ use crate::camt::Names;
 use crate::database::row;
 use crate::{Books, Cut, Error, Moment, Time, Zone};
 
+const LINES_AT_ONCE: usize = 4096;
+
 /// All of a statement but its lines, of which there may be more than fit in memory.
 #[derive(Clone, Debug)]
 pub struct Statement {
@@ -125,14 +127,6 @@ impl Books {
     pub fn lines(
         &mut self,
         statement: &Statement,
-        visit: impl FnMut(Line<'_>) -> Result<(), Error>,
-    ) -> Result<(), Error> {
-        self.answer(|books| books.read_lines(statement, visit))
-    }
-
-    fn read_lines(
-        &mut self,
-        statement: &Statement,
         mut visit: impl FnMut(Line<'_>) -> Result<(), Error>,
     ) -> Result<(), Error> {
         const LINES: &str = "
@@ -140,20 +134,37 @@ impl Books {
               CASE WHEN body <> 'null' THEN nonce END, reference, cause, amount, balance
             FROM entries e JOIN transactions t ON t.position = e.position
             WHERE e.period = $1 AND account = $2 AND e.position >= $3 AND e.position < $4
-            ORDER BY e.position, line";
+              AND (e.position > $3 OR line >= $5) ORDER BY e.position, line LIMIT $6";
         const LINES_WITH_TRADES: &str = "
             SELECT timestamp, height, e.position, line, venue, CASE WHEN body <> 'null' THEN nonce END,
               COALESCE(r.reference, t.reference), cause, amount, balance
             FROM entries e JOIN transactions t ON t.position = e.position
               LEFT JOIN trades r ON r.position = e.position AND r.trade = e.trade
             WHERE e.period = $1 AND account = $2 AND e.position >= $3 AND e.position < $4
-            ORDER BY e.position, line";
+              AND (e.position > $3 OR line >= $5) ORDER BY e.position, line LIMIT $6";
         let query = if self.summary.has_trades { LINES_WITH_TRADES } else { LINES };
         let Statement { account, from, to, opening, closing, .. } = *statement;
         let mut sum = i128::from(opening);
-        for period in from.period..=to.period {
-            let span = row![period, account.0, from.position.0, to.position.0];
-            self.database.each(query, &span, &mut |row| {
+        let (mut period, mut position, mut line) = (from.period, from.position.0, 0u64);
+        while period <= to.period {
+            // No snapshot is held while `visit` runs, since a slow one would stop a replica.
+            let mut rows = Vec::new();
+            self.answer(|books| {
+                while rows.len() < LINES_AT_ONCE && period <= to.period {
+                    let most = LINES_AT_ONCE as u64;
+                    let span = row![period, account.0, position, to.position.0, line, most];
+                    let more = books.database.all(query, &span)?;
+                    match more.get(LINES_AT_ONCE - 1) {
+                        Some(last) => {
+                            (position, line) = (last[2].unsigned(), last[3].unsigned() + 1)
+                        }
+                        None => period += 1,
+                    }
+                    rows.extend(more);
+                }
+                Ok(())
+            })?;
+            rows.iter().try_for_each(|row| {
                 sum += i128::from(row[8].signed());
                 visit(Line {
                     time: Time(Timestamp(row[0].unsigned())),

@@ -79,19 +79,23 @@ pub(crate) fn count_open_period(database: &mut dyn Database, books: &Summary) ->
 }
 
 /// Books of version 2 note no last rows. So this fails if a table is empty, and the others show
-/// that it cannot be.
-pub(crate) fn check_empty_tables(database: &mut dyn Database) -> Result<(), Error> {
-    type Evidence = fn(&mut dyn Database) -> Result<bool, Error>;
-    let needs_rows: [(&str, Evidence); 7] = [
-        ("periods", |_| Ok(true)),
-        ("heights", |_| Ok(true)),
-        ("assets", |it| has_rows(it, "accounts")),
-        ("accounts", |it| Ok(has_rows(it, "entries")? || has_rows(it, "brought_forward")?)),
-        ("transactions", |it| has_rows(it, "entries")),
-        ("entries", has_movements),
-        ("brought_forward", has_opening_balances),
+/// that it cannot be. It looks for nets among the `latest` transactions.
+pub(crate) fn check_empty_tables(database: &mut dyn Database, latest: i64) -> Result<(), Error> {
+    type Evidence<'a> = &'a dyn Fn(&mut dyn Database) -> Result<bool, Error>;
+    let needs_rows: [(&str, Evidence); 8] = [
+        ("periods", &|_| Ok(true)),
+        ("heights", &|_| Ok(true)),
+        ("assets", &|it| has_rows(it, "accounts")),
+        ("accounts", &|it| Ok(has_rows(it, "entries")? || has_rows(it, "brought_forward")?)),
+        ("transactions", &|it| has_rows(it, "entries")),
+        ("entries", &has_movements),
+        ("brought_forward", &has_opening_balances),
+        ("trades", &|it| has_nets(it, latest)),
     ];
     for (table, evidence) in needs_rows {
+        if table == "trades" && !database.has_table(table)? {
+            continue;
+        }
         // In this order, since an earlier release's indexer may be adding rows.
         if !has_rows(database, table)? && evidence(database)? && !has_rows(database, table)? {
             return Err(Error::Damaged(format!("the table `{table}` is empty")));
@@ -102,6 +106,17 @@ pub(crate) fn check_empty_tables(database: &mut dyn Database) -> Result<(), Erro
 
 fn has_rows(database: &mut dyn Database, table: &str) -> Result<bool, Error> {
     Ok(database.one(&format!("SELECT CAST(1 AS BIGINT) FROM {table} LIMIT 1"), &[])?.is_some())
+}
+
+/// Whether there is a net of which the books keep every trade.
+fn has_nets(database: &mut dyn Database, latest: i64) -> Result<bool, Error> {
+    const ANY: &str = r#"SELECT position FROM books b,
+        (SELECT position, venue, body FROM transactions ORDER BY position DESC LIMIT $1) t
+        WHERE body LIKE '{"net"%' AND t.venue = COALESCE(b.venue, t.venue) LIMIT 1"#;
+    const MOVED: &str =
+        "SELECT trade FROM (SELECT trade FROM entries ORDER BY period DESC LIMIT $1) e
+        WHERE trade IS NOT NULL LIMIT 1";
+    Ok(database.one(ANY, &row![latest])?.or(database.one(MOVED, &row![latest])?).is_some())
 }
 
 /// Whether a transaction moved the balance of an account that is kept.

@@ -13,7 +13,9 @@ Only version 3 notes where each table ends. The upgrade noted whatever it found.
 
 ## The fix
 
-`pg_restore` loads a table whole or not at all. So old books are damaged if a table is empty while the others show that it cannot be. They hold no such evidence for the opening balances if they have no entry at all, and `books verify` finds that case.
+`pg_restore` loads a table whole or not at all. So old books are damaged if a table is empty while the others show that it cannot be. The first fix overlooked `trades`, as a second test showed. A reader looks for nets in the last 100,000 rows, and the upgrade in all.
+
+Lost opening balances go unseen if no account that had one moved in the first period with entries. `books verify` finds those.
 
 ## The test
 

@@ -13,7 +13,7 @@ An open quote in the last column runs to the end of the file, and unused columns
 
 ## The fix
 
-A cell may not hold a line that reads as a row.
+No later line of a row may read as a row by itself. The first fix looked only within cells. A second test then showed that a stray quote in a middle column splices two rows, and paid one customer's money to another.
 
 ## The test
 

@@ -13,7 +13,7 @@ The removed keys were checked at the founding, and kept nowhere.
 
 ## The fix
 
-The successor's genesis lists them, under its chain id. Orders are checked against that list too, and the next export passes it on.
+The successor's genesis lists them, under its chain id. Orders are checked against that list too, and the next export passes it on. At first a chain with no council did not, as a second test showed.
 
 ## The test
 

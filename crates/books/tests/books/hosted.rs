@@ -7,7 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use tidewater_books::{Books, Location, Settings};
+use tidewater_books::{Books, Location, Moment, Settings};
+use tidewater_types::{AccountId, Height};
 
 use crate::databases::{Server, sql};
 use crate::hand_overs::history;
@@ -98,4 +99,26 @@ fn a_frozen_postgresql_is_passed_over_for_the_next_host() {
          call_timeout=20"
     );
     assert_eq!(Books::open(&both.parse().unwrap()).err().unwrap().code(), "no_books");
+}
+
+#[test]
+#[ignore = "needs a PostgreSQL server installed; see CONTRIBUTING.md"]
+fn a_long_statement_is_whole_and_holds_no_snapshot_of_postgresql_while_it_is_written() {
+    let (server, history) = (Server::start(), history());
+    history.enter_all(&server.url(), SETTINGS);
+    let more = "INSERT INTO entries SELECT period, account, position, 1000 + n, 0, balance, cause
+        FROM (SELECT * FROM entries LIMIT 1) e, generate_series(1, 9000) n RETURNING account";
+    let account = sql(&server.url(), more)[0][0].clone().unwrap();
+    let all = sql(&server.url(), &format!("SELECT line FROM entries WHERE account = {account}"));
+    let (mut books, mut lines) = (crate::open(&server.url()), Vec::new());
+    let account = AccountId(account.parse().unwrap());
+    let statement = books.statement(account, Moment::Height(Height(0)), books.end()).unwrap();
+    let held = "SELECT pid FROM pg_stat_activity WHERE state = 'idle in transaction'";
+    let written = books.lines(&statement, |line| {
+        lines.push((line.position, line.line));
+        assert!(lines.len() < all.len() || sql(&server.url(), held).is_empty());
+        Ok(())
+    });
+    written.unwrap();
+    assert!(lines.len() == all.len() && lines.is_sorted_by(|one, next| one < next));
 }

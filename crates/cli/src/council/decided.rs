@@ -17,10 +17,11 @@ pub struct Decided {
 }
 
 impl Decided {
-    /// `None` on a chain that has no council. If `last`, the header of `state`, is a hand-over's
+    /// `None` if no council has had a say. If `last`, the header of `state`, is a hand-over's
     /// base, what that hand-over decided of these venues counts too.
     pub fn of(chain: &Chain, state: &State, last: Option<&Header>) -> Option<Self> {
-        let mut council = CouncilState::clone(state.council().filter(|_| chain.has_council())?);
+        let may_have_any = chain.has_council() || !chain.genesis().removed_keys.is_empty();
+        let mut council = CouncilState::clone(state.council().filter(|_| may_have_any)?);
         for hand_over in chain.hand_overs().iter().filter(|it| Some(&it.plan.base) == last) {
             council = council.after_hand_over(&hand_over.plan).expect("its plan has been checked");
         }

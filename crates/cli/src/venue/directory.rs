@@ -81,35 +81,43 @@ impl Directory {
             return Err("it is not UTF-8 text; save it as CSV in UTF-8".into());
         }
         let delimiter = text.bytes().find(|byte| b",;\t".contains(byte)).unwrap_or(b',');
-        let mut reader = csv::ReaderBuilder::new()
-            .delimiter(delimiter)
-            .trim(csv::Trim::All)
-            .flexible(true)
-            .from_reader(text.as_bytes());
+        let mut format = csv::ReaderBuilder::new();
+        format.delimiter(delimiter).trim(csv::Trim::All).flexible(true);
+        let mut reader = format.from_reader(text.as_bytes());
         let heading = reader.headers().map_err(|why| why.to_string())?;
         let heading = csv::StringRecord::from_iter(heading.iter().map(str::to_lowercase));
         if !["account", "id"].iter().all(|needed| heading.iter().any(|name| name == *needed)) {
             return Err("its first line must name the columns `account` and `id`".into());
         }
-        let is_row = |line: &str| {
-            let cells = Vec::from_iter(heading.iter().zip(line.split(char::from(delimiter))));
-            let is_number = |cell: &str| cell.trim().parse::<u32>().is_ok();
-            cells.len() == heading.len()
-                && cells.iter().any(|&(name, cell)| name == "account" && is_number(cell))
-        };
         let mut directory = Self { names: HashMap::new(), numbers: HashMap::new() };
+        let mut starts = Vec::new();
         for (number, record) in (2..).zip(reader.records()) {
             let record = record.map_err(|why| why.to_string())?;
+            starts.extend(record.position().map(|start| start.byte() as usize));
             if !record.as_slice().is_empty() {
                 let (found, named) = (record.len(), heading.len());
                 if found != named {
                     return Err(format!("row {number} has {found} cells, and the first {named}"));
                 }
-                if record.iter().flat_map(|cell| cell.split(['\n', '\r']).skip(1)).any(is_row) {
-                    return Err(format!("row {number} has a quote that takes in the next rows"));
-                }
                 let row = record.deserialize(Some(&heading)).map_err(|why| why.to_string())?;
                 directory.add(row).map_err(|why| format!("row {number}: {why}"))?;
+            }
+        }
+        // A stray quote joins the next lines to its row. So each line is also read by itself.
+        let column = heading.iter().position(|name| name == "account").expect("it was found");
+        format.has_headers(false).buffer_capacity(256);
+        let is_row = |line: &str| {
+            let is_row = |cells: Vec<&str>| {
+                cells.len() >= heading.len() && cells[column].trim().parse::<u32>().is_ok()
+            };
+            let quoted = || format.from_reader(line.as_bytes()).into_records().flatten().next();
+            is_row(line.split(char::from(delimiter)).collect())
+                || line.contains('"') && quoted().is_some_and(|it| is_row(it.iter().collect()))
+        };
+        starts.push(text.len());
+        for (number, span) in (2..).zip(starts.windows(2)) {
+            if text[span[0]..span[1]].trim().split(['\n', '\r']).skip(1).any(is_row) {
+                return Err(format!("row {number} has a quote that takes in the next rows"));
             }
         }
         Ok(directory)
@@ -317,6 +325,11 @@ mod tests {
         let parse = |note| Directory::parse(parse(note).as_bytes()).map(|it| it.names.len());
         assert_eq!(parse("\"Quay 1,\n2, Dock Road\""), Ok(2));
         assert!(parse("\"main").unwrap_err().contains("row 2 has a quote"));
+        for end in ["\n", "\r\n", "\r"] {
+            let spliced = ["account,note,id", "1,\"since 2019,ALICE", "2,\"since 2021\",BOB", ""];
+            let refusal = Directory::parse(spliced.join(end).as_bytes()).err().unwrap();
+            assert!(refusal.contains("row 2 has a quote"), "{refusal}");
+        }
     }
 
     #[test]
