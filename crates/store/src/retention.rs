@@ -20,7 +20,7 @@ pub enum Retention {
     /// The same, but the heights below this one are given up if they are missing.
     ArchiveFrom(Height),
     /// As much as fits in a folder of this size. The folder is larger only if it must be to hold
-    /// two checkpoints, the heights between and after them, and whatever is
+    /// two checkpoints, the heights since the newest ripe one, and whatever is
     /// not yet collected.
     Bytes(u64),
 }
@@ -89,10 +89,10 @@ impl Catalogue {
 
     /// Forgets the oldest files until the rest fit, and names them.
     fn prune(&mut self, room: u64, newest: u64) -> Vec<Name> {
-        let mut pruned = Vec::new();
+        let (mut pruned, mut nth) = (Vec::new(), 0);
         while self.exceeds(room)
             && self.stays_ripe(0)
-            && let Some(base) = self.checkpoints.first()
+            && let Some(base) = self.checkpoints.get(nth)
         {
             let unneeded = self.sealed.pop_front_if(|oldest| {
                 oldest.number < newest
@@ -107,6 +107,7 @@ impl Catalogue {
                 None if self.checkpoints.len() > KEPT && self.stays_ripe(1) => {
                     pruned.push(self.retire_oldest_checkpoint());
                 }
+                None if self.stays_ripe(nth + 1) => nth += 1,
                 None => break,
             }
         }

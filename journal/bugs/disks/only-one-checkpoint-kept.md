@@ -1,7 +1,7 @@
 # A small `retention_mb` left only one checkpoint
 
 **State:** mended
-**Cost:** A very small folder holds up to one more period of heights.
+**Cost:** none
 
 ## How it showed
 
@@ -14,6 +14,8 @@ Pruning made room for the next checkpoint by removing the older one, a whole per
 ## The fix
 
 Pruning keeps two. A folder that is over its size drops the older only as it begins the next, so it still never holds the state three times. At first we only reworded the manual, in the belief that keeping two took a third copy.
+
+The next try also kept the heights between the two. A second test then filled a disk that had sufficed, and lowering `retention_mb` did not help. So those are still pruned when there is no room, and a validator that falls back fetches them from its peers.
 
 ## The test
 

@@ -51,11 +51,14 @@ fn a_witness_outlasts_a_loss_of_power() {
 fn the_older_checkpoint_stays_until_the_next_is_begun_however_small_the_folder() {
     let disk = new_disk();
     let mut store = open(Arc::new(disk.clone()), &options(TIGHT)).unwrap();
+    let mut has_pruned_between = false;
     for round in 1..=ROUNDS {
         assert_eq!(play(&mut store, round..=round), round);
         let names = disk.list().unwrap();
         let checkpoints = names.iter().filter(|name| name.starts_with("checkpoint-")).count();
         assert!(checkpoints == 2 || round < 3 * CHECKPOINT_HEIGHTS, "in round {round}: {names:?}");
+        let older = (round / CHECKPOINT_HEIGHTS).saturating_sub(1) * CHECKPOINT_HEIGHTS;
+        has_pruned_between |= older > 0 && store.reader.height(Height(older + 1)).is_none();
     }
-    assert!(store.reader.height(Height(20)).is_none(), "it does prune");
+    assert!(has_pruned_between, "the older checkpoint must not keep its heights");
 }
