@@ -176,12 +176,11 @@ fn abandoned_nets_give_way_to_the_next_of_any_venue() {
 #[test]
 fn a_large_net_on_a_fast_link_does_not_wait_for_smaller_ones_on_slow_links() {
     let mut heights = Heights::new();
-    let mut uploads =
-        Vec::from_iter((0..4).map(|n| Upload::new(1 + n % 2, 64 * u64::from(n), 24, 5)));
-    heights.run(90, &mut uploads);
-    uploads.push(Upload::new(0, 0, 28, 1));
-    assert!(heights.run(28, &mut uploads)[4]);
-    assert_eq!(heights.run(130, &mut uploads), [true; 5]);
+    let mut uploads = vec![Upload::new(1, 0, 40, 10), Upload::new(2, 0, 40, 10)];
+    heights.run(300, &mut uploads);
+    uploads.push(Upload::new(0, 0, 54, 1));
+    assert!(heights.run(54, &mut uploads)[2]);
+    assert_eq!(heights.run(400, &mut uploads), [true; 3]);
 }
 
 #[test]
