@@ -22,6 +22,9 @@ func TestRandomHistoriesGiveTheSameResultsAndRoots(t *testing.T) {
 		Heights []struct {
 			Time              [2]uint64
 			Batches, Results  []string
+			Notes             [][2]any
+			NotedAt           uint64
+			HasEnded          bool
 			Root, ResultsRoot wire.Digest
 		}
 	}
@@ -53,8 +56,15 @@ func TestRandomHistoriesGiveTheSameResultsAndRoots(t *testing.T) {
 			if wire.ResultsRoot(results, state.Secrets.Leaves()...) != height.ResultsRoot {
 				t.Fatalf("seed %d, height %d: the root of the results and views differs", history.Seed, number)
 			}
-			if state.Root() != height.Root {
-				t.Fatalf("seed %d, height %d: the root differs", history.Seed, number)
+			for _, note := range height.Notes {
+				decree := unhex(note[1].(map[string]any)["ready"].(string))
+				state.Ready(uint64(note[0].(float64)), wire.Digest(decree), height.NotedAt)
+			}
+			if state.Root() != height.Root || state.HasEnded() != height.HasEnded {
+				t.Fatalf("seed %d, height %d: the root or the epoch's end differs", history.Seed, number)
+			}
+			if height.HasEnded {
+				state.BeginEpoch(height.Root) // The root stands in for the hand-over's digest.
 			}
 		}
 	}

@@ -9,7 +9,7 @@ use common::council::{Politics, with_council};
 use common::{NOW, World};
 use serde_json::{Value, json};
 use tidewater_ledger::{Block, State, reference};
-use tidewater_types::{HeightRecord, Position, Wire};
+use tidewater_types::{HeightRecord, Order, Position, Wire};
 
 fn main() {
     let numbers = Vec::from_iter(std::env::args().skip(1).filter_map(|it| it.parse::<u64>().ok()));
@@ -30,11 +30,26 @@ fn history(seed: u64) -> Value {
         let block = Block { time, first_position: Position(0), batches: &batches };
         let results = reference::execute(&mut state, block).results;
         let secrets = state.secrets(&batches, &results, &[]);
+        let council = state.council().expect("it has one");
+        let (mut notes, noted_at) = politics.notes(council);
+        // A later version has the rehearsal's rule, which no document states.
+        let mut pending = council.pending.iter().flat_map(|it| &it.decree.orders);
+        if pending.any(|order| matches!(order, Order::Version(_))) {
+            notes.clear();
+        }
+        state.take_notes(&notes, noted_at);
+        let (root, has_ended) = (state.root(), state.closing_decree().is_some());
+        if has_ended {
+            state.begin_epoch(root);
+        }
         json!({
+            "notes": notes,
+            "notedAt": noted_at,
+            "hasEnded": has_ended,
             "time": time,
             "batches": Vec::from_iter(batches.iter().map(|batch| hex::encode(batch.bytes()))),
             "results": Vec::from_iter(results.iter().map(|result| hex::encode(result.encode()))),
-            "root": state.root(),
+            "root": root,
             "resultsRoot": HeightRecord::tree_of(&results, secrets.as_ref()).root(),
         })
     };
