@@ -405,3 +405,24 @@ async fn a_signed_cycle_that_lost_its_id_does_not_get_it_back_by_a_give_up() {
         assert_eq!(refusal().await, "id_reused");
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue given-up-failure-pays-twice")]
+async fn a_given_up_failure_that_was_sent_again_under_another_reference_is_not_repeated() {
+    let (stage, old) = Stage::start().await;
+    let venue = stage.venue().await;
+    let settle = |id: u64| {
+        let line =
+            serde_json::json!({"settle": [[0, -1500], [1, 1500]], "ref": format!("try {id}")});
+        in_time(
+            venue
+                .settle(id, Cycle::new(vec![serde_json::from_value::<Instruction>(line).unwrap()])),
+        )
+    };
+    for id in [1, 2] {
+        headers(settle(id).await);
+    }
+    stage.serve(&old.hand_over_at(2, true).idle(1));
+    venue.client().ask_for_hand_overs().await.unwrap();
+    assert!(settle(1).await.is_err(), "known issue given-up-failure-pays-twice");
+}
