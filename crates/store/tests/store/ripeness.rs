@@ -50,7 +50,7 @@ fn a_witness_outlasts_a_loss_of_power() {
 #[test]
 fn the_older_checkpoint_stays_until_the_next_is_begun_however_small_the_folder() {
     let disk = new_disk();
-    let mut store = open(Arc::new(disk.clone()), &options(TIGHT)).unwrap();
+    let mut store = open(Arc::new(disk.clone()), &options(Retention::Bytes(1))).unwrap();
     let mut has_pruned_between = false;
     for round in 1..=ROUNDS {
         assert_eq!(play(&mut store, round..=round), round);
