@@ -10,24 +10,25 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | What happened | State | What the fix cost |
 | --- | --- | --- | --- |
 | A3 | [Two restored backups of four undid a receipt](disks/A3-old-backup-forks.md) | partly mended | availability: a folder that is moved to another file system counts as a lost disk, as does one with a damaged watermark, and a start takes 2 s more while any peer is silent, or up to ten minutes after a long outage. A receipt of a history that was given up halts the chain until its operators say so |
-| B3 | [Liars that led every third round halted the chain](ordering/B3-liars-lead-every-third-round.md) | partly mended | protocol: the ordering state holds a drawn seed. The graph may hold 294 rounds at 150 validators, and not 192. In a stall every vertex is echoed. |
+| B3 | [Liars that led every third round halted the chain](ordering/B3-liars-lead-every-third-round.md) | partly mended | protocol: the ordering state holds a drawn seed. The graph may hold 294 rounds at 150 validators, and not 192. In a stall every vertex is echoed, and in protocol 11 is 81 bytes longer. |
 | C5 | [Liars can make a cycle wait for longer than 6 s](ordering/C5-waits-over-six-seconds.md) | partly mended | none beyond that of lockstep |
 | D4 | [Liars could take a validator past 800 MB through its links](ordering/D4-link-memory.md) | partly mended | version 5 of the links; a message of over 218 KiB may wait for another lane's; an answer may be dropped when peers leave 32 MiB unread; the advice is 8 GiB for everything, and no longer 2 GB |
 | D6 | [Overload alone took validators past their bound on memory](mempool/D6-overload-memory.md) | partly mended | the heap grows by small pages after the start, which an earlier trial put at 3% of the processor time, and 14% under `pests`; beyond 8 MiB, batches that wait are decoded again, which by an earlier measure is about 20 ns a transaction |
 | H13 | [Beyond its capacity, a chain that is short of CPU commits less](mempool/H13-overload-collapses.md) | partly mended | while 4 MiB are under way, liars can add 16 rounds to the wait of a batch that they sit on, or 32 with a hostile venue; at 200,000 tx/s among 13, `smother` took p99 from 2.1 to 3.2 s, and at 40,000 nothing changed |
-| S5 | [A flood from many addresses can keep a venue's new connections out](api/S5-floods-from-many-addresses.md) | partly mended | while over 256 addresses hold strangers' connections, one from a new address waits in line, about 2 ms for each address ahead of it |
+| S5 | [A flood from many addresses can keep a venue's new connections out](api/S5-floods-from-many-addresses.md) | partly mended | while over 256 addresses hold strangers' connections, one from an address that has had a turn and proved nothing waits in line, about 2 ms for each address ahead of it |
 |  | [On a private chain with coded parcels, a venue can time which ids another has used](api/answers-time-another-venues-ids.md) | open | none yet |
 |  | [A private chain shows a venue some facts about the others](api/lesser-leaks.md) | open | none yet |
 |  | [Hostile venues make an honest venue's reads take many times as long](api/reads-wait-beside-hostile-venues.md) | partly mended | one more thread, which took 2 to 7 MB; the API can now take about 1.4 cores and not one, beside its workers; speed: forty venues that read as fast as they could got a third fewer answers on an overloaded machine |
 |  | [Cursors and `verify` believed a hand-over that had lost payments](books/lost-side-still-verifies.md) | partly mended | None. |
 |  | [Too low a `--free-from` reopens a range that the venue had ended itself](clients/a-freed-range-forgets-its-withdrawal.md) | partly mended | a journal that has ended a range is of version 5 |
+|  | [After a give-up, a trade that had failed and been sent again was paid twice](clients/given-up-failure-pays-twice.md) | partly mended | such an id is refused, even if the later line is equal only by chance. Its repeat reads the later part of the journal |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](disks/convicts-beside-a-lost-disk.md) | partly mended | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
 |  | [On the next core, old images that are shown a receipt halt as forked](disks/core-images-halt.md) | open | none |
 |  | [On the next core, an overdue parcel can be ordered from one honest disk](disks/core-overdue-parcel.md) | open | none yet |
 |  | [On the next core, liars and two lost disks can halt the chain](disks/core-two-lost-disks.md) | open | none yet |
 |  | [On the next core, liars that sign and do not answer keep a validator that lost its disk out](disks/core-wiped-kept-out.md) | open | none |
-|  | [After a `--give-up`, a repeated id can pay another venue's account](disks/give-up-renumbers-accounts.md) | partly mended | A field in the plan. A repeated payment to a discarded account fails, even if its keeper would have got the same number. After a loss that no folder holds, numbers jump by up to every venue's quota, and an export lists each. |
-|  | [A migration from the first release can lose its newest receipts](disks/migration-reads-no-graph.md) | open | none |
+|  | [After a `--give-up`, a repeated id can pay another venue's account](disks/give-up-renumbers-accounts.md) | partly mended | After every `--give-up`, even one that lost nothing, numbers jump by all venues' quotas. Each takes about 11 bytes, and a line in an export. A repeated payment to a discarded account fails. |
+|  | [A migration from the first release could lose its newest receipts](disks/migration-reads-no-graph.md) | partly mended | About 300 lines that only a migration runs. |
 |  | [An account and a parsed batch take more memory than their first bounds](ledger/accounts-and-batches-grew.md) | open | none yet |
 |  | [A `settle` can cost far more than its weight](ledger/cpu-beyond-weight.md) | open | none yet |
 |  | [On a private chain, a mandate shows the balance of the account's funder](ledger/mandate-shows-funder.md) | open | none yet |
@@ -43,13 +44,15 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A private chain's genesis confirms a guess at the opening balances](operations/genesis-shows-balances.md) | open | none yet |
 |  | [Lost councillors' keys end every later recovery](operations/lost-council-ends-recovery.md) | open | none |
 |  | [After an offline hand-over, a new validator of the next core stops](operations/newcomer-epoch-ended.md) | open | none yet |
-|  | [Signers who split between two plans have no safe way on](operations/split-signers-stay-sealed.md) | open | none |
 |  | [A validator's key cannot be replaced](operations/validator-key-for-good.md) | open | none |
 |  | [On the next core, one lying leader can outlast the simulator's bound on a quick network](ordering/a-lying-leader-outlasts-the-bound.md) | open | none yet |
 |  | [On the next core, one far validator among abstainers stops heights until the timeout has grown](ordering/core-far-validator.md) | open | none yet |
 |  | [On the next core, memory grows with each term that commits nothing](ordering/core-terms-grow-memory.md) | open | none yet |
+|  | [Liars with a retired key can feed false heights to a validator that replays an old epoch](ordering/retired-key-feeds-replay.md) | open | none yet |
 |  | [One vertex can cite more twins than an answer's sure part holds](ordering/twins-outgrow-the-sure-part.md) | partly mended | none was seen |
+|  | [On the next core, a payment can run at the time of a minority that was paused](time/core-stale-time.md) | open | none yet |
 |  | [A draft that came in time stays undecided through a stall](time/draft-undecided-in-a-stall.md) | open | none yet |
+|  | [Fast clocks make a quick restart wait as after a long outage](time/fast-clocks-fake-an-outage.md) | open | none |
 |  | [One fast clock beside one dead validator of four keeps out every batch with a deadline](time/one-fast-clock-stops-deadlines.md) | partly mended | protocol 11. Such a batch waits until its parcel is 16 rounds old |
 
 ## Closed: api
@@ -77,6 +80,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A proxy's header that was split or long broke the connection](api/split-proxy-header.md) | mended | none |
 |  | [When validators lost their links, no balance could be read](api/stall-refuses-every-read.md) | mended | execution notes 16 bytes for each change of a balance, and what it overwrites, until the height is certified |
 |  | [A stranger wrote 1,000 warnings a second into the log](api/stranger-floods-the-log.md) | mended | none |
+|  | [After a freeing under protocol 10, a suspended venue could not ask about its ids](api/suspended-key-cannot-ask-paid.md) | mended | none |
 |  | [A suspended key still reads everything](api/suspended-key-reads.md) | mended | a suspended venue's statements and books stop; a validator that is catching up serves a venue a height only once it has executed it |
 |  | [Sixty venues took 2.5 GB by leaving large heights unread](api/unread-heights-outweigh-the-pool.md) | mended | speed: while the memory for unread responses is short, a height of over 2 MiB is read again for each piece, so 10.6 MB of JSON took 0.8 s for 0.2; the sum of memory counts 800 MB more |
 |  | [HTTP/2 streams that nobody read took a gigabyte, which no limit counted](api/unread-refusals-fill-memory.md) | mended | a party with about 3,000 HTTP/2 streams open, or 256 once others have filled the pool, has further ones reset where it got 429; a stranger is assured only one for each connection |
@@ -119,6 +123,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [One query with `sqlite3` locked read-only users out](books/read-only-user-locked-out.md) | mended | Such a query fails, and must be repeated, if an indexer starts and changes the file during one of its statements. |
 |  | [A restored backup lost payments in silence](books/restore-beside-old-log.md) | mended | Version 3 of the books. Each commit and each query makes a dozen more lookups, and the indexer counts up to one period's rows as it starts. |
 |  | [A revoked certificate of PostgreSQL was accepted](books/revoked-certificate-accepted.md) | mended | A variable that cannot be obeyed, such as `PGSERVICE`, now stops the command. |
+|  | [A paused `books statement` stopped a replica](books/slow-reader-freezes-a-replica.md) | mended | none |
 |  | [In a stall, `statement` failed though it was given a height](books/statement-fails-in-a-stall.md) | mended | One kind of read, `as=page` in binary, can be of a lower height than before a restart. |
 |  | [A payment was in neither of two consecutive statements](books/statement-gap-at-hand-over.md) | mended | A bare height is refused if the books had it before a hand-over, and the new epoch has paid at or below it. |
 
@@ -185,7 +190,9 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [`--at 20270108` was taken for a height](clients/a-date-was-taken-for-a-height.md) | mended | about 365 heights for each year since 2020 must be written as `height:N` |
 |  | [A good draft that was given again was refused as postdated](clients/a-draft-given-again-is-postdated.md) | mended | none |
 |  | [A withdrawal that was given up was forgotten](clients/a-given-up-withdrawal-was-forgotten.md) | mended | none |
+|  | [An HSM that did not answer hung the call, and any fork or exit](clients/a-hung-hsm-hangs-the-program.md) | mended | a thread for each signature by an HSM. One that takes over 30 s fails |
 |  | [One near liar had the command's withdrawal of a large cycle time out at every try](clients/a-large-id-meets-the-timeout.md) | mended | `--timeout` no longer bounds a whole run, but the wait for each receipt, height or account that it fetches. The liar can still make the run slow |
+|  | [A liar's leaf from before a freeing showed a freed id as used](clients/a-leaf-from-before-a-freeing.md) | mended | none |
 |  | [While every honest archive was down, one liar could hide what a freed id paid](clients/a-liar-hides-a-freed-payment.md) | mended | a robbed venue's leaf grows by up to 165 KB. After a freeing under protocol 10, each journal reads the old log once |
 |  | [One near liar had every draft of a net expire before it was handed over](clients/a-net-expires-as-it-is-drafted.md) | mended | `draft` takes one more round trip to `f + 1` validators, and says that an id is in use only after it has read the accounts |
 |  | [A payee could not prove a payment](clients/a-payee-could-not-prove-a-payment.md) | mended | `nonce --save` downloads one height, and its file shows the batch's other transactions |
@@ -218,9 +225,11 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Liars' false draws kept Python from a receipt, at every new start](clients/false-draws-hold-up-python.md) | mended | Python reads each true result twice, first without its draws |
 |  | [Liars' false meters used up the patience of Python's reads, and false draws still cost seconds](clients/false-meters-hold-up-python.md) | mended | Python reads each true page of profiles twice, first without its meters |
 |  | [The Python package could not draft a trade on a machine whose clock was fast](clients/fast-clock-cannot-draft.md) | mended | none; `draft` no longer waits for a commit |
+|  | [A venue with a fast clock could not pay by `--directory`, or look up a paid id](clients/fast-clock-keeps-a-cycle-out.md) | mended | none |
 |  | [A freed id was paid again](clients/free-from-repays.md) | mended | a search of history before a freed id is used, which needs an archive or `--trust-free-from` |
 |  | [The gateway ignored unknown parameters on some routes](clients/gateway-ignores-parameters.md) | mended | none |
 |  | [After a `--give-up`, a repeat dropped good receipts from the journal](clients/give-up-drops-good-receipts.md) | mended | a lookup and a read for a pruned id; a read for `unfinished` in a journal from before a `--give-up` |
+|  | [A give-up between two reads panicked a statement](clients/give-up-panics-a-statement.md) | mended | none |
 |  | [A `--give-up` between the two cycles of `mandate` left a mandate with no cap](clients/give-up-uncaps-a-mandate.md) | mended | the mandate's batch has a deadline, and is signed again after a hand-over |
 |  | [After a `--give-up`, a cycle that had got `id_reused` was paid beside its remainder](clients/given-up-id-reused-pays-twice.md) | mended | none |
 |  | [A height that was given up seems pruned](clients/given-up-seems-pruned.md) | mended | A read of pruned history takes one more round trip to a quorum. |
@@ -228,6 +237,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A net that was half paid out of order could not be finished](clients/half-paid-net-never-ends.md) | mended | none |
 |  | [A new client could not follow about 200 hand-overs](clients/hand-overs-over-4-mib.md) | mended | a long binary list of hand-overs comes in pages |
 |  | [Hanging up on the gateway could cancel a whole request](clients/hanging-up-cancels.md) | mended | none |
+|  | [The gateway's `/health` refused a probe that added a parameter](clients/health-refuses-a-probe.md) | mended | none |
 |  | [`keygen --pkcs11` said to back up a file that holds no key](clients/hsm-backup-advice.md) | mended | none |
 |  | [With a key in an HSM, Python died at its exit](clients/hsm-exit-segfaults.md) | mended | an exit waits for a signature that is under way |
 |  | [With a key in an HSM, a forked Python child hung or died](clients/hsm-fork-hangs.md) | mended | a fork waits for a signature that is under way |
@@ -236,6 +246,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A cycle that was sent as one JSON array ended the gateway](clients/json-array-kills-gateway.md) | mended | a line has at most 8 MiB |
 |  | [Python never finished reading a large height on a busy machine](clients/large-height-is-never-read.md) | mended | a Python client verifies one height at a time, and a validator that is silent holds up a search of history for 5 s and not 2 s; a reader of `log` now parses a batch's transactions itself, when it first looks at them |
 |  | [Python drafted a trade that Rust refused as too large](clients/largest-trade-differs.md) | mended | a trade in Python may have 69 bytes less for each cosigner |
+|  | [A net did not get through the least documented uplink](clients/least-uplink-stops-a-net.md) | mended | on an uplink of under 4 Mbit/s, a silent validator holds up a full `net` batch for up to 9 s; a request of one batch has 16 µs more for each byte |
 |  | [Liars could make the Rust client hold gigabytes](clients/liar-bloats-the-client.md) | mended | none |
 |  | [A validator that lied in HTTP itself could take a client's thread, sockets and memory](clients/liar-in-http2.md) | mended | the Rust client reads 16 kB a second of what answers nothing, and shows 500 plain characters of a refusal; the Python package takes 4 KiB of a response's headers |
 |  | [50,000 small cycles jammed a client](clients/many-cycles-jam.md) | mended | a venue has at most 1,024 cycles under way, and a client 1,024 parts in each lane |
@@ -256,14 +267,20 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [In a large committee, a pruned id had no answer in time](clients/pruned-id-in-a-large-committee.md) | mended | each `not_held` has a part sent to two more validators and not one, but to no more than `n` in all |
 |  | [A repeated id whose height was pruned had no answer until its batch expired](clients/pruned-id-waits-for-expiry.md) | mended | one read of a venue's leaf for each request that has waited 2 s |
 |  | [Beside liars that stalled, Python's log did not find the only archive](clients/python-misses-the-only-archive.md) | mended | each page that a validator calls pruned may be asked of all the others |
+|  | [The libraries said "never paid" on one stale validator's word](clients/python-withdraw-says-never.md) | mended | these calls fail while no quorum is in reach |
 |  | [Without a quorum, a read passed for the chain's](clients/reads-had-no-mark.md) | mended | none |
 |  | [A receipt that refuted a plain hand-over was dropped, and paid again](clients/refuted-hand-over-pays-again.md) | mended | the id is `forked` until a hand-over admits the loss |
+|  | [A repeat replaced an anchored saved receipt with one that was not](clients/repeat-spoils-a-saved-receipt.md) | mended | none |
 |  | [After a restart of all validators, clients said that history was pruned](clients/restart-is-called-pruned.md) | mended | a read of a height that never comes waits out its timeout |
+|  | [After a give-up, `resume` granted an uncapped mandate, or called a withdrawn id done](clients/resume-after-a-give-up.md) | mended | none |
 |  | [`cosign review` hid that a signature released the reader's collateral](clients/review-hides-pledged-collateral.md) | mended | in protocol 11, a co-signed trade that releases a signer's pledge must be drafted by the pledgee |
+|  | [One flipped bit cost a journal every later receipt](clients/salvage-drops-whole-entries.md) | mended | a damaged journal is read into memory |
 |  | [Keys, receipts and cursors could be lost with the power, and a file that could not be looked at was replaced](clients/saved-files-not-synced.md) | mended | two syncs for each receipt that is saved, and up to three for each cursor |
 |  | [Saving a receipt could destroy an earlier one](clients/saving-spoils-a-receipt.md) | mended | none |
 |  | [Shares called `ALL` were written as a currency](clients/shares-were-written-as-a-currency.md) | mended | a currency outside the 18 that CLS settles must be named with `--currencies` |
+|  | [A cycle that was told `id_reused` was paid after a give-up or a freeing](clients/signed-id-reused-pays-twice.md) | mended | such a cycle needs a new id, even if nothing else has taken its own |
 |  | [`used_before` was said though an archive had the receipt, if it was slow or busy](clients/slow-archive-is-passed-over.md) | mended | a read of a pruned height takes up to 5 s longer if some validator is down, busy or silent |
+|  | [The gateway never settled a cycle whose upload outlasted `--timeout`](clients/slow-body-is-never-settled.md) | mended | none |
 |  | [A large net did not commit over an uplink of a few Mbit/s](clients/slow-uplink-stops-a-net.md) | mended | every open chain serves `POST /v1/answers` |
 |  | [In Python, a spent generator ended an id and `True` was an amount](clients/spent-generator-ends-an-id.md) | mended | none |
 |  | [Python said that its key was refused, when the validators' clocks had only been set back](clients/stale-credential-taken-for-a-bad-key.md) | mended | none |
@@ -277,11 +294,13 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A cycle was withdrawn as `too_late` hours before its cut-off](clients/too-late-before-the-cut-off.md) | mended | none |
 |  | [Two machines that saved one receipt in one folder could spoil it](clients/two-machines-tear-a-receipt.md) | mended | a command that is killed while it writes can leave a small hidden file, which no later run replaces |
 |  | [A chain that was not migrated refused a good key as `credential_required`](clients/unmigrated-asks-for-key.md) | mended | none |
+|  | [`paid --cycle` listed a paid `net` line as unpaid](clients/unpaid-ignores-a-nets-reference.md) | mended | none |
 |  | [A venue whose clock read 1970 was told that every validator was an impostor](clients/unset-clock-locks-a-venue-out.md) | mended | none |
 |  | [`paid` said that a half-paid id could not be paid again](clients/used-before-is-still-payable.md) | mended | none |
 |  | [`used_before` ended an ordered cycle whose last batch was still unpaid](clients/used-before-leaves-a-batch-unpaid.md) | mended | none |
 |  | [`verify` passed a receipt whose hand-over was edited](clients/verify-passes-edited-hand-overs.md) | mended | `verify` checks each hand-over's signatures twice |
 |  | [A cycle that waited through a `--give-up` returned receipts that were undone](clients/waiting-cycle-keeps-given-up-receipts.md) | mended | such a call begins again |
+|  | [Stalled cycles held up a finished id, and a reader kept a stuck Python call waiting](clients/waits-that-never-ended.md) | mended | none |
 |  | [A net was netted in parts because its journal held a signing that allowed them](clients/whole-net-goes-in-parts.md) | mended | none |
 |  | [With no validator in reach, `withdraw` said "never" of a paid id](clients/withdraw-has-no-anchored-mark.md) | mended | that answer needs a validator, even if the journal has it |
 |  | [An empty cycle under a withdrawn id was called committed](clients/withdrawal-pays-an-empty-cycle.md) | mended | none |
@@ -314,6 +333,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A start on a full disk could cut off the last vertex that it had signed](disks/a-start-cuts-a-large-last-vertex.md) | mended | none |
 |  | [A peer that was about to learn that its image was old led a wiped validator into a fork](disks/a-starting-peer-vouches-for-its-image.md) | mended | availability: a wiped validator waits until the peers that it needs are cleared to sign; each start answers every peer twice |
 |  | [With 150 validators on one disk, a cycle is no longer always final in under a second](disks/a-third-sync-slows-a-shared-disk.md) | mended | none |
+|  | [An abandoned `--give-up` plan left a certificate that the chain could contradict](disks/abandoned-plan-certifies-a-height.md) | mended | See decision 166. |
 |  | [A validator aborted after it had reported a failed disk](disks/abort-after-a-failed-disk.md) | mended | none |
 |  | [A peer on an old image, beside f liars, made a returning validator serve old reads](disks/an-old-peer-opens-reads.md) | mended | none |
 |  | [A conversion trusted a folder that it could not place](disks/apply-trusted-an-old-folder.md) | mended | After a hand-over that gives up, a folder that is far behind waits for a peer to run. A validator that gave no report needs a quorum of others to start. |
@@ -323,10 +343,13 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Damage to both the end of the log and the watermark passed for a torn tail](disks/damaged-tail-and-watermark.md) | mended | availability: a validator whose watermark is damaged or removed just after a loss of power may count as a damaged disk |
 |  | [A liar that alone holds certified heights can stretch a start by 30 s for each](disks/dripped-heights.md) | no bug | none |
 |  | [A liar that shows lost rounds one by one delays the override by five minutes for each](disks/dripped-rounds.md) | mended | none |
+|  | [One false report made a fork's repair erase the shared history from archives](disks/false-landmarks-erase-the-archives.md) | mended | A report has some hundreds of certificates more. If the kept side's only reporter lies, an archive needs a peer or `--shared-to`. |
+|  | [One false report had a net's height rebuilt without the net](disks/false-slices-rebuild-another-height.md) | mended | While a net is on its way, a report holds the heights since it began. A drafter keeps one state for each run of heights that joins no other. |
 |  | [The repair of a fork erased the archives' earlier history](disks/fork-repair-erases-the-archives.md) | mended | An archive whose fork nothing places needs `--shared-to`. |
 |  | [`--give-up` discarded receipts that intact disks could rebuild](disks/give-up-loses-receipts.md) | mended | An undrained folder's report holds its whole state, and so does the plan if some folder has none. Batches that were in flight may be paid. |
 |  | [An intact validator signed away its payments, and was told after it was sealed](disks/give-up-signed-unwarned.md) | mended | One more flag for a signer on the lost side of a fork. |
 |  | [Going back an epoch undid anchored receipts that a disk still held](disks/going-back-gives-up-anchored.md) | mended | One more flag, if a validator gives no report. |
+|  | [Going back to an earlier epoch could take a fork's lost side](disks/going-back-takes-the-lost-side.md) | mended | none |
 |  | [A wiped validator read its opening accounts while a checkpoint was coming](disks/height-1-overtook-a-checkpoint.md) | mended | If no checkpoint comes after all, height 1 waits for a few seconds, once. |
 |  | [Old images forked beside a peer that held later heights, and none of their vertices](disks/images-contradict-a-peer-without-vertices.md) | mended | availability: a start waits up to 2 s for heights that any peer claims; a true certificate whose heights are held back delays it by 30 s, if it is over 16 heights above its own; one that far behind catches up before it is cleared to sign |
 |  | [Old images that were shown the newest receipt halted as forked](disks/images-halt.md) | mended | a start waits for a height that it was shown and that no disk in reach leads to, until its holder returns or a hand-over is made |
@@ -338,13 +361,15 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A missing segment was never noticed](disks/lost-segment-never-fetched.md) | mended | a gap that a checkpoint left beside a removed segment is fetched too |
 |  | [A power cut on Btrfs could pass for a restored backup](disks/lost-time-of-birth.md) | mended | on Btrfs, a copy that was born in 1970 or over ten years later passes for an image |
 |  | [A liar could keep a start from ending, by showing each new certificate](disks/new-certificates-stretch-a-start.md) | mended | none |
-|  | [A small `retention_mb` left only one checkpoint](disks/only-one-checkpoint-kept.md) | mended | A very small folder holds up to one more period of heights. |
+|  | [A small `retention_mb` left only one checkpoint](disks/only-one-checkpoint-kept.md) | mended | none |
 |  | [An overdue parcel was ordered from one honest disk](disks/overdue-parcel-on-one-disk.md) | mended | beside `f` silent liars and `f` far validators, payments wait for the far ones |
+|  | [A recovery by a bare quorum never started, if one signer had long been down](disks/recovery-strands-a-signer.md) | mended | A pruning validator may drop heights that were of the kept side, and say that it gave them up. |
 |  | [After a restart, an archive with lost heights passed `/health`](disks/restart-hides-an-archives-loss.md) | mended | One small file in the folder. |
 |  | [`history restore` takes another history if it has nothing to hold it against](disks/restore-across-a-gap.md) | mended | files that do not join an archive's heights need `--across-gap`, so after a checkpoint a restore must wait until the export has reached it. A validator stops if a height that it logs does not join its neighbours, and may read two heights to see that |
 |  | [`history restore` took the files of another history for the archive's own](disks/restore-takes-another-history.md) | mended | a restore reads and verifies its files twice |
 |  | [One flipped bit on each validator halted the chain](disks/scattered-damage-halts.md) | mended | a stalled validator looks in its own log every 600 ms |
 |  | [Each start scrubbed from the oldest segment, so most of a large archive was never read](disks/scrubbing-starts-again.md) | mended | one more file in the data folder, of 8 bytes, which may be lost |
+|  | [A sealed folder that was put back claimed never to have signed](disks/sealed-folder-put-back.md) | mended | An empty file beside `epochs.json`, for each epoch that a validator enters with no memory. |
 |  | [After a disk had hung, its validator worked through stale syncs for minutes](disks/slow-disk-backlog-stalls.md) | mended | none |
 |  | [After a backup was copied over its folder, a validator served one height as another](disks/stale-index-serves-wrong-height.md) | mended | a start opens each segment for its size, and scans again any that was cut short |
 |  | [The override took three heights a second from the only disk](disks/the-only-disk-is-read-slowly.md) | mended | none |
@@ -358,9 +383,12 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 
 |  | What happened | State | What the fix cost |
 | --- | --- | --- | --- |
+|  | [An abandoned net kept the next net out, past its cut-off](ledger/abandoned-net-blocks-others.md) | mended | none |
+|  | [On a busy chain, an abandoned net stayed for thousands of heights](ledger/abandoned-net-outstays.md) | mended | none |
+|  | [Other venues' ordinary nets kept the largest out](ledger/large-net-is-crowded-out.md) | mended | while over 24 MiB of slices wait, the slowest net is delayed |
 |  | [A net drew on the funder of a member with no net shortfall](ledger/net-draws-beyond-the-shortfall.md) | mended | protocol 11 |
 |  | [A large net failed trades that it covered](ledger/net-in-slices.md) | mended | protocol 11, and that of slices that wait. A net of over 20 MiB of weight needs `--in-parts` |
-|  | [A net whose upload outlasts a checkpoint's period never commits](ledger/slow-net-never-commits.md) | mended | each checkpoint logs what waits, up to 24 MiB; with a period of under 512 heights, an abandoned net waits for up to two sweeps and not one |
+|  | [A net whose upload outlasts a checkpoint's period never commits](ledger/slow-net-never-commits.md) | mended | each checkpoint logs what waits, up to 24 MiB; an abandoned net that meets a checkpoint waits for up to 1,024 heights, and not 512 |
 |  | [A thief can use up its venue's quota of accounts for good](ledger/thief-uses-up-the-quota.md) | mended | each new key lets the ledger grow by one more quota, which is up to 25 MB by default |
 
 ## Closed: mempool
@@ -377,12 +405,14 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A liar or a hostile venue could renew a standby's wait for ever](mempool/a-standbys-wait-never-ends.md) | mended | a standby may copy one batch of each venue in 64 rounds, even on an overloaded chain |
 |  | [Liars that claimed every height stopped the heights for ever](mempool/boasts-stop-the-parcels.md) | mended | none |
 |  | [Liars that filled every step kept an honest debtor's parcel unread](mempool/full-steps-leave-debtors-unread.md) | mended | speed: a step that has checked its 512 KiB of parcels now reads debtors' too, and up to as much again of their old ones |
+|  | [Lapsed copies of a slow parcel filled the link, so no copy came in time](mempool/lapsed-copies-fill-the-link.md) | mended | after parcels have been lost for minutes, a carrier's next can wait for up to 4,096 rounds, and not 1,544 |
 |  | [Liars and a hostile venue kept an honest carrier in debt, so that a batch there was never ordered](mempool/liars-indebt-a-carrier.md) | mended | speed: a liar in debt can have 64 KiB of waste read in a round, where its budget is 6 kB, if a batch in that parcel stays unordered for 12 rounds. A hostile venue could always give it more. |
 |  | [One venue could keep standbys from ever carrying another's batch](mempool/rests-keep-a-batch-out.md) | mended | on a crowded chain a standby may copy a batch that it has held for 32 rounds, even while it rests |
 |  | [Liars kept a batch from ever being ordered, by keeping f honest validators from being cited](mempool/shunning-keeps-a-batch-out.md) | mended | speed: at `n = 3f + 1` with `f` absent, echoes while a parcel has waited six rounds for one of them. Liars can bring that about. |
 |  | [Six hostile venues fill every queue, and shut out all the others](mempool/six-venues-fill-the-queue.md) | mended | memory: each venue can pass the queue's size by 256 KiB and one batch |
 |  | [An honest holder of parcels that had once been down was never asked again](mempool/slow-holders-in-one-order.md) | mended | none |
 |  | [No batch is ordered if every parcel takes seconds longer than a vertex](mempool/slow-parcels-lapse.md) | mended | after five lapses in a row, every second try of a carrier names a far round, and is wasted if the cause was another |
+|  | [A cycle that the clocks kept out slowed every other venue a hundredfold](mempool/stuck-deadline-throttles-everyone.md) | mended | none was seen |
 |  | [While an honest validator was a suspect, a liar could keep parcels from being ordered](mempool/suspects-leave-a-parcel-short.md) | mended | speed: at `n = 3f + 1`, `f` liars that are suspects can have themselves cited, by showing a parcel to just `f + 1` honest validators. That was not measured. At 150 that takes a parcel with a draft. |
 |  | [A suspended key still used its venue's share of the chain](mempool/suspended-uses-share.md) | mended | none |
 |  | [On the next core, parcels that are never ordered delay the rest](mempool/unorderable-parcels-delay-the-rest.md) | mended | none |
@@ -415,13 +445,17 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A drafter could free a venue's ids](operations/drafter-frees-ids.md) | mended | A plan that changes the charter must be drafted by this release to be signed by it. |
 |  | [`apply` took from an epochs file what it refused as signed plans](operations/epochs-file-skips-allow-absent.md) | mended | none |
 |  | [An export that wrote nothing said that history was exported](operations/export-claims-what-it-lacks.md) | mended | none |
+|  | [`export-accounts` wrote balances that a hand-over may have undone, and left out its suspensions](operations/export-ignores-a-hand-over.md) | mended | An export with a whole quorum out of reach needs `--trust`. |
 |  | [A `--give-up` below a suspension let a thief empty the account](operations/give-up-drops-suspension.md) | mended | A plan that suspends a venue has a new field, which earlier releases cannot read. |
+|  | [An audit with no key passed as another validator, and was never anchored](operations/keyless-audit-misreports.md) | mended | none |
 |  | [A hand-over could leave nobody to submit a decree](operations/last-venue-removed.md) | mended | none |
 |  | [A leftover plan made a later re-key do nothing](operations/leftover-plan-swallows-orders.md) | mended | none |
 |  | [Another member's file could redraw the terminal](operations/members-files-redraw-the-terminal.md) | mended | none |
 |  | [A chain with the default set-up could never be exported once it had pruned](operations/no-archive-by-default.md) | mended | up to three validators of a new real chain keep all history, unless their operators say no |
 |  | [One liar's copy of the plan left the honest without the base](operations/one-signed-copy-loses-the-base.md) | mended | none |
+|  | [A plan dropped suspensions that its reports showed, in three ways](operations/plan-misses-a-suspension.md) | mended | Going back below the suspension of a venue that has since been re-keyed blocks its new key too. |
 |  | [After a hand-over, a validator's reads went back](operations/read-back-after-hand-over.md) | mended | After a hand-over, reads wait for about eight heights, and for as many more as the validator lost. |
+|  | [`--receipt` passed over a receipt that an earlier hand-over had left out](operations/receipt-flag-drops-a-lost-receipt.md) | mended | A plain `draft` fails if it is given a receipt that was given up long ago. |
 |  | [`--receipt` passed a base that lacked an old receipt](operations/receipt-flag-misses-an-old-fork.md) | mended | none |
 |  | [`history restore` before `migrate apply` led to a false `diverged`](operations/restore-without-epochs-diverges.md) | mended | none |
 |  | [A venue that a plan had once suspended blocked later plans](operations/resumed-venue-blocks-a-recovery.md) | mended | none |
@@ -430,10 +464,13 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [`keygen` and `setup` succeeded where the validator could never start](operations/set-up-where-no-start-can-be.md) | mended | a real validator's key cannot be made on a file system with no times of birth, even to be moved later |
 |  | [`setup --archive` succeeded, and left a validator that prunes](operations/setup-ignores-archive.md) | mended | none |
 |  | [Running `setup` again put back the addresses that a validator had left](operations/setup-undoes-a-move.md) | mended | none |
+|  | [Signers who split between two plans had no safe way on](operations/split-signers-stay-sealed.md) | mended | A flag, `sign --split`. After it is used, a liar that signed both plans in secret can show a rival hand-over. |
 |  | [A plain `migrate all` carried out a cancelled `--give-up`](operations/stale-give-up-plan-undoes-receipts.md) | mended | none |
+|  | [`status` called the validators of a rival epoch healthy](operations/status-passes-a-rival-epoch.md) | mended | none |
 |  | [A hand-over admitted a replaced key as a new venue](operations/stolen-key-readmitted.md) | mended | none |
 |  | [A running successor forgot its predecessor's stolen keys](operations/stolen-key-returns-on-a-successor.md) | mended | A field in such a genesis. |
 |  | [A successor paid a freed id again](operations/successor-repays-freed-ids.md) | mended | such an export needs an archive |
+|  | [On a successor, too low a `--free-from` paid the predecessor's ids again](operations/successor-repays-its-predecessors-ids.md) | mended | on a chain founded from a file of accounts, ids freed under protocol 10 need `--trust-free-from` |
 |  | [A removed venue's key worked again on a successor](operations/successor-revives-a-removed-key.md) | mended | none |
 |  | [A replaced key worked again on a successor](operations/successor-revives-a-stolen-key.md) | mended | none |
 |  | [A successor chain undid the council's decisions](operations/successor-undoes-the-council.md) | mended | an export with decisions has one more column, which earlier releases refuse; a successor with a suspended venue needs a council |
@@ -515,7 +552,9 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A short leap of the clocks could escape its trial](time/leap-without-trial.md) | mended | availability: after a quorum's clocks leap by less than 34 s, the chain waits up to 4 s longer |
 |  | [Liars could end every draft by making one validator skip rounds](time/liars-end-drafts-by-skipped-rounds.md) | mended | none |
 |  | [A minority of fast clocks moved the chain's time after a pause](time/minority-clocks-leap-after-a-pause.md) | mended | while no linked majority's clocks agree, a validator waits up to 2 s, once, for each peer that returns |
+|  | [After a short pause of a minority, a payment ran at that minority's time](time/paused-minority-revives-a-pledge.md) | mended | if any stamp disputes a height's time, a parcel waits for a majority's timely acknowledgements, or three rounds. Each liar can make a validator wait for the clocks once in ten minutes, for 2 s at most |
 |  | [A liar and a fast clock end every draft, if the other clocks differ a little](time/skewed-clocks-end-drafts.md) | mended | that of a time that heals |
+|  | [A right clock was taken for a fast one, and two slow clocks paid late](time/slow-link-passes-for-a-fast-clock.md) | mended | a fast clock keeps out the batches whose deadlines it has passed, even if its error was known |
 |  | [A batch that was sent during a stall ran at a time from before it](time/stall-revives-a-lapsed-pledge.md) | mended | protocol 11. A parcel that lacks `f + 1` timely acknowledgements waits for about three more rounds |
 |  | [Validators that start together end good drafts](time/starts-end-good-drafts.md) | mended | that of a time that heals |
 |  | [The trading page said that a stall ends open drafts](time/trading-page-false-guarantee.md) | mended | none |

@@ -67,8 +67,9 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 085 | [Witnesses, and checkpoints that must ripen](085-witnesses-and-ripe-checkpoints.md) | A validator signs no header below a certified one that it is shown, halts if that contradicts its own, and orders at most 64 heights past its synced log. A checkpoint is taken or pruned to only once a header 64 heights above it is certified. | in force |
 | 112 | [A sync blows a fuse](112-fuses.md) | Each sync of the log names an empty file that was made beforehand, and destroys the one before. A vertex waits for two syncs, where it waited for three and a new file. | in force |
 | 127 | [A hand-over may go back into an earlier epoch](127-a-hand-over-may-go-back.md) | A plan that gives heights up may have its base in an earlier epoch. An ended epoch is cut at the lowest base of any later hand-over. | in force |
-| 140 | [A hand-over reads the graphs, and certifies the heights that no log holds](140-a-hand-over-reads-the-graphs.md) | The drafter joins the reports' graphs, orders them by the closing rule, and executes the result on a reported state. Each signer does so again, and signs those headers with the plan. | in force |
-| 157 | [After a long outage a start waits up to ten minutes for the silent](157-waiting-after-an-outage.md) | If a validator's last vertex is over a minute old, and at most `f` peers answer that they are signing, it waits for every silent peer. It waits as long as that vertex is old, and at most ten minutes. SIGUSR1 ends the wait. | in force |
+| 140 | [A hand-over reads the graphs, and certifies the heights that no log holds](140-a-hand-over-reads-the-graphs.md) | The drafter joins the reports' graphs, orders them by the closing rule, and executes the result on a reported state. Each signer does so again, and signs those headers with the plan. | partly superseded by [166](166-a-closing-height-is-signed-in-the-next-epoch.md) |
+| 157 | [After a long outage a start waits ten minutes for the silent](157-waiting-after-an-outage.md) | If a validator's last vertex is over a minute old, and at most `f` peers answer that they are signing, it waits for every silent peer. It waits ten minutes. SIGUSR1 ends the wait. | in force |
+| 166 | [A height that only the closing rule gives is signed in the next epoch](166-a-closing-height-is-signed-in-the-next-epoch.md) | A plan's signer signs such a header under the plan's digest and epoch. A verifier takes that signature only once it has followed that hand-over. | in force |
 
 ## Ledger
 
@@ -90,6 +91,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 125 | [Towards three million a second, on four validators of two cores](125-three-million-a-second.md) | A checkpoint keeps an undo log, packets are sealed with AES-GCM, the API keeps the last second's heights, and the limits that bound the rate follow from `uplink_mbit`. | in force |
 | 151 | [A net's slices wait beside the ledger](151-slices-wait-beside-the-ledger.md) | The ledger commits a net's slices only together. Execution keeps those that are ordered early, and adds them to the height that orders the last. | in force |
 | 178 | [A checkpoint marks the nets that grow](178-a-checkpoint-marks-the-nets-that-grow.md) | Every checkpoint lists the slices that wait, and lists a net's last one twice if the net has lately gained a slice. A sweep drops only the unmarked. | in force |
+| 179 | [The net that should end soonest has the room](179-the-net-that-ends-soonest-goes-first.md) | Waiting slices count by their bytes, and nothing is reserved. Over 24 MiB, the nets with the longest time left lose slices. | in force |
 
 ## Links
 
@@ -135,6 +137,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 129 | [A real chain changes its venues in an offline hand-over](129-venues-change-in-a-hand-over.md) | An offline hand-over that the council signs may admit, re-key and remove venues, and replace the council. | in force |
 | 141 | [A signer consents to a named height](141-consent-to-a-named-height.md) | Before it seals, a signer refuses any loss that another plan might avoid, until its operator names the height with `--discard-to`. | in force |
 | 142 | [A plan carries its orders, and its signers check them as a decree](142-a-plan-carries-its-orders.md) | A proposal holds its orders and signed contributions. The drafter, `review` and every signer derive the charter from them, by the code that checks a decree. | in force |
+| 165 | [Signers who have split move up to the higher plan](165-a-split-ends-at-the-higher-plan.md) | Plans are ranked by their base's position, then `gives_up`, height, number of reports and digest. A signer may leave its plan for a higher one, once `n - quorum + 1` validators that have not signed its own have signed higher ones. | in force |
 
 ## Ordering
 
@@ -173,6 +176,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 152 | [A minority of clocks decides nothing](152-a-minority-of-clocks-decides-nothing.md) | A batch with a deadline needs timely acknowledgements from a majority. A validator keeps its peers' clock readings until better ones come. | partly superseded by [174](174-confirmations.md) |
 | 173 | [Rounds wait for a far holder, but only in a bare quorum](173-rounds-wait-for-a-far-holder.md) | A parcel always needs `f + 2` holders. If only an absent validator can be the last, five rounds wait for it, each twice as long as the one before. | in force |
 | 174 | [A deadline needs a majority's clocks, and not their vertices](174-confirmations.md) | An old parcel with a deadline is also in time if `f + 1` validators confirm it. Each does so only if a majority's clocks, read after the batch came, had not passed its deadline. | in force |
+| 175 | [In a stall, leaders are drawn by lot](175-leaders-by-lot-in-a-stall.md) | In a round that is more than 12 past the last anchor, slots rank by a verifiable random number that each vertex shows. The rotation ranks below them. | in force |
 | 021 | [How many anchors, and which](021-anchor-schedule.md) | Each round has four anchors, drawn from the best placed third of the validators. | superseded by [047](047-lineups.md) |
 | 023 | [The first second of a fault](023-the-first-second-of-a-fault.md) | Validators shun peers that make them fetch, to shorten the first second of a fault. | superseded by [038](038-doubts.md) |
 | 044 | [A bench of anchors, and one deadline](044-the-bench.md) | A small bench of anchors keeps its seats until they fail, and a round has one deadline. | superseded by [047](047-lineups.md) |
