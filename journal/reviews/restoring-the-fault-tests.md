@@ -50,3 +50,22 @@ Reviews had listed fault tests of the default chain that were weakened or lost, 
 | `receipts_hold_when_every_machine…` | | Unchanged | 6 runs of 6 passed at that load. Its cause is still a guess. |
 
 Two rows about Python's tests, and two about bytes of memory, are not on this page.
+
+## The planted faults
+
+All 229 that there were then were run, for the first time since protocol 11. To spare as many builds, each function that a patch changes was compiled in both forms, and a variable of the environment chose one. 217 were caught by what their patches name, though `ordering-signs-before-sync` first had to be made to compile. Twelve survived, and each is now caught.
+
+| Survivor | Why | Now caught by |
+| --- | --- | --- |
+| `signs-below-a-witness` | Old images now sign no vertex either, which hid it. | New: `old_images_that_have_begun_to_order…` |
+| `image-enters-as-new` | No image had the plan's token. | New: `an_image_from_between_its_report_and_its_signature…` |
+| `any-may-be-absent` | It doubled a number that is now 0 or `f`, and so did nothing. | The old tests, once it was remade |
+| `journal-anchors-itself` | No test needed the leaf to refute a receipt. | New: `the_leaf_refutes_such_a_receipt…` |
+| `journal-stays-finished` | Asking the chain found the id again. | One more demand in `every_given_up_id_is_unfinished_again…` |
+| `no-read-validation` | 500 seeds of the simulator missed it. We did not find out why. | The executor's differential tests, of which eight fail |
+| `time-payments-wait-for-clocks` | Protocol 11 has a rule of its own for plain parcels. | New: `only_a_parcel_with_a_deadline_can_have…`, a unit test |
+| `eager-imports` | Its scene no longer slowed. | The proposer's `a_suspect_is_cited_for_a_quorum…` |
+| `host-opens-reads-at-once` | Its validator had peers to catch up from. | New: `heights_that_a_start_orders_again…` |
+| `host-acknowledges-once` | The draft still settled within the old test's 2 s. | New: `an_acknowledgement_in_a_vertex_that_was_never_ordered…` |
+| `ordering-narrow-retries` | Its scene no longer unseated the leader. | `a_pause_of_everyone_unseats_no_leader…` |
+| `parcels-dropped-while-counted` | No dead stripe was ordered late. | New: `a_stripe_that_can_no_longer_commit_is_kept…` |

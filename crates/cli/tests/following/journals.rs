@@ -49,6 +49,7 @@ async fn every_given_up_id_is_unfinished_again_and_resuming_repeats_a_withdrawal
     stage.serve(&old.hand_over_at(2, true).idle(1));
     venue.client().ask_for_hand_overs().await.unwrap();
     assert_eq!(venue.unfinished().await, [1, 2]);
+    assert!(venue.stage(1).await != Progress::Finished, "the journal itself must know");
     let resumed = in_time(venue.resume(2)).await.unwrap();
     assert!(matches!(resumed[..], [Settled { answer: Answer::Superseded(_), .. }]));
     assert!(in_time(venue.paid(2)).await.unwrap().is_withdrawn);
@@ -99,6 +100,18 @@ async fn a_receipt_from_the_lost_side_of_a_pruned_fork_is_refuted_by_the_leaf() 
     new.prune_below(8);
     stage.serve(&new);
     assert_eq!(stage.venue().await.unfinished().await, [1]);
+    let paid = headers(in_time(stage.venue().await.settle(1, payments(1))).await);
+    assert_eq!(paid[0].epoch(), Epoch(1));
+}
+
+/// The base's position is beyond the receipt's, so the hand-over alone does not refute it.
+#[tokio::test]
+async fn the_leaf_refutes_such_a_receipt_although_the_kept_side_has_paid_more() {
+    let (stage, lost) = Stage::start().await;
+    headers(in_time(stage.venue().await.settle(1, payments(1))).await);
+    let new = lost.fork_at(2).pay(2).pay(3).idle(8).hand_over_at(12, true).idle(1);
+    new.prune_below(8);
+    stage.serve(&new);
     let paid = headers(in_time(stage.venue().await.settle(1, payments(1))).await);
     assert_eq!(paid[0].epoch(), Epoch(1));
 }

@@ -7,7 +7,7 @@ use tidewater_store::Memory;
 use tidewater_types::{Chain, Height, HeightRecord, Preview, ValidatorId, Wire};
 use tidewater_validator::Message;
 
-use crate::network::{BOTH_CORES, Network, code};
+use crate::network::{BOTH_CORES, Network, code, key};
 
 const ALL: [u16; 4] = [0, 1, 2, 3];
 
@@ -176,6 +176,17 @@ fn a_folder_that_took_no_part_in_the_plan_asks_its_peers_what_it_has_signed() {
         network.start(3);
         assert!(network.goes_on(), "{core:?}");
     }
+}
+
+/// The image has the plan's token. Only its own signature on the plan shows that it is old.
+#[test]
+fn an_image_from_between_its_report_and_its_signature_asks_its_peers_what_it_has_signed() {
+    let mut network = Network::drained(4, Preview::NONE);
+    let mut proposal = network.draft(&ALL, false).unwrap();
+    let signature = proposal.plan().sign(&network.chain, &key(3));
+    proposal.hand_over.validators.push((ValidatorId(3), signature));
+    network.enact(&mut proposal, &[0, 1, 2]);
+    assert!(network.apply(3, &proposal).unwrap().unwrap().has_forgotten);
 }
 
 /// A plain plan that all have signed. Validator 1 needs several of its heights.

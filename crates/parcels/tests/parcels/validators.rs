@@ -139,3 +139,26 @@ fn a_slow_executor_acknowledges_at_its_own_speed_and_a_small_venue_first() {
     let mut next = (51..=52).flat_map(|round| acknowledge(&mut world, round).ranges);
     assert!(next.any(|ack| ack.name.source == VenueId(1).into()));
 }
+
+/// A rival has taken its nonce. The honest acknowledgements are counted late, and the liars' later.
+#[test]
+fn a_stripe_that_can_no_longer_commit_is_kept_for_as_long_as_it_can_be_ordered() {
+    let mut ordered = 0;
+    for (late, later) in (0..8).flat_map(|late| (1..16).map(move |later| (8 * late, 8 * later))) {
+        let mut world = World::new(7, 2, 1);
+        let [dead, rival] = [100, 200].map(|bytes| cycle(&world.chain, 0, 0..1, bytes));
+        let stripe = &parcel(&dead)[0];
+        world.show(stripe, &ids(0..3));
+        world.run(1);
+        let votes = std::mem::take(&mut world.votes);
+        world.show(&parcel(&rival)[0], &ids(0..5));
+        world.run(late);
+        world.votes.extend(votes);
+        world.run(later);
+        assert_eq!(world.committed, rival);
+        world.vouch(stripe.label.head.name());
+        world.run(1);
+        ordered += usize::from(world.committed.contains(&dead[0]));
+    }
+    assert!(ordered > 0);
+}

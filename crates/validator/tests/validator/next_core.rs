@@ -1,6 +1,7 @@
 //! What the next core's host promises beyond the simulator's judge: reads and an idle chain.
 
-use tidewater_types::{Height, Preview, Protocol, Transaction};
+use tidewater_types::{Height, Preview, Protocol, Time, Timestamp, Transaction};
+use tidewater_validator::Record;
 
 use crate::network::Network;
 
@@ -109,4 +110,35 @@ fn a_wiped_validators_log_says_that_it_has_forgotten() {
     network.start_holding(3, &[]);
     network.run_ms(100);
     assert_eq!(network.forgettings(3), 1);
+}
+
+#[test]
+fn heights_that_a_start_orders_again_from_its_own_log_open_no_reads() {
+    let mut network = network(4);
+    network.run_ms(10_000);
+    network.start_damaged(1, |log| {
+        log.truncate(log.len() / 2);
+        log.retain(|it| !matches!(it, Record::Height { .. }));
+    });
+    network.link(1, false);
+    network.run_ms(3000);
+    assert!(network.status(1).ordered_height > Height(0));
+    assert_eq!(network.read_height(1), None);
+}
+
+/// The draft needs one whose vertices reach nobody for a while. Its other way in takes a second.
+#[test]
+fn an_acknowledgement_in_a_vertex_that_was_never_ordered_is_repeated() {
+    let mut network = network(4);
+    let leader = network.leaders_of(0, network.status(0).round.0 + 1)[0].0;
+    let [needed, abstainer] = [1, 2].map(|nth| (leader + nth) % 4);
+    network.without_parcels.insert(abstainer);
+    network.muffled.insert(needed);
+    let draft = network.draft(0, Time { ms: Timestamp(60_000), ..Time::default() });
+    network.submit(leader, &draft, 0);
+    network.run_ms(300);
+    assert_eq!(network.batches_ordered(leader), 0);
+    network.muffled.clear();
+    network.run_ms(700);
+    assert_eq!(network.batches_ordered(leader), 1);
 }

@@ -61,6 +61,20 @@ fn old_images_that_are_shown_a_receipt_certify_nothing_else_while_the_current_di
     }
 }
 
+/// Their rounds go on, so only the rule on headers keeps the rival from a receipt.
+#[test]
+fn old_images_that_have_begun_to_order_certify_nothing_more_once_they_are_shown_a_receipt() {
+    let (mut network, receipt, rival) = on_old_images(15_000);
+    network.run_ms(5000);
+    let before = network.height(2);
+    assert!(before > 0);
+    (0..3).for_each(|id| network.witness(id, &receipt));
+    network.submit(2, &rival, 0);
+    network.run_ms(5000);
+    assert!(network.status(2).ordered_height.0 > before + 10);
+    assert!(network.height(2) <= before + 1 && network.batches_ordered(2) == 0);
+}
+
 #[test]
 fn a_witness_that_one_validator_is_shown_reaches_the_others() {
     let (mut network, receipt, _) = on_old_images(15_000);
