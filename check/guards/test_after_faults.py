@@ -12,7 +12,7 @@ import urllib.request
 from contextlib import closing, suppress
 
 import pytest
-from tidewater import Client, Genesis, Key, Settle, Venue
+from tidewater import Client, Genesis, Key, Noop, Sender, Settle, Venue
 
 from consortium import until
 from harbour import ASSETS, LEDGER, Harbour
@@ -51,6 +51,18 @@ def test_a_net_whose_second_part_was_paid_first_is_finished_without_the_flag(
     post = urllib.request.Request(f"{url}v1/batches?wait_ms=10000", frame, {"Content-Type": BINARY})
     OPENER.open(post).read()
     assert "error" not in empty.attempt(*repeat, "--timeout", 10 if journal == "journal-0" else 30)
+
+
+def test_a_stray_batch_has_no_part_of_a_whole_net_paid(chain: Harbour) -> None:
+    async def stray() -> None:
+        async with Client(Genesis.load(chain.home / "genesis.toml")) as client:
+            sender = Sender(client, Key.load(chain.home / "w0/venue.key"))
+            await sender.settle(sender.sign([Noop()], first_nonce=(3 << 20) + 1))
+
+    asyncio.run(stray())
+    trades = [{"settle": [[0, -1], [1, 1]], "ref": f"{n:064}"} for n in range(9000)]
+    assert chain.refusal("submit", chain.write_lines("net", trades), "--net", *chain.desk(0, 3)) == "stranded"
+    assert chain.run("account", 1, "--key", "w0/venue.key")["account"]["balance"] == "1000"
 
 
 def page_height(chain: Harbour, v: int) -> int | None:

@@ -44,7 +44,7 @@ HANGING_MODULE = """
 #include <dlfcn.h>
 #include <unistd.h>
 static long (*sign)(long, void *, long, void *, void *);
-static void hang(void) { while (access("hang", F_OK) == 0) sleep(1); }
+static void hang(void) { if (access("hang", F_OK) == 0) for (;;) sleep(1); }
 static long sign_later(long a, void *b, long c, void *d, void *e) { hang(); return sign(a, b, c, d, e); }
 __attribute__((destructor)) static void unload(void) { hang(); }
 long C_GetFunctionList(void ***list) {
@@ -56,15 +56,20 @@ long C_GetFunctionList(void ***list) {
 }
 """
 HANGS = """
-import asyncio, os, sys
-from tidewater import Client, Genesis, Key, Noop, TidewaterError, Venue
+import asyncio, os, sys, time
+from tidewater import Batch, Client, Genesis, Key, Noop, TidewaterError, Venue
 
-with Venue(Client(Genesis.load("genesis.toml")), Key.load("w0/venue.key"), "journal") as venue:
+key = Key.load("w0/venue.key")
+with Venue(Client(Genesis.load("genesis.toml")), key, "journal") as venue:
     open("hang", "w").close()
     try:
         asyncio.run(venue.settle(1, [Noop()]))
     except TidewaterError as error:
         print(error.code, flush=True)
+    os.remove("hang")
+    time.sleep(31)
+    Batch.sign(Genesis.load("genesis.toml"), key, [Noop()], first_nonce=0)
+    open("hang", "w").close()
 sys.exit(os.waitstatus_to_exitcode(os.wait()[1]) + 1 if os.fork() else 7)
 """
 
@@ -101,5 +106,5 @@ def test_a_token_that_hangs_fails_the_call_and_holds_up_no_fork_or_exit(empty: H
     subprocess.run(compiler, input=HANGING_MODULE, text=True, check=True)
     empty.run("keygen", "venue", "w0", "--pkcs11", module, "--token", "desk")
     empty.found_from()
-    ended = subprocess.run([sys.executable, "-c", HANGS], cwd=empty.home, timeout=120, capture_output=True)
+    ended = subprocess.run([sys.executable, "-c", HANGS], cwd=empty.home, timeout=150, capture_output=True)
     assert (ended.returncode, ended.stdout) == (8, b"signing_failed\n"), ended.stderr

@@ -15,6 +15,9 @@ Only the bytes before the flaw were copied, to a file named after their number.
 
 Every whole receipt after the flaw is copied too, even if the head fails its checksum, and the name has the copy's checksum. Later signings are left out: the lost entry may be their cut-off.
 
+A test of that fix found ended ranges and refusals dropped, and no copy after a wiped head. Those are mended. A receipt whose own batch is damaged is still left
+out, since nothing then says what it paid.
+
 ## The test
 
 `the_copy_of_a_damaged_journal_has_the_receipts_beyond_the_flaw` in `crates/cli/tests/following`.

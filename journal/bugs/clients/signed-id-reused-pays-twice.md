@@ -17,6 +17,8 @@ did the same with a thief's id that was then freed. It also found an id called `
 The check comes before every sending, and also counts a signing that the journal had dropped as refused. After a freeing it refuses only if a later id has
 an equal line, since ids are freed to be used. A signed cycle stays `id_in_use` unless the freed receipts are its own.
 
+A test of that fix found three gaps, all mended: it left out trades, missed an id that was begun anew, and refused a cycle that was already under way.
+
 ## The test
 
 `a_signed_cycle_that_lost_its_id_does_not_get_it_back_by_a_give_up` in `crates/cli/tests/following`, and

@@ -15,6 +15,8 @@ Trades were compared without their net's reference.
 
 A trade that has no reference is compared under its net's, as statements show it.
 
+That alone listed a trade as unpaid if one file had it in a net with a reference, and the other bare. Those now match, unless the reference has a match of its own.
+
 ## The test
 
 `equal_trades_are_told_apart_by_the_references_of_their_nets` in `crates/cli/tests/following`.

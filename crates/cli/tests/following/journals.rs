@@ -279,8 +279,8 @@ async fn the_copy_of_a_damaged_journal_has_the_receipts_beyond_the_flaw() {
     venue.client().ask_for_hand_overs().await.unwrap();
     venue.unfinished().await;
     drop(venue);
-    // The same flaw twice, so that the first copy could pass for the second. Then one in the head.
-    for (last, flaw_at) in [(0, flaw_at), (1, flaw_at), (2, flaw_at - 1)] {
+    // The same flaw twice, so that the first copy could pass for the second. Then three in the head.
+    for (last, flaw_at) in [(0, flaw_at), (1, flaw_at), (2, flaw_at - 1), (3, 3), (4, 19)] {
         paid.push(headers(in_time(stage.venue().await.settle(last, payments(1))).await));
         new.prune_below(new.idle(1).height());
         let mut bytes = std::fs::read(&journal).unwrap();
@@ -369,6 +369,7 @@ async fn equal_trades_are_told_apart_by_the_references_of_their_nets() {
     headers(in_time(venue.settle(1, Cycle::new(vec![fee("FEB")]))).await);
     let unpaid = in_time(venue.unpaid(1, &[fee("JAN"), fee("FEB")])).await.unwrap();
     assert_eq!(unpaid, Some(vec![fee("JAN")]));
+    assert_eq!(in_time(venue.unpaid(1, &[payment().into()])).await.unwrap(), Some(Vec::new()));
 }
 
 #[tokio::test]

@@ -153,12 +153,18 @@ async fn a_cycle_that_a_thief_kept_out_gets_its_freed_id_unless_it_was_sent_agai
     assert_eq!(run("submit own-4", 4)["run"], "new");
     assert_eq!(run("submit own-5", 5)["error"]["code"], "id_reused");
 
+    let draft = "cosign draft own-5 --cosigner 1:5 --out refused";
+    assert_eq!(run(draft, 5)["error"]["code"], "id_reused");
+
     // While something of the venue's may yet commit, the thief's old use does not end the id.
     assert!(
         run("cosign draft own-6 --cosigner 1:6 --valid-for 600 --out draft", 6)["error"].is_null()
     );
     assert_eq!(run("submit pay", 6)["error"]["code"], "id_in_use");
     assert_eq!(desk.json("account 2")["account"]["balance"], "31");
+    assert_eq!(run("submit own-6", 8)["run"], "new");
+    let again = run("cosign draft own-6 --cosigner 1:7 --valid-for 600 --out draft", 6);
+    assert!(again["error"].is_null(), "{again}");
 }
 
 #[tokio::test]

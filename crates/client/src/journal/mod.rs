@@ -74,8 +74,8 @@ pub enum JournalError {
         /// The least that it should be.
         written: u64,
     },
-    /// One of those two, beside some whole entries.
-    #[error("{flaw}. Its earlier entries and all its whole receipts are now in the journal {}, which can take its place", copy.display())]
+    /// A flaw beside some whole entries.
+    #[error("{flaw}. Its earlier entries and every receipt that is whole with its batch are now in the journal {}, which can take its place", copy.display())]
     Salvaged {
         /// What is wrong with the file.
         flaw: Box<JournalError>,
@@ -94,10 +94,8 @@ impl JournalError {
             Self::Busy => "journal_busy",
             Self::Version { .. } => "journal_version",
             Self::Foreign { .. } | Self::OtherHistory => "foreign_journal",
-            Self::NotAJournal
-            | Self::Damaged { .. }
-            | Self::CutShort { .. }
-            | Self::Salvaged { .. } => "damaged_journal",
+            Self::Salvaged { flaw, .. } => flaw.code(),
+            Self::NotAJournal | Self::Damaged { .. } | Self::CutShort { .. } => "damaged_journal",
             Self::Io(_) => "bad_journal",
         }
     }
@@ -118,6 +116,7 @@ pub enum Stage {
 #[derive(Clone, Copy, Default)]
 struct Places {
     signed: Option<u64>,
+    signed_in: Epoch,
     answered: Option<u64>,
     /// Where the latest receipt of `answered` is.
     latest: (Epoch, Height),
@@ -132,8 +131,8 @@ struct Index {
     answers: BTreeMap<(u64, u64), Option<u64>>,
     /// Every `signed` entry that was forgotten, by its id and offset, and in which epoch.
     forgotten: BTreeMap<(u64, u64), Epoch>,
-    /// Where each id was first signed or answered.
-    begun: BTreeMap<u64, u64>,
+    /// Where each id was first signed or answered, and where it was last begun anew.
+    begun: BTreeMap<u64, (u64, u64)>,
     cut_offs: BTreeMap<u64, Timestamp>,
     closed: Vec<RangeInclusive<u64>>,
     erased: BTreeMap<(u64, Digest), UsedNonces>,
@@ -143,11 +142,18 @@ struct Index {
 impl Index {
     fn add(&mut self, id: u64, event: &Event, offset: u64) {
         if matches!(event, Event::Signed(_) | Event::Answered(_)) {
-            self.begun.entry(id).or_insert(offset);
+            let (_, last) = self.begun.entry(id).or_insert((offset, offset));
+            if matches!(event, Event::Signed(_))
+                && self.ids.get(&id).is_none_or(|it| it.signed.is_none())
+            {
+                *last = offset;
+            }
         }
         match event {
             Event::Signed(_) => {
-                self.ids.insert(id, Places { signed: Some(offset), ..Places::default() });
+                let signed_in = Epoch(self.hand_overs.len() as u64);
+                self.ids
+                    .insert(id, Places { signed: Some(offset), signed_in, ..Places::default() });
             }
             &Event::CutOff(cut_off) => _ = self.cut_offs.insert(id, cut_off),
             &Event::Closed(last) => self.closed.push(id..=last),
@@ -231,13 +237,17 @@ impl Journal {
         finished.map(|(&id, places)| (id, places.latest.0))
     }
 
-    /// The ids that were begun after `id` was first answered, or signed in vain.
-    pub fn begun_since_end_of(&self, id: u64) -> Vec<u64> {
-        let of_id = (id, 0)..=(id, u64::MAX);
-        let answered = self.index.answers.range(of_id.clone()).map(|(key, _)| key);
-        let first = answered.chain(self.index.forgotten.range(of_id).map(|(key, _)| key)).min();
-        let Some((_, own)) = first else { return Vec::new() };
-        self.index.begun.iter().filter(|(_, offset)| *offset > own).map(|(&id, _)| id).collect()
+    /// The other ids that were begun, or begun anew, after `id` first was.
+    pub fn begun_since(&self, id: u64) -> Vec<u64> {
+        let Some((own, _)) = self.index.begun.get(&id) else { return Vec::new() };
+        let later =
+            self.index.begun.iter().filter(|&(&other, (_, last))| other != id && last > own);
+        later.map(|(&other, _)| other).collect()
+    }
+
+    /// The newest epoch that was recorded when `id` was last signed.
+    pub fn signed_in(&self, id: u64) -> Option<Epoch> {
+        self.index.ids.get(&id).and_then(|places| places.signed.and(Some(places.signed_in)))
     }
 
     /// What was last signed under `id`, and every taker that it has ever had, the newest first.

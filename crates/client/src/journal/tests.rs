@@ -212,3 +212,23 @@ fn an_answer_has_each_receipt_and_each_batch_that_was_not_signed_here() {
         b"\xac\x02\x01\x02\0\x01c\x01\x01d\x01e"[..]
     );
 }
+
+#[test]
+fn a_copy_keeps_the_ids_that_had_ended_beyond_a_spoilt_length() {
+    let (_folder, path) = written();
+    Journal::open(&path, OWNER).unwrap().close(10..=19).unwrap();
+    File::options().write(true).open(&path).unwrap().write_all_at(&[9], HEAD_BYTES as u64).unwrap();
+    let JournalError::Salvaged { copy, .. } = refusal(&path, OWNER) else { panic!("no copy") };
+    let mut copy = Journal::open(&copy, OWNER).unwrap();
+    assert!(copy.is_closed(12) && copy.unfinished().is_empty());
+    assert_eq!(copy.forgotten(7).unwrap(), [(vec![batch(7 << 20, 5)], Epoch(0))]);
+}
+
+#[test]
+fn an_id_is_later_than_another_once_it_is_begun_anew_but_not_by_a_renewal() {
+    let (_folder, path) = written();
+    let mut journal = Journal::open(&path, OWNER).unwrap();
+    assert_eq!(journal.begun_since(3), [1, 2]);
+    journal.sign(7, &[batch(7 << 20, 9)]).unwrap();
+    assert_eq!(journal.begun_since(3), [1, 2, 7]);
+}

@@ -122,6 +122,7 @@ impl Venue {
             let terms = sender.terms(*Nonce::all_of(id).start(), Some(deadline));
             let part = Some(Part { numbers, ..trade.part(NO_CYCLE, &cuts[0]) });
             let batch = sender.sign_batch(terms, part, &trade.cosigners, &trade.transactions)?;
+            Box::pin(self.refuse_again(id, slice::from_ref(&batch), &recorded)).await?;
             self.record_signed(id, vec![batch.clone()]).await?;
             Draft::dated(batch, read)
         };
@@ -166,6 +167,7 @@ impl Venue {
                 _ => return Err(DraftError::AnotherBatch.into()),
             }
             consent.check(draft, chain)?;
+            Box::pin(self.refuse_again(id, slice::from_ref(&batch), &recorded)).await?;
             Box::pin(self.refuse_renumbered(id, &recorded)).await?;
             Box::pin(self.refuse_resent(id, &recorded)).await?;
             self.0.sender.check_own_clock(batch.terms().expires_after(), consent.longest)?;

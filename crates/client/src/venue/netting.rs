@@ -13,6 +13,7 @@ use tidewater_types::{
 use tokio::time::sleep;
 
 use super::Venue;
+use super::cycles::digest_of;
 use crate::cycle::MOST_ENVELOPE_BYTES;
 use crate::{Cycle, Error, Settled};
 
@@ -138,8 +139,14 @@ impl Venue {
                 Some(net) if split.contains(&net) => self.0.sender.untied(batch),
                 _ => Ok(batch.clone()),
             };
-            if !split.is_empty() {
-                return batches.iter().map(untie).collect();
+            let Some(&first) = split.first() else { continue };
+            match read.proof.leaf.open_cycle(first.cycle()) {
+                Some(open) if open == digest_of(batches) => {
+                    return batches.iter().map(untie).collect();
+                }
+                // Another cycle or a withdrawal has the id, and sending finds that out.
+                Some(_) => {}
+                None => return Err(Error::Stranded(first)),
             }
         }
     }

@@ -30,29 +30,34 @@ pub struct Paid {
 
 impl Paid {
     fn unpaid_of(&self, cycle: Vec<Instruction>) -> Vec<Instruction> {
-        let mut settled = HashMap::<Bytes, VecDeque<bool>>::new();
-        for (item, has_settled) in self.items() {
-            settled.entry(item.encode()).or_default().push_back(has_settled);
+        let paid = self.batches.iter().flat_map(|one| one.batch.instructions());
+        let (paid, given) = (
+            Vec::from_iter(paid.flat_map(names)),
+            Vec::from_iter(cycle.iter().cloned().flat_map(names)),
+        );
+        let mut settled = HashMap::<&Bytes, VecDeque<bool>>::new();
+        for (item, (_, has_settled)) in keys(&paid, &given).into_iter().zip(self.items()) {
+            settled.entry(item).or_default().push_back(has_settled);
         }
         // Of equal lines, the ones that failed are left, unless `cycle` has fewer than were sent.
-        let mut counts = HashMap::<Bytes, usize>::new();
-        for item in cycle.iter().cloned().flat_map(items) {
-            *counts.entry(item.encode()).or_default() += 1;
+        let (given, mut counts) = (keys(&given, &paid), HashMap::<&Bytes, usize>::new());
+        for &item in &given {
+            *counts.entry(item).or_default() += 1;
         }
         for (item, outcomes) in &mut settled {
             if counts.get(item) < Some(&outcomes.len()) {
                 outcomes.retain(|&has_settled| has_settled);
             }
         }
-        let mut is_unpaid = |item: &Instruction| {
-            settled.get_mut(&item.encode()).and_then(VecDeque::pop_front) != Some(true)
-        };
+        let mut given = given.into_iter();
+        let mut is_next_unpaid =
+            || given.next().and_then(|item| settled.get_mut(item)?.pop_front()) != Some(true);
         let rest = |line: Instruction| {
             let Transaction::Net(net) = &line.transaction else {
-                return is_unpaid(&line).then_some(line);
+                return is_next_unpaid().then_some(line);
             };
             let mut rest = Net::default();
-            for (trade, _) in net.trades().zip(items(line.clone())).filter(|it| is_unpaid(&it.1)) {
+            for trade in net.trades().filter(|_| is_next_unpaid()) {
                 rest.push(&trade.to_instruction()).expect("it was in a larger net");
             }
             (rest.trade_count() > 0).then(|| Instruction { transaction: rest.into(), ..line })
@@ -185,14 +190,33 @@ pub(super) fn outcomes(batch: &Batch, receipt: &Receipt) -> Vec<(Instruction, bo
     batch.instructions().flat_map(items).zip(have_settled).collect()
 }
 
-/// The trades of a `net`, or else the transaction itself. A trade with no reference has its net's.
-pub(super) fn items(line: Instruction) -> Vec<Instruction> {
-    let referenced = |trade: Instruction| Instruction {
-        reference: trade.reference.or_else(|| line.reference.clone()),
-        ..trade
+/// An item's encoding, and for a trade that has only its net's reference, its encoding with that.
+type Names = (Bytes, Option<Bytes>);
+
+fn names(line: Instruction) -> impl Iterator<Item = Names> {
+    let reference = line.reference.clone();
+    items(line).into_iter().map(move |item| {
+        let lent = reference.clone().filter(|_| item.reference.is_none());
+        (item.encode(), lent.map(|lent| item.transaction.with_reference(lent).encode()))
+    })
+}
+
+/// What each of `ours` is compared by. A net's reference tells equal trades apart, unless `theirs`
+/// has that trade only with no reference at all.
+fn keys<'a>(ours: &'a [Names], theirs: &[Names]) -> Vec<&'a Bytes> {
+    let theirs: HashSet<_> =
+        theirs.iter().map(|(own, lent)| lent.as_ref().unwrap_or(own)).collect();
+    let key = |(own, lent): &'a Names| match lent {
+        Some(lent) if theirs.contains(lent) || !theirs.contains(own) => lent,
+        _ => own,
     };
+    ours.iter().map(key).collect()
+}
+
+/// The trades of a `net`, or else the transaction itself.
+pub(super) fn items(line: Instruction) -> Vec<Instruction> {
     match &line.transaction {
-        Transaction::Net(net) => net.trades().map(Trade::to_instruction).map(referenced).collect(),
+        Transaction::Net(net) => net.trades().map(Trade::to_instruction).collect(),
         _ => vec![line],
     }
 }

@@ -41,10 +41,16 @@ impl Venue {
     ) -> Result<(), Error> {
         let (chain, digest) = (self.client().chain().latest(), digest_of(batches));
         // A mandate's digest changes with its meter's number, and granting it twice pays nothing.
-        if chain.epoch() == Epoch(0) || batches[0].terms().after.is_some() {
+        let trade =
+            (batches[0].signature_count() > 1).then(|| Vec::from_iter(batches[0].instructions()));
+        if chain.epoch() == Epoch(0) || trade.is_none() && batches[0].terms().after.is_some() {
             return Ok(());
         }
-        let any_foreign = |takers: &[Taker]| takers.iter().any(|it| it.is_foreign_to(digest));
+        let is_foreign = |it: &Taker| match &trade {
+            Some(trade) => !it.is_trade(trade) && !it.is_withdrawal(),
+            None => it.is_foreign_to(digest),
+        };
+        let any_foreign = |takers: &[Taker]| takers.iter().any(is_foreign);
         let (mut is_given_up, mut is_freed) =
             (any_foreign(&recorded.given_up), any_foreign(&recorded.freed));
         for (signed, epoch) in self.on_disk(move |journal| journal.forgotten(id)).await? {
@@ -55,6 +61,9 @@ impl Venue {
                 is_given_up |= since.any(|it| it.plan.gives_up);
             }
         }
+        // What has been signed since the freeing may be under way, so it is too late to refuse it.
+        let signed_in = self.on_disk(move |journal| Ok(journal.signed_in(id))).await?;
+        is_freed &= !signed_in.is_some_and(|epoch| chain.charter().honours(self.id(), id, epoch));
         let ours = || batches.iter().flat_map(Batch::instructions).flat_map(items).collect();
         let is_refused = is_given_up || is_freed && self.sent_again(id, ours()).await?.is_some();
         if is_refused && !is_touched(&self.latest_leaf().await?, id) {
@@ -63,7 +72,7 @@ impl Venue {
         Ok(())
     }
 
-    /// An id that was begun after `id` had ended, and has paid one of `refused` or may yet.
+    /// An id that was begun after `id`, and has paid one of `refused` or may yet.
     async fn sent_again(
         &self,
         id: u64,
@@ -76,7 +85,7 @@ impl Venue {
         }
         let is_equal = |item: &Instruction| refused.contains(&item.encode());
         let equal_in = |batch: &Batch| batch.instructions().flat_map(items).find(is_equal);
-        for later in self.on_disk(move |journal| Ok(journal.begun_since_end_of(id))).await? {
+        for later in self.on_disk(move |journal| Ok(journal.begun_since(id))).await? {
             let other = self.on_disk(move |journal| journal.read(later)).await?;
             self.note_fetched(id);
             let mut batches = other.signed.iter().chain(other.takers.iter().map(|it| &it.batch));

@@ -5,6 +5,8 @@ mod watchdog;
 
 use std::mem::ManuallyDrop;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
 use std::{env, fs};
 
@@ -96,7 +98,7 @@ impl TokenKey {
         let public = public.map(PublicKey::from_bytes).ok_or_else(|| {
             TokenError::Missing(format!("the key {:?} is not an Ed25519 key", self.label))
         })?;
-        *token.open.lock().expect(POISONED) = Some((session, private));
+        *token.open.lock().expect(POISONED) = Arc::new(Some((session, private)).into());
         let device = Device { token: Some(Arc::new(token)), watchdog: Watchdog::default() };
         Ok(SecretKey::in_device(public, Arc::new(device)))
     }
@@ -115,13 +117,17 @@ impl TokenKey {
 
 const POISONED: &str = "nothing panics under the lock";
 
+/// A session, and the private key's handle in it.
+type Open = Mutex<Option<(Session, ObjectHandle)>>;
+
 struct Token {
     place: TokenKey,
     library: Pkcs11,
     /// It is forgotten once refused, since a few more tries would lock the token.
     pin: Mutex<Option<AuthPin>>,
-    /// A session, and the private key's handle in it.
-    open: Mutex<Option<(Session, ObjectHandle)>>,
+    /// It is replaced once a call has hung in it.
+    open: Mutex<Arc<Open>>,
+    has_hung: AtomicBool,
     /// Taken only to close the session and unload the module. It is last, so that it outlives both.
     last_pass: Option<Pass>,
 }
@@ -142,7 +148,14 @@ impl Token {
             other => other?,
         }
         let pin = Mutex::new(Some(place.pin()?));
-        Ok(Self { place: place.clone(), library, pin, open: Mutex::default(), last_pass: None })
+        Ok(Self {
+            place: place.clone(),
+            library,
+            pin,
+            open: Mutex::default(),
+            has_hung: false.into(),
+            last_pass: None,
+        })
     }
 
     fn log_in(
@@ -190,7 +203,11 @@ impl Token {
     fn sign(&self, message: &[u8]) -> Result<Vec<u8>, TokenError> {
         let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
         let sign = |(session, key): &(Session, _)| session.sign(&mechanism, *key, message);
-        let mut open = self.open.lock().expect(POISONED);
+        let mut current = self.open.lock().expect(POISONED);
+        let hung = self.has_hung.swap(false, SeqCst).then(|| std::mem::take(&mut *current));
+        let open = current.clone();
+        drop((current, hung));
+        let mut open = open.lock().expect(POISONED);
         open.as_ref().and_then(|open| sign(open).ok()).map(Ok).unwrap_or_else(|| {
             *open = None;
             Ok(sign(open.insert(self.open()?))?)
@@ -208,7 +225,9 @@ struct Device {
 impl SigningDevice for Device {
     fn sign(&self, message: &[u8]) -> Result<Signature, SigningError> {
         let (token, message) = (self.token.clone().expect("it is not closed"), message.to_vec());
-        let signed = self.watchdog.call(move || token.sign(&message));
+        let signer = token.clone();
+        let signed = self.watchdog.call(move || signer.sign(&message));
+        token.has_hung.fetch_or(matches!(signed, Err(TokenError::Hung)), SeqCst);
         let bytes = signed.map_err(|why| SigningError(why.to_string()))?;
         bytes.try_into().map(Signature).or(Err(SigningError("it gave no Ed25519 signature".into())))
     }

@@ -2,30 +2,28 @@
 //!
 //! No call into a module can be cancelled, so each runs on a thread that can be left behind.
 
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use super::TokenError;
 use super::gate::{self, Abandoned, Pass};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 
-/// Makes the calls to one token. While one is overdue, the others fail at once.
-#[derive(Default)]
-pub struct Watchdog(Arc<AtomicUsize>);
-
-/// Counts a call as overdue, until it has returned.
-struct Overdue {
-    count: Arc<AtomicUsize>,
-    _at_the_gate: Abandoned,
+/// Makes the calls to one token. Once one is overdue, the others fail at once for as long again, so
+/// that a token which is cut off holds up few callers and threads.
+pub struct Watchdog {
+    started: Instant,
+    /// Since `started`. It is no lock, which a fork might find held.
+    rests_until_s: AtomicU64,
 }
 
-impl Drop for Overdue {
-    fn drop(&mut self) {
-        self.count.fetch_sub(1, SeqCst);
+impl Default for Watchdog {
+    fn default() -> Self {
+        Self { started: Instant::now(), rests_until_s: AtomicU64::new(0) }
     }
 }
 
@@ -34,7 +32,7 @@ impl Watchdog {
         &self,
         job: impl FnOnce() -> Result<T, TokenError> + Send + 'static,
     ) -> Result<T, TokenError> {
-        if self.0.load(SeqCst) > 0 || gate::is_spoilt() {
+        if self.started.elapsed().as_secs() < self.rests_until_s.load(SeqCst) || gate::is_spoilt() {
             return Err(TokenError::Hung);
         }
         let ((sender, answer), mark) = (mpsc::channel(), Arc::new(OnceLock::new()));
@@ -45,8 +43,8 @@ impl Watchdog {
         };
         thread::Builder::new().name("pkcs11".into()).spawn(work)?;
         answer.recv_timeout(PATIENCE).unwrap_or_else(|_| {
-            self.0.fetch_add(1, SeqCst);
-            _ = mark.set(Overdue { count: self.0.clone(), _at_the_gate: Abandoned::count() });
+            self.rests_until_s.store((self.started.elapsed() + PATIENCE).as_secs(), SeqCst);
+            _ = mark.set(Abandoned::count());
             Err(TokenError::Hung)
         })
     }
