@@ -25,7 +25,7 @@ We first overlooked that vertices are hours apart in a long stall, so a restart 
 Two of 3,120 fresh seeds failed the simulator's demand for progress: 923119 at 5 validators, and 920984 at 6. [Wrong clocks had faked an outage](../bugs/time/fast-clocks-fake-an-outage.md).
 
 ## What it does not cover
-An image that is under a minute old by the validators' clocks, or that has signed nothing in its epoch, gets the 2 s. A machine that is resumed with its memory makes no start at all.
+An image that is under a minute old by the validators' clocks, or from before the chain's first start, gets the 2 s. A machine that is resumed with its memory makes no start at all.
 
 ## The tests
 `old_images_wait_for_a_current_validator_that_starts_nine_minutes_late` and the two after it, in `crates/validator/tests/validator/images.rs`.

@@ -18,4 +18,4 @@ Only the last was built.
 | Sign every rebuilt height in the next epoch | Nearly every plain upgrade would end with a certificate that needs its hand-over. |
 | **Only those that the ordinary rule does not decide** | No layout changes, and most certificates are as before. |
 
-A lying drafter can show two signers different evidence, so that one finds a height decided and the other does not. So a certificate may mix both kinds.
+A signer that executes on the plan's state signs every height so, since that state may hide slices. A lying drafter can also show two signers different evidence, so that one finds a height decided and the other does not. So a certificate may mix both kinds.

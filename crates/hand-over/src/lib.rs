@@ -9,7 +9,8 @@
 //! The newest heights are in no log, so step 2 makes them again from the reports' graphs, and
 //! step 3 certifies them: see [`Rebuilt`].
 //!
-//! Nobody trusts a report or the drafter. Safety rests on step 3 alone.
+//! Nobody trusts a report or the drafter. Safety rests on step 3, and so on some honest signer
+//! holding each receipt.
 //!
 //! Invariant: a step that refuses has changed nothing. All I/O goes through a [`Disk`], so tests
 //! can cut the power at any point.

@@ -68,20 +68,22 @@ impl Rebuilt {
         is_true.then_some(()).ok_or(Refusal::FalselyRebuilt(self.copied_from))
     }
 
-    /// Signs each header, once they have been [redone](Self::redo) from `last`.
+    /// Signs each header, once they have been [redone](Self::redo). `last` is the height before them,
+    /// if the signer reached that on a ledger of its own.
     pub(crate) fn sign(
         &mut self,
         (chain, plan): (&Chain, &Plan),
-        last: &HeightRecord,
+        last: Option<&HeightRecord>,
         seat: ValidatorId,
         key: &SecretKey,
     ) {
-        let ordered = Remains::close(chain, Some(last), &[&self.remains]).heights;
-        let sign = |(record, ordered): (&Arc<HeightRecord>, Unlogged)| match ordered.is_decided {
+        let ordered = last.map(|last| Remains::close(chain, Some(last), &[&self.remains]).heights);
+        let decided = ordered.iter().flatten().filter(|it| it.is_decided).count();
+        let sign = |(at, record): (usize, &Arc<HeightRecord>)| match at < decided {
             true => key.sign(Kind::Header, chain, record.header().digest()),
             false => plan.sign_header(record.header().digest(), key),
         };
-        let signatures = self.heights.all().iter().zip(ordered).map(sign).collect();
+        let signatures = self.heights.all().iter().enumerate().map(sign).collect();
         merge(&mut self.signatures, &[(seat, signatures)]);
     }
 

@@ -87,7 +87,8 @@ pub enum Refusal {
     #[error(
         "this folder is sealed for the plan {0}, which could still gain a quorum by the copies that \
          are given. Give every validator's signed copy as `--split`, this one's too. If those are \
-         all, the others must come over to this plan"
+         all, the others must come over to this plan. If they cannot either, see \"Hand-overs\" in \
+         docs/operators/recovering.md"
     )]
     StillOpen(Digest),
     #[error("by the copies that are given, the plan that all must sign is {0}; sign that one")]

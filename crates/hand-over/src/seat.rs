@@ -249,13 +249,20 @@ impl Seat<'_> {
         discard_to: Option<Height>,
     ) -> Result<Option<Height>, Refusal> {
         let (mut folder, gives_up) = self.judge(proposal, discard_to, split)?;
+        // It has been sealed for another plan, and so has not run in the epoch of this one.
+        if folder.bound_to().is_some_and(|other| other != proposal.plan().digest()) {
+            folder.let_token_stand_for(proposal.plan().digest())?;
+        }
         folder.seal(proposal.plan().digest())?;
         let signature = proposal.plan().sign(&self.chain(), &self.key);
         let seat = self.options.chain.seat_of(self.options.validator).expect("it is a validator");
         merge(&mut proposal.hand_over.validators, &[(seat, signature)]);
         if let Some(rebuilt) = &mut proposal.rebuilt {
             let last = proposal.heights.all().last().expect("the proposal has been checked");
-            rebuilt.sign((&self.chain(), &proposal.hand_over.plan), last, seat, &self.key);
+            // The plan's own state may hide slices, so what follows from it must not outlive the plan.
+            let logged = folder.highest().map(|it| it.height()).unwrap_or_default();
+            let own = (logged + 1 >= proposal.heights.all()[0].height()).then_some(&**last);
+            rebuilt.sign((&self.chain(), &proposal.hand_over.plan), own, seat, &self.key);
         }
         Ok(gives_up)
     }
@@ -368,7 +375,8 @@ impl Seat<'_> {
             let seat = ended.and_then(|ended| ended.seat_of(self.options.validator));
             it.validators.iter().any(|(signer, _)| Some(*signer) == seat)
         });
-        let is_current = is_current && (consent.never_ran || !consent.was_replaced);
+        let is_current = (is_current || folder.has_token_for(latest.digest())?)
+            && (consent.never_ran || !consent.was_replaced);
         // An image of a whole disk looks intact. It is an old one if it lacks that plan's seal.
         let is_old_image =
             last_signed.is_some_and(|it| folder.sealed_for() != Some(it.plan.digest()));

@@ -62,3 +62,5 @@ Take `3f + 1` validators, with `f` liars and one lost disk. Only `2f` honest one
 4. Two quorums need share only `f + 1`, so two anchors could be committed for one slot.
 
 So a rule gives up either progress or safety. A hand-over escapes that because its signers seal the old epoch first.
+
+An independent review found that sound, and noted that it does not excuse the three cases, in which the liars go on signing.

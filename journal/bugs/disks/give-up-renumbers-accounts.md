@@ -28,7 +28,7 @@ Two other fixes were weighed by reading:
 
 ## What is still open
 
-- **A fork whose sides both gave out one number.** That takes more than `f` faults. The kept side's account is in use, so it cannot be retired. A repeat from the lost side has the very bytes of a true payment to that account, so no rule of the chain can tell them apart. The client refuses a given-up id that names an account which its own journal saw opened there, at the cost of reading that whole journal. A payment to another venue's new account, or from a new journal, is not caught, nor any on a private chain.
+- **A fork whose sides both gave out one number.** That takes more than `f` faults. The kept side's account is in use, so it cannot be retired. A repeat from the lost side has the very bytes of a true payment to that account, so the chain could tell them apart only if a plan ended the ids that the lost side's reports show. That is not built. The client refuses a given-up id that names an account which its own journal saw opened there, at the cost of reading that whole journal. A payment to another venue's new account, or from a new journal, is not caught, nor any on a private chain.
 - **Two limits.** The lost heights are taken to have opened at most 2^24 accounts, since quotas of billions could not be retired in any memory. And no number is retired once the quotas fill 32 bits, which takes 700 such plans at 60 venues.
 
 ## The test

@@ -18,7 +18,7 @@ Every verifier demands the council's signatures on a hand-over.
 3. No narrower exception holds either. A restart after lost disks gives heights up, and no verifier can see what those held. Validators could so drop any decree, such as one that suspends their accomplice.
 4. A waiting time only moves the question. The council would have to object on the chain, which is halted, or run by the validators that it objects to.
 
-Only a second authority that the genesis had named could stand in, and backups of the councillors' keys are just that. The way on is a successor chain, founded from exported accounts, which works from a stalled chain.
+An independent review found those steps sound. Only a second authority that the genesis had named could stand in, and backups of the councillors' keys are just that. The way on is a successor chain, founded from exported accounts, which works from a stalled chain. Folders that were sealed before the loss was noticed must have their seals removed by hand, so the manual has the council sign first.
 
 ## The test
 

@@ -19,9 +19,9 @@ A running validator noted its machine's boot id and uptime, and a start on the s
 
 1. Take three intact machines whose clocks have jumped an hour, and three images that are an hour old under right clocks.
 2. Each validator reads the same disk and the same clocks, and gets the same answers. So it waits in both cases or in neither.
-3. Where one peer's clock has not jumped, it could say so. But so could one liar, or one image that came back with its old clock.
+3. Where one peer's clock has not jumped, it could say so. But so could one liar, or one image that came back with its old clock. `f + 1` such peers do end the wait, by signing.
 
-Both of the simulator's seeds were of this kind. So it now plays the operator who sends SIGUSR1, only where a run has wrong clocks and the outage was truly under a minute. Its bound on progress is unchanged.
+Both of the simulator's seeds were of this kind: the clocks were an hour slow when the last vertices were stamped, and were put right around the restart. So it now plays the operator who sends SIGUSR1, only to a validator whose own clock has been over a minute wrong, and whose outage was truly under a minute. Its bound on progress is unchanged.
 
 ## The test
 

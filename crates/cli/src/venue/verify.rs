@@ -82,6 +82,9 @@ fn verify(options: &Options) -> Result<Report, Failure> {
         (Some(failure), ProofError::UnknownEpoch(_)) => {
             Failure { code: "false_receipt", ..failure }
         }
+        (None, ProofError::BadSignature) => false_receipt(&format!(
+            "{why}. If it is of the last heights before a hand-over, pass --epochs"
+        )),
         (failure, _) => failure.unwrap_or_else(|| false_receipt(&why)),
     };
     // A chain takes a plan that it knows without looking at the signatures that come with it.

@@ -350,12 +350,16 @@ async fn a_repeat_pays_no_account_whose_number_a_forks_kept_side_gave_to_another
     let settle = |id, it: &Transaction| in_time(venue.settle(id, Cycle::new(vec![it.clone()])));
     headers(settle(1, &open).await);
     headers(settle(2, &funding).await);
+    let mandate =
+        parse(&format!(r#"{{"mandate": {{"account": {number}, "venue": 1, "allow": true}}}}"#));
+    headers(settle(3, &mandate).await);
 
     kept.commit(9, std::slice::from_ref(&open)).hand_over(true);
     stage.serve(&kept.idle(1));
     venue.client().ask_for_hand_overs().await.unwrap();
     headers(settle(1, &open).await);
     assert!(matches!(settle(2, &funding).await, Err(Error::Renumbered { id: 2, .. })));
+    assert!(matches!(settle(3, &mandate).await, Err(Error::Renumbered { id: 3, .. })));
 }
 
 #[tokio::test]

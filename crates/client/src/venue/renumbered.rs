@@ -6,15 +6,19 @@
 use std::collections::BTreeSet;
 
 use tidewater_types::state::Capped;
-use tidewater_types::{AccountId, Batch, Outcome};
+use tidewater_types::{AccountId, Batch, Outcome, Transaction};
 
 use super::Venue;
 use crate::Error;
 use crate::journal::{Recorded, Taker};
 
-fn opened_by<'a>(takers: impl IntoIterator<Item = &'a Taker>) -> BTreeSet<AccountId> {
-    let outcomes = takers.into_iter().flat_map(|it| it.receipt.result.outcomes.iter());
-    outcomes.filter_map(|it| if let Outcome::Opened(id) = it { Some(id) } else { None }).collect()
+/// Each account that they opened, with the nonce that did so.
+fn opened_by<'a>(takers: impl IntoIterator<Item = &'a Taker>) -> BTreeSet<(AccountId, u64)> {
+    let outcomes = |it: &'a Taker| {
+        it.receipt.result.outcomes.iter().zip(it.receipt.result.first_nonce.0..=u64::MAX)
+    };
+    let opened = |(it, nonce)| if let Outcome::Opened(id) = it { Some((id, nonce)) } else { None };
+    takers.into_iter().flat_map(outcomes).filter_map(opened).collect()
 }
 
 impl Venue {
@@ -33,6 +37,10 @@ impl Venue {
         let batches = recorded.signed.iter().chain(recorded.given_up.iter().map(|it| &it.batch));
         for transaction in batches.flat_map(Batch::transactions) {
             transaction.as_ref().for_each_account(|account| _ = named.insert(account));
+            named.extend(transaction.amended_account());
+            if let Transaction::Funder { from, .. } = transaction {
+                named.extend(from);
+            }
         }
         named.retain(|account| u64::from(account.0) >= chain.genesis().account_count());
         if named.is_empty() {
@@ -44,12 +52,14 @@ impl Venue {
         for opener in ids.await? {
             let answers = self.on_disk(move |journal| journal.read(opener)).await?.takers;
             self.note_fetched(id);
-            let opened = &opened_by(&answers) & &named;
+            let mut opened = opened_by(&answers);
+            opened.retain(|(account, _)| named.contains(account));
             if opened.is_empty() {
                 continue;
             }
             let standing = self.recall(opener).await?;
-            for account in &opened - &opened_by(standing.takers.iter().chain(&standing.freed)) {
+            for (account, _) in &opened - &opened_by(standing.takers.iter().chain(&standing.freed))
+            {
                 let now = self.client().at_least(chain.base_height()).account(account).await?.value;
                 if now.is_some_and(|it| it.meter_of != Some(Capped::NOTHING)) {
                     return Err(Error::Renumbered { id, account });

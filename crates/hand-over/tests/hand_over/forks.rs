@@ -216,3 +216,16 @@ fn a_bare_quorum_starts_although_one_signer_had_long_been_down() {
         assert!(network.goes_on());
     }
 }
+
+/// The images are from just after `apply`, so they have signed nothing in their epoch.
+#[test]
+fn images_from_a_hand_over_wait_for_its_silent_signers_and_for_no_others() {
+    for signers in [&[0, 1, 2, 3][..], &[0, 1, 2]] {
+        let mut network = Network::drained(4, Preview::NONE);
+        network.hand_over(signers, false);
+        network.stop_all();
+        network.run_ms(61_000);
+        (0..3).for_each(|id| network.start(id));
+        assert_eq!(network.goes_on(), !signers.contains(&3));
+    }
+}

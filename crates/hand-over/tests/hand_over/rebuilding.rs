@@ -434,3 +434,36 @@ fn a_drafter_who_skips_heights_that_only_a_signers_graph_holds_needs_its_consent
     let mut proposal = draft.finish().unwrap();
     assert!([0, 1].map(|id| code(network.seat(id).sign(&mut proposal))).contains(&"would_give_up"));
 }
+
+/// Validator 3 lies and drafts, 2 has lost its disk, and 1 was down. The drafter passes
+/// the folders of 0 and 3 off as empty.
+#[test]
+#[should_panic(expected = "known issue lying-drafter-outvotes-the-holder")]
+fn a_lying_drafter_finds_no_quorum_for_a_plan_that_drops_a_reported_receipt() {
+    let mut network = Network::of(4, Preview::NONE, 0);
+    network.run_ms(1000);
+    network.stop(1);
+    network.pay(0, 0);
+    network.stop_all();
+    [0, 2, 3].into_iter().for_each(|id| network.wipe(id));
+    let mut proposal = network.draft(&ALL, true).unwrap();
+    let both_sign = (1..3).all(|id| network.seat(id).sign(&mut proposal).is_ok());
+    assert!(!both_sign, "known issue lying-drafter-outvotes-the-holder");
+}
+
+#[test]
+fn signers_with_no_ledger_of_their_own_certify_nothing_without_the_hand_over() {
+    let (mut network, _) = with_an_unlogged_receipt(300);
+    let mut draft = Draft::new(&network.chain, None, true);
+    for id in ALL {
+        let whole = network.report(id).unwrap();
+        network.wipe(id);
+        let empty = network.report(id).unwrap();
+        draft.add(if id == 0 { empty } else { Report { token: empty.token, ..whole } }).unwrap();
+    }
+    let mut proposal = draft.finish().unwrap();
+    network.enact(&mut proposal, &ALL);
+    network.join(0, &proposal);
+    let first = network.logged(0, proposal.heights.last().unwrap().height + 1).unwrap();
+    assert_eq!(first.verify(&network.chain.afresh()), Err(ProofError::BadSignature));
+}

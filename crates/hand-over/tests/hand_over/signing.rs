@@ -284,3 +284,34 @@ fn a_folder_that_was_emptied_is_not_drained_while_it_lacks_a_payment() {
     assert!(report.heights.last().is_none_or(|last| last.height < receipt.height()));
     assert!(!report.drained);
 }
+
+/// The emptied folders report again for each plan, so the higher plan may lack their tokens.
+#[test]
+fn emptied_folders_start_although_a_split_ends_at_the_plan_of_their_earlier_reports() {
+    let mut network = Network::drained(4, Preview::NONE);
+    [2, 3].into_iter().for_each(|id| network.wipe(id));
+    let mut pairs = std::iter::repeat_with(|| [(); 2].map(|()| network.draft(&ALL, true).unwrap()));
+    let mut plans = pairs.find(|[one, next]| one.plan().digest() > next.plan().digest()).unwrap();
+    ALL.into_iter()
+        .for_each(|id| _ = network.seat(id).sign(&mut plans[usize::from(id / 2)]).unwrap());
+    let mut split = Split::new(&network.chain);
+    plans.iter().for_each(|copy| split.add(copy.clone()).unwrap());
+    (2..4).for_each(|id| _ = network.seat(id).sign_after(&split, &mut plans[0], None).unwrap());
+    plans[0].enact(&network.chain, false).unwrap();
+    ALL.into_iter().for_each(|id| network.join(id, &plans[0]));
+    assert!(network.goes_on());
+}
+
+#[test]
+#[should_panic(expected = "known issue split-signers-stay-sealed")]
+fn a_bare_quorum_that_splits_beside_a_lost_validator_comes_to_one_plan() {
+    let mut network = Network::drained(4, Preview::NONE);
+    let mut plans = [(); 2].map(|()| network.draft(&[0, 1, 2], false).unwrap());
+    plans.sort_by_key(|it| it.plan().digest());
+    (0..3).for_each(|id| _ = network.seat(id).sign(&mut plans[usize::from(id / 2)]).unwrap());
+    let mut split = Split::new(&network.chain);
+    plans.iter().for_each(|copy| split.add(copy.clone()).unwrap());
+    let moves =
+        |id| network.seat(id).sign_after(&split, &mut plans[usize::from(id < 2)], None).is_ok();
+    assert!((0..3).any(moves), "known issue split-signers-stay-sealed");
+}

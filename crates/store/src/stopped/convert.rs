@@ -26,9 +26,9 @@ use crate::side_file::{self, WITNESS};
 use crate::{CheckpointWrite, CheckpointWriter, LogWriter, Memory, Record, Retention, StoreError};
 
 /// The files beside the log that mean nothing in a new epoch. A retired key could have planted the
-/// witness, and a page may have had heights that are dropped. Only the first release wrote the rest.
-const OF_THE_ENDED_EPOCH: [&str; 5] =
-    [WITNESS, PAGE_ROOTS, "awaited", "early-credentials", "running-time"];
+/// witness, and a page may have had heights that are dropped. Only the first release wrote the last three.
+const OF_THE_ENDED_EPOCH: [&str; 6] =
+    [WITNESS, PAGE_ROOTS, marks::STAND_IN, "awaited", "early-credentials", "running-time"];
 
 /// How to convert a folder.
 pub struct Conversion {

@@ -14,6 +14,8 @@ use crate::name::ending;
 use crate::{Disk, side_file};
 
 const TOKEN_FILE: &str = "token";
+/// Holds a token that counts as a plan's, though the plan has an earlier one.
+pub(super) const STAND_IN: &str = "stand-in-token";
 const TOKEN: Domain = Domain::new("tidewater/folder-token");
 
 #[derive(Clone, Copy, Debug)]

@@ -53,7 +53,8 @@ impl Ordering {
             self.start.witness = witness.copied();
         }
         let is_patient = waited < self.wait_after_outage(clock, now);
-        self.start.awaited = if is_patient { self.silent() } else { ValidatorSet::EMPTY };
+        self.start.awaited =
+            if is_patient { self.silent() & self.may_have_gone_on() } else { ValidatorSet::EMPTY };
     }
 
     pub(super) fn silent(&self) -> ValidatorSet {
@@ -61,13 +62,28 @@ impl Ordering {
         peers.collect::<ValidatorSet>() - self.rejoin.counted(&self.intake.graph)
     }
 
+    /// Those who are worth a long wait. Before its first vertex of an epoch that is only the
+    /// hand-over's signers, or every recovery would wait for those whom it was made to do without.
+    fn may_have_gone_on(&self) -> ValidatorSet {
+        let chain = &self.config.chain;
+        let began = chain.hand_overs().into_iter().find(|it| it.plan.epoch() == chain.epoch());
+        match began.filter(|_| self.proposer.last_sent().is_none()) {
+            Some(hand_over) => hand_over.validators.iter().map(|(seat, _)| *seat).collect(),
+            None => chain.committee().members().collect(),
+        }
+    }
+
     /// How long silent peers are waited for. An image seems to have been down for as long as its age.
     ///
     /// If `f + 1` peers answer that they are signing, one was in any quorum that went on without
     /// this disk, or has had this wait itself.
     fn wait_after_outage(&self, clock: Timestamp, now: Duration) -> Duration {
-        let Some(last) = self.proposer.last_sent() else { return Duration::ZERO };
-        let age = Duration::from_millis(clock.since(last.vertex.timestamp()));
+        let (chain, last) = (&self.config.chain, self.proposer.last_sent());
+        let base = chain.base().filter(|_| chain.online().is_none()).map(|base| base.timestamp);
+        let Some(since) = last.map(|it| it.vertex.timestamp()).or(base) else {
+            return Duration::ZERO;
+        };
+        let age = Duration::from_millis(clock.since(since));
         let outage = age.saturating_sub(now - self.start.started);
         let are_others_up = self.answered_in.len() >= self.config.chain.committee().one_honest();
         if outage < LONG_OUTAGE || are_others_up || self.start.is_excused || self.is_hurried() {
