@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Output;
 use std::time::Duration;
 
 use crate::{Bench, count, passed};
@@ -28,17 +29,31 @@ fn a_run_that_cannot_fit_does_not_start() {
     }
 }
 
-#[test]
-fn a_run_whose_history_is_too_large_prunes_it_and_fits_with_its_export() {
-    const LIMIT_MB: u64 = 90;
-    let bench = Bench::of_rate("standard", 40, 8000);
-    let (mut run, _progress) = bench.playing(&[&format!("--disk-mb={LIMIT_MB}"), "--export"]);
+const LIMIT_MB: u64 = 90;
+
+/// Runs a workload whose history is too large. Gives its output, and the most bytes that it took.
+fn run_within_the_limit(flags: &[&str]) -> (Output, u64) {
+    let (bench, limit) = (Bench::of_rate("standard", 40, 8000), format!("--disk-mb={LIMIT_MB}"));
+    let (mut run, _progress) = bench.playing(&[&[&limit, "--export"], flags].concat());
     let mut most = 0;
     while !bench.out().join("report.html").exists() && run.try_wait().unwrap().is_none() {
         most = most.max(bytes_in(&bench.out()));
         std::thread::sleep(Duration::from_millis(100));
     }
-    let report = passed(&run.wait_with_output().unwrap());
+    (run.wait_with_output().unwrap(), most)
+}
+
+#[test]
+fn a_run_whose_history_is_too_large_prunes_it_and_fits_with_its_export() {
+    let (output, most) = run_within_the_limit(&[]);
+    let report = passed(&output);
     assert!(count(&report["protocol"]["checkpoint_heights"]) < 4096, "{report}");
     assert!(most <= LIMIT_MB << 20, "it took {most} bytes");
+}
+
+#[test]
+#[should_panic(expected = "known issue slow-rounds-overfill-the-lab")]
+fn a_run_fits_its_disk_although_its_rounds_are_slow() {
+    let (_, most) = run_within_the_limit(&["--node-set=timers.min_round_ms=700"]);
+    assert!(most <= LIMIT_MB << 20, "known issue slow-rounds-overfill-the-lab: {most} bytes");
 }
