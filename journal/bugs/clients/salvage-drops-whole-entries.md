@@ -1,6 +1,6 @@
 # One flipped bit cost a journal every later receipt
 
-**State:** mended
+**State:** partly mended
 **Cost:** a damaged journal is read into memory
 
 ## How it showed
@@ -21,3 +21,4 @@ out, since nothing then says what it paid.
 ## The test
 
 `the_copy_of_a_damaged_journal_has_the_receipts_beyond_the_flaw` in `crates/cli/tests/following`.
+`a_whole_receipt_is_saved_though_its_batch_is_damaged` is expected to fail.
