@@ -1,7 +1,10 @@
 //! One page of profiles, run-length encoded, and the table of profiles that many pages have in common.
 //!
-//! Invariant: however its accounts differ, a page takes four bytes and at most one [`Profile`] for each. Where
+//! Invariant: however its accounts differ, a page takes at most one [`Profile`] for each. Where
 //! a profile is kept depends on the order of changes, and nothing that is read or hashed shows it.
+
+use std::hash::BuildHasher;
+use std::ops::Range;
 
 use foldhash::{HashMap, HashSet};
 use tidewater_types::Wire;
@@ -13,21 +16,14 @@ use tidewater_types::state::{Profile, ProfileRun};
 pub(crate) struct Page {
     /// Most pages have one run, and it is read without following another pointer.
     first: Profile,
-    rest: Vec<Run>,
-    /// Where each of `rest` starts.
+    /// Where each later run starts.
     starts: Starts,
-    /// The profiles of `rest` that are not [`Common`], one for each such run, and the slots that no run uses.
+    /// Those of `starts` whose profiles are not [`Common`], and their profiles in order.
+    own_starts: Starts,
     own: Vec<Profile>,
-    vacant: Vec<u16>,
+    /// Where the profiles of the others are among the common, in order.
+    slots: Vec<u16>,
     len: usize,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-struct Run {
-    /// The offset of its first account.
-    start: u16,
-    /// Where its profile is: in the page's own, or from [`PAGE_ACCOUNTS`] on among the common.
-    slot: u16,
 }
 
 /// A set of offsets as a bitmap with a rank index. It finds an account's run in one trip to memory,
@@ -47,23 +43,57 @@ impl Starts {
         usize::from(self.before[offset / 64]) + within.count_ones() as usize
     }
 
-    fn toggle(&mut self, offset: u16) {
-        let (word, bit) = (usize::from(offset / 64), 1 << (offset % 64));
-        self.bits[word] ^= bit;
-        let change = if self.bits[word] & bit == 0 { -1 } else { 1 };
-        self.before[word + 1..].iter_mut().for_each(|sum| *sum = sum.wrapping_add_signed(change));
+    /// The ranks of those at `offset` and the next.
+    fn around(&self, offset: usize) -> Range<usize> {
+        let below = self.rank(offset) - usize::from(self.contains(offset));
+        below..self.rank((offset + 1).min(PAGE_ACCOUNTS - 1))
+    }
+
+    #[inline]
+    fn contains(&self, offset: usize) -> bool {
+        self.bits[offset / 64] >> (offset % 64) & 1 == 1
+    }
+
+    /// The highest at or below `offset`.
+    #[inline]
+    fn latest(&self, offset: usize) -> Option<usize> {
+        let mut word = offset / 64;
+        let mut bits = self.bits[word] & u64::MAX >> (63 - offset % 64);
+        while bits == 0 {
+            word = word.checked_sub(1)?;
+            bits = self.bits[word];
+        }
+        Some(64 * word + bits.ilog2() as usize)
+    }
+
+    fn iter(&self) -> impl Iterator<Item = usize> {
+        self.bits.iter().enumerate().flat_map(|(word, &bits)| {
+            let left = std::iter::successors(Some(bits), |bits| Some(bits & bits.wrapping_sub(1)));
+            left.map_while(move |bits| {
+                (bits != 0).then(|| 64 * word + bits.trailing_zeros() as usize)
+            })
+        })
+    }
+
+    fn set(&mut self, offset: usize, is_in: bool) {
+        if self.contains(offset) != is_in {
+            let (word, change) = (offset / 64, if is_in { 1 } else { -1 });
+            self.bits[word] ^= 1 << (offset % 64);
+            self.before[word + 1..].iter_mut().for_each(|it| *it = it.wrapping_add_signed(change));
+        }
     }
 }
 
 /// Lets runs that are far apart share one profile. Where each customer has an account of each
-/// asset, every account is a run: 20 million of those take 80 MB this way, and 880 without.
+/// asset, every account is a run: 20 million of those take 40 MB this way, and 960 without.
 #[derive(Default)]
 pub(crate) struct Common {
     /// Each with its encoding, since a change to one profile has its whole page hashed again.
     profiles: Vec<(Profile, Box<[u8]>)>,
     slots: HashMap<Profile, u16>,
     /// A profile is taken when it comes a second time, so that those of single accounts do not fill the table.
-    seen_once: HashSet<Profile>,
+    /// These are their hashes. A collision only has one taken early.
+    seen_once: HashSet<u64>,
 }
 
 impl Common {
@@ -78,25 +108,20 @@ impl Common {
         if self.seen_once.len() == Self::MOST {
             self.seen_once.clear();
         }
-        if self.seen_once.insert(profile.clone()) {
+        if self.seen_once.insert(self.slots.hasher().hash_one(profile)) {
             return None;
         }
-        let slot = (PAGE_ACCOUNTS + self.profiles.len()) as u16;
+        let slot = self.profiles.len() as u16;
         self.profiles.push((profile.clone(), profile.encode()[..].into()));
         self.slots.insert(profile.clone(), slot);
         Some(slot)
-    }
-
-    #[inline]
-    fn get(&self, slot: u16) -> Option<&(Profile, Box<[u8]>)> {
-        usize::from(slot).checked_sub(PAGE_ACCOUNTS).map(|index| &self.profiles[index])
     }
 }
 
 impl Page {
     pub fn uniform(len: usize, profile: Profile) -> Self {
-        let (rest, starts, own, vacant) = Default::default();
-        Self { first: profile, rest, starts, own, vacant, len }
+        let (starts, own_starts, own, slots) = Default::default();
+        Self { first: profile, starts, own_starts, own, slots, len }
     }
 
     /// The page of `runs`, if there are any.
@@ -113,106 +138,100 @@ impl Page {
     }
 
     pub fn runs(&self, common: &Common) -> Vec<ProfileRun> {
-        let run =
-            |(count, profile): (u16, &Profile)| ProfileRun { count, profile: profile.clone() };
-        self.counts().zip(self.profiles(common)).map(run).collect()
+        let run = |(start, count)| ProfileRun { count, profile: self.get(start, common).clone() };
+        self.spans().map(run).collect()
     }
 
     /// Appends the encoding of [`Self::runs`].
     pub fn put(&self, common: &Common, out: &mut Vec<u8>) {
-        (1 + self.rest.len()).put(out);
-        let mut counts = self.counts();
-        counts.next().expect("a page has a run").put(out);
-        self.first.put(out);
-        for (count, run) in counts.zip(&self.rest) {
+        (1 + self.own.len() + self.slots.len()).put(out);
+        let (mut own, mut shared) = (0, 0);
+        for (start, count) in self.spans() {
             count.put(out);
-            match common.get(run.slot) {
-                Some((_, encoded)) => out.extend_from_slice(encoded),
-                None => self.own[usize::from(run.slot)].put(out),
+            if start == 0 {
+                self.first.put(out);
+            } else if self.own_starts.contains(start) {
+                self.own[own].put(out);
+                own += 1;
+            } else {
+                out.extend_from_slice(&common.profiles[usize::from(self.slots[shared])].1);
+                shared += 1;
             }
         }
     }
 
-    pub fn has_meters(&self, common: &Common) -> bool {
-        self.profiles(common).any(|profile| profile.metering.is_some())
+    /// No common profile has any.
+    pub fn has_meters(&self) -> bool {
+        self.own.iter().chain([&self.first]).any(|profile| profile.metering.is_some())
     }
 
     #[inline]
     pub fn get<'a>(&'a self, offset: usize, common: &'a Common) -> &'a Profile {
-        if self.rest.is_empty() {
+        if self.own.is_empty() && self.slots.is_empty() {
             return &self.first;
         }
-        match self.starts.rank(offset) {
-            0 => &self.first,
-            run => self.profile_of(self.rest[run - 1], common),
+        let Some(start) = self.starts.latest(offset) else { return &self.first };
+        let own = if self.own.is_empty() { 0 } else { self.own_starts.rank(start) };
+        if own > 0 && self.own_starts.contains(start) {
+            return &self.own[own - 1];
         }
+        &common.profiles[usize::from(self.slots[self.starts.rank(start) - own - 1])].0
     }
 
     pub fn extend(&mut self, count: usize, profile: &Profile, common: &mut Common) {
-        if self.rest.last().map_or(&self.first, |&run| self.profile_of(run, common)) != profile {
-            let run = self.new_run(self.len, profile.clone(), common);
-            self.rest.push(run);
-            self.starts.toggle(run.start);
-        }
+        let start = self.len;
         self.len += count;
+        if self.get(start - 1, common) != profile {
+            self.replace_runs(start, [Some(profile.clone()), None], common);
+        }
     }
 
     /// Only the boundaries just before and just after `offset` can come or go.
     pub fn set(&mut self, offset: usize, profile: Profile, common: &mut Common) {
         let next = (offset + 1 < self.len).then(|| self.get(offset + 1, common));
-        let after = next.filter(|&next| *next != profile).map(|next| (offset + 1, next.clone()));
+        let after = next.filter(|&next| *next != profile).cloned();
         let before = if offset == 0 {
             self.first = profile;
             None
         } else {
-            (*self.get(offset - 1, common) != profile).then_some((offset, profile))
+            (*self.get(offset - 1, common) != profile).then_some(profile)
         };
-        let from = self.rest.partition_point(|run| usize::from(run.start) < offset);
-        let to = self.rest.partition_point(|run| usize::from(run.start) <= offset + 1);
-        let slots = self.rest[from..to].iter().map(|run| run.slot);
-        for slot in slots.filter(|&slot| common.get(slot).is_none()) {
-            // It may stay vacant for ever, and must not keep an old list of meters.
-            self.own[usize::from(slot)].metering = None;
-            self.vacant.push(slot);
+        self.replace_runs(offset, [before, after], common);
+    }
+
+    /// Says what starts at `offset`, and what at the next.
+    fn replace_runs(&mut self, offset: usize, new: [Option<Profile>; 2], common: &mut Common) {
+        let (old, old_own) = (self.starts.around(offset), self.own_starts.around(offset));
+        let (mut own, mut slots) = (new, [None; 2]);
+        for ((start, own), slot) in (offset..self.len).zip(&mut own).zip(&mut slots) {
+            self.starts.set(start, own.is_some());
+            *slot = own.as_ref().and_then(|profile| common.slot_of(profile));
+            own.take_if(|_| slot.is_some());
+            self.own_starts.set(start, own.is_some());
         }
-        let [before, after] = [before, after]
-            .map(|run| run.map(|(start, profile)| self.new_run(start, profile, common)));
-        let new = before.into_iter().chain(after);
-        let old = self.rest.splice(from..to, new.clone());
-        old.chain(new).for_each(|run| self.starts.toggle(run.start));
+        replace(&mut self.slots, old.start - old_own.start..old.end - old_own.end, slots);
+        replace(&mut self.own, old_own, own);
     }
 
-    fn new_run(&mut self, start: usize, profile: Profile, common: &mut Common) -> Run {
-        /// Doubling would nearly double the worst case.
-        const GROWTH: usize = 32;
-        let slot = common.slot_of(&profile).unwrap_or_else(|| {
-            if let Some(slot) = self.vacant.pop() {
-                self.own[usize::from(slot)] = profile;
-                return slot;
-            }
-            if self.own.len() == self.own.capacity() {
-                self.own.reserve_exact(self.own.len().clamp(1, GROWTH));
-            }
-            self.own.push(profile);
-            (self.own.len() - 1) as u16
-        });
-        Run { start: start as u16, slot }
+    /// Where each run starts, and how many accounts it has.
+    fn spans(&self) -> impl Iterator<Item = (usize, u16)> {
+        self.starts.iter().chain([self.len]).scan(0, |next, end| {
+            let start = std::mem::replace(next, end);
+            Some((start, (end - start) as u16))
+        })
     }
+}
 
-    /// How many accounts each run has.
-    fn counts(&self) -> impl Iterator<Item = u16> {
-        let ends = self.rest.iter().map(|run| run.start).chain([self.len as u16]);
-        ends.scan(0, |start, end| Some(end - std::mem::replace(start, end)))
+/// A splice that leaves little spare room. Doubling would nearly double the worst case.
+fn replace<T>(list: &mut Vec<T>, old: Range<usize>, [first, second]: [Option<T>; 2]) {
+    const GROWTH: usize = 32;
+    let len = list.len() - old.len() + first.iter().chain(&second).count();
+    let room = len.next_power_of_two().min(len.next_multiple_of(GROWTH));
+    if len > list.capacity() {
+        list.reserve_exact(room - list.len());
     }
-
-    fn profiles<'a>(&'a self, common: &'a Common) -> impl Iterator<Item = &'a Profile> {
-        [&self.first].into_iter().chain(self.rest.iter().map(|&run| self.profile_of(run, common)))
-    }
-
-    #[inline]
-    fn profile_of<'a>(&'a self, run: Run, common: &'a Common) -> &'a Profile {
-        common.get(run.slot).map_or_else(|| &self.own[usize::from(run.slot)], |(it, _)| it)
-    }
+    list.splice(old, first.into_iter().chain(second));
+    list.shrink_to(room + GROWTH);
 }
 
 #[cfg(test)]
@@ -256,20 +275,21 @@ mod tests {
                     page.put(&common, &mut encoded);
                     assert_eq!(encoded, runs.encode());
                     assert!(page.runs(&common) == runs && page.own.len() < len);
+                    assert!(page.own.capacity() < page.own.len() + 64);
                 }
             }
         }
     }
 
-    /// Its neighbour becomes common meanwhile, so one more slot is vacated than is filled.
+    /// Its neighbour becomes common meanwhile, so two of the page's own profiles go and one comes.
     #[test]
-    fn a_vacant_slot_keeps_no_list_of_meters() {
+    fn a_replaced_profile_keeps_no_list_of_meters() {
         let meter = |venue| Meter { venue: VenueId(venue), meter: AccountId(venue.into()) };
         let (mut common, capped) = (Common::default(), funded(0).with_meter(meter(1)));
         let mut page = Page::uniform(3, funded(0));
         page.set(1, capped.clone(), &mut common);
         page.set(1, capped.with_meter(meter(2)), &mut common);
-        assert_eq!(page.vacant.len(), 1);
+        assert_eq!(page.own.len(), 1);
         assert_eq!(capped.metering.as_ref().map(std::sync::Arc::strong_count), Some(1));
     }
 

@@ -69,12 +69,11 @@ fn a_parsed_batch_holds_nothing_that_grows_with_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue accounts-and-batches-grew")]
 fn a_parsed_batch_holds_at_most_192_bytes() {
     for batches in dense_batches(&chain()) {
         let bytes = batches[0].bytes().clone();
         let held = allocation_counter::measure(|| std::mem::forget(Batch::parse(bytes)));
-        assert!(held.bytes_current <= 192, "known issue accounts-and-batches-grew: {held:?}");
+        assert!(held.bytes_current <= 192, "{held:?}");
     }
 }
 
