@@ -88,6 +88,8 @@ struct Delivery<'a> {
     is_handed_in: bool,
     /// Who is to be sent the part once the upload that is under way has ended.
     deferred: Vec<Recipient>,
+    /// When the last upload has had twice the time that it needs, and so holds up no other.
+    upload_late_at: Option<Instant>,
 }
 
 /// Sends a part's batches to its first recipients, and then to whoever it takes. It gives
@@ -130,6 +132,7 @@ pub(crate) async fn deliver(
         unsent_slices: batches.iter().filter(|batch| batch.slice().is_some()).count(),
         is_handed_in: false,
         deferred: Vec::new(),
+        upload_late_at: None,
         batches,
         uploading: FuturesUnordered::new(),
         listening: FuturesUnordered::new(),
@@ -182,9 +185,11 @@ impl Delivery<'_> {
                 return Ok(None);
             }
             let more = self.recipients.poll(&self.client.ranking(), Instant::now());
-            more.into_iter().for_each(|one| self.send(one));
+            std::mem::take(&mut self.deferred).into_iter().chain(more).for_each(|it| self.send(it));
             let deadline = self.recipients.deadline(&self.client.ranking());
-            let deadline = give_up_at.into_iter().chain(stuck_at).fold(deadline, Instant::min);
+            let late_at = self.upload_late_at.filter(|_| !self.deferred.is_empty());
+            let deadline =
+                [give_up_at, stuck_at, late_at].into_iter().flatten().fold(deadline, Instant::min);
             tokio::select! {
                 biased;
                 Some((attempt, heard)) = self.listening.next() => self.hear(attempt, heard),
@@ -208,9 +213,11 @@ impl Delivery<'_> {
     fn send(&mut self, recipient: Recipient) {
         // Two copies of a full `net` at once would both run out of time.
         let is_heavy = self.pass.fills_the_uplink() && self.batches.iter().all(Batch::is_net);
-        if is_heavy && !self.is_handed_in && !self.uploading.is_empty() {
+        let is_late = self.upload_late_at.is_some_and(|at| at <= Instant::now());
+        if is_heavy && !self.is_handed_in && !self.uploading.is_empty() && !is_late {
             return self.deferred.push(recipient);
         }
+        self.upload_late_at = self.pass.time_to_upload().map(|time| Instant::now() + 2 * time);
         let Recipient { validator, hold, .. } = recipient;
         let places: Vec<_> =
             (0..self.batches.len()).filter(|&place| self.settled[place].is_none()).collect();

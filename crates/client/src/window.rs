@@ -57,7 +57,9 @@ struct State {
     out_bytes: [usize; 2],
     out_parts: [usize; 2],
     upload_limit: usize,
-    /// When a stuck part last lowered that.
+    /// What the uplink last carried in a span, even if that is below the least limit.
+    measured_bytes: usize,
+    /// When a stuck part last lowered the limit.
     cut_at: Option<Instant>,
     /// All that has ever been uploaded.
     uploaded_bytes: u64,
@@ -108,6 +110,7 @@ impl Default for State {
             out_bytes: [0; 2],
             out_parts: [0; 2],
             upload_limit: FIRST_UPLOAD_BYTES,
+            measured_bytes: 0,
             cut_at: None,
             uploaded_bytes: 0,
             out_limit: FIRST_OUT_BYTES,
@@ -194,6 +197,7 @@ impl Pass<'_> {
         let was_full = took > SPAN && state.uploading_bytes[self.lane] > LEAST_UPLOAD_BYTES;
         if was_full || in_a_span > state.upload_limit {
             state.set_upload_limit(in_a_span);
+            state.measured_bytes = in_a_span;
         }
         state.uploading_bytes[self.lane] -= self.all_bytes;
         self.window.wake();
@@ -231,6 +235,12 @@ impl Pass<'_> {
         self.bytes > self.window.state().upload_limit
     }
 
+    /// How long one copy should take to upload, if the uplink has been measured since it was stuck.
+    pub fn time_to_upload(&self) -> Option<Duration> {
+        let measured = self.window.state().measured_bytes;
+        (measured > 0).then(|| SPAN.mul_f64(self.bytes as f64 / measured as f64))
+    }
+
     /// When the part is stuck, if it is still uploading then.
     pub fn stuck_at(&self) -> Option<Instant> {
         (self.is_uploading && self.can_shrink()).then(|| self.admitted_at + 2 * SPAN)
@@ -244,7 +254,7 @@ impl Pass<'_> {
             let uploading =
                 state.uploading_bytes[self.lane].max(self.all_bytes).min(state.upload_limit);
             state.set_upload_limit(uploading / 16);
-            state.cut_at = Some(Instant::now());
+            (state.measured_bytes, state.cut_at) = (0, Some(Instant::now()));
         }
     }
 }

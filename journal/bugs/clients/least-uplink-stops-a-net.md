@@ -1,7 +1,7 @@
 # A net did not get through the least documented uplink
 
 **State:** mended
-**Cost:** on an uplink of under 4 Mbit/s, a silent validator holds up a full `net` batch for up to 9 s; a request of one batch has 16 µs more for each byte
+**Cost:** on a thin uplink, [a silent validator can hold up a full `net` batch](silent-validator-holds-a-net.md); a request of one batch has 16 µs more for each byte
 
 ## How it showed
 

@@ -14,6 +14,8 @@ use crate::network::*;
 
 const BYTES_PER_S: f64 = 500_000.0;
 const PAYMENTS: usize = 40_000;
+/// The first connection that carries this falls silent.
+const SILENCER: &str = "fall silent";
 
 /// The chain as a venue sees it whose connections share one uplink of 4 Mbit/s.
 fn behind_a_thin_uplink(network: &Network) -> Arc<Chain> {
@@ -22,7 +24,7 @@ fn behind_a_thin_uplink(network: &Network) -> Arc<Chain> {
 
 fn behind<F: Future<Output = ()> + Send + 'static>(
     network: &Network,
-    relay: fn(TcpStream, TcpStream, Arc<Mutex<Instant>>) -> F,
+    relay: impl Fn(TcpStream, TcpStream, Arc<Mutex<Instant>>) -> F + Clone + Send + Sync + 'static,
 ) -> Arc<Chain> {
     let (mut genesis, free_at) =
         (network.chain.genesis().clone(), Arc::new(Mutex::new(Instant::now())));
@@ -33,6 +35,7 @@ fn behind<F: Future<Output = ()> + Send + 'static>(
         validator.api = format!("http://{}", socket.local_addr().unwrap());
         let (listener, api, free_at) =
             (socket.listen(64).unwrap(), network.address(id), free_at.clone());
+        let relay = relay.clone();
         tokio::spawn(async move {
             while let Ok((near, _)) = listener.accept().await {
                 tokio::spawn(relay(near, TcpStream::connect(api).await.unwrap(), free_at.clone()));
@@ -42,16 +45,31 @@ fn behind<F: Future<Output = ()> + Send + 'static>(
     Arc::new(Chain::new(genesis).unwrap())
 }
 
-async fn relay(
+async fn relay(near: TcpStream, far: TcpStream, free_at: Arc<Mutex<Instant>>, bytes_per_s: f64) {
+    relay_noting(near, far, free_at, bytes_per_s, Arc::default()).await;
+}
+
+/// It adds to `copies` when it first carries the [`SILENCER`].
+async fn relay_noting(
     mut near: TcpStream,
     mut far: TcpStream,
     free_at: Arc<Mutex<Instant>>,
     bytes_per_s: f64,
+    copies: Arc<Mutex<Vec<Instant>>>,
 ) {
     let ((mut from_near, mut to_near), (mut from_far, mut to_far)) = (near.split(), far.split());
     let up = async {
-        let mut bytes = vec![0; 8 << 10];
+        let (mut bytes, mut is_noted) = (vec![0; 8 << 10], false);
         while let Ok(length @ 1..) = from_near.read(&mut bytes).await {
+            if !is_noted && String::from_utf8_lossy(&bytes[..length]).contains(SILENCER) {
+                let mut copies = copies.lock().await;
+                copies.push(Instant::now());
+                is_noted = true;
+                if copies.len() == 1 {
+                    drop(copies);
+                    return std::future::pending().await;
+                }
+            }
             let mut free_at = free_at.lock().await;
             *free_at =
                 Instant::now().max(*free_at) + Duration::from_secs_f64(length as f64 / bytes_per_s);
@@ -161,4 +179,41 @@ async fn a_height_that_comes_slowly_counts_as_progress_while_it_comes() {
         moments.extend(standby.fetched_at());
     }
     assert!(moments.len() > 2, "only the receipt and the whole height counted");
+}
+
+/// Nets a full batch, and then another, whose first recipient falls silent. It gives how long after
+/// that a copy began to leave, and how long the net took.
+async fn net_beside_a_silent_carrier(bytes_per_s: f64) -> (Duration, Duration) {
+    let (network, copies) = (Network::start().await, Arc::new(Mutex::new(Vec::new())));
+    let begun = copies.clone();
+    let thin = behind(&network, move |near, far, free_at| {
+        relay_noting(near, far, free_at, bytes_per_s, begun.clone())
+    });
+    let client = Client::connect(thin, Options::default()).await.unwrap();
+    let venue =
+        Venue::open(client, VenueId(0), venue_key(0), &network.folder().join("journal")).unwrap();
+    let trades = |text: &str| {
+        let reference = Reference::new(&format!("{text:r<64}")).unwrap();
+        let trade = |n: u32| pay(n % 2, 1 - n % 2, 1).with_reference(reference.clone());
+        Vec::from_iter((0..3400).map(trade))
+    };
+    timeout(PATIENCE, venue.net(1, &trades(""))).await.unwrap().unwrap();
+    let started = Instant::now();
+    timeout(PATIENCE, venue.net(2, &trades(SILENCER))).await.unwrap().unwrap();
+    let copies = copies.lock().await;
+    (copies[1] - copies[0], started.elapsed())
+}
+
+/// The first request would time out after 9 s.
+#[tokio::test]
+async fn a_net_leaves_a_silent_carrier_once_the_uplink_should_have_carried_it() {
+    let (copied_after, _) = net_beside_a_silent_carrier(375_000.0).await;
+    assert!(copied_after < Duration::from_secs(7), "{copied_after:?}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue silent-validator-holds-a-net")]
+async fn a_net_takes_six_seconds_beside_a_silent_carrier_if_two_copies_take_five() {
+    let (_, took) = net_beside_a_silent_carrier(100_000.0).await;
+    assert!(took < Duration::from_secs(6), "known issue silent-validator-holds-a-net: {took:?}");
 }
