@@ -2,13 +2,14 @@
 
 import http.client
 import json
+import shutil
 import ssl
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
 
-from consortium import PATIENCE_S, until
+from consortium import EVERYONE, PATIENCE_S, until
 from harbour import Harbour
 
 BINARY = {"Accept": "application/octet-stream"}
@@ -77,7 +78,7 @@ def test_a_suspended_venues_keys_read_only_what_became_of_its_own_ids(chain: Har
         chain.decree([{"suspend": 1}])
         later = pay(chain, 0, 50, "a secret")
         result = chain.get(0, f"/v1/venues/0/nonces/{50 << 20}")["committed"]["result"]
-        shown = ["council", "headers/latest", "venues/0/nonces", f"venues/1/nonces/{50 << 20}"]
+        shown = ["assets/0", "council", "headers/latest", "venues/0/nonces", f"venues/1/nonces/{50 << 20}"]
         hidden = [
             *("accounts/200", "accounts/100?as=page&stale=true", "pages/0", "checkpoints/1/pieces/0"),
             *(f"{route}?from_height={later}" for route in ("log", "venues/0/views", "venues/1/views")),
@@ -138,6 +139,39 @@ def test_a_venue_revokes_one_read_key_for_good(chain: Harbour) -> None:
     assert chain.outcomes(1, [restrict("none")]) == ["ok"]
     chain.run("account", 200, "--key", "kept.key")
     assert chain.refusal("account", 200, "--key", "stolen.key") == "bad_credential"
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="known issue give-up-revives-a-read-key")
+def test_a_revocation_outlasts_a_give_up(chain: Harbour) -> None:
+    revoking_id = chain.run("delegate", "stolen.key", "--key", "w1/venue.key")["revoking_id"]
+    folders = [chain.home / f"v{v}/data" for v in EVERYONE]
+    chain.drain()
+    for data in folders:
+        shutil.copytree(data, data.with_name("backup"))
+    chain.start()
+    chain.run("withdraw", *chain.desk(1, revoking_id))
+    chain.kill()
+    for data in folders:
+        shutil.rmtree(data)
+        data.with_name("backup").rename(data)
+    chain.migrate("--give-up", "--key", "chair/councillor.key")
+    chain.start()
+    read = chain.attempt("account", 200, "--key", "stolen.key")
+    chain.run("withdraw", *chain.desk(1, revoking_id))
+    assert chain.refusal("account", 200, "--key", "stolen.key") == "bad_credential"
+    if "error" not in read:
+        pytest.fail("the key read until it was revoked again")
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="known issue suspended-venue-cannot-revoke")
+def test_a_suspended_venue_revokes_a_read_key(chain: Harbour) -> None:
+    revoking_id = chain.run("delegate", "stolen.key", "--key", "w1/venue.key")["revoking_id"]
+    chain.decree([{"suspend": 1}])
+    chain.attempt("withdraw", *chain.desk(1, revoking_id), "--timeout", 5)
+    later = pay(chain, 0, 50, "later")
+    with connect(chain, "stolen.key") as link:
+        if ask(link, f"/v1/council?min_height={later}")[0] == 200:
+            pytest.fail("the key is still known")
 
 
 @pytest.mark.parametrize("opened", [QUOTA - 1, QUOTA])

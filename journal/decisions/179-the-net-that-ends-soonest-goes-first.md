@@ -26,4 +26,4 @@ A net that has been idle for far longer than its longest gap now comes last. The
 
 ## What it leaves
 - A checkpoint starts the counts again. With a period of a few heights, the rule is nearly "the fewest missing slices first", and a nearly whole abandoned net keeps its room until a sweep.
-- Hostile venues that keep 24 MiB of nearly whole nets waiting can keep a slow net out, until they are suspended. One alone can take 16 MiB.
+- Others' large nets [can keep a slow net out](../bugs/ledger/fast-nets-keep-a-slow-net-out.md). One venue alone can take 16 MiB.

@@ -1,8 +1,8 @@
 //! What a suspended key, its read keys, and a revoked read key may still read.
 //!
 //! A suspended key keeps what it needs to learn what became of its own ids: its receipts, the heights
-//! that hold them, the council's state, headers, and every venue's used nonces. A revoked key keeps
-//! nothing. A private chain has stricter rules for a suspended key, in [`crate::access`].
+//! that hold them, the council's state with its assets, headers, and every venue's used nonces. A
+//! revoked key keeps nothing. A private chain has stricter rules, in [`crate::access`].
 //!
 //! Invariant: whatever shows a trade or a balance is checked after it is read, by a state that is at
 //! least as new. So nothing is gained by asking early, or by asking a validator that is behind.

@@ -668,3 +668,12 @@ fn a_successor_gives_every_venue_the_rights_that_it_had() {
         assert_eq!(ledger.successor().rights(), ledger.rights(), "seed {seed}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue core-renews-no-quota")]
+fn a_key_that_a_decree_replaces_brings_a_new_quota() {
+    let (mut ledger, open) = (Ledger::new(), json!({"open": {"asset": 0}}));
+    assert_eq!(ledger.send(0, json!(vec![&open; 6])), "ok ok ok ok ok quota_exceeded");
+    ledger.change(json!([{"rekey": 0}]));
+    assert_eq!(ledger.send(0, json!([open])), "ok", "known issue core-renews-no-quota");
+}

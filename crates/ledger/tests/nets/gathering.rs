@@ -191,3 +191,19 @@ fn nets_that_do_not_fit_together_end_no_later_than_if_they_took_turns() {
         assert_eq!(Heights::new().run(6 * 54 * gap, &mut uploads), [true; 6]);
     }
 }
+
+/// At 0.5 Mbit/s the slow net's last four slices take 340 heights. Here they have 1,080.
+#[test]
+#[should_panic(expected = "known issue fast-nets-keep-a-slow-net-out")]
+fn a_slow_net_ends_beside_a_venue_that_sends_one_large_net_after_another() {
+    let (mut heights, mut uploads) = (Heights::new(), vec![Upload::new(0, 0, 54, 85)]);
+    heights.run(50 * 85, &mut uploads);
+    let mut has_ended = false;
+    for nth in 0..20 {
+        uploads.push(Upload::new(1, 64 * nth, 54, 1));
+        has_ended = heights.run(54, &mut uploads)[0];
+        uploads.pop();
+    }
+    assert_eq!(heights.run(1080, &mut uploads), [true], "it ends once the other stops");
+    assert!(has_ended, "known issue fast-nets-keep-a-slow-net-out");
+}

@@ -3,6 +3,7 @@
 mod access;
 mod answers;
 mod bad_input;
+mod behind;
 mod bounds;
 mod coded;
 mod cosigning;

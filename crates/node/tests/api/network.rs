@@ -291,7 +291,7 @@ pub async fn exchange(to: SocketAddr, line: &str, headers: &str, body: &[u8]) ->
     exchange_on(TcpStream::connect(to).await.unwrap(), line, headers, body).await
 }
 
-async fn exchange_on(
+pub async fn exchange_on(
     mut socket: impl AsyncReadExt + AsyncWriteExt + Unpin,
     line: &str,
     headers: &str,
