@@ -65,12 +65,13 @@ def test_a_key_that_was_suspended_and_removed_stays_dead(chain: Harbour) -> None
         assert rights(successor)[0] == "suspended"
 
 
-def test_a_replaced_key_comes_back_on_no_later_chain(chain: Harbour) -> None:
+@pytest.mark.parametrize("has_council", [True, False])
+def test_a_replaced_key_comes_back_on_no_later_chain(chain: Harbour, has_council: bool) -> None:
     rekey = {"rekey": 1, "files": ["w1/venue.toml"]}
     stolen = (chain.home / "w1").rename(chain.home / "stolen")
     chain.run("keygen", "venue", "w1")
     chain.hand_over("--orders", chain.write_lines("changes", [rekey]))
-    with successor_of(chain, has_council=False) as second, successor_of(second) as third:
+    with successor_of(chain, has_council) as second, successor_of(second) as third:
         shutil.copytree(stolen, third.home / "w1", dirs_exist_ok=True)
         with pytest.raises(AssertionError, match="already has or had"):
             third.hand_over("--orders", third.write_lines("changes", [rekey]))

@@ -13,7 +13,9 @@ An open quote in the last column runs to the end of the file, and unused columns
 
 ## The fix
 
-No later line of a row may read as a row by itself. The first fix looked only within cells. A second test then showed that a stray quote in a middle column splices two rows, and paid one customer's money to another.
+A cell of several lines must be quoted as RFC 4180 says.
+
+Two guesses at which lines look like rows failed first. One looked only within cells. A second test then showed that a stray quote in a middle column splices two rows, and paid one customer's money to another. The other read each line by itself, and a third test showed that it refused valid addresses.
 
 ## The test
 

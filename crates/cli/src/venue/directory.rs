@@ -81,19 +81,22 @@ impl Directory {
             return Err("it is not UTF-8 text; save it as CSV in UTF-8".into());
         }
         let delimiter = text.bytes().find(|byte| b",;\t".contains(byte)).unwrap_or(b',');
-        let mut format = csv::ReaderBuilder::new();
-        format.delimiter(delimiter).trim(csv::Trim::All).flexible(true);
-        let mut reader = format.from_reader(text.as_bytes());
+        if let Some(row) = row_with_stray_quote(&text, delimiter.into()) {
+            return Err(format!("row {row} has a quote that takes in the next rows"));
+        }
+        let mut reader = csv::ReaderBuilder::new()
+            .delimiter(delimiter)
+            .trim(csv::Trim::All)
+            .flexible(true)
+            .from_reader(text.as_bytes());
         let heading = reader.headers().map_err(|why| why.to_string())?;
         let heading = csv::StringRecord::from_iter(heading.iter().map(str::to_lowercase));
         if !["account", "id"].iter().all(|needed| heading.iter().any(|name| name == *needed)) {
             return Err("its first line must name the columns `account` and `id`".into());
         }
         let mut directory = Self { names: HashMap::new(), numbers: HashMap::new() };
-        let mut starts = Vec::new();
         for (number, record) in (2..).zip(reader.records()) {
             let record = record.map_err(|why| why.to_string())?;
-            starts.extend(record.position().map(|start| start.byte() as usize));
             if !record.as_slice().is_empty() {
                 let (found, named) = (record.len(), heading.len());
                 if found != named {
@@ -101,23 +104,6 @@ impl Directory {
                 }
                 let row = record.deserialize(Some(&heading)).map_err(|why| why.to_string())?;
                 directory.add(row).map_err(|why| format!("row {number}: {why}"))?;
-            }
-        }
-        // A stray quote joins the next lines to its row. So each line is also read by itself.
-        let column = heading.iter().position(|name| name == "account").expect("it was found");
-        format.has_headers(false).buffer_capacity(256);
-        let is_row = |line: &str| {
-            let is_row = |cells: Vec<&str>| {
-                cells.len() >= heading.len() && cells[column].trim().parse::<u32>().is_ok()
-            };
-            let quoted = || format.from_reader(line.as_bytes()).into_records().flatten().next();
-            is_row(line.split(char::from(delimiter)).collect())
-                || line.contains('"') && quoted().is_some_and(|it| is_row(it.iter().collect()))
-        };
-        starts.push(text.len());
-        for (number, span) in (2..).zip(starts.windows(2)) {
-            if text[span[0]..span[1]].trim().split(['\n', '\r']).skip(1).any(is_row) {
-                return Err(format!("row {number} has a quote that takes in the next rows"));
             }
         }
         Ok(directory)
@@ -301,6 +287,28 @@ fn in_smallest_units(asset: &Asset, amount: &mut Value) -> Result<(), String> {
     Ok(())
 }
 
+/// The first row with a quoted cell of several lines that is not closed where a cell can end. The
+/// `csv` crate accepts that, and would join rows in silence.
+fn row_with_stray_quote(mut rest: &str, delimiter: char) -> Option<usize> {
+    let (ends, mut row) = ([delimiter, '\n', '\r'], 1);
+    loop {
+        let mut has_lines = false;
+        // A doubled quote closes the cell, and opens it again.
+        while let Some(quoted) = rest.strip_prefix('"') {
+            let Some((text, after)) = quoted.split_once('"') else {
+                return (has_lines || quoted.trim_end().contains(['\n', '\r'])).then_some(row);
+            };
+            (has_lines, rest) = (has_lines || text.contains(['\n', '\r']), after);
+        }
+        let (loose, after) = rest.split_at(rest.find(ends).unwrap_or(rest.len()));
+        if has_lines && !loose.trim().is_empty() {
+            return Some(row);
+        }
+        row += usize::from(!after.starts_with(delimiter) && !after.starts_with("\r\n"));
+        rest = after.get(1..)?;
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use serde_json::json;
@@ -323,8 +331,10 @@ mod tests {
     fn a_stray_quote_hides_no_row_though_a_note_may_have_several_lines() {
         let parse = |note| format!("account,id,asset,note\n1,M1,USD,{note}\n2,M1,EUR,\n");
         let parse = |note| Directory::parse(parse(note).as_bytes()).map(|it| it.names.len());
-        assert_eq!(parse("\"Quay 1,\n2, Dock Road\""), Ok(2));
+        assert_eq!(parse("\"Quay 1,\n2, Dock Road, \"\"Leith\"\", Scotland\""), Ok(2));
         assert!(parse("\"main").unwrap_err().contains("row 2 has a quote"));
+        assert!(Directory::parse(b"address,id,account\n\"Dock Road\nLeith\",A,0").is_ok());
+        assert!(Directory::parse(b"account,id,\"note\n0,A,\n1,B,\"b\"\n2,C,").is_err());
         for end in ["\n", "\r\n", "\r"] {
             let spliced = ["account,note,id", "1,\"since 2019,ALICE", "2,\"since 2021\",BOB", ""];
             let refusal = Directory::parse(spliced.join(end).as_bytes()).err().unwrap();
