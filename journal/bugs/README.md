@@ -17,20 +17,26 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | H13 | [Beyond its capacity, a chain that is short of CPU commits less](mempool/H13-overload-collapses.md) | partly mended | while 4 MiB are under way, liars can add 16 rounds to the wait of a batch that they sit on, or 32 with a hostile venue; at 200,000 tx/s among 13, `smother` took p99 from 2.1 to 3.2 s, and at 40,000 nothing changed |
 | S5 | [A flood from many addresses can keep a venue's new connections out](api/S5-floods-from-many-addresses.md) | partly mended | while over 256 addresses hold strangers' connections, one from an address that has had a turn and proved nothing waits in line, about 2 ms for each address ahead of it |
 |  | [On a private chain with coded parcels, a venue can time which ids another has used](api/answers-time-another-venues-ids.md) | open | none yet |
+|  | [A `--give-up` can revive a revoked read key](api/give-up-revives-a-read-key.md) | open | none yet |
 |  | [A private chain shows a venue some facts about the others](api/lesser-leaks.md) | open | none yet |
 |  | [Hostile venues make an honest venue's reads take many times as long](api/reads-wait-beside-hostile-venues.md) | partly mended | one more thread, which took 2 to 7 MB; the API can now take about 1.4 cores and not one, beside its workers; speed: forty venues that read as fast as they could got a third fewer answers on an overloaded machine |
+|  | [A suspended venue cannot revoke a read key](api/suspended-venue-cannot-revoke.md) | open | none yet |
 |  | [Cursors and `verify` believed a hand-over that had lost payments](books/lost-side-still-verifies.md) | partly mended | None. |
 |  | [Too low a `--free-from` reopens a range that the venue had ended itself](clients/a-freed-range-forgets-its-withdrawal.md) | partly mended | a journal that has ended a range is of version 5 |
 |  | [After a give-up, a trade that had failed and been sent again was paid twice](clients/given-up-failure-pays-twice.md) | partly mended | such an id is refused, even if the later line is equal only by chance. Its repeat reads the later part of the journal |
+|  | [One flipped bit cost a journal every later receipt](clients/salvage-drops-whole-entries.md) | partly mended | a damaged journal is read into memory |
+|  | [On a thin uplink, one silent validator holds up a net](clients/silent-validator-holds-a-net.md) | partly mended | an uplink that suddenly falls to under half its pace may carry two copies at once |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](disks/convicts-beside-a-lost-disk.md) | partly mended | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
 |  | [On the next core, old images that are shown a receipt halt as forked](disks/core-images-halt.md) | open | none |
 |  | [On the next core, an overdue parcel can be ordered from one honest disk](disks/core-overdue-parcel.md) | open | none yet |
 |  | [On the next core, liars and two lost disks can halt the chain](disks/core-two-lost-disks.md) | open | none yet |
 |  | [On the next core, liars that sign and do not answer keep a validator that lost its disk out](disks/core-wiped-kept-out.md) | open | none |
 |  | [After a `--give-up`, a repeated id can pay another venue's account](disks/give-up-renumbers-accounts.md) | partly mended | After every `--give-up`, even one that lost nothing, numbers jump by all venues' quotas. Each takes about 11 bytes, and a line in an export. A repeated payment to a discarded account fails. |
+|  | [A lying drafter can give up a receipt whose only honest holder refuses to sign](disks/lying-drafter-outvotes-the-holder.md) | open | none |
 |  | [A migration from the first release could lose its newest receipts](disks/migration-reads-no-graph.md) | partly mended | About 300 lines that only a migration runs. |
-|  | [An account and a parsed batch take more memory than their first bounds](ledger/accounts-and-batches-grew.md) | open | none yet |
+|  | [A key that is replaced on a running chain brings no new quota](ledger/core-renews-no-quota.md) | open | none yet |
 |  | [A `settle` can cost far more than its weight](ledger/cpu-beyond-weight.md) | open | none yet |
+|  | [Large nets on fast links can keep out one on a slow link](ledger/fast-nets-keep-a-slow-net-out.md) | open | none yet |
 |  | [On a private chain, a mandate shows the balance of the account's funder](ledger/mandate-shows-funder.md) | open | none yet |
 |  | [With coded parcels, liars and a hostile venue take a validator past its bound on memory](mempool/a-hostile-venue-fills-coded-memory.md) | open | none yet |
 |  | [With coded parcels, a small cycle can wait behind its venue's large ones](mempool/a-small-cycle-waits-for-the-window.md) | open | none yet |
@@ -44,6 +50,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A private chain's genesis confirms a guess at the opening balances](operations/genesis-shows-balances.md) | open | none yet |
 |  | [Lost councillors' keys end every later recovery](operations/lost-council-ends-recovery.md) | open | none |
 |  | [After an offline hand-over, a new validator of the next core stops](operations/newcomer-epoch-ended.md) | open | none yet |
+|  | [Signers who split between two plans had no safe way on](operations/split-signers-stay-sealed.md) | partly mended | A flag, `sign --split`. After it is used, a liar that signed both plans in secret can show a rival hand-over. |
 |  | [A validator's key cannot be replaced](operations/validator-key-for-good.md) | open | none |
 |  | [On the next core, one lying leader can outlast the simulator's bound on a quick network](ordering/a-lying-leader-outlasts-the-bound.md) | open | none yet |
 |  | [On the next core, one far validator among abstainers stops heights until the timeout has grown](ordering/core-far-validator.md) | open | none yet |
@@ -54,6 +61,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A draft that came in time stays undecided through a stall](time/draft-undecided-in-a-stall.md) | open | none yet |
 |  | [Fast clocks make a quick restart wait as after a long outage](time/fast-clocks-fake-an-outage.md) | open | none |
 |  | [One fast clock beside one dead validator of four keeps out every batch with a deadline](time/one-fast-clock-stops-deadlines.md) | partly mended | protocol 11. Such a batch waits until its parcel is 16 rounds old |
+|  | [A run of the lab exceeds `--disk-mb` when its rounds are slow](tools/slow-rounds-overfill-the-lab.md) | open | none yet |
 
 ## Closed: api
 
@@ -246,7 +254,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A cycle that was sent as one JSON array ended the gateway](clients/json-array-kills-gateway.md) | mended | a line has at most 8 MiB |
 |  | [Python never finished reading a large height on a busy machine](clients/large-height-is-never-read.md) | mended | a Python client verifies one height at a time, and a validator that is silent holds up a search of history for 5 s and not 2 s; a reader of `log` now parses a batch's transactions itself, when it first looks at them |
 |  | [Python drafted a trade that Rust refused as too large](clients/largest-trade-differs.md) | mended | a trade in Python may have 69 bytes less for each cosigner |
-|  | [A net did not get through the least documented uplink](clients/least-uplink-stops-a-net.md) | mended | on an uplink of under 4 Mbit/s, a silent validator holds up a full `net` batch for up to 9 s; a request of one batch has 16 µs more for each byte |
+|  | [A net did not get through the least documented uplink](clients/least-uplink-stops-a-net.md) | mended | on a thin uplink, a silent validator can hold up a full `net` batch; a request of one batch has 16 µs more for each byte |
 |  | [Liars could make the Rust client hold gigabytes](clients/liar-bloats-the-client.md) | mended | none |
 |  | [A validator that lied in HTTP itself could take a client's thread, sockets and memory](clients/liar-in-http2.md) | mended | the Rust client reads 16 kB a second of what answers nothing, and shows 500 plain characters of a refusal; the Python package takes 4 KiB of a response's headers |
 |  | [50,000 small cycles jammed a client](clients/many-cycles-jam.md) | mended | a venue has at most 1,024 cycles under way, and a client 1,024 parts in each lane |
@@ -274,7 +282,6 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [After a restart of all validators, clients said that history was pruned](clients/restart-is-called-pruned.md) | mended | a read of a height that never comes waits out its timeout |
 |  | [After a give-up, `resume` granted an uncapped mandate, or called a withdrawn id done](clients/resume-after-a-give-up.md) | mended | none |
 |  | [`cosign review` hid that a signature released the reader's collateral](clients/review-hides-pledged-collateral.md) | mended | in protocol 11, a co-signed trade that releases a signer's pledge must be drafted by the pledgee |
-|  | [One flipped bit cost a journal every later receipt](clients/salvage-drops-whole-entries.md) | mended | a damaged journal is read into memory |
 |  | [Keys, receipts and cursors could be lost with the power, and a file that could not be looked at was replaced](clients/saved-files-not-synced.md) | mended | two syncs for each receipt that is saved, and up to three for each cursor |
 |  | [Saving a receipt could destroy an earlier one](clients/saving-spoils-a-receipt.md) | mended | none |
 |  | [Shares called `ALL` were written as a currency](clients/shares-were-written-as-a-currency.md) | mended | a currency outside the 18 that CLS settles must be named with `--currencies` |
@@ -354,6 +361,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Old images forked beside a peer that held later heights, and none of their vertices](disks/images-contradict-a-peer-without-vertices.md) | mended | availability: a start waits up to 2 s for heights that any peer claims; a true certificate whose heights are held back delays it by 30 s, if it is over 16 heights above its own; one that far behind catches up before it is cleared to sign |
 |  | [Old images that were shown the newest receipt halted as forked](disks/images-halt.md) | mended | a start waits for a height that it was shown and that no disk in reach leads to, until its holder returns or a hand-over is made |
 |  | [Validators went on after a hand-over of old images was refuted](disks/images-migrate.md) | mended | Whoever holds such a receipt, or a rival hand-over, can halt the chain until the next hand-over. |
+|  | [Images that were taken during a hand-over skipped the wait, and forked](disks/images-of-a-hand-over-skip-the-wait.md) | mended | After a hand-over that took over a minute, the first start waits up to ten minutes for each of its signers. |
 |  | [A validator with an intact disk waited for ever for a receipt that it had helped to commit](disks/intact-disk-awaits-its-receipt.md) | mended | a validator that serves no reads yet may take up to a second to answer `POST /v1/witness` |
 |  | [Liars that echoed a lone peer's height cut the wait for it to 2 s](disks/liars-echo-a-lone-peer.md) | mended | availability: any validator that starts over 16 heights behind is cleared to sign only once it has the heights that it was shown, or none has come for 30 s |
 |  | [Liars could still use up the override's wait for the only disk](disks/liars-use-up-the-wait-for-the-only-disk.md) | mended | none, since a later fix has replaced this one |
@@ -385,6 +393,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | --- | --- | --- | --- |
 |  | [An abandoned net kept the next net out, past its cut-off](ledger/abandoned-net-blocks-others.md) | mended | none |
 |  | [On a busy chain, an abandoned net stayed for thousands of heights](ledger/abandoned-net-outstays.md) | mended | none |
+|  | [An account and a parsed batch took more memory than their first bounds](ledger/accounts-and-batches-grew.md) | mended | the costliest change to a page of profiles takes 0.7 µs, where it took 0.2 |
 |  | [Other venues' ordinary nets kept the largest out](ledger/large-net-is-crowded-out.md) | mended | while over 24 MiB of slices wait, the slowest net is delayed |
 |  | [A net drew on the funder of a member with no net shortfall](ledger/net-draws-beyond-the-shortfall.md) | mended | protocol 11 |
 |  | [A large net failed trades that it covered](ledger/net-in-slices.md) | mended | protocol 11, and that of slices that wait. A net of over 20 MiB of weight needs `--in-parts` |
@@ -464,7 +473,6 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [`keygen` and `setup` succeeded where the validator could never start](operations/set-up-where-no-start-can-be.md) | mended | a real validator's key cannot be made on a file system with no times of birth, even to be moved later |
 |  | [`setup --archive` succeeded, and left a validator that prunes](operations/setup-ignores-archive.md) | mended | none |
 |  | [Running `setup` again put back the addresses that a validator had left](operations/setup-undoes-a-move.md) | mended | none |
-|  | [Signers who split between two plans had no safe way on](operations/split-signers-stay-sealed.md) | mended | A flag, `sign --split`. After it is used, a liar that signed both plans in secret can show a rival hand-over. |
 |  | [A plain `migrate all` carried out a cancelled `--give-up`](operations/stale-give-up-plan-undoes-receipts.md) | mended | none |
 |  | [`status` called the validators of a rival epoch healthy](operations/status-passes-a-rival-epoch.md) | mended | none |
 |  | [A hand-over admitted a replaced key as a new venue](operations/stolen-key-readmitted.md) | mended | none |

@@ -1,5 +1,62 @@
 # What protocol 11 costs
 
+With 150 validators, **the median p99 of the cycle time rose by 11% with no faults. With 49 killed, the runs show no clear change in p99.**
+
+Protocol 10, `402024df`, was timed in turn with protocol 11 and its fixes up to `1da24b86`, the earlier first, on the default chain with no preview. The runs were made on 9 January 2027.
+The machine was a virtual AMD EPYC of 32 cores and 128 GiB that ran nothing else, though its host had other tenants. Each commit generated its workloads with its own lab.
+There was no warm-up run, and these are all the runs. The validators keep most of the cores busy, so cycle times include waits for a core. A run needs about 70 GB of memory. Times are in ms.
+
+```sh
+cargo build --release -p tidewater-cli -p tidewater-lab
+target/release/tidewater-lab generate NAME w --validators 150 --network internet --seconds 24 --seed S
+timeout 100 target/release/tidewater-lab run w --out o
+```
+
+The load is 40,000 transactions a second, and the last 16 seconds are timed. `crash` kills 49 validators at 13.3 s, so its figures include the onset, and the 5 healthy seconds before it.
+
+All 12 runs passed, with no violation, no unanswered line and no warning.
+
+| Workload | Seed | Commit | Cycle p50 | p99 | Longest | Committed tx/s | CPU, µs/tx | Peak MB |
+| --- | --- | --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| `standard` | 9201 | `402024df` | 780 | 931 | 995 | 40,353 | 3.694 | 503 |
+| `standard` | 9201 | `1da24b86` | 835 | 1,061 | 1,177 | 40,155 | 3.905 | 507 |
+| `standard` | 9202 | `402024df` | 813 | 956 | 1,004 | 39,194 | 3.857 | 504 |
+| `standard` | 9202 | `1da24b86` | 884 | 1,077 | 1,136 | 39,957 | 4.020 | 505 |
+| `standard` | 9203 | `402024df` | 786 | 952 | 970 | 39,655 | 3.695 | 503 |
+| `standard` | 9203 | `1da24b86` | 847 | 1,046 | 1,095 | 40,027 | 3.894 | 507 |
+| `crash` | 9201 | `402024df` | 951 | 1,708 | 1,993 | 39,347 | 3.657 | 504 |
+| `crash` | 9201 | `1da24b86` | 974 | 1,828 | 2,051 | 39,347 | 3.711 | 505 |
+| `crash` | 9202 | `402024df` | 947 | 1,357 | 1,788 | 38,063 | 3.874 | 504 |
+| `crash` | 9202 | `1da24b86` | 948 | 1,344 | 1,441 | 38,063 | 3.856 | 506 |
+| `crash` | 9203 | `402024df` | 938 | 1,375 | 1,727 | 39,417 | 3.607 | 504 |
+| `crash` | 9203 | `1da24b86` | 969 | 1,312 | 1,367 | 39,643 | 3.794 | 505 |
+
+These are the medians, with their ranges.
+
+| Workload | Commit | Cycle p50 | p99 | CPU, µs/tx |
+| --- | --- | ---: | ---: | ---: |
+| `standard` | `402024df` | 786 (780–813) | 952 (931–956) | 3.695 (3.694–3.857) |
+| `standard` | `1da24b86` | 847 (835–884) | 1,061 (1,046–1,077) | 3.905 (3.894–4.020) |
+| `crash` | `402024df` | 947 (938–951) | 1,375 (1,357–1,708) | 3.657 (3.607–3.874) |
+| `crash` | `1da24b86` | 969 (948–974) | 1,344 (1,312–1,828) | 3.794 (3.711–3.856) |
+
+- Under `standard` the median p50 rose by 8%, and the median p99 by 11%. **Every p50, p99 and longest wait of protocol 11 there is above protocol 10's range.**
+- Under `crash` the p50 rose in every pair, and its median by 2%. The ranges overlap.
+- Under `crash` the p99 rose in one pair and fell in two. Its median fell by 2%, which is far less than the runs differ.
+- **The worst run was protocol 11's, under `crash` with seed 9201.** Its p99 was 1,828, and its longest stall 961. That seed was also protocol 10's worst, with 1,708 and 558.
+- The median CPU for a transaction rose by 6% under `standard`, which is above protocol 10's range. It rose by 4% under `crash`, which is inside it.
+- Every run committed at least 95% of the offered rate in the timed seconds. The lowest rate was the same for both commits. Peak memory rose by under 1%.
+- During each commit's two runs of a seed, the cores waited for the host's for under 3 s.
+- Protocol 10's two runs of seed 9201 came first, and took 83 s with their set-up. The others took about 69 s for each two. The cause is not known.
+
+These runs do not show which fix costs the time, or whether the cost remains when each validator has its own machine. Each times only a few hundred cycles, so a p99 rests on the slowest few.
+They are shorter than the 36 seconds of [protocol 10's runs](protocol-10-on-one-machine.md), so compare figures within this page only.
+
+The earlier runs, below, found the median p99 up by 8% under `standard`, and by 7% under `crash`. The second rise did not recur.
+They used other seeds, and `26fd45b1` was not timed in turn with `1da24b86`. So the two sets do not show what the later fixes alone cost.
+
+## Earlier runs, of `26fd45b1`
+
 With 150 validators, **the median p99 of the cycle time rose by 8% with no faults, and by 7% with 49 killed.**
 
 Protocol 10, `402024df`, was timed in turn with protocol 11 and the fixes that came with it, `26fd45b1`, the earlier first, on the default chain with no preview. The machine was a virtual AMD EPYC of
