@@ -21,8 +21,8 @@ A running validator noted its machine's boot id and uptime, and a start on the s
 2. Each validator reads the same disk and the same clocks, and gets the same answers. So it waits in both cases or in neither.
 3. Where one peer's clock has not jumped, it could say so. But so could one liar, or one image that came back with its old clock. `f + 1` such peers do end the wait, by signing.
 
-Both of the simulator's seeds were of this kind: the clocks were an hour slow when the last vertices were stamped, and were put right around the restart. So it now plays the operator who sends SIGUSR1, only to a validator whose own clock has been over a minute wrong, and whose outage was truly under a minute. Its bound on progress is unchanged.
+Both of the simulator's seeds were of this kind: the clocks were an hour slow when the last vertices were stamped, and were put right around the restart. For a while the simulator played an operator who sends SIGUSR1 in that case. A review found that this only hid the bug, so it was taken out.
 
 ## The test
 
-`after_an_outage_that_only_fast_clocks_show_the_chain_resumes_at_once` in `crates/validator/tests/validator/images.rs`. It is expected to fail.
+`after_an_outage_that_only_fast_clocks_show_the_chain_resumes_at_once` in `crates/validator/tests/validator/images.rs`. Seeds 923119 and 920984 are the last two tests of `crates/sim/tests/sim/clocks.rs`. All three are expected to fail.

@@ -2,7 +2,7 @@
 
 use tidewater_sim::Count::{self, *};
 use tidewater_sim::Fault::{self, Skew};
-use tidewater_sim::Traitor;
+use tidewater_sim::{Plan, Promise, Rigour, Traitor, simulate};
 
 use crate::script::*;
 
@@ -62,4 +62,24 @@ fn the_time_heals_after_any_clocks_at_all() {
             .during(5000..9000, [1, 4], Skew(-100_000))
             .during(6000..7000, [2], KILL)
     });
+}
+
+/// In these seeds most clocks jump an hour while nearly all are down, beside a dead validator.
+fn resumes_after_clocks_jump(size: usize, seed: u64) {
+    let violation = simulate(&Plan::draw(size, seed, Rigour::MET)).violation;
+    let stands = violation.as_ref().is_some_and(|it| it.promise == Promise::Progress);
+    assert!(!stands, "known issue fast-clocks-fake-an-outage: {violation:?}");
+    assert_eq!(violation, None);
+}
+
+#[test]
+#[should_panic(expected = "known issue fast-clocks-fake-an-outage")]
+fn five_resume_after_a_quick_restart_in_which_their_clocks_jump() {
+    resumes_after_clocks_jump(5, 923_119);
+}
+
+#[test]
+#[should_panic(expected = "known issue fast-clocks-fake-an-outage")]
+fn six_resume_after_a_quick_restart_in_which_their_clocks_jump() {
+    resumes_after_clocks_jump(6, 920_984);
 }
