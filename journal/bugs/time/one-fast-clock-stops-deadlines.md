@@ -19,4 +19,4 @@ Suppose that all three machines are suspended for a minute, and that only one ha
 Only the second is within the promises, so this is a choice: a delay is preferred to a late payment.
 
 ## The test
-In `crates/validator/tests/validator/clocks.rs`, `…stops_no_draft_that_is_good_by_every_clock` failed before. `one_fast_clock_beside_f_dead_stops_no_draft` is expected to fail.
+In `crates/validator/tests/validator/clocks.rs`, `…stops_no_draft_that_is_good_by_every_clock` failed before. `one_fast_clock_beside_f_dead_stops_no_draft` and `a_clock_that_a_majority_has_seen_to_be_fast…` are expected to fail.
