@@ -18,6 +18,7 @@ use tidewater_validator::{Closing, Remains, Unlogged};
 
 use crate::pool::Pool;
 use crate::rebuilt::execute;
+use crate::testimony::{Statement, Testimony};
 use crate::{Heights, Landmarks, Orders, Proposal, Rebuilt, Refusal, Report, Snapshot};
 
 /// A plan in the making. It takes one report at a time, and keeps one copy of what they share.
@@ -51,6 +52,8 @@ pub struct Draft {
 /// What is kept of every report.
 struct Reported {
     token: Digest,
+    /// Only a plan that gives heights up needs it.
+    statement: Option<Statement>,
     last: Option<Header>,
     /// Whether its folder goes on from its own header of the wanted height.
     passes_wanted: bool,
@@ -85,6 +88,7 @@ impl Draft {
 
     /// Takes one validator's report.
     pub fn add(&mut self, report: Report) -> Result<(), Refusal> {
+        let statement = self.gives_up.then(|| Statement::of(&report, &self.chain));
         let Report { validator, token, heights, landmarks, mut remains, unlogged, .. } = report;
         let bad = |problem: &str| Refusal::BadReport { validator, problem: problem.into() };
         if report.previous != self.chain.epoch_id() || self.chain.seat_of(validator).is_none() {
@@ -149,7 +153,7 @@ impl Draft {
         }
         self.reported.insert(
             validator,
-            Reported { token, last, passes_wanted, landmarks, remains, unlogged },
+            Reported { token, statement, last, passes_wanted, landmarks, remains, unlogged },
         );
         Ok(())
     }
@@ -243,6 +247,8 @@ impl Draft {
         }
         let Self { chain, gives_up, reported, heights, states, receipts, .. } = self;
         let state = states.into_iter().next().map(|(_, it)| it).filter(|_| !all_reach);
+        let signed = reported.values().filter_map(|it| Some((it.statement.as_ref()?, &it.remains)));
+        let testimony = Testimony::of(&Vec::from_iter(signed));
         let tokens = reported.into_iter().map(|(validator, it)| (validator, it.token)).collect();
         let mut plan = Plan { gives_up, tokens, charter, suspends, ..Plan::after(&chain, base) };
         plan.retires_below = plan.due_to_retire(&chain);
@@ -254,6 +260,7 @@ impl Draft {
             orders,
             leaves_out,
             receipts,
+            testimony,
             ..Proposal::new(plan, heights)
         })
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_store::Stopped;
-use tidewater_types::{CertifiedHeader, Chain, Header, Height};
+use tidewater_types::{CertifiedHeader, Chain, Digest, Header, Height};
 
 /// Neighbours are no further apart than their distance from the last height, divided by this.
 const DENSITY: u64 = 32;
@@ -40,6 +40,10 @@ impl Landmarks {
                 self.0.insert(place, other.clone());
             }
         }
+    }
+
+    pub(crate) fn digests(&self) -> impl Iterator<Item = (Height, Digest)> {
+        self.0.iter().map(|it| (it.header.height, it.header.digest()))
     }
 
     /// Whether they have its height, and only with other headers.

@@ -9,8 +9,8 @@
 //! The newest heights are in no log, so step 2 makes them again from the reports' graphs, and
 //! step 3 certifies them: see [`Rebuilt`].
 //!
-//! Nobody trusts a report or the drafter. Safety rests on step 3, and so on some honest signer
-//! holding each receipt.
+//! Nobody trusts a report or the drafter. Safety rests on step 3, and so on each receipt being
+//! held by an honest signer, or shown by the reporters' [`Testimony`].
 //!
 //! Invariant: a step that refuses has changed nothing. All I/O goes through a [`Disk`], so tests
 //! can cut the power at any point.
@@ -30,6 +30,7 @@ mod report;
 mod seat;
 mod snapshot;
 mod split;
+mod testimony;
 
 pub use draft::Draft;
 pub use heights::Heights;
@@ -42,3 +43,4 @@ pub use report::Report;
 pub use seat::{Applied, Consent, Progress, Seat};
 pub use snapshot::Snapshot;
 pub use split::Split;
+pub use testimony::Testimony;

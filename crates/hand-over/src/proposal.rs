@@ -9,9 +9,9 @@ use tidewater_types::{
     CertifiedHeader, Chain, Claim, HandOver, Height, Kind, Plan, ProofError, PublicKey, SecretKey,
     Signature, ValidatorId,
 };
-use tidewater_validator::Remains;
+use tidewater_validator::{Remains, Unlogged};
 
-use crate::{Heights, Landmarks, Orders, Rebuilt, Refusal, Snapshot};
+use crate::{Heights, Landmarks, Orders, Rebuilt, Refusal, Snapshot, Testimony};
 
 /// A plan, the signatures on it so far, and the heights that lead to its base.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,6 +40,9 @@ pub struct Proposal {
     /// log reaches back to one can check it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub receipts: Vec<Arc<CertifiedHeader>>,
+    /// If it gives heights up, what the reporters signed.
+    #[serde(default, skip_serializing_if = "Testimony::is_empty")]
+    pub testimony: Testimony,
 }
 
 impl Proposal {
@@ -53,6 +56,7 @@ impl Proposal {
             orders: Orders::default(),
             leaves_out: None,
             receipts: Vec::new(),
+            testimony: Testimony::default(),
         }
     }
 
@@ -95,6 +99,13 @@ impl Proposal {
     pub(crate) fn certified_heights(&self, ending: &Chain) -> Heights {
         let rebuilt = self.rebuilt.iter().flat_map(|it| it.certified(ending));
         self.heights.all().iter().cloned().chain(rebuilt).collect()
+    }
+
+    /// Those of the heights `ordered` above its certified ones that it does not make again.
+    pub(crate) fn left_out_of<'a>(&self, ordered: &'a [Unlogged]) -> &'a [Unlogged] {
+        let rebuilt = self.rebuilt.iter().flat_map(|it| it.heights.all());
+        let kept = ordered.iter().zip(rebuilt).take_while(|(it, of)| it.is_ordered_in(of));
+        &ordered[kept.count()..]
     }
 
     /// The validators that gave no report.

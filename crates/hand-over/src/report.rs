@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::state::CouncilProof;
-use tidewater_types::{CertifiedHeader, Digest, Height, ValidatorId};
+use tidewater_types::{CertifiedHeader, Digest, Height, Signature, ValidatorId};
 use tidewater_validator::Remains;
 
 use crate::{Heights, Landmarks, Snapshot};
 
-/// What one stopped validator says of its folder. It is not signed, and nobody trusts it.
+/// What one stopped validator says of its folder. Nobody trusts it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Report {
@@ -48,4 +48,7 @@ pub struct Report {
     /// What the council had decided at the highest height that it can replay.
     #[serde(default)]
     pub council: Option<(Arc<CertifiedHeader>, CouncilProof)>,
+    /// Binds what it holds to its token: see [`Testimony`](crate::Testimony).
+    #[serde(default)]
+    pub signature: Option<Signature>,
 }

@@ -122,7 +122,7 @@ impl Seat<'_> {
         let earlier = stands_at.map_or(lowest, |it| it.0)..lowest;
         let earlier = earlier.filter_map(|at| folder.height(Height(at)));
         let heights = Heights::from_iter(earlier.chain(heights.all().iter().cloned()));
-        Ok(Report {
+        let report = Report {
             validator: self.options.validator,
             previous: chain.epoch_id(),
             drained: problem.is_none(),
@@ -140,7 +140,9 @@ impl Seat<'_> {
             certificates: highest.into_iter().chain(folder.witness()?.map(|it| it.shown)).collect(),
             council,
             token: folder.new_token(random)?,
-        })
+            signature: None,
+        };
+        Ok(report.signed(&chain, &self.key))
     }
 
     /// The state at `record`, or at a lower height from which the slices that wait there follow.

@@ -1,20 +1,22 @@
-# A lying drafter can give up a receipt whose only honest holder refuses to sign
+# A lying drafter can give up a receipt by leaving out its only holder's report
 
 **State:** open
 **Cost:** none
 
 ## How it showed
 
-An independent test of the fixes to recovery made the one liar of four the drafter too. One disk was lost, and one validator had been down. The plan rebuilt a net's height without the net. Only the current validator refused, and the other three were a quorum.
+It is what remains of [a drafter's lies about reports](lying-drafter-alters-a-report.md). The one liar of four drafts. One disk is lost, and one validator was down. The drafter calls the fourth absent. Only that one refuses, and the other three are a quorum. `review` does name it as absent.
+
+By reading, a report that the holder signed for an abandoned hand-over of the same epoch would serve too, and `review` would name nobody.
 
 ## The cause
 
-A signer judges a plan by its own folder, and neither of those two knew of the payment. The drafter could as well have left the height out.
+The two honest signers see the same as if the holder had given no report, and they must sign then.
 
-## Why it is open
+## What was tried
 
-Those two see the same as if the holder had lost its disk too, and they must sign then. Signed reports would let them see what the drafter dropped, unless it calls the holder absent. Waiting for every signature would let any liar stop a recovery. So a fix can only make the lie plain in `review`, and that is not built. The manual has such signers draft for themselves, from first-hand reports.
+[Signed reports](../../decisions/167-a-plan-carries-its-signed-reports.md) were built. They bind what a report holds, but cannot show that one was given, or that it is the latest. Waiting for every signature would let any liar stop a recovery. A fix needs a way from the holder to the signers that does not pass the drafter, and so another step for operators. That was not built.
 
 ## The test
 
-`a_lying_drafter_finds_no_quorum_for_a_plan_that_drops_a_reported_receipt` in `crates/hand-over/tests/hand_over/rebuilding.rs`. It is expected to fail.
+`a_lying_drafter_finds_no_quorum_for_a_plan_that_calls_a_receipts_holder_absent` in `crates/hand-over/tests/hand_over/rebuilding.rs`. It is expected to fail.

@@ -59,9 +59,12 @@ pub struct Review {
     gives_up: bool,
     /// How many heights up to the base were in no log, and are made again from the graphs.
     rebuilt: u64,
-    /// The highest height with payments that the drafter knew to be left out.
+    /// The highest height with payments that the drafter or the reports show to be left out.
     #[serde(skip_serializing_if = "Option::is_none")]
     leaves_out: Option<Height>,
+    /// Why no validator will sign, if the plan is at odds with a report.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    bad_report: Option<String>,
     /// The heights of receipts that were given to the drafter, and that only a signer can check.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     unchecked_receipts: Vec<Height>,
@@ -102,6 +105,7 @@ impl Review {
         let keeps_council = (new.threshold, &new.councillors) == (old.threshold, &old.councillors);
         let council = Council { threshold: new.threshold, members: new.councillors.clone() };
         let suspension = |venue| format!("SUSPEND venue {venue}, until the council resumes it.");
+        let reported = proposal.check_reports(&ending);
         Ok(Self {
             digest: plan.digest(),
             epoch: plan.epoch(),
@@ -113,7 +117,8 @@ impl Review {
             safely_absent: Proposal::safely_absent(&ending),
             gives_up: plan.gives_up,
             rebuilt: proposal.heights.last().map_or(0, |it| plan.base.height.since(it.height)),
-            leaves_out: proposal.leaves_out,
+            bad_report: reported.as_ref().err().map(ToString::to_string),
+            leaves_out: proposal.leaves_out.max(reported.unwrap_or_default()),
             unchecked_receipts: proposal.receipts.iter().map(|it| it.header.height).collect(),
             goes_back_to: (plan.base.height < ending.base_height()).then(|| plan.base.epoch()),
             retires_below: plan.retires_below,
@@ -159,6 +164,9 @@ impl fmt::Display for Review {
         if !self.absent.is_empty() {
             let absent = Vec::from_iter(self.absent.iter().map(ToString::to_string)).join(", ");
             writeln!(f, "These validators gave no report: {absent}.")?;
+        }
+        if let Some(why) = &self.bad_report {
+            writeln!(f, "NO VALIDATOR WILL SIGN IT: {why}.")?;
         }
         if let Some(epoch) = self.goes_back_to {
             writeln!(

@@ -90,10 +90,15 @@ impl Seat<'_> {
             Some(_) => self.unlogged_and_left_out(&folder, &at, proposal)?,
             None => Loss::default(),
         };
+        // No folder can tell that it is stale, so every signer judges by the reports as well.
+        let reported = match proposal.check_reports(&chain) {
+            Err(_) if has_signed => None,
+            reported => reported?,
+        };
         // Clients have been told that all below the last hand-over's base is anchored.
         let anchored = ending.base().filter(|it| it.next_position() > plan.base.next_position());
         // No review could name the loss of an old receipt, so that too needs consent.
-        let held = logged.max(unlogged.held).max(lacking);
+        let held = logged.max(unlogged.held).max(lacking).max(reported);
         let known = shown.max(unlogged.known).max(anchored.map(|base| base.height));
         // What no reporter holds is gone, whatever the plan. But an absent validator may hold it.
         let avoidable = held.max(known.filter(|_| !proposal.absent(&ending).is_empty()));
@@ -181,9 +186,7 @@ impl Seat<'_> {
         let all = Vec::from_iter(proposal.rebuilt.iter().map(|it| &it.remains).chain([&own]));
         let ordered = Remains::close(&chain, last, &all).heights;
 
-        let rebuilt = proposal.rebuilt.iter().flat_map(|it| it.heights.all());
-        let kept = ordered.iter().zip(rebuilt).take_while(|(it, of)| it.is_ordered_in(of));
-        let left_out = &ordered[kept.count()..];
+        let left_out = proposal.left_out_of(&ordered);
         let whole = left_out.iter().take_while(|it| it.batches.is_some()).count();
         let highest = |of: &[Unlogged]| of.iter().rfind(|it| it.may_pay()).map(|it| it.height);
 

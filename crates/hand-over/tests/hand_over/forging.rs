@@ -34,6 +34,7 @@ pub fn snapshot(network: &Network, height: Height) -> Snapshot {
 pub fn at_its_last_height(network: &mut Network, liar: u16) -> Report {
     let report = network.report(liar).unwrap();
     Report { state: Some(snapshot(network, report.heights.last().unwrap().height)), ..report }
+        .signed(&network.chain, &key(liar))
 }
 
 /// Drops some of `heights`, or alters one.
@@ -89,7 +90,7 @@ pub fn report(network: &mut Network, liar: u16) -> Report {
             }
         }
     }
-    report
+    report.signed(&network.chain, &key(liar))
 }
 
 /// Its copy of the plan, with a true signature, and lies in all that the digest does not cover.

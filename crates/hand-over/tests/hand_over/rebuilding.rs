@@ -9,7 +9,7 @@ use tidewater_store::Disk;
 use tidewater_types::{CertifiedHeader, Height, HeightRecord, Nonce, Preview, ProofError};
 
 use crate::forging;
-use crate::network::{Network, code};
+use crate::network::{Network, code, key};
 
 const ALL: [u16; 4] = [0, 1, 2, 3];
 
@@ -48,6 +48,12 @@ fn hiding(report: Report) -> Report {
     Report { drained: true, problem: None, remains, unlogged, state, certificates, ..report }
 }
 
+/// A liar has its own key.
+fn signed(network: &Network, lie: Report) -> Report {
+    let key = key(lie.validator.0);
+    lie.signed(&network.chain, &key)
+}
+
 fn assert_keeps_every_receipt(network: &Network, proposal: &Proposal, holder: u16, run: &str) {
     for receipt in network.certified.iter().filter(|it| !it.results.is_empty()) {
         let is_kept = network.seat(holder).joins(receipt.header(), &proposal.plan().base);
@@ -80,7 +86,9 @@ fn no_receipt_is_given_up_among_liars_power_cuts_and_lost_disks() {
             let mut draft = Draft::new(&network.chain, None, true);
             for id in &ids {
                 let report = network.report(*id).unwrap();
-                draft.add(if liars.contains(id) { hiding(report) } else { report }).unwrap();
+                draft
+                    .add(if liars.contains(id) { signed(&network, hiding(report)) } else { report })
+                    .unwrap();
             }
             let mut proposal = draft.finish().unwrap();
             network.enact(&mut proposal, honest);
@@ -134,7 +142,10 @@ fn receipts_are_kept_through_one_loss_after_another() {
 fn a_drafter_who_leaves_out_an_unlogged_receipt_needs_its_holders_consent() {
     let (mut network, receipt) = with_an_unlogged_receipt(10);
     let mut draft = Draft::new(&network.chain, None, true);
-    ALL.into_iter().for_each(|id| draft.add(hiding(network.report(id).unwrap())).unwrap());
+    for id in ALL {
+        let lie = hiding(network.report(id).unwrap());
+        draft.add(signed(&network, lie)).unwrap();
+    }
     let mut proposal = draft.finish().unwrap();
     assert_eq!(code(network.seat(0).sign(&mut proposal)), "would_give_up");
     let given_up = network.seat(0).sign_discarding(&mut proposal, Some(receipt.height()));
@@ -248,7 +259,8 @@ fn a_liar_that_reports_only_the_newest_height_strands_nobody() {
         let mut draft = Draft::new(&network.chain, None, true);
         let lie = hiding(network.report(3).unwrap());
         let state = has_state.then(|| forging::snapshot(&network, network.highest()));
-        draft.add(Report { heights: newest.into_iter().collect(), state, ..lie }).unwrap();
+        let lie = Report { heights: newest.into_iter().collect(), state, ..lie };
+        draft.add(signed(&network, lie)).unwrap();
         (0..3).for_each(|id| draft.add(network.report(id).unwrap()).unwrap());
         let mut proposal = draft.finish().unwrap();
         network.enact(&mut proposal, &[0, 1, 2]);
@@ -304,8 +316,7 @@ fn a_plain_hand_over_takes_back_no_height_that_only_an_absent_validator_could_de
 }
 
 /// Validator 3 lies, 2 has lost its disk, and 1 stopped long ago. So only 0 knows what waits.
-#[test]
-fn a_liars_state_hides_no_slice_that_waits() {
+fn with_an_unlogged_net() -> Network {
     let mut network = Network::of(4, Preview::NONE, 0);
     network.pay(0, 0);
     network.stop(1);
@@ -316,6 +327,32 @@ fn a_liars_state_hides_no_slice_that_waits() {
     assert!(network.runs_until(10_000, |it| it.certified.iter().any(|it| it.results.len() == 2)));
     network.stop_all();
     network.wipe(2);
+    network
+}
+
+#[test]
+fn a_lying_drafters_state_hides_no_slice_that_waits() {
+    let mut network = with_an_unlogged_net();
+    let mut reports = vec![forging::at_its_last_height(&mut network, 3)];
+    reports.extend((0..3).map(|id| network.report(id).unwrap()));
+    let draft = |reports: &[Report]| {
+        let mut draft = Draft::new(&network.chain, None, true);
+        reports.iter().for_each(|it| draft.add(it.clone()).unwrap());
+        draft.finish().unwrap()
+    };
+    let honest = draft(&reports);
+    reports[1..].iter_mut().for_each(|it| it.state = None);
+    let altered = draft(&reports);
+    assert!(altered.plan().base.next_position() < honest.plan().base.next_position());
+    let disguised = Proposal { testimony: honest.testimony.clone(), ..altered.clone() };
+    for (plan, answer) in [(altered, "bad_report"), (disguised, "bad_report"), (honest, "ok")] {
+        assert_eq!([1, 2].map(|id| code(network.seat(id).sign(&mut plan.clone()))), [answer; 2]);
+    }
+}
+
+#[test]
+fn a_liars_state_hides_no_slice_that_waits() {
+    let mut network = with_an_unlogged_net();
     let mut draft = Draft::new(&network.chain, None, true);
     let lie = forging::at_its_last_height(&mut network, 3);
     draft.add(lie).unwrap();
@@ -425,28 +462,63 @@ fn a_drafter_who_skips_heights_that_only_a_signers_graph_holds_needs_its_consent
         network.certified.iter().max_by_key(|it| it.height()).cloned().into_iter().collect();
     let state = Some(forging::snapshot(&network, network.highest()));
     let mut draft = Draft::new(&network.chain, None, true);
-    draft.add(Report { heights, state, ..hiding(network.report(3).unwrap()) }).unwrap();
+    let lie = Report { heights, state, ..hiding(network.report(3).unwrap()) };
+    draft.add(signed(&network, lie)).unwrap();
     (0..3).for_each(|id| {
-        draft
-            .add(Report { heights: Heights::default(), ..hiding(network.report(id).unwrap()) })
-            .unwrap()
+        let lie = Report { heights: Heights::default(), ..hiding(network.report(id).unwrap()) };
+        draft.add(signed(&network, lie)).unwrap()
     });
     let mut proposal = draft.finish().unwrap();
     assert!([0, 1].map(|id| code(network.seat(id).sign(&mut proposal))).contains(&"would_give_up"));
 }
 
-/// Validator 3 lies and drafts, 2 has lost its disk, and 1 was down. The drafter passes
-/// the folders of 0 and 3 off as empty.
-#[test]
-#[should_panic(expected = "known issue lying-drafter-outvotes-the-holder")]
-fn a_lying_drafter_finds_no_quorum_for_a_plan_that_drops_a_reported_receipt() {
+/// Validator 3 lies and drafts, 2 has lost its disk, and 1 was down. The rest stop so long after.
+fn with_a_receipt_that_only_0_holds(ms: u64) -> Network {
     let mut network = Network::of(4, Preview::NONE, 0);
     network.run_ms(1000);
     network.stop(1);
     network.pay(0, 0);
+    network.run_ms(ms);
     network.stop_all();
-    [0, 2, 3].into_iter().for_each(|id| network.wipe(id));
-    let mut proposal = network.draft(&ALL, true).unwrap();
+    [2, 3].into_iter().for_each(|id| network.wipe(id));
+    network
+}
+
+/// The receipt is only in the holder's graph at first, and later in its log.
+#[test]
+fn a_lying_drafter_finds_no_quorum_for_a_plan_that_drops_a_reported_receipt() {
+    for ms in [0, 2000] {
+        let mut network = with_a_receipt_that_only_0_holds(ms);
+        let mut reports = ALL.map(|id| network.report(id).unwrap());
+        let draft = |reports: &[Report]| {
+            let mut draft = Draft::new(&network.chain, None, true);
+            reports.iter().for_each(|it| draft.add(it.clone()).unwrap());
+            draft.finish().unwrap()
+        };
+        let honest = draft(&reports);
+        let Report { validator, token, signature, .. } = reports[0];
+        reports[0] = Report { validator, token, signature, ..reports[2].clone() };
+        let altered = draft(&reports);
+        let bare = Proposal { testimony: Default::default(), ..altered.clone() };
+        let disguised = Proposal { testimony: honest.testimony.clone(), ..altered.clone() };
+        for (plan, answer) in [
+            (altered, "bad_report"),
+            (bare, "bad_report"),
+            (disguised, "would_give_up"),
+            (honest, "ok"),
+        ] {
+            let sign = |id| code(network.seat(id).sign(&mut plan.clone()));
+            assert_eq!([1, 2].map(sign), [answer; 2], "after {ms} ms");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue lying-drafter-outvotes-the-holder")]
+fn a_lying_drafter_finds_no_quorum_for_a_plan_that_calls_a_receipts_holder_absent() {
+    let mut network = with_a_receipt_that_only_0_holds(0);
+    network.report(0).unwrap();
+    let mut proposal = network.draft(&[1, 2, 3], true).unwrap();
     let both_sign = (1..3).all(|id| network.seat(id).sign(&mut proposal).is_ok());
     assert!(!both_sign, "known issue lying-drafter-outvotes-the-holder");
 }
@@ -459,7 +531,8 @@ fn signers_with_no_ledger_of_their_own_certify_nothing_without_the_hand_over() {
         let whole = network.report(id).unwrap();
         network.wipe(id);
         let empty = network.report(id).unwrap();
-        draft.add(if id == 0 { empty } else { Report { token: empty.token, ..whole } }).unwrap();
+        let report = if id == 0 { empty } else { Report { token: empty.token, ..whole } };
+        draft.add(signed(&network, report)).unwrap();
     }
     let mut proposal = draft.finish().unwrap();
     network.enact(&mut proposal, &ALL);

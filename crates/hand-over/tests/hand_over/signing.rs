@@ -226,10 +226,15 @@ fn signers_who_split_between_plans_come_to_exactly_one() {
         let (mut network, ids) = (Network::drained(size, Preview::NONE), Vec::from_iter(0..size));
         let gives_up = count == 2;
         (0..2 * u16::from(gives_up)).for_each(|id| network.wipe(id));
-        let mut plans = vec![network.draft(&ids, gives_up).unwrap(); count];
-        for (nth, plan) in (0..).zip(&mut plans) {
-            plan.hand_over.plan.tokens[3].1.0[0] ^= nth;
-        }
+        let mut reports = Vec::from_iter(ids.iter().map(|id| network.report(*id).unwrap()));
+        let first = reports[3].token.0[0];
+        let mut plans = Vec::from_iter((0..count).map(|nth| {
+            reports[3].token.0[0] = first ^ nth as u8;
+            reports[3] = reports[3].clone().signed(&network.chain, &key(3));
+            let mut draft = Draft::new(&network.chain, None, gives_up);
+            reports.iter().for_each(|it| draft.add(it.clone()).unwrap());
+            draft.finish().unwrap()
+        }));
         for id in &ids {
             network.seat(*id).sign(&mut plans[usize::from(*id) % count]).unwrap();
         }

@@ -1,0 +1,193 @@
+//! What each reporter has signed of its report. A plan that gives heights up carries it all, so that
+//! a signer with an empty or stale folder can judge the plan as the reporters would.
+//!
+//! Invariant: a plan counts a validator as present only with all that it reported. A drafter can
+//! still call one absent, which a review shows.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_types::{
+    Chain, Claim, Digest, Domain, Header, Height, Kind, SecretKey, Signature, ValidatorId, Wire,
+};
+use tidewater_validator::Remains;
+
+use crate::{Landmarks, Proposal, Refusal, Report};
+
+const REPORT: Domain = Domain::new("tidewater/report");
+
+/// What a report comes to, but for its vertices and parcels.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Statement {
+    validator: ValidatorId,
+    /// The last of its heights.
+    last: Option<Header>,
+    /// Its landmarks, which tell its side of a fork.
+    trail: Vec<(Height, Digest)>,
+    /// Where its state stands. The slices that wait follow from the heights since.
+    state_at: Option<Height>,
+    /// The highest height that its own graph orders, and the highest of those with a parcel.
+    orders_to: Option<Height>,
+    pays_to: Option<Height>,
+    signature: Option<Signature>,
+}
+
+impl Statement {
+    pub(crate) fn of(report: &Report, chain: &Chain) -> Self {
+        let heights = report.heights.all();
+        let ordered = Remains::close(chain, heights.last().map(|it| &**it), &[&report.remains]);
+        let place = report.state.as_ref().and_then(|it| it.place_in(&report.heights));
+        Self {
+            validator: report.validator,
+            last: report.heights.last().copied(),
+            trail: report.landmarks.digests().collect(),
+            state_at: place.map(|at| heights[at].height()),
+            orders_to: ordered.heights.last().map(|it| it.height),
+            pays_to: ordered.heights.iter().rfind(|it| it.may_pay()).map(|it| it.height),
+            signature: report.signature,
+        }
+    }
+
+    /// What the reporter signs. Its domain keeps it from ever being a plan's digest.
+    fn digest(&self, chain: &Chain, token: Digest, remains: &Remains) -> Digest {
+        let mut bytes = ((chain.epoch_id(), token), (self.validator, self.last)).encode().to_vec();
+        (self.state_at, (self.orders_to, self.pays_to)).put(&mut bytes);
+        self.trail.put(&mut bytes);
+        for list in [&remains.vertices, &remains.parcels] {
+            Vec::from_iter(list.iter().map(|it| REPORT.hash(it))).put(&mut bytes);
+        }
+        REPORT.hash(&bytes)
+    }
+}
+
+impl Report {
+    /// The same, signed with its validator's `key`.
+    pub fn signed(self, chain: &Chain, key: &SecretKey) -> Self {
+        let chain = &chain.latest();
+        let digest = Statement::of(&self, chain).digest(chain, self.token, &self.remains);
+        Self { signature: Some(key.sign(Kind::HandOver, chain, digest)), ..self }
+    }
+}
+
+/// Every reporter's signed statement and graph.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Testimony {
+    entries: Vec<Entry>,
+    /// One copy of each vertex and parcel.
+    #[serde(with = "crate::in_hex")]
+    shared: Vec<Bytes>,
+}
+
+/// A statement, and the places of its vertices and parcels among the shared ones.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Entry {
+    statement: Statement,
+    vertices: Vec<usize>,
+    parcels: Vec<usize>,
+}
+
+impl Testimony {
+    pub(crate) fn of(all: &[(&Statement, &Remains)]) -> Self {
+        let each = all.iter().flat_map(|(_, it)| it.vertices.iter().chain(&it.parcels));
+        let shared = Vec::from_iter(BTreeSet::from_iter(each.cloned()));
+        let places = |list: &[Bytes]| {
+            list.iter().map(|it| shared.partition_point(|other| other < it)).collect()
+        };
+        let entry = |&(statement, remains): &(&Statement, &Remains)| Entry {
+            statement: statement.clone(),
+            vertices: places(&remains.vertices),
+            parcels: places(&remains.parcels),
+        };
+        Self { entries: all.iter().map(entry).collect(), shared }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    /// What `validator` reported with `token`, if that is here as it was signed.
+    fn open(
+        &self,
+        chain: &Chain,
+        validator: ValidatorId,
+        token: Digest,
+    ) -> Option<(&Statement, Remains)> {
+        let Entry { statement, vertices, parcels } =
+            self.entries.iter().find(|it| it.statement.validator == validator)?;
+        let take = |places: &[usize]| -> Option<Vec<Bytes>> {
+            places.iter().map(|at| self.shared.get(*at).cloned()).collect()
+        };
+        let remains = Remains { vertices: take(vertices)?, parcels: take(parcels)? };
+        let key = chain.validator_key(chain.seat_of(validator)?)?;
+        let digest = statement.digest(chain, token, &remains);
+        Claim::new(Kind::HandOver, chain, digest, key, statement.signature.as_ref()?)
+            .holds()
+            .then_some((statement, remains))
+    }
+}
+
+impl Proposal {
+    /// Holds a [checked](Self::check) plan to what its reporters signed. Gives the highest height
+    /// with payments that they hold and it leaves out.
+    ///
+    /// A plan that gives nothing up needs none of this, since each of its signers has a whole folder.
+    pub fn check_reports(&self, ending: &Chain) -> Result<Option<Height>, Refusal> {
+        if !self.plan().gives_up {
+            return Ok(None);
+        }
+        let last = self.heights.all().last().expect("the proposal has been checked");
+        let kept = self.heights.followed_by(self.rebuilt.as_ref());
+        let state = self.state.as_ref().filter(|_| self.rebuilt.is_some());
+        let place = state.and_then(|it| it.place_in(&self.heights));
+        let state_at = place.map(|at| self.heights.all()[at].height());
+
+        let (mut dropped, mut graphs) = (None, Vec::new());
+        for &(validator, token) in &self.plan().tokens {
+            let bad = |problem: &str| Refusal::BadReport {
+                validator,
+                problem: format!(
+                    "{problem}. Have someone else draft from new reports, and leave that one out \
+                     only if this happens again"
+                ),
+            };
+            let (said, remains) = (self.testimony.open(ending, validator, token))
+                .ok_or_else(|| bad("is not in the plan as that validator signed it"))?;
+            match said.last {
+                Some(own) if self.heights.contradict(&own) => continue,
+                Some(own) if own.height > last.height() => {
+                    if ending.has_lost(&own) || self.has_forked_from(&said.trail, ending) {
+                        continue;
+                    }
+                    let logged = kept.leave_out_payments_of(&own).then_some(own.height);
+                    dropped = dropped.max(logged).max(said.pays_to);
+                }
+                _ if state_at <= said.orders_to
+                    && said.state_at.is_some_and(|own| Some(own) < state_at) =>
+                {
+                    return Err(bad("has a state below the plan's, which may hide part of a net"));
+                }
+                _ => {}
+            }
+            graphs.push(remains);
+        }
+
+        let ordered = Remains::close(ending, Some(last), &Vec::from_iter(&graphs)).heights;
+        let whole = self.left_out_of(&ordered).iter().take_while(|it| it.batches.is_some());
+        Ok(dropped.max(whole.filter(|it| it.may_pay()).map(|it| it.height).max()))
+    }
+
+    /// Whether a certified header of the plan contradicts one of `trail`.
+    fn has_forked_from(&self, trail: &[(Height, Digest)], ending: &Chain) -> bool {
+        let mut landmarks = Landmarks::default();
+        landmarks.merge(&self.landmarks, ending);
+        let heights = self.heights.all().iter().map(|it| (it.height(), it.header().digest()));
+        // The lost side of an earlier epoch's fork has true certificates too.
+        let recent = landmarks.digests().filter(|it| it.0 > ending.base_height());
+        (heights.chain(recent))
+            .any(|(height, digest)| trail.iter().any(|it| it.0 == height && it.1 != digest))
+    }
+}
