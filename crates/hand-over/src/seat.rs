@@ -27,6 +27,9 @@ use crate::{Heights, Landmarks, Proposal, Refusal, Report, Snapshot, Split};
 /// log lacks. This allows for a slow disk.
 const UNLOGGED_HEIGHTS: u64 = 8;
 
+/// A ledger, the heights that it took from a plan, and whether it began as the folder's own.
+type Reached = (Replayed<Execution>, Vec<Arc<HeightRecord>>, bool);
+
 /// A validator that is not running.
 pub struct Seat<'a> {
     /// Its data folder.
@@ -94,7 +97,7 @@ impl Seat<'_> {
         }
         let end = folder.epoch().and_then(|epoch| chain.end_of(epoch));
         let end = end.map_or(Height(u64::MAX), |end| end.height);
-        let (mut at, _) = self.replay(&folder, end, &Heights::default(), None)?;
+        let (mut at, ..) = self.replay(&folder, end, &Heights::default(), None)?;
         let is_passed = |it: &Height| at.record.as_ref().is_some_and(|last| *it < last.height());
         let lower = height.filter(is_passed).and_then(|height| folder.height(height));
         let problem = self.undrained(&folder, &at)?;
@@ -159,7 +162,7 @@ impl Seat<'_> {
         {
             // Two states may not fit in memory.
             drop(execution);
-            let (at, _) =
+            let (at, ..) =
                 self.replay(folder, lowest.max(last - back), &Heights::default(), None)?;
             (execution, record) = (at.execution, at.record.expect("it has been replayed before"));
             back *= 4;
@@ -202,7 +205,7 @@ impl Seat<'_> {
         shared_to: Option<Height>,
         leads_to_base: impl FnMut(&Header) -> Option<bool>,
     ) -> Result<(), Refusal> {
-        let (folder, _) = self.judge(proposal, discard_to, &Split::new(&self.chain()))?;
+        let (folder, ..) = self.judge(proposal, discard_to, &Split::new(&self.chain()))?;
         let (ending, plan) = (&self.chain(), proposal.plan());
         let kept =
             Kept { ending, plan, heights: &proposal.heights, landmarks: &proposal.landmarks };
@@ -250,7 +253,7 @@ impl Seat<'_> {
         proposal: &mut Proposal,
         discard_to: Option<Height>,
     ) -> Result<Option<Height>, Refusal> {
-        let (mut folder, gives_up) = self.judge(proposal, discard_to, split)?;
+        let (mut folder, gives_up, is_own) = self.judge(proposal, discard_to, split)?;
         // It has been sealed for another plan, and so has not run in the epoch of this one.
         if folder.bound_to().is_some_and(|other| other != proposal.plan().digest()) {
             folder.let_token_stand_for(proposal.plan().digest())?;
@@ -262,8 +265,7 @@ impl Seat<'_> {
         if let Some(rebuilt) = &mut proposal.rebuilt {
             let last = proposal.heights.all().last().expect("the proposal has been checked");
             // The plan's own state may hide slices, so what follows from it must not outlive the plan.
-            let logged = folder.highest().map(|it| it.height()).unwrap_or_default();
-            let own = (logged + 1 >= proposal.heights.all()[0].height()).then_some(&**last);
+            let own = is_own.then_some(&**last);
             rebuilt.sign((&self.chain(), &proposal.hand_over.plan), own, seat, &self.key);
         }
         Ok(gives_up)
@@ -362,7 +364,7 @@ impl Seat<'_> {
             return Err(Refusal::PaidAboveBase(height));
         }
 
-        let (Replayed { execution, record, .. }, taken) =
+        let (Replayed { execution, record, .. }, taken, _) =
             self.replay(folder, keeps, heights, state)?;
         let at_base = record.filter(|it| *it.header() == latest.base).map(|base| AtBase {
             state: execution.into_state(),
@@ -420,14 +422,15 @@ impl Seat<'_> {
     }
 
     /// Executes the folder's own heights up to `keeps`, and then those of `more` that follow them.
-    /// If none follows them, it starts from `state` instead. Also gives those that it took.
+    /// If none follows them, it starts from `state` instead. Also gives those that it took, and
+    /// whether the ledger is its own.
     fn replay(
         &self,
         folder: &Stopped,
         keeps: Height,
         more: &Heights,
         state: Option<&Snapshot>,
-    ) -> Result<(Replayed<Execution>, Vec<Arc<HeightRecord>>), Refusal> {
+    ) -> Result<Reached, Refusal> {
         let opening = || (self.opening)().map_err(Refusal::NoOpening);
         let mut at: Replayed<Execution> = folder.replay(keeps, opening)?;
         let reached = at.record.as_ref().map(|record| record.height()).unwrap_or_default();
@@ -438,7 +441,7 @@ impl Seat<'_> {
         {
             (at.execution, at.record) = (execution, more.all().last().cloned());
             more.all().iter().try_for_each(|it| it.verify_unanchored(&self.options.chain))?;
-            return Ok((at, more.all().to_vec()));
+            return Ok((at, more.all().to_vec(), false));
         }
         for record in &taken {
             record.verify_unanchored(&self.options.chain)?;
@@ -446,6 +449,6 @@ impl Seat<'_> {
             at.record = Some(record.clone());
         }
         at.execution.settle().map_err(StoreError::from)?;
-        Ok((at, taken))
+        Ok((at, taken, true))
     }
 }

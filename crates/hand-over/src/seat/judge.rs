@@ -21,13 +21,14 @@ struct Loss {
 }
 
 impl Seat<'_> {
-    /// Gives the folder, and the highest height with payments that the plan gives up.
+    /// Gives the folder, the highest height with payments that the plan gives up, and whether it
+    /// judged on a ledger of its own.
     pub(super) fn judge(
         &self,
         proposal: &Proposal,
         discard_to: Option<Height>,
         split: &Split,
-    ) -> Result<(Stopped, Option<Height>), Refusal> {
+    ) -> Result<(Stopped, Option<Height>, bool), Refusal> {
         let (plan, validator, chain) = (proposal.plan(), self.options.validator, self.chain());
         let ending = proposal.check(&chain)?;
         plan.check(&chain)?;
@@ -55,7 +56,7 @@ impl Seat<'_> {
         {
             return Err(Refusal::LostSide(plan.base.height));
         }
-        let at = self.reach_base(&folder, keeps, proposal)?;
+        let (at, is_own) = self.reach_base(&folder, keeps, proposal)?;
         let is_at_base = at.record.as_ref().is_some_and(|it| *it.header() == plan.base);
         let council = at.execution.council().filter(|_| is_at_base);
         proposal.check_orders(&chain, council.map(|it| &**it))?;
@@ -106,7 +107,7 @@ impl Seat<'_> {
             Some(height) if Some(height) > discard_to && !has_signed => {
                 Err(Refusal::NeedsConsent { validator, height })
             }
-            _ => Ok((folder, held.max(known))),
+            _ => Ok((folder, held.max(known), is_own)),
         }
     }
 
@@ -134,16 +135,17 @@ impl Seat<'_> {
         Ok(lacking.map(|it| format!("it lacks a parcel that height {} may have paid", it.height)))
     }
 
-    /// The ledger at the base, or as near to it as this folder can come.
+    /// The ledger at the base, or as near to it as this folder can come, and whether it is its own.
     fn reach_base(
         &self,
         folder: &Stopped,
         keeps: Height,
         proposal: &Proposal,
-    ) -> Result<Replayed<Execution>, Refusal> {
+    ) -> Result<(Replayed<Execution>, bool), Refusal> {
         let last = proposal.heights.all().last().expect("the proposal has been checked");
         let keeps = keeps.min(last.height());
-        let (mut at, _) = self.replay(folder, keeps, &proposal.heights, proposal.state.as_ref())?;
+        let (mut at, _, is_own) =
+            self.replay(folder, keeps, &proposal.heights, proposal.state.as_ref())?;
         if let Some(rebuilt) = &proposal.rebuilt
             && at.record.as_ref().is_some_and(|it| it.header() == last.header())
         {
@@ -151,7 +153,7 @@ impl Seat<'_> {
             rebuilt.redo(&self.chain(), last, &mut at.execution, may_close)?;
             at.record = rebuilt.heights.all().last().cloned();
         }
-        Ok(at)
+        Ok((at, is_own))
     }
 
     /// Refuses a plan that was drafted from a report which no longer describes the folder.

@@ -540,3 +540,26 @@ fn signers_with_no_ledger_of_their_own_certify_nothing_without_the_hand_over() {
     let first = network.logged(0, proposal.heights.last().unwrap().height + 1).unwrap();
     assert_eq!(first.verify(&network.chain.afresh()), Err(ProofError::BadSignature));
 }
+
+/// Its log reaches the plan's heights, but it cannot replay them, and so executes on the plan's state.
+#[test]
+fn a_signer_with_a_damaged_log_certifies_nothing_without_the_hand_over() {
+    let (mut network, _) = with_an_unlogged_receipt(300);
+    network.wipe(3);
+    let mut proposal = network.draft(&ALL, true).unwrap();
+    let mark =
+        network.certified.iter().find(|it| !it.results.is_empty()).unwrap().header().results.0;
+    for (name, bytes) in network.files(1) {
+        if name.starts_with("checkpoint") {
+            network.disk(1).remove(&name).unwrap();
+            continue;
+        }
+        for (at, _) in bytes.windows(mark.len()).enumerate().filter(|(_, it)| *it == mark) {
+            network.disk(1).open(&name).unwrap().write_at(at as u64, b"damage").unwrap();
+        }
+    }
+    network.enact(&mut proposal, &ALL);
+    network.join(0, &proposal);
+    let first = network.logged(0, proposal.heights.last().unwrap().height + 1).unwrap();
+    assert_eq!(first.verify(&network.chain.afresh()), Err(ProofError::BadSignature));
+}
