@@ -295,16 +295,17 @@ fn a_plan_that_is_never_enacted_certifies_no_height_that_only_the_closing_rule_g
 
 #[test]
 fn a_plain_hand_over_takes_back_no_height_that_only_an_absent_validator_could_decide() {
-    for seed in 0..8 {
+    let general = (0..24).map(|seed| (seed, false));
+    for (seed, is_aimed) in general.chain((0..8).map(|seed| (seed, true))) {
         let mut network = Network::of(4, Preview::NONE, seed);
-        network.stall_percent = 80;
+        network.stall_percent = if is_aimed { 80 } else { 50 };
         network.pay(0, 0);
-        network.run_ms(2000);
-        // Validator 0 is rounds behind, so the last height needed the vote of 3.
+        network.run_ms(if is_aimed { 2000 } else { 1000 });
+        // If aimed, validator 0 is rounds behind, so the last height needed the vote of 3.
         loop {
             let before = network.highest();
             assert!(network.runs_until(60_000, |it| it.highest() > before));
-            if network.status(0).round + 1 < network.status(3).round {
+            if !is_aimed || network.status(0).round + 1 < network.status(3).round {
                 break;
             }
         }
