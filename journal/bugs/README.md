@@ -32,7 +32,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [On the next core, liars and two lost disks can halt the chain](disks/core-two-lost-disks.md) | open | none yet |
 |  | [On the next core, liars that sign and do not answer keep a validator that lost its disk out](disks/core-wiped-kept-out.md) | open | none |
 |  | [After a `--give-up`, a repeated id can pay another venue's account](disks/give-up-renumbers-accounts.md) | partly mended | After every `--give-up`, even one that lost nothing, numbers jump by all venues' quotas. Each takes about 11 bytes, and a line in an export. A repeated payment to a discarded account fails. |
-|  | [A lying drafter can give up a receipt whose only honest holder refuses to sign](disks/lying-drafter-outvotes-the-holder.md) | open | none |
+|  | [A lying drafter can give up a receipt by leaving out its only holder's report](disks/lying-drafter-outvotes-the-holder.md) | open | none |
 |  | [A migration from the first release could lose its newest receipts](disks/migration-reads-no-graph.md) | partly mended | About 300 lines that only a migration runs. |
 |  | [A key that is replaced on a running chain brings no new quota](ledger/core-renews-no-quota.md) | open | none yet |
 |  | [A `settle` can cost far more than its weight](ledger/cpu-beyond-weight.md) | open | none yet |
@@ -347,6 +347,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Three kinds of copied folder passed for the validator's own](disks/copies-pass-for-images.md) | mended | speed: each sync also makes a file and syncs the folder, which added 1.4 to 10 ms in a script of those calls, on a busy virtual disk, and 24 to 44 ms to a cycle's p99 at 31 validators, and about 240 ms at 150 on one disk, which takes it past a second; availability: a real chain's validator refuses a file system with no times of birth, and a folder that is moved to another file system before its first start counts as a lost disk |
 |  | [Three more kinds of copied folder passed for the validator's own](disks/copies-without-a-birth-pass.md) | mended | availability: on a real chain, a watermark that is missing, or whose note of its birth is damaged, counts as a lost disk, and so does a crash in the first sync after hard links were made |
 |  | [One flipped bit in the only archive's index had a freed id paid twice](disks/damaged-index-repays-a-freed-id.md) | mended | none |
+|  | [A signer with a damaged log certified what followed from the drafter's state](disks/damaged-signer-certifies-a-borrowed-state.md) | mended | none |
 |  | [Damage to both the end of the log and the watermark passed for a torn tail](disks/damaged-tail-and-watermark.md) | mended | availability: a validator whose watermark is damaged or removed just after a loss of power may count as a damaged disk |
 |  | [A liar that alone holds certified heights can stretch a start by 30 s for each](disks/dripped-heights.md) | no bug | none |
 |  | [A liar that shows lost rounds one by one delays the override by five minutes for each](disks/dripped-rounds.md) | mended | none |
@@ -368,6 +369,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [One liar's report made all sign a base that no folder could reach](disks/lone-height-strands-a-recovery.md) | mended | The drafter keeps one copy of every reported height, and not only the best report's. |
 |  | [A missing segment was never noticed](disks/lost-segment-never-fetched.md) | mended | a gap that a checkpoint left beside a removed segment is fetched too |
 |  | [A power cut on Btrfs could pass for a restored backup](disks/lost-time-of-birth.md) | mended | on Btrfs, a copy that was born in 1970 or over ten years later passes for an image |
+|  | [A lying drafter counted a validator as present, and dropped what it had reported](disks/lying-drafter-alters-a-report.md) | mended | A plan that gives heights up carries every reported vertex and parcel once more. A liar's report can cost one more draft. |
 |  | [A liar could keep a start from ending, by showing each new certificate](disks/new-certificates-stretch-a-start.md) | mended | none |
 |  | [A small `retention_mb` left only one checkpoint](disks/only-one-checkpoint-kept.md) | mended | none |
 |  | [An overdue parcel was ordered from one honest disk](disks/overdue-parcel-on-one-disk.md) | mended | beside `f` silent liars and `f` far validators, payments wait for the far ones |
@@ -560,7 +562,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A short leap of the clocks could escape its trial](time/leap-without-trial.md) | mended | availability: after a quorum's clocks leap by less than 34 s, the chain waits up to 4 s longer |
 |  | [Liars could end every draft by making one validator skip rounds](time/liars-end-drafts-by-skipped-rounds.md) | mended | none |
 |  | [A minority of fast clocks moved the chain's time after a pause](time/minority-clocks-leap-after-a-pause.md) | mended | while no linked majority's clocks agree, a validator waits up to 2 s, once, for each peer that returns |
-|  | [After a short pause of a minority, a payment ran at that minority's time](time/paused-minority-revives-a-pledge.md) | mended | if any stamp disputes a height's time, a parcel waits for a majority's timely acknowledgements, or three rounds. Each liar can make a validator wait for the clocks once in ten minutes, for 2 s at most |
+|  | [After a short pause of a minority, a payment ran at that minority's time](time/paused-minority-revives-a-pledge.md) | mended | a parcel waits for 75 timely acknowledgements of 150, and not 52 to 67, or else for three rounds. Each liar can make a validator wait for the clocks once in ten minutes, for 2 s at most |
 |  | [A liar and a fast clock end every draft, if the other clocks differ a little](time/skewed-clocks-end-drafts.md) | mended | that of a time that heals |
 |  | [A right clock was taken for a fast one, and two slow clocks paid late](time/slow-link-passes-for-a-fast-clock.md) | mended | a fast clock keeps out the batches whose deadlines it has passed, even if its error was known |
 |  | [A batch that was sent during a stall ran at a time from before it](time/stall-revives-a-lapsed-pledge.md) | mended | protocol 11. A parcel that lacks `f + 1` timely acknowledgements waits for about three more rounds |
