@@ -373,6 +373,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A liar could keep a start from ending, by showing each new certificate](disks/new-certificates-stretch-a-start.md) | mended | none |
 |  | [A small `retention_mb` left only one checkpoint](disks/only-one-checkpoint-kept.md) | mended | none |
 |  | [An overdue parcel was ordered from one honest disk](disks/overdue-parcel-on-one-disk.md) | mended | beside `f` silent liars and `f` far validators, payments wait for the far ones |
+|  | [A power cut could hide damage that had been found](disks/power-cut-hides-found-damage.md) | mended | Two syncs whenever the list of damaged heights changes. |
 |  | [A recovery by a bare quorum never started, if one signer had long been down](disks/recovery-strands-a-signer.md) | mended | A pruning validator may drop heights that were of the kept side, and say that it gave them up. |
 |  | [After a restart, an archive with lost heights passed `/health`](disks/restart-hides-an-archives-loss.md) | mended | One small file in the folder. |
 |  | [`history restore` takes another history if it has nothing to hold it against](disks/restore-across-a-gap.md) | mended | files that do not join an archive's heights need `--across-gap`, so after a checkpoint a restore must wait until the export has reached it. A validator stops if a height that it logs does not join its neighbours, and may read two heights to see that |
@@ -458,6 +459,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [An export that wrote nothing said that history was exported](operations/export-claims-what-it-lacks.md) | mended | none |
 |  | [`export-accounts` wrote balances that a hand-over may have undone, and left out its suspensions](operations/export-ignores-a-hand-over.md) | mended | An export with a whole quorum out of reach needs `--trust`. |
 |  | [A `--give-up` below a suspension let a thief empty the account](operations/give-up-drops-suspension.md) | mended | A plan that suspends a venue has a new field, which earlier releases cannot read. |
+|  | [A `setup` that was interrupted left a new validator as if it had lost its disk](operations/interrupted-setup-forgets.md) | mended | none |
 |  | [An audit with no key passed as another validator, and was never anchored](operations/keyless-audit-misreports.md) | mended | none |
 |  | [A hand-over could leave nobody to submit a decree](operations/last-venue-removed.md) | mended | none |
 |  | [A leftover plan made a later re-key do nothing](operations/leftover-plan-swallows-orders.md) | mended | none |

@@ -3,9 +3,18 @@
 [The results](the-check-at-a7e4c72.md) are in the documents, with the last runs at 150 validators. No run is left out. These shared a machine of 32 cores with other work, at load averages of up to 460.
 Those at `cb647f6` had the programs of the dev profile, and the rest release programs. Up to `97d446f`, at 4 to 31 validators, 63 records were judged, with 7.1 million transactions.
 
+## At 150 validators, at `5d4b23dc`
+
+One run on an idle machine, with release programs, 49 faulty and then everyone killed, broke none of the judge's 24 promises. It was smaller than the brief's chain:
+
+```text
+check run -seed 16201 -full -rate 10000 -accounts 2000000 -fast-signatures -full-load-at-most 600s
+  -read-every 1s -patience 90s -retention-mb 120 -archives 3 -checkpoint-heights 256
+```
+
 ## At `61dfa5f` and `22717e7`
 
-These are the last. `22717e7` undoes [one fix for archives](../bugs/catching-up/no-honest-validator-logs-a-height.md), and changes which files `cosign --out` replaces. **No run had a new wrong answer or a new halt.**
+`22717e7` undoes [one fix for archives](../bugs/catching-up/no-honest-validator-logs-a-height.md), and changes which files `cosign --out` replaces. **No run had a new wrong answer or a new halt.**
 The first three rows began together, beside other work, at load averages of up to 380.
 
 | Run | Commit | Result |

@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use tidewater_node::{Node, NodeConfig, with_queued_log};
 use tidewater_types::ValidatorId;
 
+use crate::operator::ticket;
 use crate::output::{Failure, Format};
 
 /// The exit status that tells a supervisor not to start the validator again.
@@ -62,6 +63,7 @@ pub fn run(options: &Options) -> ExitCode {
     }
     let start = || {
         let config = NodeConfig::load(&options.config)?;
+        ticket::use_up(&config.data_dir)?;
         note_an_empty_folder(&config);
         Node::start(&config)
     };

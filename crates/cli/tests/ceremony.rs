@@ -96,6 +96,39 @@ fn a_key_is_not_new_again_when_its_folder_is_restored() {
     assert_eq!(ceremony.run(&setup)["data"], "empty");
 }
 
+#[test]
+#[cfg(target_os = "linux")]
+fn a_key_is_still_new_after_a_set_up_that_met_a_full_disk() {
+    let ceremony = Ceremony::new();
+    let setup = ceremony.assemble();
+    ceremony.write("full.c", "#include <errno.h>\nlong pwrite64() { errno = ENOSPC; return -1; }");
+    let words = ["-shared", "-fPIC", "-o", "full.so", "full.c"];
+    assert!(Command::new("cc").args(words).current_dir(&ceremony.0).status().unwrap().success());
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+    command.env("LD_PRELOAD", ceremony.path("full.so")).current_dir(&ceremony.0);
+    assert!(!command.args(setup.split(' ')).output().unwrap().status.success());
+    assert_eq!(ceremony.run(&setup)["data"], "never_signed");
+}
+
+/// Otherwise a later set-up would call the key new, if the log's files were deleted.
+#[test]
+fn a_start_uses_up_a_ticket_that_is_left() {
+    let ceremony = Ceremony::new();
+    let (setup, ticket) = (ceremony.assemble(), ceremony.path("alder/data/unused-key"));
+    fs::hard_link(&ticket, ceremony.path("ticket")).unwrap();
+    assert_eq!(ceremony.run(&setup)["data"], "never_signed");
+    fs::rename(ceremony.path("ticket"), &ticket).unwrap();
+
+    // Its port is taken, so that the start ends by itself.
+    let taken = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let api = taken.local_addr().unwrap();
+    ceremony.write("alder/config.toml", &format!("peer_listen = '{api}'\napi_listen = '{api}'"));
+    let mut node = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+    node.current_dir(&ceremony.0).args(["node", "--config", "alder/config.toml"]);
+    let output = node.output().unwrap();
+    assert!(!ticket.exists(), "{output:?}");
+}
+
 /// The first start would be refused, and a folder that is then moved counts as a lost disk.
 #[test]
 #[cfg(all(target_os = "linux", target_env = "gnu"))]

@@ -7,7 +7,7 @@ pub mod genesis;
 pub mod history;
 pub mod keygen;
 pub mod setup;
-mod ticket;
+pub mod ticket;
 
 use std::fs::File;
 use std::io::{self, Write};

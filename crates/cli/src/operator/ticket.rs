@@ -3,7 +3,8 @@
 //! A validator that is wrongly told "you have never signed" may sign twins, and no flag or prompt
 //! keeps a tired operator from running set-up again after losing a disk. So the right to say it is
 //! a file that is made only together with the key, lies in the data folder, and is used up by
-//! set-up. Whatever loses the log loses the ticket too. It names its own time of birth, so a copy of it is void.
+//! a finished set-up or by any start. Whatever loses the log loses the ticket too. It names its own
+//! time of birth, so a copy of it is void.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -50,12 +51,10 @@ pub fn is_held(data_dir: &Path, key: &PublicKey) -> Result<bool, Failure> {
     Ok(is_there(&path)? && is_true().map_err(|error| cannot_write(&path, error))?)
 }
 
-/// Whether there was a ticket for `key`. It is durably gone before this says so.
-pub fn redeem(data_dir: &Path, key: &PublicKey) -> Result<bool, Failure> {
-    if !is_held(data_dir, key)? {
-        return Ok(false);
+/// Removes any ticket, durably. This must come before the key first signs.
+pub fn use_up(data_dir: &Path) -> Result<(), StoreError> {
+    match fs::remove_file(data_dir.join(NAME)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => Ok(removed.and_then(|()| File::open(data_dir)?.sync_all())?),
     }
-    let path = data_dir.join(NAME);
-    let removed = fs::remove_file(&path).and_then(|()| File::open(data_dir)?.sync_all());
-    removed.map(|()| true).map_err(|error| cannot_write(&path, error))
 }
