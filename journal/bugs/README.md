@@ -61,7 +61,6 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A draft that came in time stays undecided through a stall](time/draft-undecided-in-a-stall.md) | open | none yet |
 |  | [Fast clocks make a quick restart wait as after a long outage](time/fast-clocks-fake-an-outage.md) | open | none |
 |  | [One fast clock beside one dead validator of four keeps out every batch with a deadline](time/one-fast-clock-stops-deadlines.md) | partly mended | protocol 11. Such a batch waits until its parcel is 16 rounds old |
-|  | [A run of the lab exceeds `--disk-mb` when its rounds are slow](tools/slow-rounds-overfill-the-lab.md) | open | none yet |
 
 ## Closed: api
 
@@ -585,4 +584,5 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [The lab reported a duplicate share of `NaN` as a missed target](tools/lab-misses-a-share-of-nothing.md) | mended | none |
 |  | [On a busy machine, a run of the lab took more disk than `--disk-mb`](tools/lab-outgrows-its-disk.md) | mended | a run whose history does not fit its disk makes more checkpoints |
 |  | [A test of memory counted another test's backtrace](tools/memory-test-counts-a-backtrace.md) | mended | none |
+|  | [A run of the lab exceeds `--disk-mb` when its rounds are slow](tools/slow-rounds-overfill-the-lab.md) | mended | such a run ends with no verdict |
 |  | [The lab could take its own memory for a starting validator's](tools/the-lab-measured-its-own-memory.md) | mended | none |

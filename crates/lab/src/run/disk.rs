@@ -10,8 +10,9 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use tidewater_node::{DelayProfile, Emulation, NodeConfig};
 use tidewater_sim::{DiskBound, resident_bound_bytes};
 use tidewater_store::Retention;
@@ -90,6 +91,25 @@ pub fn fit(
     eprintln!("the validators' data will take about {:.0} MB", bytes / MB);
     let footprints = footprints(workload, trace, &config, &forecast, &protocol);
     Ok(Fit { protocol, retention_mb, footprints })
+}
+
+/// Ends only if the data in `dir` and the export are about to outgrow `--disk-mb`. No forecast
+/// knows how slow the rounds will be, and validators prune nothing of their latest heights.
+pub async fn outgrown(options: &Options, dir: &Path) -> anyhow::Error {
+    /// The rest is for what is written between two looks, and for the validators' own logs.
+    const NEARLY: f64 = 0.97;
+    let Some(limit_mb) = options.disk_mb else { return std::future::pending().await };
+    let device = |path: &Path| path.metadata().ok().map(|it| it.dev());
+    let export = options.out.join("log.jsonl");
+    let exported = || {
+        let file = export.metadata().ok().filter(|file| Some(file.dev()) == device(dir));
+        file.filter(|_| options.export).map_or(0, |file| file.len())
+    };
+    let taken = || tokio::task::block_in_place(|| size_of_folder(dir) + exported());
+    while taken() as f64 <= NEARLY * limit_mb as f64 * MB {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    anyhow!("the run was stopped before it outgrew {limit_mb} MB; raise --disk-mb")
 }
 
 fn footprints(

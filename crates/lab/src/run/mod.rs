@@ -94,7 +94,10 @@ async fn run_alone(options: &Options, workload: &Workload, trace: Trace) -> Resu
     let metering = site.meter(clock, validators.roster());
     let mut supervisor = validators.follow_scenario(clock, 0);
     let miscast = tokio::spawn(leader::confirm(chain, site.run.scenario.clone(), clock));
-    let mut played = venues.play(players, clock).await?;
+    let mut played = tokio::select! {
+        played = venues.play(players, clock) => played?,
+        error = disk::outgrown(options, &dir) => return Err(error),
+    };
     played.unchecked.extend(miscast.await?);
     metering.await?;
     supervisor.stop();

@@ -52,8 +52,7 @@ fn a_run_whose_history_is_too_large_prunes_it_and_fits_with_its_export() {
 }
 
 #[test]
-#[should_panic(expected = "known issue slow-rounds-overfill-the-lab")]
 fn a_run_fits_its_disk_although_its_rounds_are_slow() {
     let (_, most) = run_within_the_limit(&["--node-set=timers.min_round_ms=700"]);
-    assert!(most <= LIMIT_MB << 20, "known issue slow-rounds-overfill-the-lab: {most} bytes");
+    assert!(most <= LIMIT_MB << 20, "it took {most} bytes");
 }
