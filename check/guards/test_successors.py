@@ -61,8 +61,20 @@ def test_a_successor_keeps_what_the_council_decided(chain: Harbour) -> None:
 def test_a_key_that_was_suspended_and_removed_stays_dead(chain: Harbour) -> None:
     chain.decree([{"suspend": 1}])
     chain.hand_over("--orders", chain.write_lines("changes", [{"remove": 1}]))
+    with pytest.raises(AssertionError, match="a removed venue"), successor_of(chain):
+        pass
+
+
+def test_a_removed_venues_accounts_stay_suspended_under_a_new_key(chain: Harbour) -> None:
+    chain.decree([{"suspend": 1}])
+    chain.hand_over("--orders", chain.write_lines("changes", [{"remove": 1}]))
+    shutil.rmtree(chain.home / "w1")
+    chain.run("keygen", "venue", "w1")
+    debit = [{"settle": [[100, -1], [201, 1]]}]
     with successor_of(chain) as successor:
-        assert rights(successor)[0] == "suspended"
+        assert successor.outcomes(1, debit) != ["ok"]
+        successor.decree([{"resume": 1}])
+        assert successor.outcomes(1, debit) == ["ok"]
 
 
 @pytest.mark.parametrize("has_council", [True, False])

@@ -34,13 +34,18 @@ impl Decision {
         let last_key = |venue: VenueId| council.charter.venues[venue.index()].key.clone();
         let suspension = |venue| Self::Suspended {
             venue,
-            key: (!council.has_working_key(venue)).then(|| last_key(venue)),
+            key: council
+                .charter
+                .venue_key(venue)
+                .filter(|_| !council.has_working_key(venue))
+                .cloned(),
         };
-        let removed = council.charter.removed.iter().filter(|&it| !council.suspended.contains(it));
         (changed.map(|(id, asset)| Self::Asset(id, asset)))
             .chain(council.suspended.iter().map(suspension))
             .chain(council.administrations.iter().copied().map(Self::Administered))
-            .chain(removed.map(|venue| Self::Removed(venue, last_key(venue))))
+            .chain(
+                council.charter.removed.iter().map(|venue| Self::Removed(venue, last_key(venue))),
+            )
             .collect()
     }
 

@@ -13,7 +13,9 @@ The charter gives no key for a removed venue, and the export took that for a key
 
 ## The fix
 
-A suspension names its key whenever the venue has no working one. A removal is a decision too, and a genesis that has that key under any number is refused.
+A removal is a decision, and a genesis that has that key under any number is refused.
+
+The first fix exported a suspended and removed key as only suspended. A later test resumed that venue on the successor, and the key paid.
 
 ## The test
 
