@@ -42,6 +42,9 @@ func (s *State) Enter(h *wire.HandOver) {
 	for venue := range h.Suspends {
 		ended.suspended[venue], ended.suspendedKeys[venue] = true, true
 	}
+	for venue := range h.SuspendsAccounts {
+		ended.suspended[venue] = true
+	}
 	for uint64(len(s.balances)) < h.Retires.Value {
 		s.add(0, &wire.Retired)
 		ended.accountLimit++

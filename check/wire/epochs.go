@@ -20,6 +20,9 @@ type HandOver struct {
 	Online   *Online // nil if stopped validators made it
 	Tokens   []Token
 
+	Rebuilt          uint64  // so many heights up to the base may be signed in the new epoch
+	SuspendsAccounts Numbers // the venues whose accounts are suspended, and not their keys
+
 	Validators, Councillors []Vote
 }
 
@@ -50,6 +53,12 @@ func (h *HandOver) Digest() Digest {
 	if h.Retires.Set {
 		w = w.Uint(4).Uint(h.Retires.Value)
 	}
+	if h.Rebuilt > 0 {
+		w = w.Uint(8).Uint(h.Rebuilt)
+	}
+	if len(h.SuspendsAccounts) > 0 {
+		w = w.Uint(9).Set(h.SuspendsAccounts)
+	}
 	if h.Online != nil {
 		w = w.Uint(2).Decree(h.Online.Decree).Uint(h.Online.Leader)
 	} else {
@@ -72,6 +81,12 @@ func ReadHandOvers(r *Reader) []*HandOver {
 		}
 		if manner == 4 {
 			h.Retires, manner = Option{Set: true, Value: r.u32()}, r.byte()
+		}
+		if manner == 8 {
+			h.Rebuilt, manner = r.u64(), r.byte()
+		}
+		if manner == 9 {
+			h.SuspendsAccounts, manner = readVenues(r), r.byte()
 		}
 		switch manner {
 		case 0, 1:
@@ -136,7 +151,7 @@ type epoch struct {
 	charter  *Charter
 	base     *Header // nil in epoch 0
 	setbacks uint64  // the fewest that a header has
-	closes   bool    // whether its signatures count on headers of the epoch before
+	rebuilt  uint64  // its signatures count on so many heights up to its base
 }
 
 func (v *Verifier) epoch(number uint64) (e epoch, isKnown bool) {
@@ -176,8 +191,7 @@ func (v *Verifier) Follow(handOvers ...*HandOver) error {
 			setbacks = h.Base.Setbacks
 		}
 		v.mutex.Lock()
-		closes := h.Online == nil && h.Charter.Version >= 11
-		v.handOvers, v.epochs = append(v.handOvers, h), append(v.epochs, epoch{id, h.Charter, &h.Base, setbacks, closes})
+		v.handOvers, v.epochs = append(v.handOvers, h), append(v.epochs, epoch{id, h.Charter, &h.Base, setbacks, h.Rebuilt})
 		v.mutex.Unlock()
 	}
 	return nil
@@ -200,6 +214,10 @@ func (v *Verifier) checkHandOver(h *HandOver) error {
 		return errors.New("is not signed by a quorum")
 	case h.Retires.Set && (!h.GivesUp || next.Version < 11 || h.Retires.Value > v.mostToRetire(old, next)):
 		return errors.New("retires account numbers that it may not")
+	case (h.Rebuilt > 0 || len(h.SuspendsAccounts) > 0) && (h.Online != nil || next.Version < 11):
+		return errors.New("has a field that it may not")
+	case h.Rebuilt > h.Base.Height || h.Rebuilt > 0 && ending.base != nil && h.Base.Height-h.Rebuilt < ending.base.Height:
+		return errors.New("makes heights of an earlier epoch again")
 	case h.Online != nil:
 		return v.checkOnline(h, ending)
 	case !maps.Equal(next.Validators, old.Validators):

@@ -102,6 +102,9 @@ func TestAPlanThatBreaksARuleIsNotFollowedWhoeverSignsIt(t *testing.T) {
 		"an unknown venue removed":   func(h *HandOver) { h.Charter.Removed[3] = true },
 		"a new venue suspended":      func(h *HandOver) { h.Suspends = Numbers{2: true} },
 		"no valid id freed":          func(h *HandOver) { h.Charter.Series[0].From = 1 << 44 },
+		"a new venue's accounts":     func(h *HandOver) { h.Charter.Version, h.SuspendsAccounts = 11, Numbers{2: true} },
+		"rebuilt in protocol 10":     func(h *HandOver) { h.Rebuilt = 1 },
+		"height 0 rebuilt":           func(h *HandOver) { h.Charter.Version, h.Rebuilt = 11, 8 },
 		"a token twice":              func(h *HandOver) { h.Tokens = make([]Token, 2) },
 	}
 	for name, forge := range plans {
@@ -194,5 +197,22 @@ func TestAnOnlineHandOverMustBeWhatTheCouncilDecreed(t *testing.T) {
 	}
 	if follow(2, func(h *HandOver) { h.GivesUp = true }) == nil {
 		t.Error("followed running validators that give heights up")
+	}
+}
+
+func TestTheNextEpochSignsOnlyTheHeightsThatItsHandOverNames(t *testing.T) {
+	v, h := ending()
+	h.Charter.Version, h.Rebuilt = 11, 2
+	if err := v.Follow(signed(v, h)); err != nil {
+		t.Fatal(err)
+	}
+	v.PassesGivenUp = true
+	for height := uint64(1); height <= 8; height++ {
+		c := &Certified{Header: h.Base}
+		c.Height = height
+		c.Votes = votes(MessageIn("tidewater/header", h.Digest(), 1, c.Digest()), 0, 1, 2)
+		if err := v.Certified(c); (err == nil) != (height == 6 || height == 7) {
+			t.Errorf("height %d: %v", height, err)
+		}
 	}
 }

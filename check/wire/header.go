@@ -176,18 +176,19 @@ func (v *Verifier) Certified(c *Certified) error {
 	if !isKnown || !epoch.holds(c.Header) {
 		return errors.New("the header does not fit a known epoch")
 	}
-	digest := c.Digest()
+	digest, height := c.Digest(), c.Height
 	for _, descendant := range c.Descendants {
 		if descendant.Previous != digest || descendant.Epoch != c.Epoch {
 			return errors.New("a descendant does not follow")
 		}
-		digest = descendant.Digest()
+		digest, height = descendant.Digest(), descendant.Height
 	}
 	if len(c.Votes) <= epoch.charter.MaxFaulty() {
 		return fmt.Errorf("only %d signatures", len(c.Votes))
 	}
 	seats := epoch.charter.seats()
 	next, _ := v.epoch(c.Epoch + 1)
+	isRebuilt := next.base != nil && height <= next.base.Height && next.base.Height-height < next.rebuilt
 	for i, vote := range c.Votes {
 		if vote.Validator >= uint64(len(seats)) || (i > 0 && vote.Validator <= c.Votes[i-1].Validator) {
 			return errors.New("the signers are unknown or do not rise")
@@ -195,7 +196,7 @@ func (v *Verifier) Certified(c *Certified) error {
 		signedIn := func(id Digest, number uint64) bool {
 			return v.signed(MessageIn("tidewater/header", id, number, digest), seats[vote.Validator].Key, vote.Signature)
 		}
-		if !signedIn(epoch.id, c.Epoch) && !(next.closes && signedIn(next.id, c.Epoch+1)) {
+		if !signedIn(epoch.id, c.Epoch) && !(isRebuilt && signedIn(next.id, c.Epoch+1)) {
 			return fmt.Errorf("the signature of validator %d is false", vote.Validator)
 		}
 	}

@@ -28,7 +28,8 @@ func (v *Verifier) checkTerms(h *HandOver, old *Charter) error {
 	switch {
 	case !allowsVenues(old, next) || len(next.Venues) > len(old.Venues) && numbers > math.MaxUint32:
 		return errors.New("changes the venues in a way that it may not")
-	case !h.Suspends.areBelow(len(old.Venues)) || len(h.Suspends) > 0 && len(old.Councillors) == 0:
+	case !h.Suspends.areBelow(len(old.Venues)) || !h.SuspendsAccounts.areBelow(len(old.Venues)) ||
+		len(h.Suspends)+len(h.SuspendsAccounts) > 0 && len(old.Councillors) == 0:
 		return errors.New("suspends an unknown venue, or has no council")
 	case !allowsMembers(old, next):
 		return errors.New("has a name or a key that is not allowed")

@@ -331,6 +331,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A peer on an old image, beside f liars, made a convict serve old reads](disks/a-convict-believes-an-old-peer.md) | mended | none |
 |  | [One dropped challenge kept a validator that is never cited from serving reads](disks/a-dropped-challenge-keeps-reads-shut.md) | mended | a challenge of a few bytes each second to a linked peer that has not answered, or has forgotten |
 |  | [A start took a failed call to the disk for an answer](disks/a-failed-call-passes-for-an-answer.md) | mended | availability: a validator whose `watermark` has a bad sector does not start until that file is removed, and any start ends with `disk_failed` if a read of the last segment fails and then works |
+|  | [A lie had a plain hand-over use an empty height's number again](disks/a-lie-reuses-an-empty-height.md) | mended | More hand-overs end with an empty height whose certificate verifies only beside the hand-over. A validator that gave no report may refuse to sign, and then only applies the plan. |
 |  | [A chain cannot go on if its base is lost](disks/a-lost-base-ends-the-chain.md) | mended | A quorum and the council can give up receipts of earlier epochs too. |
 |  | [A start that was refused for want of times of birth made the validator forget](disks/a-refused-start-forgets.md) | mended | none |
 |  | [A restart ended the override's wait for a certified height](disks/a-restart-ends-the-wait-for-the-only-disk.md) | mended | format: one more small file in the data folder, written only under the override |
@@ -370,10 +371,12 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A power cut on Btrfs could pass for a restored backup](disks/lost-time-of-birth.md) | mended | on Btrfs, a copy that was born in 1970 or over ten years later passes for an image |
 |  | [A lying drafter counted a validator as present, and dropped what it had reported](disks/lying-drafter-alters-a-report.md) | mended | A plan that gives heights up carries every reported vertex and parcel once more. A liar's report can cost one more draft. |
 |  | [A liar could keep a start from ending, by showing each new certificate](disks/new-certificates-stretch-a-start.md) | mended | none |
+|  | [The next epoch's signatures counted on any header of an ended epoch](disks/next-epoch-signs-any-header.md) | mended | A plan has one more field. |
 |  | [A small `retention_mb` left only one checkpoint](disks/only-one-checkpoint-kept.md) | mended | none |
 |  | [An overdue parcel was ordered from one honest disk](disks/overdue-parcel-on-one-disk.md) | mended | beside `f` silent liars and `f` far validators, payments wait for the far ones |
 |  | [A power cut could hide damage that had been found](disks/power-cut-hides-found-damage.md) | mended | Two syncs whenever the list of damaged heights changes. |
 |  | [A recovery by a bare quorum never started, if one signer had long been down](disks/recovery-strands-a-signer.md) | mended | A pruning validator may drop heights that were of the kept side, and say that it gave them up. |
+|  | [A plan that repeated a suspension blocked the venue's new key](disks/repeated-suspension-blocks-a-new-key.md) | mended | A plan has one more field. |
 |  | [After a restart, an archive with lost heights passed `/health`](disks/restart-hides-an-archives-loss.md) | mended | One small file in the folder. |
 |  | [`history restore` takes another history if it has nothing to hold it against](disks/restore-across-a-gap.md) | mended | files that do not join an archive's heights need `--across-gap`, so after a checkpoint a restore must wait until the export has reached it. A validator stops if a height that it logs does not join its neighbours, and may read two heights to see that |
 |  | [`history restore` took the files of another history for the archive's own](disks/restore-takes-another-history.md) | mended | a restore reads and verifies its files twice |

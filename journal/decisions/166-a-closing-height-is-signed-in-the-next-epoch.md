@@ -2,7 +2,7 @@
 
 **State:** in force
 **Area:** disks
-**Decision:** A plan's signer signs such a header under the plan's digest and epoch. A verifier takes that signature only once it has followed that hand-over.
+**Decision:** A plan's signer signs such a header under the plan's digest and epoch. A verifier takes that signature only once it has followed that hand-over, and [only on the heights that it counts](../bugs/disks/next-epoch-signs-any-header.md).
 **Cost:** One more rule for every verifier. Those heights' certificates do not verify without the hand-over, which a saved receipt carries.
 
 ## The problem

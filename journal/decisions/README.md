@@ -69,7 +69,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 127 | [A hand-over may go back into an earlier epoch](127-a-hand-over-may-go-back.md) | A plan that gives heights up may have its base in an earlier epoch. An ended epoch is cut at the lowest base of any later hand-over. | in force |
 | 140 | [A hand-over reads the graphs, and certifies the heights that no log holds](140-a-hand-over-reads-the-graphs.md) | The drafter joins the reports' graphs, orders them by the closing rule, and executes the result on a reported state. Each signer does so again, and signs those headers with the plan. | partly superseded by [166](166-a-closing-height-is-signed-in-the-next-epoch.md) |
 | 157 | [After a long outage a start waits ten minutes for the silent](157-waiting-after-an-outage.md) | If a validator's last vertex is over a minute old, and at most `f` peers answer that they are signing, it waits for every silent peer. It waits ten minutes. SIGUSR1 ends the wait. | in force |
-| 166 | [A height that only the closing rule gives is signed in the next epoch](166-a-closing-height-is-signed-in-the-next-epoch.md) | A plan's signer signs such a header under the plan's digest and epoch. A verifier takes that signature only once it has followed that hand-over. | in force |
+| 166 | [A height that only the closing rule gives is signed in the next epoch](166-a-closing-height-is-signed-in-the-next-epoch.md) | A plan's signer signs such a header under the plan's digest and epoch. A verifier takes that signature only once it has followed that hand-over, and only on the heights that it counts. | in force |
 | 167 | [A plan that gives heights up carries its signed reports](167-a-plan-carries-its-signed-reports.md) | A reporter signs its token with its last header, its vertices and parcels, and its state's height. Every signer holds the plan to those, for each token in it. | in force |
 
 ## Ledger

@@ -211,7 +211,7 @@ impl fmt::Display for Report {
             if plan.base.epoch() < ended {
                 write!(f, " That height is of epoch {}.", plan.base.epoch())?;
             }
-            for venue in plan.suspends.iter() {
+            for venue in plan.suspends.iter().chain(plan.suspends_accounts.iter()) {
                 write!(f, " Its hand-over suspended venue {venue}.")?;
             }
             if plan.gives_up {

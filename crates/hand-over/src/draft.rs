@@ -9,15 +9,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_types::state::{CouncilState, VenueSet};
+use tidewater_types::state::CouncilState;
 use tidewater_types::{
-    Batch, CertifiedHeader, Chain, Digest, Header, Height, HeightRecord, Order, Outcome, Plan,
-    ProofError, ValidatorId,
+    CertifiedHeader, Chain, Digest, Header, Height, Order, Plan, ProofError, ValidatorId,
 };
 use tidewater_validator::{Closing, Remains, Unlogged};
 
 use crate::pool::Pool;
 use crate::rebuilt::execute;
+use crate::suspensions::Suspensions;
 use crate::testimony::{Statement, Testimony};
 use crate::{Heights, Landmarks, Orders, Proposal, Rebuilt, Refusal, Report, Snapshot};
 
@@ -227,7 +227,9 @@ impl Draft {
         if let Some(height) = leaves_out.filter(|_| !self.gives_up) {
             return Err(Refusal::Refuted(height));
         }
-        for venue in self.suspended_by(is_left_out, &base).iter() {
+        let undone =
+            Suspensions::undone(&self.chain, &base, &self.pool, &self.councils, is_left_out);
+        for venue in undone.keys.iter() {
             if !orders.orders.contains(&Order::Suspend(venue)) {
                 orders.orders.push(Order::Suspend(venue));
             }
@@ -252,6 +254,9 @@ impl Draft {
         let tokens = reported.into_iter().map(|(validator, it)| (validator, it.token)).collect();
         let mut plan = Plan { gives_up, tokens, charter, suspends, ..Plan::after(&chain, base) };
         plan.retires_below = plan.due_to_retire(&chain);
+        plan.rebuilt = rebuilt.as_ref().map_or(0, |it| it.heights.all().len() as u64);
+        plan.suspends_accounts =
+            undone.accounts.iter().filter(|it| !plan.suspends.contains(*it)).collect();
         plan.check(&chain)?;
         Ok(Proposal {
             rebuilt,
@@ -263,35 +268,6 @@ impl Draft {
             testimony,
             ..Proposal::new(plan, heights)
         })
-    }
-
-    /// The venues whose suspensions a plan with this `base` could undo.
-    fn suspended_by(&self, is_left_out: impl Fn(&Header) -> bool, base: &Header) -> VenueSet {
-        // A damaged folder's council is of a lower height than its last decrees.
-        let has_decree =
-            |it: &&Arc<HeightRecord>| it.batches.iter().any(|it| it.approval_count() > 0);
-        let mut records = Vec::from_iter(self.pool.records().filter(has_decree));
-        records.retain(|it| is_left_out(it.header()));
-        records.sort_by_key(|it| it.height());
-        let mut decreed = VenueSet::default();
-        for record in records {
-            for result in &record.results {
-                let batch = record.batches.iter().find(|it| it.digest() == result.batch);
-                let has_passed = !result.outcomes.iter().any(|it| matches!(it, Outcome::Failed(_)));
-                let decree = batch.and_then(Batch::decree).filter(|_| has_passed);
-                for order in decree.iter().flat_map(|it| &it.orders) {
-                    if let Order::Suspend(venue) | Order::Resume(venue) = order {
-                        decreed = decreed.with(*venue, matches!(order, Order::Suspend(_)));
-                    }
-                }
-            }
-        }
-        // A suspended venue whose key works was suspended before the hand-over that re-keyed it.
-        let goes_back = base.height < self.chain.base_height();
-        let undone = self.councils.iter().filter(|(header, _)| is_left_out(header));
-        let shown =
-            undone.map(|(_, it)| if goes_back { &it.suspended } else { &it.suspended_keys });
-        shown.flat_map(VenueSet::iter).chain(decreed.iter()).collect()
     }
 
     /// Chooses the certified heights: those up to `best`, and any that damage had cut off from it.
@@ -352,11 +328,8 @@ impl Draft {
     fn rebuild(&self, mut closing: Closing, all_reach: bool) -> Option<Rebuilt> {
         let last = self.heights.all().last()?;
         let whole = closing.heights.iter().take_while(|it| it.batches.is_some()).count();
-        // Only an absent validator may hold the votes that decided a height.
-        let lacks_votes = self.reported.len() < self.chain.committee().size();
-        let is_due = |it: &Unlogged| {
-            (it.is_decided || lacks_votes) && self.wanted.is_none() || self.gives_up && it.may_pay()
-        };
+        // A liar may hide the votes that decided a height, so every height counts, decided or not.
+        let is_due = |it: &Unlogged| self.wanted.is_none() || !self.gives_up || it.may_pay();
         let count = 1 + closing.heights[..whole].iter().rposition(is_due)?;
         closing.heights.truncate(count);
 

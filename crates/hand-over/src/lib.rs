@@ -30,6 +30,7 @@ mod report;
 mod seat;
 mod snapshot;
 mod split;
+mod suspensions;
 mod testimony;
 
 pub use draft::Draft;

@@ -74,6 +74,9 @@ impl Proposal {
         let Some(last) = self.heights.last().filter(|_| reached == Some(&self.plan().base)) else {
             return Err(ProofError::BadHandOver("does not show its base to be certified").into());
         };
+        if self.plan().base.height.since(last.height) > self.plan().rebuilt {
+            return Err(ProofError::BadHandOver("makes more heights again than it says").into());
+        }
         self.heights.verify(chain)?;
         self.rebuilt.iter().try_for_each(|it| it.heights.check_after(last))?;
         Ok(ending)

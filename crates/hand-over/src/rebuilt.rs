@@ -52,18 +52,15 @@ pub(crate) fn has_ended(execution: &Execution, chain: &Chain) -> bool {
 }
 
 impl Rebuilt {
-    /// Orders and executes the heights again, on a ledger that stands at `last`. Unless it
-    /// `may_close`, the ordinary commit rule must decide them all.
+    /// Orders and executes the heights again, on a ledger that stands at `last`.
     pub(crate) fn redo(
         &self,
         chain: &Chain,
         last: &HeightRecord,
         execution: &mut Execution,
-        may_close: bool,
     ) -> Result<(), Refusal> {
         let mut ordered = Remains::close(chain, Some(last), &[&self.remains]).heights;
         ordered.truncate(self.heights.all().len());
-        ordered.retain(|it| may_close || it.is_decided);
         let is_true = execute(execution, chain, &ordered).last() == self.heights.last();
         is_true.then_some(()).ok_or(Refusal::FalselyRebuilt(self.copied_from))
     }

@@ -21,6 +21,11 @@ pub enum Refusal {
     )]
     WouldGiveUp { validator: ValidatorId, height: Height },
     #[error(
+        "validator {validator}'s vertices lead to height {height}, whose number this plan would use \
+         again. Draft again from new reports, with that validator's among them"
+    )]
+    WouldNumberAgain { validator: ValidatorId, height: Height },
+    #[error(
         "this folder holds a certificate for height {0}, with payments that the hand-over leaves \
          out and that its signers did not know of. Tell the other operators and the venues. Then \
          pass `--give-up`, which sets those heights aside in the folder"
@@ -131,6 +136,7 @@ impl Refusal {
         match self {
             Self::NotDrained { .. } => "not_drained",
             Self::WouldGiveUp { .. }
+            | Self::WouldNumberAgain { .. }
             | Self::PaidAboveBase(_)
             | Self::Refuted(_)
             | Self::NeedsConsent { .. }

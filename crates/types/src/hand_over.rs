@@ -55,9 +55,21 @@ pub struct Plan {
     /// base has not given out are [retired](crate::state::Profile::retired).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retires_below: Option<AccountId>,
+    /// How many heights up to the base were in no log. Only those may be [signed](Self::sign_header)
+    /// in the new epoch.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub rebuilt: u64,
+    /// The venues whose accounts are suspended too, but whose keys stay as they are. Each has had a
+    /// new key since the suspension that the plan gives up.
+    #[serde(default, skip_serializing_if = "VenueSet::is_empty")]
+    pub suspends_accounts: VenueSet,
     /// Its decree, if running validators make it. It then gives nothing up, and has no tokens.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub online: Option<Online>,
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
 }
 
 /// How an epoch ends, as a plan encodes it.
@@ -72,6 +84,24 @@ wire_enum!(Manner { 0 => Drained, 1 => GivenUp, 2 => Online(online) });
 const SUSPENDS: u8 = 3;
 /// Comes next in a plan that retires account numbers, and is followed by their end.
 const RETIRES: u8 = 4;
+/// Then, in a plan that makes heights again, this and their number.
+const REBUILT: u8 = 8;
+/// Then, in a plan that suspends only the accounts of some venues, this and those.
+const SUSPENDS_ACCOUNTS: u8 = 9;
+
+/// A field that follows `tag`, unless it has its default value. So a plan has one encoding.
+fn take_tagged<T: Wire + Default + PartialEq>(
+    reader: &mut Reader<'_>,
+    tag: u8,
+    what: &'static str,
+) -> Result<T, DecodeError> {
+    if reader.peek()? != tag {
+        return Ok(T::default());
+    }
+    Some(reader.take::<(u8, T)>()?.1)
+        .filter(|it| *it != T::default())
+        .ok_or(DecodeError::Invalid(what))
+}
 
 impl Wire for Plan {
     fn put(&self, out: &mut Vec<u8>) {
@@ -85,22 +115,25 @@ impl Wire for Plan {
         if let Some(end) = self.retires_below {
             (RETIRES, end).put(out);
         }
+        if self.rebuilt > 0 {
+            (REBUILT, self.rebuilt).put(out);
+        }
+        if !self.suspends_accounts.is_empty() {
+            (SUSPENDS_ACCOUNTS, self.suspends_accounts.clone()).put(out);
+        }
         self.online.clone().map_or(offline, Manner::Online).put(out);
         self.tokens.put(out);
     }
 
     fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         let ((previous, base), (charter, preview)) = reader.take()?;
-        let suspends = match reader.peek()? {
-            SUSPENDS => Some(reader.take::<(u8, VenueSet)>()?.1)
-                .filter(|venues| !venues.is_empty())
-                .ok_or(DecodeError::Invalid("set of suspended venues"))?,
-            _ => VenueSet::default(),
-        };
+        let suspends = take_tagged(reader, SUSPENDS, "set of suspended venues")?;
         let retires_below = match reader.peek()? {
             RETIRES => Some(reader.take::<(u8, AccountId)>()?.1),
             _ => None,
         };
+        let rebuilt = take_tagged(reader, REBUILT, "number of rebuilt heights")?;
+        let suspends_accounts = take_tagged(reader, SUSPENDS_ACCOUNTS, "set of suspended venues")?;
         let (gives_up, online) = match reader.take()? {
             Manner::Drained => (false, None),
             Manner::GivenUp => (true, None),
@@ -116,6 +149,8 @@ impl Wire for Plan {
             tokens,
             suspends,
             retires_below,
+            rebuilt,
+            suspends_accounts,
             online,
         })
     }
@@ -139,6 +174,8 @@ impl Plan {
             tokens: Vec::new(),
             suspends: VenueSet::default(),
             retires_below: None,
+            rebuilt: 0,
+            suspends_accounts: Default::default(),
             online: None,
         }
     }
@@ -209,7 +246,7 @@ impl Plan {
         let may_suspend = self.online.is_none() && !old.councillors.is_empty();
         let is_allowed = |venue: VenueId| may_suspend && venue.index() < old.venues.len();
         require(
-            self.suspends.iter().all(is_allowed),
+            self.suspends.iter().chain(self.suspends_accounts.iter()).all(is_allowed),
             "suspends an unknown venue, or has no council",
         )?;
         if let Some(end) = self.retires_below {
@@ -217,6 +254,14 @@ impl Plan {
             let fits = end.0 <= self.most_to_retire(ending);
             require(may_retire && fits, "retires account numbers that it may not")?;
         }
+        require(
+            new.version >= 11 || self.rebuilt == 0 && self.suspends_accounts.is_empty(),
+            "has a field that its version lacks",
+        )?;
+        require(
+            self.rebuilt <= self.base.height.0.saturating_sub(ending.base_height().0),
+            "makes heights of an earlier epoch again",
+        )?;
         if let Some(online) = &self.online {
             return self.check_online(online, ending);
         }

@@ -37,6 +37,8 @@ impl Plan {
             gives_up: false,
             suspends: Default::default(),
             retires_below: None,
+            rebuilt: 0,
+            suspends_accounts: Default::default(),
             tokens: Vec::new(),
             online: Some(online),
         })

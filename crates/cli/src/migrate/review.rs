@@ -105,6 +105,13 @@ impl Review {
         let keeps_council = (new.threshold, &new.councillors) == (old.threshold, &old.councillors);
         let council = Council { threshold: new.threshold, members: new.councillors.clone() };
         let suspension = |venue| format!("SUSPEND venue {venue}, until the council resumes it.");
+        let of_accounts =
+            |venue| format!("Keep venue {venue}'s accounts SUSPENDED. Its new key is not.");
+        let suspensions = plan
+            .suspends
+            .iter()
+            .map(suspension)
+            .chain(plan.suspends_accounts.iter().map(of_accounts));
         let reported = proposal.check_reports(&ending);
         Ok(Self {
             digest: plan.digest(),
@@ -116,14 +123,14 @@ impl Review {
             absent: proposal.absent(&ending),
             safely_absent: Proposal::safely_absent(&ending),
             gives_up: plan.gives_up,
-            rebuilt: proposal.heights.last().map_or(0, |it| plan.base.height.since(it.height)),
+            rebuilt: plan.rebuilt,
             bad_report: reported.as_ref().err().map(ToString::to_string),
             leaves_out: proposal.leaves_out.max(reported.unwrap_or_default()),
             unchecked_receipts: proposal.receipts.iter().map(|it| it.header.height).collect(),
             goes_back_to: (plan.base.height < ending.base_height()).then(|| plan.base.epoch()),
             retires_below: plan.retires_below,
             parameters,
-            venues: plan.suspends.iter().map(suspension).chain(venue_changes(old, new)).collect(),
+            venues: suspensions.chain(venue_changes(old, new)).collect(),
             council: (!keeps_council).then_some(council),
             auditors: (new.auditors != old.auditors).then(|| new.auditors.clone()),
             preview: plan.preview.names(),

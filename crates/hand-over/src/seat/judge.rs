@@ -44,6 +44,10 @@ impl Seat<'_> {
         if plan.retires_below != plan.due_to_retire(&chain) && !has_signed {
             return Err(ProofError::BadHandOver("could give an account's number out again").into());
         }
+        let rebuilt = proposal.rebuilt.as_ref().map_or(0, |it| it.heights.all().len());
+        if plan.rebuilt != rebuilt as u64 {
+            return Err(ProofError::BadHandOver("makes fewer heights again than it says").into());
+        }
         let heights = proposal.heights.followed_by(proposal.rebuilt.as_ref());
         let kept =
             Kept { ending: &ending, plan, heights: &heights, landmarks: &proposal.landmarks };
@@ -86,6 +90,12 @@ impl Seat<'_> {
             return Err(Refusal::Behind { validator, height });
         }
         self.check_token(&folder, plan, above)?;
+        if !plan.gives_up
+            && !has_signed
+            && let Some(height) = self.made_and_left_out(&folder, &at, proposal)?
+        {
+            return Err(Refusal::WouldNumberAgain { validator, height });
+        }
 
         let unlogged = match problem {
             Some(_) => self.unlogged_and_left_out(&folder, &at, proposal)?,
@@ -149,8 +159,7 @@ impl Seat<'_> {
         if let Some(rebuilt) = &proposal.rebuilt
             && at.record.as_ref().is_some_and(|it| it.header() == last.header())
         {
-            let may_close = proposal.plan().gives_up || !proposal.absent(&self.chain()).is_empty();
-            rebuilt.redo(&self.chain(), last, &mut at.execution, may_close)?;
+            rebuilt.redo(&self.chain(), last, &mut at.execution)?;
             at.record = rebuilt.heights.all().last().cloned();
         }
         Ok((at, is_own))
@@ -173,6 +182,26 @@ impl Seat<'_> {
             return Err(Refusal::StaleToken);
         }
         reported.and(above).map_or(Ok(()), |height| Err(Refusal::Outrun { validator, height }))
+    }
+
+    /// The highest height that the plan lacks, and that was perhaps made, by this folder's graph.
+    /// Any quorum has an honest validator whose graph gives every height that was.
+    fn made_and_left_out(
+        &self,
+        folder: &Stopped,
+        at: &Replayed<Execution>,
+        proposal: &Proposal,
+    ) -> Result<Option<Height>, Refusal> {
+        let (chain, last) = (self.chain(), proposal.heights.all().last().map(|it| &**it));
+        let (core, parcels) = folder.uncollected(at)?;
+        let own = Remains::new(&chain, last, &core, &parcels);
+        let all = Vec::from_iter(proposal.rebuilt.iter().map(|it| &it.remains).chain([&own]));
+        let [alone, together] =
+            [&[&own], &all[..]].map(|it| Remains::close(&chain, last, it).heights);
+        // A height that more vertices order otherwise was never made.
+        let alike =
+            alone.iter().zip(&together).take_while(|(one, other)| one.resume == other.resume);
+        Ok(proposal.left_out_of(&together[..alike.count()]).last().map(|it| it.height))
     }
 
     /// The payments that this folder's graph and the plan's together order, and the plan lacks.

@@ -7,6 +7,7 @@ use rand::seq::SliceRandom;
 use tidewater_hand_over::{Draft, Heights, Proposal, Refusal, Report};
 use tidewater_store::Disk;
 use tidewater_types::{CertifiedHeader, Height, HeightRecord, Nonce, Preview, ProofError};
+use tidewater_validator::Remains;
 
 use crate::forging;
 use crate::network::{Network, code, key};
@@ -269,15 +270,27 @@ fn a_liar_that_reports_only_the_newest_height_strands_nobody() {
     }
 }
 
-/// Two of four disks hold too few certificates to decide the last height, so later rounds could
+/// The reports may hold too few certificates to decide the last height, so later rounds could
 /// decide it otherwise if the plan were abandoned.
 #[test]
 fn a_plain_plan_certifies_no_height_that_only_the_closing_rule_gives() {
-    let (mut network, _) = with_an_unlogged_receipt(10);
-    [2, 3].into_iter().for_each(|id| network.wipe(id));
-    let mut proposal = network.draft(&ALL, true).unwrap();
-    proposal.hand_over.plan.gives_up = false;
-    assert!(matches!(network.seat(0).sign(&mut proposal), Err(Refusal::FalselyRebuilt(_))));
+    let mut undecided = 0;
+    for seed in 0..8 {
+        let mut network = with_a_height_that_needed_the_vote_of_3(seed);
+        let proposal = network.hand_over(&ALL[..3 + seed as usize % 2], false);
+        let (last, Some(rebuilt)) = (proposal.heights.all().last(), &proposal.rebuilt) else {
+            continue;
+        };
+        let ordered =
+            Remains::close(&network.chain, last.map(|it| &**it), &[&rebuilt.remains]).heights;
+        for it in &ordered[..rebuilt.heights.all().len()] {
+            let record = network.logged(0, it.height).unwrap();
+            assert_eq!(record.verify(&network.chain), Ok(()));
+            assert_eq!(record.verify(&network.chain.afresh()).is_ok(), it.is_decided);
+            undecided += u32::from(!it.is_decided);
+        }
+    }
+    assert!(undecided > 0);
 }
 
 /// The old epoch could be run on, and decide the last height otherwise.
@@ -563,4 +576,51 @@ fn a_signer_with_a_damaged_log_certifies_nothing_without_the_hand_over() {
     network.join(0, &proposal);
     let first = network.logged(0, proposal.heights.last().unwrap().height + 1).unwrap();
     assert_eq!(first.verify(&network.chain.afresh()), Err(ProofError::BadSignature));
+}
+
+/// Validator 0 is rounds behind, so the last height needed the vote of 3. All are drained.
+fn with_a_height_that_needed_the_vote_of_3(seed: u64) -> Network {
+    let mut network = Network::of(4, Preview::NONE, seed);
+    network.stall_percent = 80;
+    network.pay(0, 0);
+    network.run_ms(2000);
+    loop {
+        let before = network.highest();
+        assert!(network.runs_until(60_000, |it| it.highest() > before));
+        if network.status(0).round + 1 < network.status(3).round {
+            network.stop_all();
+            return network;
+        }
+    }
+}
+
+#[test]
+fn a_lying_report_has_no_plain_hand_over_use_a_heights_number_again() {
+    for seed in 0..16 {
+        let mut network = with_a_height_that_needed_the_vote_of_3(seed);
+        let mut draft = Draft::new(&network.chain, None, false);
+        let lie = hiding(network.report(3).unwrap());
+        draft.add(signed(&network, lie)).unwrap();
+        (0..3).for_each(|id| draft.add(network.report(id).unwrap()).unwrap());
+        let mut proposal = draft.finish().unwrap();
+        assert!(proposal.plan().base.height >= network.highest(), "seed {seed}");
+        network.enact(&mut proposal, &[0, 1, 2]);
+    }
+}
+
+#[test]
+fn a_lying_drafter_has_no_plain_hand_over_use_a_heights_number_again() {
+    let mut endangered = 0;
+    for seed in 0..8 {
+        let mut network = with_a_height_that_needed_the_vote_of_3(seed);
+        let mut draft = Draft::new(&network.chain, None, false);
+        ALL.into_iter().for_each(|id| draft.add(hiding(network.report(id).unwrap())).unwrap());
+        let mut proposal = draft.finish().unwrap();
+        if proposal.plan().base.height < network.highest() {
+            let signers = (0..3).filter(|id| network.seat(*id).sign(&mut proposal).is_ok());
+            assert!(signers.count() < 2, "seed {seed}: with the liar, those are a quorum");
+            endangered += 1;
+        }
+    }
+    assert!(endangered > 0);
 }

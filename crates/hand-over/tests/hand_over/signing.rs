@@ -1,7 +1,7 @@
 //! A plan that claims to give nothing up undoes no receipt, and no validator signs two.
 
 use rand::RngExt;
-use tidewater_hand_over::{Draft, Orders, Split};
+use tidewater_hand_over::{Draft, Orders, Refusal, Split};
 use tidewater_store::Disk;
 use tidewater_types::{Contribution, KeyUse, Nonce, Order, Preview, Role, ValidatorId};
 
@@ -25,10 +25,12 @@ fn no_quorum_signs_away_a_receipt_after_a_power_cut_under_load() {
             let mut proposal = network.draft(&ALL, true).unwrap();
             proposal.hand_over.plan.gives_up = false;
             proposal.hand_over.plan.base = *proposal.heights.last().unwrap();
-            proposal.rebuilt = None;
-            let signers = ALL
-                .iter()
-                .filter(|id| network.seat(**id).consider(&proposal, None, None, |_| None).is_ok());
+            (proposal.rebuilt, proposal.hand_over.plan.rebuilt) = (None, 0);
+            // One that objects only to the empty heights counts as a signer.
+            let signers = ALL.iter().filter(|id| {
+                let answer = network.seat(**id).consider(&proposal, None, None, |_| None);
+                matches!(answer, Ok(()) | Err(Refusal::WouldNumberAgain { .. }))
+            });
             let (signers, base) = (signers.count(), proposal.plan().base.height);
             if network.certified.iter().any(|it| it.height() > base && !it.results.is_empty()) {
                 assert!(signers < 2, "seed {seed}: with one liar, {signers} are a quorum");

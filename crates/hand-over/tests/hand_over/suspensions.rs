@@ -10,21 +10,26 @@ use crate::network::{COUNCILLOR, Network, key};
 const ALL: [u16; 4] = [0, 1, 2, 3];
 const ROBBED: VenueId = VenueId(1);
 
+fn pass(network: &mut Network, serial: u64, orders: Vec<Order>) -> Arc<HeightRecord> {
+    let (chain, hand_over) = (network.chain.id(), network.chain.latest().epoch_id());
+    let (deadline, (contributions, signatures)) = (Time::MAX, Default::default());
+    let mut decree =
+        Decree { chain, serial, hand_over, deadline, orders, contributions, signatures };
+    decree.sign(0, &key(COUNCILLOR));
+    network.commit(0, 98 + serial, Transaction::Decree(decree.into()))
+}
+
 /// Suspends that venue, lets `ms` pass, and stops the validators.
 fn suspend(network: &mut Network, ms: u64) -> Arc<HeightRecord> {
-    let (chain, (contributions, signatures)) = (network.chain.id(), Default::default());
-    let (orders, deadline) = (vec![Order::Suspend(ROBBED)], Time::MAX);
-    let mut decree =
-        Decree { chain, serial: 1, hand_over: chain, deadline, orders, contributions, signatures };
-    decree.sign(0, &key(COUNCILLOR));
-    let receipt = network.commit(0, 99, Transaction::Decree(decree.into()));
+    let serial = network.chain.latest().epoch().0 + 1;
+    let receipt = pass(network, serial, vec![Order::Suspend(ROBBED)]);
     network.run_ms(ms);
     network.stop_all();
     receipt
 }
 
 fn repeats_it(proposal: &Proposal) -> bool {
-    proposal.plan().suspends.contains(ROBBED)
+    proposal.plan().suspends.contains(ROBBED) || proposal.plan().suspends_accounts.contains(ROBBED)
 }
 
 #[test]
@@ -40,8 +45,8 @@ fn a_suspension_beyond_damage_in_the_only_log_is_repeated() {
     assert!(repeats_it(&draft.finish().unwrap()));
 }
 
-#[test]
-fn going_back_below_the_suspension_of_a_venue_with_a_new_key_repeats_it() {
+/// A running chain, a height before that venue's suspension, and one after it got a new key.
+fn suspended_and_rekeyed() -> (Network, Height, Height) {
     let mut network = Network::with_a_ledger();
     let before = network.pay(0, 0).height();
     suspend(&mut network, 1000);
@@ -54,6 +59,54 @@ fn going_back_below_the_suspension_of_a_venue_with_a_new_key_repeats_it() {
     network.enact(&mut rekey, &ALL);
     ALL.into_iter().for_each(|id| network.join(id, &rekey));
     let after = network.pay(0, 1).height();
+    (network, before, after)
+}
+
+#[test]
+fn going_back_blocks_a_venues_new_key_only_if_that_was_suspended_too() {
+    for is_stolen_again in [false, true] {
+        let (mut network, before, _) = suspended_and_rekeyed();
+        if is_stolen_again {
+            suspend(&mut network, 1000);
+        }
+        network.stop_all();
+        let mut back = network.draft_at(Some(before), &ALL, true).unwrap();
+        back.approve(&network.chain, &key(COUNCILLOR)).unwrap();
+        network.enact_discarding(&mut back, &ALL);
+        assert_eq!(Plan::decode(&back.plan().encode()).as_ref(), Ok(back.plan()));
+        ALL.into_iter().for_each(|id| network.join(id, &back));
+        network.run_ms(2000);
+        network.stop_all();
+        let council = network.report(0).unwrap().council.unwrap().1.state;
+        assert!(council.suspended.contains(ROBBED));
+        assert_eq!(council.has_working_key(ROBBED), !is_stolen_again);
+    }
+}
+
+/// The base has one of two venues suspended, and the heights above it have the other.
+#[test]
+fn a_recovery_goes_on_although_its_suspensions_leave_no_venue_to_carry_a_decree() {
+    let mut network = Network::with_a_ledger();
+    let base = pass(&mut network, 1, vec![Order::Suspend(ROBBED)]).height();
+    pass(&mut network, 2, vec![Order::Resume(ROBBED), Order::Suspend(VenueId(0))]);
+    network.run_ms(1000);
+    network.stop_all();
+    let mut bare = network.draft_at(Some(base), &ALL, true).unwrap();
+    let refusal = network.seat(0).sign(&mut bare).unwrap_err().to_string();
+    assert!(refusal.contains("`rekey`"), "{refusal}");
+
+    let mut draft = Draft::new(&network.chain, Some(base), true);
+    ALL.into_iter().for_each(|id| draft.add(network.report(id).unwrap()).unwrap());
+    let contributions = vec![Contribution::sign(&key(200), KeyUse::Test, Role::Venue)];
+    let orders = Orders { orders: vec![Order::Rekey(ROBBED)], contributions };
+    let mut proposal = draft.finish_with(orders).unwrap();
+    proposal.approve(&network.chain, &key(COUNCILLOR)).unwrap();
+    network.enact_discarding(&mut proposal, &ALL);
+}
+
+#[test]
+fn going_back_below_the_suspension_of_a_venue_with_a_new_key_repeats_it() {
+    let (mut network, before, after) = suspended_and_rekeyed();
     network.pay(0, 2);
     network.run_ms(1000);
     network.stop_all();

@@ -164,10 +164,10 @@ impl Chain {
         later.filter_map(|it| it.hand_over.as_ref()).min_by_key(|it| it.plan.base.height).cloned()
     }
 
-    /// The hand-over that ended this epoch, if its signers may have certified the last heights.
-    pub(crate) fn closing(&self) -> Option<Arc<HandOver>> {
-        let next = self.in_epoch(self.epoch() + 1)?;
-        next.terms.hand_over.clone().filter(|_| next.online().is_none() && next.version() >= 11)
+    /// The hand-over that ended this epoch, if that has made `height` again.
+    pub(crate) fn closing(&self, height: Height) -> Option<Arc<HandOver>> {
+        let next = self.in_epoch(self.epoch() + 1)?.terms.hand_over.clone()?;
+        (next.plan.base.height.0.checked_sub(height.0)? < next.plan.rebuilt).then_some(next)
     }
 
     /// The [ending](Chain::ending_of) of each epoch that has heights left, in order.

@@ -222,6 +222,7 @@ impl CouncilState {
     /// The state with which the epoch of an offline `plan` begins.
     pub fn after_hand_over(mut self, plan: &Plan) -> Result<Self, Flaw> {
         plan.suspends.iter().for_each(|venue| self.set_suspended(venue, true));
+        self.suspended = self.suspended.iter().chain(plan.suspends_accounts.iter()).collect();
         self.claim_numbers(self.renewed_under(&plan.charter).len() as u64 * self.open_quota)?;
         self.under(plan.charter.clone(), plan.digest())
     }

@@ -39,7 +39,8 @@ impl CouncilState {
     /// those on the time until the next epoch, since no height comes between.
     pub fn check_offline(&self, decree: &Decree) -> Result<(), Flaw> {
         let next = self.obey_all(decree)?.next_epoch(decree, self.hand_over)?;
-        Flaw::unless(next.has_carrier(), "orders", NO_CARRIER)
+        let problem = format_args!("{NO_CARRIER}: add a `rekey` or an `admit`");
+        Flaw::unless(next.has_carrier(), "orders", problem)
     }
 
     /// Checks every order and every new key, and does whatever the orders do at once.

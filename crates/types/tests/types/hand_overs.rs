@@ -493,3 +493,22 @@ fn a_hand_over_may_have_begun_protocol_10_and_none_lowers_the_version() {
         assert_eq!(chain.follow(signed(&chain, plan, &QUORUM, &[])).is_ok(), is_followed);
     }
 }
+
+#[test]
+fn the_next_epochs_signatures_count_only_on_the_heights_that_its_hand_over_names() {
+    for rebuilt in [0, 2] {
+        let chain = chain("closing", 4);
+        let branch = Branch::default().grow(&chain, 6, 0);
+        let plan = Plan { rebuilt, ..Plan::after(&chain, branch.at(5)) };
+        hand_over(&chain, plan.clone());
+        for height in 1..=6 {
+            let header = branch.at(height);
+            let sign = |id| (ValidatorId(id), plan.sign_header(header.digest(), &key(id)));
+            let descendants = (2..=height).map(|at| branch.at(at)).collect();
+            let certificate = Certificate { descendants, signatures: [1, 2].map(sign).into() };
+            let first = CertifiedHeader { header: branch.at(1), certificate };
+            let is_named = rebuilt == 2 && [4, 5].contains(&height);
+            assert_eq!(first.verify(&chain).is_ok(), is_named, "{height}, of {rebuilt}");
+        }
+    }
+}
