@@ -472,6 +472,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [After a hand-over, a validator's reads went back](operations/read-back-after-hand-over.md) | mended | After a hand-over, reads wait for about eight heights, and for as many more as the validator lost. |
 |  | [`--receipt` passed over a receipt that an earlier hand-over had left out](operations/receipt-flag-drops-a-lost-receipt.md) | mended | A plain `draft` fails if it is given a receipt that was given up long ago. |
 |  | [`--receipt` passed a base that lacked an old receipt](operations/receipt-flag-misses-an-old-fork.md) | mended | none |
+|  | [A venue that had freed ids was not told how to join a successor](operations/rekeyed-venue-founds-no-successor.md) | mended | none |
 |  | [`history restore` before `migrate apply` led to a false `diverged`](operations/restore-without-epochs-diverges.md) | mended | none |
 |  | [A venue that a plan had once suspended blocked later plans](operations/resumed-venue-blocks-a-recovery.md) | mended | none |
 |  | [`migrate review` showed a repeated entry once](operations/review-hides-repeats.md) | mended | none |

@@ -155,6 +155,15 @@ fn a_real_validator_is_neither_made_nor_set_up_where_files_have_no_time_of_birth
 }
 
 #[test]
+fn a_venue_whose_key_frees_ids_is_told_how_to_found_a_chain() {
+    let ceremony = Ceremony::new();
+    ceremony.run("keygen venue south --free-from 2");
+    let refusal = ceremony.run(&format!("{ASSEMBLE} alder/validator.toml south/venue.toml"));
+    assert_eq!(refusal["error"]["code"], "bad_contribution");
+    assert!(refusal.to_string().contains("a plain `keygen venue`"), "{refusal}");
+}
+
+#[test]
 fn set_up_takes_only_the_confirmed_genesis() {
     let ceremony = Ceremony::new();
     let (setup, genesis) = (ceremony.assemble(), ceremony.read("genesis.toml"));
