@@ -1,7 +1,7 @@
 # One flipped bit cost a journal every later receipt
 
-**State:** partly mended
-**Cost:** a damaged journal is read into memory
+**State:** mended
+**Cost:** a finished cycle's batches are stored twice, so a journal grows up to twice as fast. A damaged journal is read into memory
 
 ## How it showed
 
@@ -13,12 +13,10 @@ Only the bytes before the flaw were copied, to a file named after their number.
 
 ## The fix
 
-Every whole receipt after the flaw is copied too, even if the head fails its checksum, and the name has the copy's checksum. Later signings are left out: the lost entry may be their cut-off.
+Two earlier fixes copied whole entries beyond the flaw, but left out later signings, cut-offs, and every receipt of a cycle whose signing had the flaw. An independent test also read that a journal with a damaged head was copied under the caller's name, whoever had written it. That was real.
 
-A test of that fix found ended ranges and refusals dropped, and no copy after a wiped head. Those are mended. A receipt whose own batch is damaged is still left
-out, since nothing then says what it paid.
+Now [nothing that is whole is left out](../../decisions/210-what-a-damaged-journal-keeps.md), one changed byte is put right, and each batch is stored again with its receipt. A journal whose head is destroyed is copied only if its entries prove to be the caller's.
 
 ## The test
 
-`the_copy_of_a_damaged_journal_has_the_receipts_beyond_the_flaw` in `crates/cli/tests/following`.
-`a_whole_receipt_is_saved_though_its_batch_is_damaged` is expected to fail.
+`crates/cli/tests/following/damage.rs`. All six fail without the fix.

@@ -444,23 +444,3 @@ async fn a_given_up_failure_that_was_sent_again_under_another_reference_is_not_r
     venue.client().ask_for_hand_overs().await.unwrap();
     assert!(settle(1).await.is_err(), "known issue given-up-failure-pays-twice");
 }
-
-#[tokio::test]
-#[should_panic(expected = "known issue salvage-drops-whole-entries")]
-async fn a_whole_receipt_is_saved_though_its_batch_is_damaged() {
-    let (stage, _) = Stage::start().await;
-    let (journal, venue) = (stage.path("journal"), stage.venue().await);
-    let signing = journal.metadata().unwrap().len() as usize;
-    headers(in_time(venue.settle(1, payments(1))).await);
-    drop(venue);
-    let mut bytes = std::fs::read(&journal).unwrap();
-    bytes[signing + 50] ^= 1;
-    std::fs::write(&journal, bytes).unwrap();
-    let opened = Venue::open(stage.client().await, VenueId(0), venue_key(), &journal);
-    let Err(Error::Journal { source, .. }) = opened else { panic!("the flaw is unnoticed") };
-    assert_eq!(source.code(), "damaged_journal");
-    assert!(
-        matches!(source, JournalError::Salvaged { .. }),
-        "known issue salvage-drops-whole-entries"
-    );
-}

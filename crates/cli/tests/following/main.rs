@@ -4,6 +4,7 @@ mod books;
 mod client;
 mod commands;
 mod cursors;
+mod damage;
 mod idling;
 mod journals;
 mod leases;

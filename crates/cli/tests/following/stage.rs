@@ -428,6 +428,11 @@ pub struct Stage {
 impl Stage {
     /// Starts the validators, which all serve the branch that is returned. It has two empty heights.
     pub async fn start() -> (Self, Branch) {
+        Self::named("following").await
+    }
+
+    /// The same on a chain of this name.
+    pub async fn named(name: &str) -> (Self, Branch) {
         let (roles, mut validators) = (Arc::new(Mutex::new(vec![Role::Silent; 4])), Vec::new());
         for id in 0..4 {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -442,11 +447,8 @@ impl Stage {
         let folder = TempDir::new().unwrap();
         std::fs::write(folder.path().join("ledger.toml"), ledger).unwrap();
         let ledger = tidewater_node::load_ledger(&folder.path().join("ledger.toml")).unwrap();
-        let genesis = ledger.test_genesis(
-            "following",
-            vec![venue_key().public(), key(101).public()],
-            validators,
-        );
+        let genesis =
+            ledger.test_genesis(name, vec![venue_key().public(), key(101).public()], validators);
         save_genesis(&folder.path().join("genesis.toml"), &genesis).unwrap();
         let (branch, stage) = (Branch::new(&genesis).idle(2), Self { genesis, roles, folder });
         stage.serve(&branch);

@@ -7,6 +7,7 @@
 
 mod entry;
 pub(crate) mod file;
+mod remains;
 mod salvage;
 #[cfg(test)]
 mod syncs;
@@ -21,7 +22,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_types::{
-    Batch, CertifiedHeader, Digest, Epoch, HandOver, Height, Receipt, Timestamp, UsedNonces,
+    Batch, CertifiedHeader, Chain, Digest, Epoch, HandOver, Height, Receipt, Timestamp, UsedNonces,
     VenueId, Wire,
 };
 
@@ -29,6 +30,7 @@ use self::entry::Event;
 pub(crate) use self::entry::{Recorded, Taker};
 use self::file::JournalFile;
 pub(crate) use self::file::Owner;
+pub(crate) use self::salvage::salvage;
 
 const AFTER_DAMAGE: &str = "move it aside and repeat your ids; nothing is paid twice";
 
@@ -75,16 +77,40 @@ pub enum JournalError {
         written: u64,
     },
     /// A flaw beside some whole entries.
-    #[error("{flaw}. Its earlier entries and every receipt that is whole with its batch are now in the journal {}, which can take its place", copy.display())]
+    #[error("{flaw}. All that is left of it is now in the journal {}, which can take its place{}", copy.display(), bare_note(*bare))]
     Salvaged {
         /// What is wrong with the file.
         flaw: Box<JournalError>,
         /// The journal that has those entries.
         copy: std::path::PathBuf,
+        /// How many receipts have lost their batches, and are in files beside the copy instead.
+        bare: usize,
     },
+    /// A flaw, and the system refused the copy.
+    #[error("{flaw}. Keep it for its receipts, which could not be copied: {why}")]
+    Unsalvaged {
+        /// What is wrong with the file.
+        flaw: Box<JournalError>,
+        /// Why there is no copy.
+        why: io::Error,
+    },
+    /// It is the copy of a journal whose damage may have destroyed this id's cut-off.
+    #[error(
+        "damage may have destroyed the cut-off of the id {0}, so nothing was sent; repeat the \
+         cycle with its cut-off, or with a new journal if it had none, or withdraw the id"
+    )]
+    CutOffLost(u64),
     /// The system refused a read or a write.
     #[error(transparent)]
     Io(#[from] io::Error),
+}
+
+fn bare_note(count: usize) -> String {
+    let note = format!(
+        ". {count} receipts have lost their batches, and are beside the copy, in files that end in \
+         .receipt"
+    );
+    if count == 0 { String::new() } else { note }
 }
 
 impl JournalError {
@@ -94,7 +120,8 @@ impl JournalError {
             Self::Busy => "journal_busy",
             Self::Version { .. } => "journal_version",
             Self::Foreign { .. } | Self::OtherHistory => "foreign_journal",
-            Self::Salvaged { flaw, .. } => flaw.code(),
+            Self::Salvaged { flaw, .. } | Self::Unsalvaged { flaw, .. } => flaw.code(),
+            Self::CutOffLost(_) => "damaged_journal",
             Self::NotAJournal | Self::Damaged { .. } | Self::CutShort { .. } => "damaged_journal",
             Self::Io(_) => "bad_journal",
         }
@@ -133,7 +160,8 @@ struct Index {
     forgotten: BTreeMap<(u64, u64), Epoch>,
     /// Where each id was first signed or answered, and where it was last begun anew.
     begun: BTreeMap<u64, (u64, u64)>,
-    cut_offs: BTreeMap<u64, Timestamp>,
+    /// It is `None` if it may have been lost.
+    cut_offs: BTreeMap<u64, Option<Timestamp>>,
     closed: Vec<RangeInclusive<u64>>,
     erased: BTreeMap<(u64, Digest), UsedNonces>,
     hand_overs: Vec<Arc<HandOver>>,
@@ -155,7 +183,8 @@ impl Index {
                 self.ids
                     .insert(id, Places { signed: Some(offset), signed_in, ..Places::default() });
             }
-            &Event::CutOff(cut_off) => _ = self.cut_offs.insert(id, cut_off),
+            &Event::CutOff(cut_off) => _ = self.cut_offs.insert(id, Some(cut_off)),
+            Event::CutOffLost => _ = self.cut_offs.insert(id, None),
             &Event::Closed(last) => self.closed.push(id..=last),
             Event::Erased(base, nonces) => _ = self.erased.insert((id, *base), nonces.clone()),
             Event::Answered(_) => {
@@ -295,7 +324,8 @@ impl Journal {
     }
 
     pub fn set_cut_off(&mut self, id: u64, cut_off: Timestamp) -> Result<(), JournalError> {
-        if self.cut_off(id)? == Some(cut_off) {
+        self.follow_path()?;
+        if self.index.cut_offs.get(&id) == Some(&Some(cut_off)) {
             return Ok(());
         }
         self.append(id, Event::CutOff(cut_off))
@@ -304,7 +334,10 @@ impl Journal {
     /// The last cut-off that `id` was given here.
     pub fn cut_off(&mut self, id: u64) -> Result<Option<Timestamp>, JournalError> {
         self.follow_path()?;
-        Ok(self.index.cut_offs.get(&id).copied())
+        match self.index.cut_offs.get(&id) {
+            Some(None) if self.stage(id) == Stage::Unfinished => Err(JournalError::CutOffLost(id)),
+            found => Ok(found.copied().flatten()),
+        }
     }
 
     /// Records that the venue has ended these ids.
@@ -337,8 +370,8 @@ impl Journal {
     }
 
     pub fn answer(&mut self, id: u64, takers: &[Taker]) -> Result<(), JournalError> {
-        let answered = self.signed(id)?.answered(takers);
-        self.append(id, answered)
+        self.follow_path()?;
+        self.append(id, Event::answered(takers))
     }
 
     /// The hand-overs that it has recorded, from the first. They are not verified here.
@@ -356,6 +389,14 @@ impl Journal {
             self.append(0, Event::HandedOver(hand_over.clone()))?;
         }
         Ok(())
+    }
+
+    /// [Salvages](salvage) a file that has been put in this one's place, if that has the flaw.
+    pub fn salvage_replacement(&mut self, chain: &Chain, flaw: JournalError) -> JournalError {
+        match (!self.file.is_as_left()).then(|| self.file.release()) {
+            Some(Ok((path, owner))) => salvage(&path, owner, chain, flaw),
+            _ => flaw,
+        }
     }
 
     pub fn release(&mut self) -> Result<(), JournalError> {

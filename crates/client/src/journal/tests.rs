@@ -3,7 +3,9 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use tempfile::TempDir;
-use tidewater_types::{Domain, Nonce, Timestamp, Transaction};
+use tidewater_types::{
+    Chain, Domain, Genesis, Nonce, SecretKey, Timestamp, Transaction, ValidatorEntry,
+};
 
 use super::file::HEAD_BYTES;
 use super::syncs::{self, Synced};
@@ -38,6 +40,23 @@ const UNFINISHED: [u64; 6] = [6, 4, 3, 2, 1, 5];
 
 fn refusal(path: &Path, owner: Owner) -> JournalError {
     Journal::open(path, owner).map(drop).unwrap_err()
+}
+
+fn copy_of(path: &Path) -> PathBuf {
+    let key = |seed| SecretKey::from_seed([seed; 32]).public();
+    let (address, api) = ("127.0.0.1:1".into(), "http://127.0.0.1:2".into());
+    let genesis = Genesis {
+        name: "journal".into(),
+        test: true,
+        assets: vec!["USD".into()],
+        venues: vec![key(0)],
+        validators: vec![ValidatorEntry { key: key(1), address, api }],
+        ..Genesis::default()
+    };
+    match salvage(path, OWNER, &Chain::new(genesis).unwrap(), refusal(path, OWNER)) {
+        JournalError::Salvaged { copy, .. } => copy,
+        flaw => panic!("no copy: {flaw}"),
+    }
 }
 
 #[test]
@@ -128,7 +147,7 @@ fn the_entries_before_a_flaw_are_saved_as_an_older_journal() {
     let size = fs::metadata(&path).unwrap().len();
     Journal::open(&path, OWNER).unwrap().sign(8, &[batch(8 << 20, 5)]).unwrap();
     File::options().write(true).open(&path).unwrap().set_len(size).unwrap();
-    let JournalError::Salvaged { copy, .. } = refusal(&path, OWNER) else { panic!("no copy") };
+    let copy = copy_of(&path);
     assert_eq!(Journal::open(&copy, OWNER).unwrap().unfinished(), UNFINISHED);
 }
 
@@ -218,9 +237,9 @@ fn a_copy_keeps_the_ids_that_had_ended_beyond_a_spoilt_length() {
     let (_folder, path) = written();
     Journal::open(&path, OWNER).unwrap().close(10..=19).unwrap();
     File::options().write(true).open(&path).unwrap().write_all_at(&[9], HEAD_BYTES as u64).unwrap();
-    let JournalError::Salvaged { copy, .. } = refusal(&path, OWNER) else { panic!("no copy") };
+    let copy = copy_of(&path);
     let mut copy = Journal::open(&copy, OWNER).unwrap();
-    assert!(copy.is_closed(12) && copy.unfinished().is_empty());
+    assert!(copy.is_closed(12) && copy.unfinished() == UNFINISHED);
     assert_eq!(copy.forgotten(7).unwrap(), [(vec![batch(7 << 20, 5)], Epoch(0))]);
 }
 
