@@ -18,7 +18,7 @@ use crate::books::Summary;
 use crate::database::{Access, Database, Value, row};
 use crate::notes::Notes;
 use crate::rows::{CHUNK_ROWS, Rows};
-use crate::{Error, Leap, Location, Moment, Time, hand_overs, schema, wholeness};
+use crate::{Books, Error, Leap, Location, Moment, Time, hand_overs, schema, wholeness};
 
 /// Balances are brought forward once there have been this many rows for each account. That bounds
 /// both what they add to the books, and the entries that must be read to find a balance.
@@ -92,7 +92,8 @@ impl Bookkeeper {
         database.run("COMMIT")?;
         let chain = hand_overs::cross_all(&mut *database, chain)?;
 
-        database.begin_snapshot()?;
+        // Like every read of the writer's, this must not go to a replica.
+        database.begin()?;
         let summary = Summary::read(&mut *database)?;
         let mut balances = Balances::default();
         database.each("SELECT account FROM accounts", &[], &mut |row| {
@@ -101,7 +102,7 @@ impl Bookkeeper {
         })?;
         let end = summary.after(&mut *database, summary.height)?;
         balances.load(&mut *database, end)?;
-        database.end_snapshot()?;
+        database.run("COMMIT")?;
         Ok(Self {
             database,
             chain,
@@ -113,6 +114,30 @@ impl Bookkeeper {
             pending: Rows::default(),
             first_view: None,
         })
+    }
+
+    /// Has any books of `chain` answer no more until another height is entered, since they may be on
+    /// the lost side of a fork.
+    pub fn note_fork(location: &Location, chain: &Chain) -> Result<(), Error> {
+        match Books::open(location).and_then(|books| books.check_chain(chain)) {
+            Ok(()) => {}
+            Err(failed @ Error::Database(_)) => return Err(failed),
+            Err(_) => return Ok(()),
+        }
+        let mut database = location.connect(Access::Write)?;
+        database.begin()?;
+        if Summary::read(&mut *database)?.version < schema::VERSION {
+            schema::upgrade(&mut *database, chain)?;
+        }
+        let mut notes = Notes::read(&mut *database)?;
+        notes.has_met_fork = true;
+        notes.write(&mut *database)?;
+        database.run("COMMIT")
+    }
+
+    /// Fails if no height has been entered since a [fork was noted](Self::note_fork).
+    pub fn check_unforked(&self) -> Result<(), Error> {
+        self.summary.check_unforked()
     }
 
     /// The last height that has been entered.
@@ -132,7 +157,9 @@ impl Bookkeeper {
 
     /// Whether the heights that have been entered are all that come before `moment`.
     pub fn has_passed(&self, moment: Moment) -> bool {
-        moment.is_passed_by(self.summary.height, self.timestamp)
+        moment
+            .on(&self.chain)
+            .is_some_and(|it| it.is_passed_by(self.summary.height, self.timestamp))
     }
 
     /// Enters the next height, which has been verified. Nobody sees it before the next commit.
@@ -157,6 +184,7 @@ impl Bookkeeper {
         let summary = &mut self.summary;
         self.timestamp = self.timestamp.max(time);
         summary.notes.certified = Some(record.certified().clone());
+        summary.notes.has_met_fork = false;
         let before = self.pending.len();
         self.pending.add(record, self.timestamp, summary.period, summary.venue, &mut self.balances);
         summary.filled_rows += (self.pending.len() - before) as u64;

@@ -382,6 +382,7 @@ impl Books {
 fn read_end(database: &mut dyn Database) -> Result<(Summary, Vec<Asset>, Position), Error> {
     database.begin_snapshot()?;
     let end = Summary::read(database).and_then(|summary| {
+        summary.check_unforked()?;
         let assets = read_assets(database, &summary, summary.height)?;
         let position = summary.after(database, summary.height)?.position;
         Ok((summary, assets, position))
@@ -453,6 +454,10 @@ impl Summary {
             has_trades: database.has_table("trades")?,
             has_views: database.has_table("first_view")?,
         })
+    }
+
+    pub fn check_unforked(&self) -> Result<(), Error> {
+        if self.notes.has_met_fork { Err(Error::MetFork(self.height)) } else { Ok(()) }
     }
 
     pub fn check(&self, chain: &Chain, venue: Option<VenueId>) -> Result<(), Error> {

@@ -46,6 +46,37 @@ impl Summary {
         }
     }
 
+    /// The `cut` of `moment`, with the height, epoch and time that it had before a hand-over dropped
+    /// that height, as far as these books saw them.
+    pub fn as_first_cut(&self, moment: Moment, cut: Cut) -> Cut {
+        for old in self.notes.dropped.iter().filter(|old| old.position == cut.position) {
+            let mut heights = (0..).map(|back| old.height - back).zip(old.times.iter().copied());
+            let found = match moment {
+                Moment::HeightIn(asked, epoch) if epoch == old.epoch => {
+                    heights.find(|it| it.0 == asked)
+                }
+                Moment::Time(Time(asked)) if asked <= old.time => {
+                    heights.find(|it| it.1 < asked).map(|it| (it.0, asked))
+                }
+                _ => None,
+            };
+            if let Some((height, time)) = found {
+                return Cut { height, epoch: old.epoch, time: Time(time), ..cut };
+            }
+        }
+        if let Moment::HeightIn(height, _) = moment { Cut { height, ..cut } } else { cut }
+    }
+
+    /// The protocol of an epoch that the books have. The first release's books kept no header.
+    pub fn protocol_in(&self, database: &mut dyn Database, epoch: Epoch) -> Result<u32, Error> {
+        let recorded = hand_overs::recorded(database)?;
+        let last = self.notes.certified.as_ref().map(|last| last.header);
+        let of_first =
+            recorded.first().map(|it| it.plan.base).or(last).map_or(9, |it| it.version());
+        let beginning = recorded.iter().find(|it| it.plan.epoch() == epoch);
+        Ok(beginning.map_or(of_first, |it| it.plan.charter.version))
+    }
+
     /// Refuses to go on from a bare height that other books may have answered for before a hand-over,
     /// as those that these were restored from. Books that dropped heights there know better.
     pub fn check_start(&self, database: &mut dyn Database, from: Cut) -> Result<(), Error> {

@@ -34,6 +34,12 @@ pub enum Error {
     /// A verified height is not the one that comes next.
     #[error("height {0} does not follow the last header in the books; the chain has two histories")]
     Forked(Height),
+    /// The indexer met a fork when they ended at this height, and has entered none since.
+    #[error(
+        "the chain has forked, and these books may be on its lost side. They answer again once \
+         `tidewater index` has taken them beyond height {0}"
+    )]
+    MetFork(Height),
     /// They hold history that a hand-over at this base has given up, or may have.
     #[error(
         "these books hold history that the chain gave up when it went on from height {0}, so they \
@@ -135,7 +141,7 @@ impl Error {
             Self::Missing => "no_books",
             Self::Other(_) | Self::OtherVenue(_) => "other_books",
             Self::Opening(_) => "bad_accounts_file",
-            Self::Forked(_) | Self::OtherHistory(_) => "forked",
+            Self::Forked(_) | Self::MetFork(_) | Self::OtherHistory(_) => "forked",
             Self::GivenUp(_) | Self::HeightGivenUp { .. } => "given_up",
             Self::Ambiguous { .. } => "bad_cursor",
             Self::Misdated(_) => "books_ahead",

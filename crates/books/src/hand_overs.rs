@@ -6,7 +6,8 @@
 
 use std::sync::Arc;
 
-use tidewater_types::{Chain, Digest, Fate, HandOver, Header, Height};
+use tidewater_client::MOST_DROPPED;
+use tidewater_types::{Chain, Digest, Fate, HandOver, Header, Height, Timestamp};
 
 use crate::books::Summary;
 use crate::database::{Database, Value, row};
@@ -37,7 +38,9 @@ fn column(database: &mut dyn Database, name: &str) -> Result<Vec<Value>, Error> 
 
 /// Has `chain` follow the hand-overs in the books, and the books cross those that they lack.
 pub(crate) fn cross_all(database: &mut dyn Database, chain: &Chain) -> Result<Chain, Error> {
+    database.begin()?;
     let recorded = recorded(database)?;
+    database.run("COMMIT")?;
     chain.follow_all(&recorded).map_err(Error::OtherHistory)?;
 
     let known = chain.hand_overs();
@@ -49,17 +52,27 @@ pub(crate) fn cross_all(database: &mut dyn Database, chain: &Chain) -> Result<Ch
 }
 
 fn cross(database: &mut dyn Database, hand_over: &HandOver, chain: &Chain) -> Result<(), Error> {
+    database.begin()?;
     let (mut summary, plan) = (Summary::read(database)?, &hand_over.plan);
     if !can_go_on(database, &summary, hand_over, chain)? {
+        database.run("ROLLBACK")?;
         // A later hand-over may have gone back further.
         return Err(close(database, &chain.end_of(plan.epoch() - 1).unwrap_or(plan.base)));
     }
-    database.begin()?;
     if summary.height > plan.base.height {
         let Cut { height, time, position, .. } = summary.after(database, summary.height)?;
+        let sql = "SELECT timestamp FROM heights WHERE height > $1 ORDER BY height DESC LIMIT $2";
+        let times = database.all(sql, &row![plan.base.height.0, MOST_DROPPED])?;
+        let times = times.iter().map(|row| Timestamp(row[0].unsigned())).collect();
         drop_empty_heights(database, &summary, &plan.base)?;
         let notes = &mut summary.notes;
-        notes.dropped.push(Dropped { epoch: plan.epoch() - 1, height, time: time.0, position });
+        notes.dropped.push(Dropped {
+            epoch: plan.epoch() - 1,
+            height,
+            time: time.0,
+            position,
+            times,
+        });
         notes.certified = None;
     }
     database.all("UPDATE books SET venues = $1", &row![plan.charter.venues.len() as u64])?;

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use jiff::fmt::temporal::Pieces;
 use jiff::tz::TimeZone;
 use serde::{Serialize, Serializer};
-use tidewater_types::{Epoch, Height, Position, Timestamp};
+use tidewater_types::{Chain, Epoch, Height, Position, Timestamp};
 
 /// No chain is older, so no earlier year is taken for part of a date.
 const FIRST_YEAR: i16 = 2020;
@@ -53,6 +53,13 @@ fn is_first(epoch: &Epoch) -> bool {
 }
 
 impl Moment {
+    /// Where it is in the newest history of `chain`, unless it is of an epoch that has not begun.
+    pub fn on(self, chain: &Chain) -> Option<Self> {
+        let Self::HeightIn(height, epoch) = self else { return Some(self) };
+        let last = chain.end_of(epoch).map_or(height, |base| base.height.min(height));
+        chain.in_epoch(epoch).map(|_| Self::Height(last))
+    }
+
     /// Whether nothing after this height can come before the moment. Time never falls.
     pub fn is_passed_by(self, height: Height, timestamp: Timestamp) -> bool {
         match self {

@@ -24,6 +24,8 @@ pub(crate) struct Notes {
     pub by_the_clock: Vec<Range<Timestamp>>,
     /// The height that has shown such a leap to be false. The books are then closed for good.
     pub misdated: Option<Height>,
+    /// Whether the indexer has met a fork since it entered their last height.
+    pub has_met_fork: bool,
     /// It rises whenever the row is written.
     commits: u64,
     /// What that number was in SQLite's main file, without its log, at the last commit.
@@ -31,7 +33,7 @@ pub(crate) struct Notes {
 }
 
 /// Empty heights that the books once answered for, and whose numbers a later epoch uses again.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Dropped {
     /// The epoch that made them.
     pub epoch: Epoch,
@@ -41,6 +43,9 @@ pub(crate) struct Dropped {
     pub time: Timestamp,
     /// The first position after them.
     pub position: Position,
+    /// The booking times of up to 256 of them, from the last down.
+    #[serde(default)]
+    pub times: Vec<Timestamp>,
 }
 
 impl Notes {

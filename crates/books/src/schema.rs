@@ -23,6 +23,10 @@ const LATER_TABLES: [(&str, &str); 7] = [
     ("first_view", "height"),
 ];
 
+pub(crate) fn is_later_table(name: &str) -> bool {
+    LATER_TABLES.iter().any(|(later, _)| *later == name)
+}
+
 /// The same connection, on which each table's usual name means the books' own.
 pub(crate) fn with_own_names(mut database: Box<dyn Database>) -> Result<Box<dyn Database>, Error> {
     let names = LATER_TABLES.map(|(name, _)| [name.to_owned(), Renamed::prefixed(name)]);
@@ -48,6 +52,7 @@ pub(crate) fn upgrade(database: &mut dyn Database, chain: &Chain) -> Result<(), 
             database.create_tables(schema)?;
         }
     }
+    wholeness::check_first_kinds(database, chain)?;
     if !counts_venues(database)? {
         database.create_tables("ALTER TABLE books ADD COLUMN venues BIGINT")?;
         let venues = chain.latest().charter().venues.len() as u64;

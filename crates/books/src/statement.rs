@@ -36,6 +36,8 @@ pub struct Statement {
     pub zone: Zone,
     /// What its keeper calls the account, if the caller sets that.
     pub names: Option<Names>,
+    /// What tells its span from any other.
+    pub(crate) span: String,
 }
 
 /// One change to the account's balance.
@@ -65,6 +67,14 @@ pub struct Line<'a> {
     pub balance: u64,
 }
 
+/// One end of a span, in terms that no dropping of empty heights can change.
+fn name_of(moment: Moment, Cut { height, time, position, .. }: Cut) -> String {
+    match moment {
+        Moment::Time(_) => format!("{time} {position}"),
+        Moment::Height(_) | Moment::HeightIn(..) => format!("{height} {position}"),
+    }
+}
+
 impl Books {
     /// The statement of `account` from one moment to another.
     pub fn statement(
@@ -85,6 +95,7 @@ impl Books {
         const BEGAN: &str = "SELECT MIN(timestamp) FROM heights WHERE timestamp > 0";
         let ends_before_its_time = matches!(to, Moment::Time(_));
         let starts_at_bare_height = matches!(from, Moment::Height(Height(1..)));
+        let moments = [from, to];
         let (from, to) = (
             self.summary.cut(&mut *self.database, from)?,
             self.summary.cut(&mut *self.database, to)?,
@@ -101,8 +112,15 @@ impl Books {
         // A later decree must not change a statement that has been given.
         let asset =
             read_assets(&mut *self.database, &self.summary, to.height)?.swap_remove(asset.index());
-        let last = Time(Timestamp(to.time.0.0.saturating_sub(ends_before_its_time.into())));
-        let mut first = from.time;
+        let start = self.summary.as_first_cut(moments[0], from);
+        let end = self.summary.as_first_cut(moments[1], to);
+        let span = match self.summary.protocol_in(&mut *self.database, end.epoch)? {
+            // Earlier releases have given these out.
+            ..=10 => format!("{} {} {} {}", start.height, start.time, end.height, end.time),
+            _ => format!("{} {}", name_of(moments[0], start), name_of(moments[1], end)),
+        };
+        let last = Time(Timestamp(end.time.0.0.saturating_sub(ends_before_its_time.into())));
+        let mut first = start.time;
         if first == Time::default() {
             let began = self.database.one(BEGAN, &[])?.map_or(0, |row| row[0].unsigned());
             first = Time(Timestamp(began)).min(last);
@@ -120,6 +138,7 @@ impl Books {
             last,
             zone,
             names: None,
+            span,
         })
     }
 

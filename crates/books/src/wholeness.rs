@@ -6,11 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_client::for_each_movement;
-use tidewater_types::Height;
+use tidewater_types::{CertifiedHeader, Chain, Epoch, Height, Order, Outcome, Transaction};
 
 use crate::books::Summary;
 use crate::database::{Database, row};
-use crate::{Books, Error};
+use crate::{Books, Error, schema};
 
 /// Each table that answers rest on, with its key.
 const KEYS: [(&str, &[&str]); 12] = [
@@ -82,7 +82,7 @@ pub(crate) fn count_open_period(database: &mut dyn Database, books: &Summary) ->
 /// that it cannot be. It looks for nets among the `latest` transactions.
 pub(crate) fn check_empty_tables(database: &mut dyn Database, latest: i64) -> Result<(), Error> {
     type Evidence<'a> = &'a dyn Fn(&mut dyn Database) -> Result<bool, Error>;
-    let needs_rows: [(&str, Evidence); 8] = [
+    let needs_rows: [(&str, Evidence); 10] = [
         ("periods", &|_| Ok(true)),
         ("heights", &|_| Ok(true)),
         ("assets", &|it| has_rows(it, "accounts")),
@@ -91,9 +91,11 @@ pub(crate) fn check_empty_tables(database: &mut dyn Database, latest: i64) -> Re
         ("entries", &has_movements),
         ("brought_forward", &has_opening_balances),
         ("trades", &|it| has_nets(it, latest)),
+        ("asset_kinds", &|it| has_decreed_kinds(it, latest)),
+        ("hand_overs", &has_later_epochs),
     ];
     for (table, evidence) in needs_rows {
-        if table == "trades" && !database.has_table(table)? {
+        if schema::is_later_table(table) && !database.has_table(table)? {
             continue;
         }
         // In this order, since an earlier release's indexer may be adding rows.
@@ -102,6 +104,42 @@ pub(crate) fn check_empty_tables(database: &mut dyn Database, latest: i64) -> Re
         }
     }
     Ok(())
+}
+
+/// The same for the kinds in the genesis, which only the indexer has.
+pub(crate) fn check_first_kinds(database: &mut dyn Database, chain: &Chain) -> Result<(), Error> {
+    let has_kinds = chain.genesis().assets.iter().any(|asset| asset.kind.is_some());
+    if has_kinds && !has_rows(database, "asset_kinds")? {
+        return Err(Error::Damaged("the table `asset_kinds` is empty".into()));
+    }
+    Ok(())
+}
+
+fn has_later_epochs(database: &mut dyn Database) -> Result<bool, Error> {
+    if !database.has_table("last_certified")? {
+        return Ok(false);
+    }
+    let last = database.one("SELECT certified FROM last_certified", &[])?;
+    let last = last.and_then(|row| serde_json::from_str::<CertifiedHeader>(row[0].text()).ok());
+    Ok(last.is_some_and(|last| last.header.epoch() > Epoch(0)))
+}
+
+/// Whether a decree has listed an asset, or set one's kind.
+fn has_decreed_kinds(database: &mut dyn Database, latest: i64) -> Result<bool, Error> {
+    const DECREES: &str = r#"SELECT position, height, timestamp, venue, nonce, body, effects, cosigners
+        FROM (SELECT * FROM transactions ORDER BY position DESC LIMIT $1) t
+        WHERE body LIKE '{"decree"%'"#;
+    let sets_a_kind = |order: &Order| matches!(order, Order::Asset { .. } | Order::List { .. });
+    for row in database.all(DECREES, &row![latest])? {
+        let found = Books::decode(&row)?;
+        if !matches!(found.outcome, Outcome::Failed(_))
+            && let Some(Transaction::Decree(decree)) = found.transaction
+            && decree.orders.iter().any(sets_a_kind)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn has_rows(database: &mut dyn Database, table: &str) -> Result<bool, Error> {

@@ -23,7 +23,7 @@ use crate::epochs;
 use crate::operator::history::Reader;
 use crate::output::Failure;
 use crate::progress;
-use crate::venue::with_client;
+use crate::venue::{block_on, with_client};
 use crate::when::When;
 
 const HEIGHTS_AHEAD: usize = 64;
@@ -86,11 +86,12 @@ pub fn across_hand_overs<T>(
 
 impl Feed {
     /// Gives `sink` every height, and has it commit once it has held one for `patience`.
-    ///
-    /// What comes from exported history alone counts as anchored here.
     pub fn pour(mut self, sink: &mut impl Sink, patience: Duration) -> Result<Anchored, Failure> {
+        if let Some(When::At(until)) = &mut self.until {
+            *until = until.on(&self.chain).unwrap_or(*until);
+        }
         if matches!(self.until, Some(When::At(Moment::Height(last))) if last < self.first) {
-            return Ok(Anchored(true));
+            return self.confirm(self.chain.latest().epoch());
         }
         let (sender, heights) = mpsc::sync_channel(HEIGHTS_AHEAD);
         let witness = sink.witness();
@@ -112,6 +113,15 @@ impl Feed {
         fetcher.join().expect("it does not panic")
     }
 
+    /// Asks whether a hand-over beyond `epoch` can be hidden, where no height had to be asked for.
+    pub fn confirm(&self, epoch: Epoch) -> Result<Anchored, Failure> {
+        block_on(async {
+            let client = epochs::client_of(&self.chain, self.identity.clone())?;
+            client.follow_epochs().await?;
+            check_epoch(&self.chain, epoch).map(|()| Anchored(client.knows_newest_epoch()))
+        })
+    }
+
     fn fetch(
         &mut self,
         mut witness: Option<Arc<CertifiedHeader>>,
@@ -120,7 +130,7 @@ impl Feed {
     ) -> Result<Anchored, Failure> {
         let epoch = self.chain.latest().epoch();
         let Some(first) = self.read_history(epoch, &mut witness, out)? else {
-            return Ok(Anchored(true));
+            return self.confirm(epoch);
         };
         with_client(self.chain.clone(), self.identity.clone(), async |client| {
             if let Some(Err(why)) = witness.map(|last| client.keep_witness(&last)) {
@@ -246,8 +256,12 @@ async fn wait_for_present(client: &Client) -> Result<Height, Error> {
 /// Says whether more are wanted.
 fn hand_over(booked: Booked, until: Option<When>, out: &SyncSender<Booked>) -> bool {
     let (height, timestamp) = (booked.0.height(), booked.1);
-    out.send(booked).is_ok()
-        && !matches!(until, Some(When::At(until)) if until.is_passed_by(height, timestamp))
+    let is_last = match until {
+        // A height is still named with its epoch only if that has not begun.
+        None | Some(When::Now | When::At(Moment::HeightIn(..))) => false,
+        Some(When::At(until)) => until.is_passed_by(height, timestamp),
+    };
+    out.send(booked).is_ok() && !is_last
 }
 
 fn drain(

@@ -20,6 +20,9 @@ use crate::{Client, Cursor, Error, LogStart, Views};
 pub struct Movement {
     /// The position of its transaction.
     pub position: Position,
+    /// Its place among that transaction's movements, from 0. With `position`, it tells a repeat
+    /// from an equal movement. On a private chain, only the venue's own are counted.
+    pub line: u32,
     /// The venue that signed the transaction.
     pub signer: VenueId,
     /// The signer's nonce. A private chain shows it only to those who signed.
@@ -149,7 +152,7 @@ pub fn movements(record: &HeightRecord) -> Vec<Movement> {
             batches.get(&result.batch).into_iter().flat_map(|one| one.instructions());
         for (index, (one, outcome)) in (0..).zip(transactions.zip(result.outcomes.iter())) {
             let (position, nonce) = (result.first_position + index, result.first_nonce + index);
-            let references = references_of_trades(&one.transaction);
+            let (references, first) = (references_of_trades(&one.transaction), all.len());
             for_each_movement_by_trade(
                 &one.transaction,
                 &outcome,
@@ -159,6 +162,7 @@ pub fn movements(record: &HeightRecord) -> Vec<Movement> {
                     let (signer, asset) = (result.venue, AssetId(0));
                     all.push(Movement {
                         position,
+                        line: (all.len() - first) as u32,
                         signer,
                         nonce: Some(nonce),
                         account,
@@ -183,9 +187,13 @@ fn movements_in(view: &View) -> Vec<Movement> {
     };
     let movement = |Line { position, signer, account, asset, delta, cause, reference, .. }| {
         let (nonce, delta) = (nonce_at(position), delta.into());
-        Movement { position, signer, nonce, account, asset, delta, cause, reference }
+        Movement { position, line: 0, signer, nonce, account, asset, delta, cause, reference }
     };
-    view.lines().map(movement).collect()
+    let mut all = Vec::from_iter(view.lines().map(movement));
+    for of_one in all.chunk_by_mut(|one, next| one.position == next.position) {
+        (0..).zip(of_one).for_each(|(line, moved)| moved.line = line);
+    }
+    all
 }
 
 fn failures(record: &Seen, venue: VenueId) -> Vec<Failed> {

@@ -113,3 +113,20 @@ fn books_with_a_given_up_transaction_keep_it_and_answer_no_more(location: &str) 
     assert!(matches!(Books::open(&location.parse().unwrap()), Err(Error::GivenUp(Height(1)))));
     assert_eq!(sql(location, "SELECT * FROM transactions"), transactions);
 }
+
+/// A view stands in for a pooler that sends all but the writer's transactions to an old replica.
+#[test]
+#[ignore = "needs a PostgreSQL server installed; see CONTRIBUTING.md"]
+fn postgresql_books_are_not_taken_across_a_hand_over_on_a_replicas_word() {
+    let (history, server) = (history(), crate::databases::Server::start());
+    let location = &server.url();
+    history.enter_all(location, SETTINGS);
+    sql(location, "UPDATE last_certified SET certified = 'null'");
+    sql(location, "ALTER TABLE books RENAME TO on_primary");
+    let spread = "CREATE VIEW books AS SELECT version, chain, venue, period_rows, header, period,
+        filled_rows, venues, last_rows, CASE current_setting('idle_in_transaction_session_timeout')
+        WHEN '0' THEN 0 ELSE height END AS height FROM on_primary";
+    sql(location, spread);
+    hand_over_at(&history, 1);
+    assert!(matches!(history.keeper(location, SETTINGS), Err(Error::GivenUp(Height(1)))));
+}

@@ -5,7 +5,7 @@ use std::os::unix::fs::symlink;
 
 use tempfile::TempDir;
 use tidewater_books::{Bookkeeper, Books, Moment, Settings};
-use tidewater_types::{AccountId, Height, HeightRecord, Timestamp, VenueId};
+use tidewater_types::{AccountId, AssetKind, Height, HeightRecord, Timestamp, VenueId};
 
 use crate::common::World;
 use crate::databases::{assert_same_rows, sql};
@@ -17,6 +17,7 @@ const SETTINGS: Settings = Settings { venue: None, period_rows: Settings::PERIOD
 in_both_databases!(
     books_that_lack_one_tables_rows_are_damaged,
     books_of_version_2_that_lack_one_tables_rows_are_damaged,
+    books_of_version_2_that_lack_their_assets_kinds_are_not_upgraded,
     open_books_give_no_answer_from_a_replica_that_is_behind,
 );
 
@@ -73,6 +74,19 @@ fn books_of_version_2_that_lack_one_tables_rows_are_damaged(location: &str) {
     let tables = "books assets accounts periods heights transactions entries brought_forward";
     assert_damaged_without_each(tables, &history, location);
     assert_eq!(history.keeper(location, SETTINGS).unwrap().height(), Height(10));
+}
+
+fn books_of_version_2_that_lack_their_assets_kinds_are_not_upgraded(location: &str) {
+    let mut genesis = World::with_nets(1, 0).genesis;
+    genesis.assets[0].kind = Some(AssetKind::Security);
+    let history = History::new(genesis);
+    history.enter_all(location, SETTINGS);
+    sql(location, "ALTER TABLE books DROP COLUMN last_rows");
+    sql(location, "ALTER TABLE last_certified DROP COLUMN notes");
+    sql(location, "UPDATE books SET version = 2");
+    sql(location, "DELETE FROM asset_kinds");
+    let error = history.keeper(location, SETTINGS).err();
+    assert_eq!(error.map(|it| it.code()), Some("books_damaged"));
 }
 
 fn open_books_give_no_answer_from_a_replica_that_is_behind(location: &str) {

@@ -2,11 +2,11 @@
 <Document xmlns="urn:iso:std:iso:20022:tech:xsd:camt.053.001.08">
   <BkToCstmrStmt>
     <GrpHdr>
-      <MsgId>b35e711286a1576cd3f94cbb2ca44db5</MsgId>
+      <MsgId>e33714088c737b462d3a327137b99920</MsgId>
       <CreDtTm>2027-01-04T09:01:00.000Z</CreDtTm>
     </GrpHdr>
     <Stmt>
-      <Id>b35e711286a1576cd3f94cbb2ca44db5</Id>
+      <Id>e33714088c737b462d3a327137b99920</Id>
       <CreDtTm>2027-01-04T09:01:00.000Z</CreDtTm>
       <FrToDt>
         <FrDtTm>2027-01-04T00:00:00.000Z</FrDtTm>

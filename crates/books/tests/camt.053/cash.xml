@@ -2,11 +2,11 @@
 <Document xmlns="urn:iso:std:iso:20022:tech:xsd:camt.053.001.08">
   <BkToCstmrStmt>
     <GrpHdr>
-      <MsgId>4e29f2e2117d6e9e37016d8af2023796</MsgId>
+      <MsgId>64a767d8a6f7ca89b38167def76b59c2</MsgId>
       <CreDtTm>2027-01-04T09:01:00.000Z</CreDtTm>
     </GrpHdr>
     <Stmt>
-      <Id>4e29f2e2117d6e9e37016d8af2023796</Id>
+      <Id>64a767d8a6f7ca89b38167def76b59c2</Id>
       <CreDtTm>2027-01-04T09:01:00.000Z</CreDtTm>
       <FrToDt>
         <FrDtTm>2027-01-04T00:00:00.000Z</FrDtTm>

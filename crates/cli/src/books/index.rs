@@ -16,12 +16,12 @@ use tidewater_types::{CertifiedHeader, Chain, HandOver, Height, Seen, Timestamp}
 
 use super::Where;
 use crate::booking::Booking;
-use crate::epochs::{client_of, upholds};
+use crate::epochs::upholds;
 use crate::feed::{Feed, Sink, across_hand_overs};
 use crate::operator::history::follow_epochs;
 use crate::output::{Failure, Format};
 use crate::progress::{self, start_logging};
-use crate::venue::{Caller, Genesis, block_on};
+use crate::venue::{Caller, Genesis};
 use crate::when::When;
 
 /// Each commit rewrites most pages of the open period's entries, so they should not be many.
@@ -86,6 +86,16 @@ pub fn run(options: &Options) -> ExitCode {
 
 fn index(options: &Options) -> Result<Ending, Failure> {
     let chain = options.genesis.load()?;
+    let ending = index_chain(options, chain.clone());
+    if matches!(ending, Err(Failure { code: "forked", .. }))
+        && let Err(why) = Bookkeeper::note_fork(&options.books.location, &chain)
+    {
+        tracing::warn!("the books still answer, although the chain has forked, since {why}");
+    }
+    ending
+}
+
+fn index_chain(options: &Options, chain: Arc<Chain>) -> Result<Ending, Failure> {
     let identity = options.caller.identity(&chain)?;
     options.history.iter().try_for_each(|folder| follow_epochs(folder, &chain))?;
     across_hand_overs(&chain, &identity, || {
@@ -135,21 +145,12 @@ fn index_known_epochs(
     };
     let has_passed = matches!(options.until, Some(When::At(until)) if keeper.has_passed(until));
     let is_confirmed = match has_passed {
-        true => options.history.is_some() || knows_newest_epoch(&chain, identity.clone())?,
+        true => feed.confirm(chain.latest().epoch())?.holds(),
         false => feed.pour(&mut keeper, COMMIT_AFTER)?.holds(),
     };
+    keeper.check_unforked()?;
     let height = keeper.height();
     Ok(Ending { height, anchored: check_anchor(keeper, &chain, identity)? && is_confirmed })
-}
-
-/// Whether no hand-over beyond those that are known can be hidden.
-fn knows_newest_epoch(chain: &Arc<Chain>, identity: Option<Identity>) -> Result<bool, Failure> {
-    let known = chain.latest().epoch();
-    block_on(async {
-        let client = client_of(chain, identity)?;
-        client.follow_epochs().await?;
-        Ok(client.knows_newest_epoch() && chain.latest().epoch() == known)
-    })
 }
 
 /// Books that stop short of a base have not met the height that would show them to be on the lost

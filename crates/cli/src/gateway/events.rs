@@ -10,7 +10,7 @@ use axum::Json;
 use serde::{Deserialize, Serialize};
 use tidewater_client::{Client, Cursor, Failed, Movement, Page, Statement};
 use tidewater_types::{Height, Position, Timestamp};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Shared;
 use super::reply::Parameters;
@@ -21,6 +21,8 @@ use crate::output::Failure;
 const FULL_PAGE: usize = 100_000;
 /// The longest that one request reads or waits, which is within common HTTP clients' time limits.
 const LONGEST: Duration = Duration::from_secs(20);
+/// How long a request waits to learn the present. That takes one commit, unless the chain is stalled.
+const WAIT_FOR_PRESENT: Duration = Duration::from_secs(6);
 
 /// How many callers at once can each be part of the way through a large height.
 const MOST_IDLE: usize = 4;
@@ -79,6 +81,9 @@ pub struct Events {
     cursor: String,
     /// Whether the chain is known to have heights beyond the cursor.
     more: bool,
+    /// False if there seem to be no more, but the validators that say so may be behind.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    current: Option<bool>,
     #[serde(skip_serializing_if = "Anchored::holds")]
     anchored: Anchored,
 }
@@ -106,14 +111,19 @@ pub async fn page(
     Parameters(wanted): Parameters<Wanted>,
 ) -> Result<Json<Events>, Failure> {
     let (client, venue) = (gateway.venue.client(), gateway.venue.id());
-    let start = Start::parse(&wanted.after)?;
-    let latest = client.latest_nonce_read(venue).await?.certified.header.height;
+    let (start, began) = (Start::parse(&wanted.after)?, Instant::now());
+    let (present, seen) = tokio::join!(
+        timeout(WAIT_FOR_PRESENT, client.latest_header()),
+        client.latest_nonce_read(venue)
+    );
+    let present = present.ok().and_then(Result::ok).map(|it| it.header.height);
+    let latest = present.unwrap_or(seen?.certified.header.height);
     let mut anchored = Anchored(client.knows_newest_epoch());
     let mut cursor = start.resolve(client, latest).await?;
     let mut borrowed = Borrowed::at(cursor, &gateway.statement, || client.statement(venue, cursor));
     let reading = borrowed.reading.as_mut().expect("it is taken only when dropped");
 
-    let (began, mut events) = (Instant::now(), Vec::new());
+    let mut events = Vec::new();
     let wait = Duration::from_millis(wanted.wait_ms.into()).min(LONGEST);
     while events.len() < FULL_PAGE && (cursor.next <= latest || events.is_empty()) {
         let is_behind = cursor.next <= latest;
@@ -133,7 +143,9 @@ pub async fn page(
         anchored = Anchored(client.is_anchored(&page.certified.header));
         add(&mut events, page);
     }
-    Ok(Json(Events { events, cursor: cursor.to_string(), more: cursor.next <= latest, anchored }))
+    let more = cursor.next <= latest || client.chain().latest().epoch() != cursor.epoch;
+    let current = (!more && present.is_none()).then_some(false);
+    Ok(Json(Events { events, cursor: cursor.to_string(), more, current, anchored }))
 }
 
 /// What `after` can name.

@@ -1,8 +1,8 @@
 //! `tidewater statement`: every movement on a venue's accounts, a line each.
 //!
 //! The cursor moves only after a height has been printed, so an interruption can repeat a height
-//! and never skips one. Positions tell a repeat from a new movement. If the output is a file, that holds
-//! after a loss of power too.
+//! and never skips one. A position and a line tell a repeat from a new movement. If the output is a
+//! file, that holds after a loss of power too.
 
 use std::io::{self, Write};
 use std::os::fd::AsFd;
@@ -198,7 +198,7 @@ fn save_cursor(path: &Path, Cursor { epoch, next, trail }: Cursor) -> io::Result
 
 impl fmt::Display for Line<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Movement { position, signer, nonce, account, delta, cause, reference, .. } =
+        let Movement { position, line, signer, nonce, account, delta, cause, reference, .. } =
             self.movement;
         let (delta, cause) = (words::change(Some(self.asset), *delta), cause.name());
         write!(
@@ -209,7 +209,7 @@ impl fmt::Display for Line<'_> {
         )?;
         nonce.iter().try_for_each(|nonce| write!(f, " nonce {nonce}"))?;
         reference.iter().try_for_each(|reference| write!(f, "  ref {:?}", reference.as_str()))?;
-        write!(f, "{}", self.anchored)
+        write!(f, "  line {line}{}", self.anchored)
     }
 }
 

@@ -3,8 +3,9 @@
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::json;
+use tidewater_books::{Books, Location, Moment, Time as BookingTime, camt};
 use tidewater_node::wall_clock;
-use tidewater_types::{Time, Timestamp};
+use tidewater_types::{AccountId, Epoch, Height, Time, Timestamp, VenueId};
 
 use crate::commands::rows;
 use crate::stage::{Branch, Role, Stage};
@@ -123,4 +124,136 @@ async fn books_that_need_no_height_are_anchored_only_if_a_quorum_confirms_their_
     }
     (0..2).for_each(|validator| stage.cast(validator, Role::Replays(branch.clone())));
     assert_eq!(stage.succeeds("index --until 2").await["anchored"], false);
+}
+
+#[tokio::test]
+async fn books_from_exported_history_are_anchored_only_if_a_quorum_confirms_their_epoch() {
+    let (stage, branch) = Stage::start().await;
+    stage.succeeds("history export log --until 2").await;
+    let index = async |books| {
+        let line = format!("index --books {books} --history log --until 2");
+        stage.succeeds(&line).await["anchored"].take()
+    };
+    assert_eq!(index("online.db").await, true);
+    (0..2).for_each(|validator| stage.cast(validator, Role::Replays(branch.clone())));
+    assert_eq!([index("offline.db").await, index("online.db").await], [false, false]);
+    assert_eq!(stage.succeeds("history export log --until 2").await["anchored"], false);
+}
+
+#[tokio::test]
+async fn a_height_of_an_ended_epoch_is_reached_at_that_epochs_base() {
+    let (stage, old) = Stage::start().await;
+    stage.serve(&old.idle(6).hand_over_at(5, false).idle(9));
+    for command in ["index", "history export log"] {
+        assert_eq!(stage.succeeds(&format!("{command} --until height:8@0")).await["height"], 5);
+    }
+}
+
+#[tokio::test]
+async fn a_height_of_a_later_epoch_is_not_reached_by_this_ones() {
+    let (stage, old) = Stage::start().await;
+    old.idle(6);
+    let hand_over = async {
+        crate::commands::until(|| old.is_awaited()).await;
+        stage.serve(&old.hand_over_at(5, false).pay(1).idle(2));
+        std::future::pending().await
+    };
+    tokio::select! {
+        _ = stage.succeeds("index --until height:7@1") => {}
+        () = hand_over => {}
+    }
+    assert_eq!(stage.succeeds("books statement 0 --to height:7@1").await["closing"], "995");
+}
+
+#[tokio::test]
+async fn books_that_have_met_a_fork_answer_only_once_their_side_goes_on() {
+    for are_hand_overs_rivals in [false, true] {
+        let (stage, ours) = Stage::start().await;
+        let theirs = ours.fork_at(2).idle(2);
+        ours.pay(1);
+        if are_hand_overs_rivals {
+            [&ours, &theirs].iter().for_each(|side| side.hand_over(false));
+        }
+        stage.succeeds("index --until 3").await;
+        stage.serve(&theirs.idle(1));
+        stage.fails("index --until 4", "forked").await;
+        stage.fails("books statement 0", "forked").await;
+        stage.fails("index --until 3", "forked").await;
+        stage.serve(&ours.idle(1));
+        stage.succeeds("index --until 4").await;
+        assert_eq!(stage.succeeds("books statement 0").await["closing"], "995");
+    }
+}
+
+#[tokio::test]
+async fn books_of_version_2_that_lack_their_hand_overs_are_damaged() {
+    let (stage, old) = Stage::start().await;
+    stage.serve(&old.hand_over_at(2, false).pay(1));
+    stage.succeeds("index --until 3").await;
+    as_version_2_without(&stage, "hand_overs");
+    stage.fails("books statement 0", "books_damaged").await;
+    stage.fails("index --until 3", "books_damaged").await;
+}
+
+/// They are then just what a backup from before the hand-over is.
+#[tokio::test]
+async fn books_of_version_2_that_lack_their_closing_are_closed_again() {
+    let (stage, old) = Stage::start().await;
+    old.pay(1);
+    stage.succeeds("index --until 3").await;
+    stage.serve(&old.hand_over_at(2, true).idle(1));
+    stage.fails("index --until 3", "given_up").await;
+    as_version_2_without(&stage, "given_up");
+    stage.fails("index --until 3", "given_up").await;
+    stage.fails("books statement 0", "given_up").await;
+}
+
+fn as_version_2_without(stage: &Stage, table: &str) {
+    let sql =
+        "ALTER TABLE books DROP COLUMN last_rows; ALTER TABLE last_certified DROP COLUMN notes;
+        UPDATE books SET version = 2; DELETE FROM";
+    let books = rusqlite::Connection::open(stage.path("books.db")).unwrap();
+    books.execute_batch(&format!("{sql} {table}")).unwrap();
+}
+
+#[tokio::test]
+async fn equal_movements_of_one_net_have_the_lines_that_the_books_give_them() {
+    let (stage, branch) = Stage::start().await;
+    let trade = json!({"settle": [[0, -5], [1, 5]]});
+    branch.commit(1, &[serde_json::from_value(json!({"net": [trade, trade]})).unwrap()]);
+    stage.succeeds("index --until 3").await;
+    let booked = stage.succeeds("books statement 1").await["lines"].take();
+    let mut statement = stage.client().await.statement(VenueId(0), Height(3));
+    let moved = json!(statement.next().await.unwrap().movements);
+    assert_eq!(json!([booked[0]["line"], booked[1]["line"]]), json!([1, 3]));
+    assert_eq!(json!([moved[1]["line"], moved[3]["line"]]), json!([1, 3]));
+}
+
+#[tokio::test]
+async fn a_camt_statement_stays_the_same_when_its_last_empty_heights_are_dropped() {
+    let (stage, old) = Stage::start().await;
+    let start = wall_clock() + 100;
+    old.pay(1).idle_from(start.into(), 5);
+    stage.succeeds("index --until 8").await;
+    let camt = |books: &str| {
+        let moments = [Moment::Time(BookingTime(start + 3)), Moment::HeightIn(Height(7), Epoch(0))];
+        moments.map(|to| {
+            let mut books = Books::open(&Location::Sqlite(stage.path(books))).unwrap();
+            let statement = books.statement(AccountId(0), Moment::Height(Height(0)), to).unwrap();
+            let mut xml = Vec::new();
+            camt::write(&mut books, &statement, &["USD"], BookingTime::default(), &mut xml)
+                .unwrap();
+            String::from_utf8(xml).unwrap()
+        })
+    };
+    let before = camt("books.db");
+    let new = old.hand_over_at(4, false);
+    new.run_ahead(1000);
+    stage.serve(&new.idle(5));
+    for books in ["books.db", "rebuilt.db"] {
+        stage.succeeds(&format!("index --books {books} --until 9")).await;
+    }
+    assert_eq!(camt("books.db"), before);
+    let id = |xml: String| xml.lines().find(|line| line.contains("MsgId")).unwrap().to_owned();
+    assert_eq!(camt("rebuilt.db").map(id), before.map(id));
 }

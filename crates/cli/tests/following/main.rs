@@ -5,6 +5,7 @@ mod client;
 mod commands;
 mod cursors;
 mod damage;
+mod events;
 mod idling;
 mod journals;
 mod leases;

@@ -1,18 +1,16 @@
 //! A height arrives over any link, however many time limits its transfer outlasts.
 
 use std::fs;
-use std::process::Command;
 use std::time::Duration;
 
-use serde_json::{Value, json};
-use tidewater_cli::testnet::Ports;
-use tidewater_settings::KeyFile;
+use serde_json::json;
 use tidewater_types::Transaction;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 
-use crate::stage::{Running, Stage, venue_key};
+use crate::events::{events, start_gateway};
+use crate::stage::Stage;
 
 /// Relays to a validator, whose answers come at this rate.
 async fn relay(listener: TcpListener, validator: String, bytes_per_s: f64) {
@@ -28,17 +26,6 @@ async fn relay(listener: TcpListener, validator: String, bytes_per_s: f64) {
             }
         });
     }
-}
-
-async fn events(stage: &Stage, port: u16, after: &str) -> Option<Value> {
-    let mut gateway = TcpStream::connect(("127.0.0.1", port)).await.ok()?;
-    let token = fs::read_to_string(stage.path("journal.token")).ok()?;
-    let headers = format!("Host: 127.0.0.1\r\nAuthorization: Bearer {}", token.trim());
-    let request = format!("GET /events?after={after} HTTP/1.0\r\n{headers}\r\n\r\n");
-    gateway.write_all(request.as_bytes()).await.ok()?;
-    let mut response = String::new();
-    gateway.read_to_string(&mut response).await.ok()?;
-    response.split_once("\r\n\r\n")?.1.parse().ok()
 }
 
 #[tokio::test]
@@ -57,13 +44,7 @@ async fn the_gateways_events_pass_a_height_that_takes_longer_than_a_request() {
         tokio::spawn(relay(listener, validator.address.clone(), bytes_per_s));
     }
     fs::write(stage.path("genesis.toml"), genesis).unwrap();
-    KeyFile::test(venue_key()).save(&stage.path("venue.key")).unwrap();
-    let ports = Ports::claim(1).unwrap();
-    let port = ports.endpoints()[0].port;
-    let line = format!("gateway --key venue.key --journal journal --listen 127.0.0.1:{port}");
-    let mut gateway = Command::new(env!("CARGO_BIN_EXE_tidewater"));
-    gateway.args(line.split(' ')).current_dir(stage.path(""));
-    let _gateway = Running(gateway.spawn().unwrap());
+    let (port, _gateway) = start_gateway(&stage);
 
     let passing = async {
         loop {
