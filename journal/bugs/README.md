@@ -24,7 +24,6 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Cursors and `verify` believed a hand-over that had lost payments](books/lost-side-still-verifies.md) | partly mended | None. |
 |  | [Too low a `--free-from` reopens a range that the venue had ended itself](clients/a-freed-range-forgets-its-withdrawal.md) | partly mended | a journal that has ended a range is of version 5 |
 |  | [After a give-up, a trade that had failed and been sent again was paid twice](clients/given-up-failure-pays-twice.md) | partly mended | such an id is refused, even if the later line is equal only by chance. Its repeat reads the later part of the journal |
-|  | [One flipped bit cost a journal every later receipt](clients/salvage-drops-whole-entries.md) | partly mended | a damaged journal is read into memory |
 |  | [On a thin uplink, one silent validator holds up a net](clients/silent-validator-holds-a-net.md) | partly mended | an uplink that suddenly falls to under half its pace may carry two copies at once |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](disks/convicts-beside-a-lost-disk.md) | partly mended | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
 |  | [On the next core, old images that are shown a receipt halt as forked](disks/core-images-halt.md) | open | none |
@@ -107,12 +106,16 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Booking times depended on where the indexer stopped](books/booking-time-depends-on-stops.md) | mended | Books that were misdated in this way stay so, until they are rebuilt. |
 |  | [With a wrong clock, `books` called an old balance current](books/books-now-is-stale.md) | mended | While the clocks differ, no answer of `books` is called current. |
 |  | [`books verify` passed books that lacked accounts](books/books-verify-skips-pages.md) | mended | It reads every page that can hold an account of the venue. On a private chain each takes one commit. |
+|  | [One camt.053 statement got a second `MsgId` when empty heights were dropped](books/camt-id-changes-at-a-hand-over.md) | mended | the books keep the times of up to 256 dropped heights for each hand-over |
 |  | [The books took certificates that `psql` refuses](books/certificates-that-psql-refuses.md) | mended | `sslrootcert` must include the root. |
 |  | [A good cursor failed, and the error's advice skipped payments](books/cursor-below-base-given-up.md) | mended | A cursor has about 200 characters. Crossing a hand-over reads up to two more headers. |
+|  | [`/events` said that a reader had caught up when it had not](books/events-end-early.md) | mended | each request takes one commit longer, and 6 s on a stalled chain |
 |  | [On a narrow link, `/events` never passed a large height](books/events-stuck-at-a-large-height.md) | mended | A liar that sends over 20 kbit/s is waited for 35 s at once, and not 7 s at first. While it goes on, up to the largest frame, it also delays the answer `not_held`. |
 |  | [A failover behind a pooler gave wrong balances and statements](books/failover-misstates-balances.md) | mended | Three more statements for each answer. |
+|  | [Books went on answering after `index` had met a fork](books/forked-books-go-on-answering.md) | mended | the winning side's books answer nothing either, until the chain goes on |
 |  | [The books never got past a frozen first host](books/frozen-primary-never-fails-over.md) | mended | none |
 |  | [Books made from an export took a false leap for a real one](books/history-hides-a-setback.md) | mended | `index --history` may ask validators for headers. Books that leapt with none in reach can later fail with `books_ahead`. |
+|  | [`index --history` and a finished export said anchored with no validator in reach](books/history-said-anchored-unasked.md) | mended | such a run asks the validators once more, and is `anchored: false` offline unless it has `--trust` |
 |  | [`index` called books anchored with no validator in reach](books/index-said-anchored-unasked.md) | mended | A run with nothing to enter asks the validators once more. |
 |  | [A symbolic link got round the lock on SQLite books](books/lock-by-another-name.md) | mended | None. |
 |  | [A lost machine kept PostgreSQL books locked for two hours](books/lock-outlives-the-machine.md) | mended | An indexer that is paused for 45 s loses its lock, and fails at its next commit. |
@@ -128,11 +131,14 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A publication for logical replication stopped the indexer](books/publication-stops-the-indexer.md) | mended | None. |
 |  | [Python's statement said "nothing new" after a payment was given up](books/python-until-hides-give-up.md) | mended | A poll with nothing to read may wait for the epoch to be confirmed. |
 |  | [One query with `sqlite3` locked read-only users out](books/read-only-user-locked-out.md) | mended | Such a query fails, and must be repeated, if an indexer starts and changes the file during one of its statements. |
+|  | [Behind a pooler that reads from a replica, books could keep given-up payments](books/replica-hides-given-up-heights.md) | mended | none |
 |  | [A restored backup lost payments in silence](books/restore-beside-old-log.md) | mended | Version 3 of the books. Each commit and each query makes a dozen more lookups, and the indexer counts up to one period's rows as it starts. |
 |  | [A revoked certificate of PostgreSQL was accepted](books/revoked-certificate-accepted.md) | mended | A variable that cannot be obeyed, such as `PGSERVICE`, now stops the command. |
 |  | [A paused `books statement` stopped a replica](books/slow-reader-freezes-a-replica.md) | mended | none |
 |  | [In a stall, `statement` failed though it was given a height](books/statement-fails-in-a-stall.md) | mended | One kind of read, `as=page` in binary, can be of a lower height than before a restart. |
 |  | [A payment was in neither of two consecutive statements](books/statement-gap-at-hand-over.md) | mended | A bare height is refused if the books had it before a hand-over, and the new epoch has paid at or below it. |
+|  | [Equal movements of one net could not be told from a repeat](books/statement-lines-look-alike.md) | mended | each line of `statement`, and each movement of `/events`, has one more field |
+|  | [`--until height:H@E` ignored the epoch](books/until-ignores-the-epoch.md) | mended | none |
 
 ## Closed: catching-up
 
@@ -224,6 +230,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A draft with a damaged account number passed `cosign review`, and said less than it had](clients/damaged-draft-passes-review.md) | mended | none |
 |  | [`--directory` counted a listed asset in another's decimals](clients/directory-pays-times-100.md) | mended | offline, an amount on an unproved later account is shown in smallest units even on a chain with one asset |
 |  | [A venue with a round trip of 1.6 s never connected](clients/distant-venue-never-connects.md) | mended | a validator that stalls a handshake holds a request for up to 5 s more |
+|  | [Two stray quotes in a directory paid one member's money to another](clients/ditto-marks-pay-another-member.md) | mended | a cell of several lines is refused if two of its lines could each be a whole row |
 |  | [An honest validator took batches, and answered with an empty body](clients/empty-response-to-a-submission.md) | mended | a party can pass its share of open requests by one piece of each response to a submission |
 |  | [The example venues once withdrew from a deal in a test](clients/example-deals-on-a-starved-machine.md) | no bug | none |
 |  | [The example seller said that a deal had not settled, after it was paid](clients/example-seller-denies-a-payment.md) | mended | none |
@@ -232,6 +239,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Liars' false draws kept Python from a receipt, at every new start](clients/false-draws-hold-up-python.md) | mended | Python reads each true result twice, first without its draws |
 |  | [Liars' false meters used up the patience of Python's reads, and false draws still cost seconds](clients/false-meters-hold-up-python.md) | mended | Python reads each true page of profiles twice, first without its meters |
 |  | [The Python package could not draft a trade on a machine whose clock was fast](clients/fast-clock-cannot-draft.md) | mended | none; `draft` no longer waits for a commit |
+|  | [`cosign review --key` failed on a machine whose clock was fast](clients/fast-clock-cannot-review.md) | mended | an account that was opened a moment ago may be shown as unproved, which counts against the reader |
 |  | [A venue with a fast clock could not pay by `--directory`, or look up a paid id](clients/fast-clock-keeps-a-cycle-out.md) | mended | none |
 |  | [A freed id was paid again](clients/free-from-repays.md) | mended | a search of history before a freed id is used, which needs an archive or `--trust-free-from` |
 |  | [The gateway ignored unknown parameters on some routes](clients/gateway-ignores-parameters.md) | mended | none |
@@ -253,6 +261,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A cycle that was sent as one JSON array ended the gateway](clients/json-array-kills-gateway.md) | mended | a line has at most 8 MiB |
 |  | [Python never finished reading a large height on a busy machine](clients/large-height-is-never-read.md) | mended | a Python client verifies one height at a time, and a validator that is silent holds up a search of history for 5 s and not 2 s; a reader of `log` now parses a batch's transactions itself, when it first looks at them |
 |  | [Python drafted a trade that Rust refused as too large](clients/largest-trade-differs.md) | mended | a trade in Python may have 69 bytes less for each cosigner |
+|  | [A wrong file with a past cut-off withdrew the cycle that had its id](clients/late-file-withdraws-another-cycle.md) | mended | none |
 |  | [A net did not get through the least documented uplink](clients/least-uplink-stops-a-net.md) | mended | on a thin uplink, a silent validator can hold up a full `net` batch; a request of one batch has 16 µs more for each byte |
 |  | [Liars could make the Rust client hold gigabytes](clients/liar-bloats-the-client.md) | mended | none |
 |  | [A validator that lied in HTTP itself could take a client's thread, sockets and memory](clients/liar-in-http2.md) | mended | the Rust client reads 16 kB a second of what answers nothing, and shows 500 plain characters of a refusal; the Python package takes 4 KiB of a response's headers |
@@ -273,6 +282,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A gateway called a paid trade unpaid](clients/paid-trade-is-404.md) | mended | concluding with no draft reads the present, and so fails in a stall |
 |  | [In a large committee, a pruned id had no answer in time](clients/pruned-id-in-a-large-committee.md) | mended | each `not_held` has a part sent to two more validators and not one, but to no more than `n` in all |
 |  | [A repeated id whose height was pruned had no answer until its batch expired](clients/pruned-id-waits-for-expiry.md) | mended | one read of a venue's leaf for each request that has waited 2 s |
+|  | [Some withdrawals left no trace in the journal, so a `--give-up` reopened their ids](clients/pruned-withdrawal-is-forgotten.md) | mended | once such a withdrawal has been sent, a repeat with that journal withdraws the id, even if the withdrawal timed out |
 |  | [Beside liars that stalled, Python's log did not find the only archive](clients/python-misses-the-only-archive.md) | mended | each page that a validator calls pruned may be asked of all the others |
 |  | [The libraries said "never paid" on one stale validator's word](clients/python-withdraw-says-never.md) | mended | these calls fail while no quorum is in reach |
 |  | [Without a quorum, a read passed for the chain's](clients/reads-had-no-mark.md) | mended | none |
@@ -281,6 +291,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [After a restart of all validators, clients said that history was pruned](clients/restart-is-called-pruned.md) | mended | a read of a height that never comes waits out its timeout |
 |  | [After a give-up, `resume` granted an uncapped mandate, or called a withdrawn id done](clients/resume-after-a-give-up.md) | mended | none |
 |  | [`cosign review` hid that a signature released the reader's collateral](clients/review-hides-pledged-collateral.md) | mended | in protocol 11, a co-signed trade that releases a signer's pledge must be drafted by the pledgee |
+|  | [One flipped bit cost a journal every later receipt](clients/salvage-drops-whole-entries.md) | mended | a finished cycle's batches are stored twice, so a journal grows up to twice as fast. A damaged journal is read into memory |
 |  | [Keys, receipts and cursors could be lost with the power, and a file that could not be looked at was replaced](clients/saved-files-not-synced.md) | mended | two syncs for each receipt that is saved, and up to three for each cursor |
 |  | [Saving a receipt could destroy an earlier one](clients/saving-spoils-a-receipt.md) | mended | none |
 |  | [Shares called `ALL` were written as a currency](clients/shares-were-written-as-a-currency.md) | mended | a currency outside the 18 that CLS settles must be named with `--currencies` |

@@ -1,6 +1,6 @@
 # What a damaged journal keeps
 
-**State:** in use
+**State:** in force
 **Area:** clients
 **Decision:** Store each batch again with its receipt, put one changed byte right, and save every batch and receipt that still verifies.
 **Cost:** A journal grows up to twice as fast.

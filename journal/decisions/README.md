@@ -48,6 +48,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 161 | [The books notice a bad restore](161-books-that-notice-a-bad-restore.md) | Each commit notes each table's last key, and how far SQLite's main file had got. Opening checks both. | in force |
 | 162 | [PostgreSQL as it is run](162-postgresql-as-it-is-run.md) | Connections hold no state between transactions, the lock is a lease on a second one, and one table covers every setting of `psql`. | in force |
 | 169 | [A venue's leaf keeps the nonces that were freed](169-the-leaf-keeps-what-was-freed.md) | From protocol 11, freeing ids moves their used nonces to a list in the venue's leaf. A client demands a receipt for each such nonce of an id before it uses that id. Where the leaf has no list, it reads the verified log. | in force |
+| 210 | [What a damaged journal keeps](210-what-a-damaged-journal-keeps.md) | Store each batch again with its receipt, put one changed byte right, and save every batch and receipt that still verifies. | in force |
 | 014 | [Escaping a validator that sits on a batch](014-escaping-a-validator.md) | A venue sends each batch to a near validator and to three near standbys. | superseded by [076](076-quiet-validators.md) |
 | 018 | [A client written from the documents](018-the-python-package.md) | The Python package is a second client, written from the documents alone. | superseded by [087](087-python-is-a-binding.md) |
 | 026 | [Never paying twice](026-never-paying-twice.md) | A cycle has an id, which a journal ties to its signed batches and their answers. | superseded by [080](080-paying-once-by-number.md) |

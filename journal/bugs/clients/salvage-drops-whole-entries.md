@@ -13,7 +13,7 @@ Only the bytes before the flaw were copied, to a file named after their number.
 
 ## The fix
 
-Two earlier fixes copied whole entries beyond the flaw, but left out later signings, cut-offs, and every receipt of a cycle whose signing had the flaw. An independent test also read that a journal with a damaged head was copied under the caller's name, whoever had written it. That was real.
+Two earlier fixes copied whole entries beyond the flaw, but left out later signings, cut-offs, and every receipt of a cycle whose signing had the flaw. An independent test also read that a journal with a damaged head was copied under the caller's name, whoever had written it. That was real. A later one got `journal_version` for a flipped bit, and no copy after a first sector of ones.
 
 Now [nothing that is whole is left out](../../decisions/210-what-a-damaged-journal-keeps.md), one changed byte is put right, and each batch is stored again with its receipt. A journal whose head is destroyed is copied only if its entries prove to be the caller's.
 

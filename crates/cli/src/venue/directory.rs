@@ -95,8 +95,17 @@ impl Directory {
             return Err("its first line must name the columns `account` and `id`".into());
         }
         let mut directory = Self { names: HashMap::new(), numbers: HashMap::new() };
-        for (number, record) in (2..).zip(reader.records()) {
+        let mut records = reader.records();
+        for number in 2.. {
+            let start = records.reader().position().byte() as usize;
+            let Some(record) = records.next() else { break };
             let record = record.map_err(|why| why.to_string())?;
+            // Two stray quotes, such as ditto marks, make one valid row out of several.
+            let lines =
+                text[start..records.reader().position().byte() as usize].split(['\n', '\r']);
+            if lines.filter(|line| could_be_a_row(line, delimiter.into(), &heading)).count() > 1 {
+                return Err(format!("row {number} has a quote that takes in the next rows"));
+            }
             if !record.as_slice().is_empty() {
                 let (found, named) = (record.len(), heading.len());
                 if found != named {
@@ -287,6 +296,22 @@ fn in_smallest_units(asset: &Asset, amount: &mut Value) -> Result<(), String> {
     Ok(())
 }
 
+/// Whether a line has a cell for each column and a number under `account`, if a quote that does not
+/// enclose a cell is taken for text.
+fn could_be_a_row(line: &str, delimiter: char, heading: &csv::StringRecord) -> bool {
+    let (mut rest, mut cells) = (Some(line), Vec::new());
+    while let Some(text) = rest {
+        let quoted = text.strip_prefix('"').and_then(|quoted| quoted.split_once('"'));
+        let quoted = quoted.filter(|(_, after)| after.is_empty() || after.starts_with(delimiter));
+        let (cell, after) =
+            quoted.unwrap_or(text.split_at(text.find(delimiter).unwrap_or(text.len())));
+        cells.push(cell.trim());
+        rest = after.strip_prefix(delimiter);
+    }
+    cells.len() == heading.len()
+        && heading.iter().zip(cells).all(|it| it.0 != "account" || it.1.parse::<u32>().is_ok())
+}
+
 /// The first row with a quoted cell of several lines that is not closed where a cell can end. The
 /// `csv` crate accepts that, and would join rows in silence.
 fn row_with_stray_quote(mut rest: &str, delimiter: char) -> Option<usize> {
@@ -336,6 +361,16 @@ mod tests {
         assert!(Directory::parse(b"address,id,account\n\"Dock Road\nLeith\",A,0").is_ok());
         assert!(Directory::parse(b"account,id,\"note\n0,A,\n1,B,\"b\"\n2,C,").is_err());
         for end in ["\n", "\r\n", "\r"] {
+            for rows in [
+                &["account,note,id", "1,\",ALICE", "", "2,\",BOB"][..],
+                &["id,note,account", "ALICE,\"since 2019,1", "BOB,12\",2"],
+                &["account,id,note", "1,ALICE,\"", "2,BOB,\""],
+                &["note,account,id", "\",1,ALICE", "\",2,BOB"],
+                &["account,note,id,owner", "1,\",ALICE,Al", "2,\",BOB,\"Bob, Ltd\""],
+            ] {
+                let refusal = Directory::parse(rows.join(end).as_bytes()).err();
+                assert!(refusal.is_some_and(|it| it.contains("row 2 has a quote")), "{rows:?}");
+            }
             let spliced = ["account,note,id", "1,\"since 2019,ALICE", "2,\"since 2021\",BOB", ""];
             let refusal = Directory::parse(spliced.join(end).as_bytes()).err().unwrap();
             assert!(refusal.contains("row 2 has a quote"), "{refusal}");

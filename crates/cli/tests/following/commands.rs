@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use tidewater_node::wall_clock;
-use tidewater_types::Time;
 use tidewater_types::protocol::VERSION;
+use tidewater_types::{Time, VenueId, Wire};
 
 use crate::in_time;
-use crate::stage::{Role, Stage};
+use crate::stage::{Role, Stage, venue_key};
 
 /// The first nonces of the ids 1, 2 and 3.
 const NONCES: [u64; 3] = [1 << 20, 2 << 20, 3 << 20];
@@ -247,4 +247,17 @@ async fn a_receipt_that_is_anchored_to_a_lost_base_is_true_and_no_longer_anchore
     assert_eq!(placement(&verified), json!([0, true, false]));
     let resumed = stage.run("statement 0 --from 7 --epoch 0").await;
     assert!(resumed["error"]["message"].as_str().unwrap().contains("from height 5."), "{resumed}");
+}
+
+/// No height here is stamped after a call, which is also how a chain looks to a fast clock.
+#[tokio::test]
+async fn a_review_reads_its_accounts_without_waiting_for_the_present() {
+    let (stage, _) = Stage::start().await;
+    tidewater_settings::KeyFile::test(venue_key()).save(&stage.path("key")).unwrap();
+    let (venue, trade) = (stage.venue().await, vec![crate::stage::payment().into()]);
+    let draft = venue.draft(1, trade, &[(VenueId(1), 1)], Duration::from_secs(10)).await.unwrap();
+    let undescribed = tidewater_client::Draft::from(draft.batch().clone());
+    std::fs::write(stage.path("draft"), undescribed.encode()).unwrap();
+    let review = stage.succeeds("cosign review draft --venue 0 --key key").await;
+    assert_eq!(review["accounts"]["1"], json!({"asset": 0, "venue": 0}));
 }

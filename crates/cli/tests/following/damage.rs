@@ -29,7 +29,10 @@ fn open(client: &Client, path: &Path) -> Result<Venue, Error> {
 fn copy_of(stage: &Stage, client: &Client, bytes: &[u8]) -> PathBuf {
     fs::write(stage.path("damaged"), bytes).unwrap();
     match open(client, &stage.path("damaged")).map(drop) {
-        Err(Error::Journal { source: JournalError::Salvaged { copy, .. }, .. }) => copy,
+        Err(Error::Journal { source: JournalError::Salvaged { copy, flaw, .. }, .. }) => {
+            assert_eq!(flaw.code(), "damaged_journal");
+            copy
+        }
         other => panic!("no copy: {other:?}"),
     }
 }

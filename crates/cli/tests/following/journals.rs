@@ -444,3 +444,38 @@ async fn a_given_up_failure_that_was_sent_again_under_another_reference_is_not_r
     venue.client().ask_for_hand_overs().await.unwrap();
     assert!(settle(1).await.is_err(), "known issue given-up-failure-pays-twice");
 }
+
+#[tokio::test]
+async fn a_range_stays_withdrawn_though_its_call_was_killed_after_the_commit() {
+    let (stage, old) = Stage::start().await;
+    let venue = stage.venue().await;
+    let has_committed = async {
+        while old.height() == 2 {
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::select! {
+        _ = venue.close(1..=9) => panic!("it reads its leaf after the commit"),
+        () = has_committed => drop(venue),
+    }
+    stage.serve(&old.hand_over_at(2, true).idle(1));
+    let settled = in_time(stage.venue().await.settle(5, payments(1))).await.unwrap();
+    assert!(matches!(settled[..], [Settled { answer: Answer::Superseded(_), .. }]));
+}
+
+#[tokio::test]
+async fn a_half_paid_id_stays_withdrawn_though_its_receipts_were_pruned() {
+    let (stage, whole) = Stage::start().await;
+    headers(in_time(stage.venue().await.settle(1, payments(1025))).await);
+    std::fs::remove_file(stage.path("journal")).unwrap();
+    let half = whole.fork_at(3).idle(2);
+    half.prune_below(5);
+    stage.serve(&half);
+    assert_eq!(in_time(stage.venue().await.withdraw(1)).await.unwrap_err().code(), "used_before");
+    let new = half.hand_over_at(5, true).idle(1);
+    new.prune_below(5);
+    stage.serve(&new);
+    let repeated = in_time(stage.venue().await.settle(1, payments(1025))).await;
+    assert_eq!(repeated.unwrap_err().code(), "used_before");
+    assert!(new.batch().transactions().eq([Transaction::Noop {}]));
+}

@@ -162,6 +162,8 @@ struct Index {
     begun: BTreeMap<u64, (u64, u64)>,
     /// It is `None` if it may have been lost.
     cut_offs: BTreeMap<u64, Option<Timestamp>>,
+    /// Those of the forgotten `signed` entries, by their ids and offsets.
+    forgotten_cut_offs: BTreeMap<(u64, u64), Timestamp>,
     closed: Vec<RangeInclusive<u64>>,
     erased: BTreeMap<(u64, Digest), UsedNonces>,
     hand_overs: Vec<Arc<HandOver>>,
@@ -197,6 +199,8 @@ impl Index {
                 let signed = self.ids.remove(&id).and_then(|places| places.signed);
                 let epoch = Epoch(self.hand_overs.len() as u64);
                 self.forgotten.extend(signed.map(|signed| ((id, signed), epoch)));
+                let cut_off = self.cut_offs.remove(&id).flatten();
+                self.forgotten_cut_offs.extend(signed.map(|signed| (id, signed)).zip(cut_off));
             }
             Event::HandedOver(hand_over) => {
                 let end = (hand_over.plan.base.epoch(), hand_over.plan.base.height);
@@ -338,6 +342,27 @@ impl Journal {
             Some(None) if self.stage(id) == Stage::Unfinished => Err(JournalError::CutOffLost(id)),
             found => Ok(found.copied().flatten()),
         }
+    }
+
+    /// The same for one cycle, which never gets the cut-off of another that was signed under `id`.
+    pub fn cut_off_of(
+        &mut self,
+        id: u64,
+        is_ours: impl Fn(&[Batch]) -> bool,
+    ) -> Result<Option<Timestamp>, JournalError> {
+        if let Some(cut_off) = self.cut_off(id)? {
+            let signed = self.signed(id)?.signed;
+            if signed.is_empty() || is_ours(&signed) {
+                return Ok(Some(cut_off));
+            }
+        }
+        let earlier = self.index.forgotten_cut_offs.range((id, 0)..=(id, u64::MAX)).rev();
+        for (signed, cut_off) in Vec::from_iter(earlier.map(|(key, &cut_off)| (key.1, cut_off))) {
+            if is_ours(&self.read_at(id, Some(signed), None)?.signed) {
+                return Ok(Some(cut_off));
+            }
+        }
+        Ok(None)
     }
 
     /// Records that the venue has ended these ids.

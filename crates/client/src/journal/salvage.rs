@@ -13,7 +13,7 @@ use tidewater_types::{Batch, Chain, Epoch, Receipt, SavedReceipt, Wire};
 
 use super::JournalError;
 use super::entry::Event;
-use super::file::{FIRST_VERSION, HEAD_BYTES, Owner, VERSION, create, head, parse_head, prefix_of};
+use super::file::{FIRST_VERSION, HEAD_BYTES, Owner, create, head, parse_head, prefix_of};
 use super::remains::{Entry, Piece, Stretch, next_piece, next_stretch, originals};
 use crate::Draft;
 
@@ -29,7 +29,12 @@ pub(crate) fn salvage(
         return flaw;
     }
     match copy(path, Verifier { owner, chain }, &flaw) {
-        Ok(Some((copy, bare))) => JournalError::Salvaged { flaw: flaw.into(), copy, bare },
+        Ok(Some((copy, bare))) => {
+            let is_in_head =
+                matches!(flaw, JournalError::Version { .. } | JournalError::NotAJournal);
+            let flaw = if is_in_head { JournalError::Damaged { offset: 0 } } else { flaw };
+            JournalError::Salvaged { flaw: flaw.into(), copy, bare }
+        }
         Ok(None) => flaw,
         Err(why) => JournalError::Unsalvaged { flaw: flaw.into(), why },
     }
@@ -59,7 +64,8 @@ fn copy(
         bytes.extend(prefix_of(&entry)?);
         bytes.extend_from_slice(&entry);
     }
-    let head = head(verifier.owner, VERSION, bytes.len() as u64);
+    let version = copy.entries.iter().map(|it| it.1.version()).max().unwrap_or(FIRST_VERSION);
+    let head = head(verifier.owner, version, bytes.len() as u64);
     bytes[..HEAD_BYTES].copy_from_slice(&head);
     // A file of this name is this very copy, perhaps with later entries, and so is kept.
     let path = std::path::absolute(path)?;

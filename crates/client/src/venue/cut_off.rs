@@ -20,23 +20,23 @@ impl Venue {
     ) -> Result<Vec<Settled>, Error> {
         let is_paid = |one: &Settled| one.receipt().is_some();
         let is_late = |one: &Settled| one.answer.certified().header.timestamp > cut_off;
-        loop {
+        let cycle = loop {
             let settled = match attempt().await {
                 Err(Error::PartlyPruned(_))
                     if self.latest_leaf().await?.certified.header.timestamp > cut_off =>
                 {
-                    break;
+                    break None;
                 }
                 settled => settled?,
             };
             if settled.iter().any(|one| !is_paid(one) && is_late(one)) {
-                break;
+                break settled[0].batch.part().map(|part| part.cycle);
             }
             if !(self.client().clock() <= cut_off && settled.iter().any(was_set_back)) {
                 return Ok(settled);
             }
-        }
-        Box::pin(self.withdraw_marked(id)).await?;
+        };
+        Box::pin(self.withdraw_late(id, cycle)).await?;
         // Another signing may have paid the rest first. The journal now has every answer.
         let mut paid = attempt().await?;
         if paid.iter().all(is_paid) {

@@ -12,7 +12,8 @@ use tidewater_types::protocol::{CYCLE_NONCES, SPARE_LIMIT};
 use tidewater_types::state::VenueState;
 use tidewater_types::{Batch, Digest, Nonce, Part, Transaction};
 
-use super::takers::{NO_CYCLE, has_room};
+use super::cycles::digest_of;
+use super::takers::{NO_CYCLE, has_room, is_touched};
 use super::{Paid, Venue};
 use crate::id::check_id;
 use crate::journal::{Recorded, Stage, Taker};
@@ -69,9 +70,26 @@ impl Venue {
 
     /// Uses up the rest of `id`, and leaves all its takers in `recorded` and in the journal.
     pub(super) async fn end_id(&self, id: u64, recorded: &mut Recorded) -> Result<(), Error> {
+        self.end_id_of(None, id, recorded).await
+    }
+
+    /// Ends the id of a `cycle` that has missed its cut-off, unless another has begun under it.
+    pub(super) async fn withdraw_late(&self, id: u64, cycle: Option<Digest>) -> Result<(), Error> {
+        let mut recorded = self.recall(id).await?;
+        let ended = self.end_id_of(cycle, id, &mut recorded).await;
+        let is_recorded = cycle == Some(digest_of(&recorded.signed));
+        if is_recorded { self.forget_if_over(id, ended).await } else { ended }
+    }
+
+    async fn end_id_of(
+        &self,
+        cycle: Option<Digest>,
+        id: u64,
+        recorded: &mut Recorded,
+    ) -> Result<(), Error> {
         if !self.have_all_of(id, &recorded.takers) {
             // A draft here may lack signatures, which the batch that committed has.
-            let mut known = self.use_up(id..=id).await?;
+            let mut known = self.use_up_of(cycle, id..=id).await?;
             known.extend(recorded.signed.iter().filter(|it| it.signature_count() == 1).cloned());
             let found = self.takers_of(id, &[Nonce::all_of(id)], &recorded.takers, &known).await;
             recorded.takers = self.forget_if_over(id, self.or_used_before(id, found).await).await?;
@@ -103,10 +121,28 @@ impl Venue {
 
     /// Fills the holes in `ids` until a proved leaf has none, and gives what it signed for that.
     async fn use_up(&self, ids: RangeInclusive<u64>) -> Result<Vec<Batch>, Error> {
-        let mut signed = Vec::new();
+        self.use_up_of(None, ids).await
+    }
+
+    /// The same, but if a `cycle` is given, it fails rather than end any other.
+    async fn use_up_of(
+        &self,
+        cycle: Option<Digest>,
+        ids: RangeInclusive<u64>,
+    ) -> Result<Vec<Batch>, Error> {
+        let (first, mut signed) = (*ids.start(), Vec::new());
         loop {
             let read = self.latest_leaf().await?;
+            if cycle.zip(read.proof.leaf.open_cycle(first)).is_some_and(|(ours, open)| ours != open)
+            {
+                return Err(Error::IdReused(first));
+            }
             let holes = holes(&read.proof.leaf, &ids);
+            // No receipt is kept of a range, nor of an id whose other receipts turn out to be pruned.
+            if !holes.is_empty() && (first < *ids.end() || is_touched(&read, first)) {
+                let closed = ids.clone();
+                self.on_disk(move |journal| journal.close(closed)).await?;
+            }
             if holes.is_empty() {
                 return Ok(signed);
             }

@@ -743,3 +743,58 @@ async fn the_first_of_very_many_cycles_is_answered_before_most_are_begun() {
     drop(calls);
     assert!(venue.unfinished().await.len() < 2000);
 }
+
+#[tokio::test]
+async fn another_cycle_with_a_past_cut_off_leaves_a_half_paid_one_alone() {
+    let network = Network::start().await;
+    let (first, second) =
+        (Machine::start(&network, "a").await, Machine::start(&network, "b").await);
+    let late = |amounts| Cycle { not_after: Some(Timestamp(1)), ..batches(amounts) };
+    for (id, paid, other) in [(1, 0, &[7, 8][..]), (2, 1, &[7, 8]), (3, 1, &[7])] {
+        assert!(release(&network, &first.begin(id, batches(&[1, 2])).await[paid..=paid]).await);
+        for machine in [&first, &second] {
+            assert_eq!(machine.settle(id, late(other)).await.unwrap_err().code(), "id_reused");
+        }
+        assert!(!first.venue.paid(id).await.unwrap().is_final);
+        // Its journal has the other cycle's cut-off.
+        second.pay(id, batches(&[1, 2])).await;
+    }
+    assert!(release(&network, &first.begin(4, batches(&[1, 2])).await[..1]).await);
+    second.begin(4, late(&[7])).await;
+    second.pay(4, batches(&[1, 2])).await;
+    assert_eq!(first.paid().await, 12);
+}
+
+/// Lets another machine's batch commit between a cycle's expiry and its withdrawal.
+struct Overtaker(Mutex<Option<(tokio::sync::oneshot::Sender<()>, std::sync::mpsc::Receiver<()>)>>);
+
+impl Observer for Overtaker {
+    fn observe(&self, observation: Observation<'_>) {
+        if matches!(observation, Observation::Answered { .. })
+            && let Some((expired, overtaken)) = self.0.lock().unwrap().take()
+        {
+            expired.send(()).unwrap();
+            tokio::task::block_in_place(|| overtaken.recv().unwrap());
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_cycle_does_not_withdraw_another_that_has_just_begun_under_its_id() {
+    let network = Network::start().await;
+    let first = Machine::start(&network, "a").await;
+    let kept = first.begin(1, batches(&[1, 2])).await;
+    let ((expired, expiry), (go_on, overtaken)) =
+        (tokio::sync::oneshot::channel(), std::sync::mpsc::channel());
+    let observer = Arc::new(Overtaker(Some((expired, overtaken)).into()));
+    let client = network.client_with(Options { observer: Some(observer), ..Options::default() });
+    let second = Venue::open(client.await, VenueId(0), venue_key(0), &network.folder().join("b"));
+    let late = Cycle { not_after: Some(Timestamp(1)), ..payment(7) };
+    let late = tokio::spawn(async move { second.unwrap().settle(1, late).await });
+    expiry.await.unwrap();
+    assert!(release(&network, &kept[..1]).await);
+    assert_eq!(first.paid().await, 1);
+    go_on.send(()).unwrap();
+    assert_eq!(late.await.unwrap().unwrap_err().code(), "id_reused");
+    first.pay(1, batches(&[1, 2])).await;
+}

@@ -225,7 +225,8 @@ fn review(options: &ReviewOptions) -> Result<Review, Failure> {
     if let Some(key) = &options.key {
         let identity = crate::epochs::load_identity(key, &chain)?;
         with_client(chain, Some(identity), async |client| {
-            let now = client.now().await?;
+            // An account's keeper never changes, so this machine's clock need not vouch for the height.
+            let now = client.at_least(client.header_of_an_honest_validator().await?.header.height);
             let read =
                 |id| async move { now.account(id).await.map(|read| read.value.map(|it| (id, it))) };
             let reads = stream::iter(review.undescribed()).map(read).buffered(READS_AT_ONCE);

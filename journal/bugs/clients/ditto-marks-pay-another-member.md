@@ -1,0 +1,20 @@
+# Two stray quotes in a directory paid one member's money to another
+
+**State:** mended
+**Cost:** a cell of several lines is refused if two of its lines could each be a whole row
+
+## How it showed
+
+An independent test of the clients typed ditto marks in a column of notes. A payment to the second row's name went to the first row's account.
+
+## The cause
+
+[The fix for a stray quote](stray-quote-hides-rows.md) came to accept any quoted cell that closes where a cell can end. Two ditto marks make just such a cell, so the file is valid CSV, with one row fewer.
+
+## The fix
+
+A row is also refused if two of its lines each have a cell for every column, and a number under `account`.
+
+## The test
+
+`a_stray_quote_hides_no_row_though_a_note_may_have_several_lines`, in `crates/cli/src/venue/directory.rs`.
