@@ -44,6 +44,10 @@ pub(super) enum Event {
     Upload(VenueId, Upload),
 }
 
+/// An event's place in the agenda.
+#[derive(Clone, Copy)]
+pub(super) struct Appointment((u64, u64));
+
 #[derive(Default)]
 pub(super) struct Agenda {
     now: Duration,
@@ -58,8 +62,19 @@ impl Agenda {
     }
 
     pub(super) fn at(&mut self, time: Duration, event: Event) {
+        self.book(time, event);
+    }
+
+    /// The same for an event that may be cancelled.
+    pub(super) fn book(&mut self, time: Duration, event: Event) -> Appointment {
         self.set += 1;
-        self.events.insert((time.max(self.now).as_nanos() as u64, self.set), event);
+        let place = (time.max(self.now).as_nanos() as u64, self.set);
+        self.events.insert(place, event);
+        Appointment(place)
+    }
+
+    pub(super) fn cancel(&mut self, appointment: Appointment) {
+        self.events.remove(&appointment.0);
     }
 
     pub(super) fn after(&mut self, delay: Duration, event: Event) {

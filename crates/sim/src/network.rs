@@ -4,6 +4,7 @@
 //! round lane delivers in any order and perhaps twice, and each other lane keeps its own order.
 //! Each end learns of its death in its own time. A storm is worse than that transport can be.
 
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use tidewater_node::DelayProfile;
 use tidewater_types::{ValidatorId, ValidatorSet};
 use tidewater_validator::{Lane, Message, Urgency};
 
-use super::agenda::{Agenda, Event};
+use super::agenda::{Agenda, Appointment, Event};
 use super::path::{Links, Map, Uplink};
 
 /// One machine. There is one for each validator, and a second for each twin.
@@ -59,6 +60,17 @@ pub(super) struct Weather {
     pub dark_until: Duration,
 }
 
+/// A parcel that waits for its sender's uplink, and so can still be withdrawn.
+struct Queued {
+    letter: Letter,
+    wire_bytes: usize,
+    peer: ValidatorId,
+    /// Its link, as it was before.
+    end: End,
+    begins: Duration,
+    arrival: Appointment,
+}
+
 struct Site {
     id: ValidatorId,
     /// To each host.
@@ -67,6 +79,7 @@ struct Site {
     /// By peer.
     ends: Vec<Option<End>>,
     uplink: Uplink,
+    queued: VecDeque<Queued>,
     weather: Weather,
 }
 
@@ -96,6 +109,7 @@ impl Network {
                 nearest_first: peers.into(),
                 ends: vec![None; ids.len()],
                 uplink: Uplink::default(),
+                queued: VecDeque::new(),
                 weather: Weather::default(),
             }
         };
@@ -165,6 +179,7 @@ impl Network {
     pub(super) fn forget(&mut self, host: HostId) {
         self.sites[host].ends.fill(None);
         self.sites[host].uplink = Uplink::default();
+        self.sites[host].queued.clear();
     }
 
     pub(super) fn accepts(&self, host: HostId, peer: ValidatorId, session: Session) -> bool {
@@ -182,10 +197,11 @@ impl Network {
     ) -> Option<usize> {
         let remote = self.sites[host].ends[peer.index()]?.remote;
         let dark_until = self.dark_until(host).max(self.dark_until(remote));
-        let (Site { id, delays, ends, uplink, weather, .. }, links) =
+        let (Site { id, delays, ends, uplink, queued, weather, .. }, links) =
             (&mut self.sites[host], &self.links);
         let end = ends[peer.index()].as_mut().filter(|end| end.alive)?;
         let packets = links.packets(message.len(), urgency);
+        let (before, begins) = (*end, uplink.free_at(lane, agenda.now()));
         let left = uplink.queue(lane, packets.wire_bytes, links.uplink_mbit, agenda.now());
         let way = match links.map {
             Map::Square(_) => delays[end.remote].mul_f64(rng.random_range(1.0..1.2)),
@@ -213,7 +229,66 @@ impl Network {
             let again = arrival + Links::timeout(way).mul_f64(rng.random());
             agenda.at(again, Event::Arrival { to, from, session, message: message.clone() });
         }
-        agenda.at(arrival, Event::Arrival { to, from, session, message });
+        let letter = Letter { message: message.clone(), lane, urgency };
+        let arrival = agenda.book(arrival, Event::Arrival { to, from, session, message });
+        while queued.pop_front_if(|it| it.begins <= agenda.now()).is_some() {}
+        if lane == Lane::Parcel && begins > agenda.now() {
+            let wire_bytes = packets.wire_bytes;
+            queued.push_back(Queued { letter, wire_bytes, peer, end: before, begins, arrival });
+        }
         Some(packets.wire_bytes)
+    }
+
+    /// Drops the `stale` parcels that a host has not begun to send, as the transport does. Those
+    /// behind them move up.
+    pub(super) fn withdraw(
+        &mut self,
+        host: HostId,
+        stale: impl Fn(&Bytes) -> bool,
+        agenda: &mut Agenda,
+        rng: &mut impl Rng,
+    ) {
+        let Site { ends, uplink, queued, .. } = &mut self.sites[host];
+        queued.retain(|it| it.begins > agenda.now());
+        let Some(first) = queued.iter().position(|it| stale(&it.letter.message)) else { return };
+        let mut kept = Vec::new();
+        for it in queued.split_off(first).into_iter().rev() {
+            agenda.cancel(it.arrival);
+            uplink.unqueue(Lane::Parcel, it.wire_bytes, self.links.uplink_mbit);
+            let end = ends[it.peer.index()].as_mut().filter(|end| end.session == it.end.session);
+            let Some(End { last_arrivals: [_, parcels, _], .. }) = end else { continue };
+            [_, *parcels, _] = it.end.last_arrivals;
+            kept.extend((!stale(&it.letter.message)).then_some((it.peer, it.letter)));
+        }
+        for (peer, letter) in kept.into_iter().rev() {
+            self.send((host, peer), letter, agenda, rng);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn a_withdrawn_parcel_never_arrives_unless_it_had_begun_and_the_next_moves_up() {
+        let links = Links { uplink_mbit: 8, loss: 0.0, ..Links::INTERNET };
+        let (agenda, rng) = (&mut Agenda::default(), &mut ChaCha8Rng::seed_from_u64(0));
+        let mut network = Network::new(&[0, 1].map(ValidatorId), links, rng);
+        network.link(0, 1);
+        for name in 0..4 {
+            let message = vec![name; 1_000_000].into();
+            let letter = Letter { message, lane: Lane::Parcel, urgency: Urgency::Now };
+            network.send((0, ValidatorId(1)), letter, agenda, rng);
+        }
+        network.withdraw(0, |message| message[0] < 3, agenda, rng);
+        let mut arrivals = Vec::new();
+        while let Some(Event::Arrival { message, .. }) = agenda.advance(Duration::from_secs(9)) {
+            arrivals.push((message[0], agenda.now().as_secs()));
+        }
+        assert_eq!(arrivals, [(0, 1), (3, 2)]);
     }
 }

@@ -115,18 +115,34 @@ pub(super) struct Uplink {
 }
 
 impl Uplink {
+    /// When a message that is queued now would begin to leave.
+    pub(super) fn free_at(&self, lane: Lane, now: Duration) -> Duration {
+        now.max(self.drained_at[lane as usize])
+    }
+
+    /// Takes back a message that was queued.
+    pub(super) fn unqueue(&mut self, lane: Lane, bytes: usize, mbit: u64) {
+        for drained_at in &mut self.drained_at[lane as usize..] {
+            *drained_at = drained_at.saturating_sub(time_to_send(bytes, mbit));
+        }
+    }
+
     /// Queues a message, and says when its last byte leaves.
     ///
     /// It holds up the later messages of the lanes after it. Those already queued keep their times, so
     /// they may be early by as much as overtakes them, while the rate comes out right.
     pub(super) fn queue(&mut self, lane: Lane, bytes: usize, mbit: u64, now: Duration) -> Duration {
         let rank = lane as usize;
-        let takes = Duration::from_nanos(bytes as u64 * 8000 / mbit);
+        let takes = time_to_send(bytes, mbit);
         for drained_at in &mut self.drained_at[rank..] {
             *drained_at = now.max(*drained_at) + takes;
         }
         self.drained_at[rank]
     }
+}
+
+fn time_to_send(bytes: usize, mbit: u64) -> Duration {
+    Duration::from_nanos(bytes as u64 * 8000 / mbit)
 }
 
 #[cfg(test)]
