@@ -60,6 +60,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A draft that came in time stays undecided through a stall](time/draft-undecided-in-a-stall.md) | open | none yet |
 |  | [Fast clocks make a quick restart wait as after a long outage](time/fast-clocks-fake-an-outage.md) | open | none |
 |  | [One fast clock beside one dead validator of four keeps out every batch with a deadline](time/one-fast-clock-stops-deadlines.md) | partly mended | protocol 11. Such a batch waits until its parcel is 16 rounds old |
+|  | [Slow clocks that no majority corrected let a lapsed pledge or decree act](time/unheard-majority-revives-a-pledge.md) | partly mended | protocol 11. A decree waits for a majority's clocks, like any batch with a deadline. The simulated waits did not change |
 
 ## Closed: api
 
@@ -426,6 +427,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | D7 | [One venue denied all the others large receipts and the log](mempool/D7-full-pool.md) | mended | a pool can be exceeded by 1/128 of it, and one more answer or height, for each venue and for its readers; that for bodies by 4 MiB for each, or 250 MB for sixty |
 | D8 | [A venue could have honest carriers treated as liars](mempool/D8-expiring-batches.md) | mended | a batch that expired under 2 s ago is charged to its venue's rate limit, and no longer to its carrier's budget for waste |
 | R12 | [After a restart, a validator carried batches that had committed long ago](mempool/R12-old-batches-after-a-restart.md) | mended | a start copies the used nonces once; a batch whose nonces the genesis has used is told `not_held` after 2 s, as one at a pruned height is |
+|  | [No batch was ordered beside f liars and f validators over 10 s away](mempool/a-far-holder-outlasts-the-wait.md) | mended | none on a healthy chain. Beside such liars a batch takes two to eight round trips to the far validators, and so do the rounds |
 |  | [A fetched parcel that took over 4 s could be dropped](mempool/a-late-parcel-is-dropped.md) | mended | none |
 |  | [A liar or a hostile venue could renew a standby's wait for ever](mempool/a-standbys-wait-never-ends.md) | mended | a standby may copy one batch of each venue in 64 rounds, even on an overloaded chain |
 |  | [Liars that claimed every height stopped the heights for ever](mempool/boasts-stop-the-parcels.md) | mended | none |
@@ -560,6 +562,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A boot made the only witness forget a loss that it had already seen](time/a-boot-forgets-a-known-loss.md) | mended | 32 more bytes in the note; a boot no longer ends the reports of a validator whose loss was never recorded; speed: two more syncs whenever the running time is over 3 s ahead of the stamps and has gained a second on them, as after any such stall, and once a second while the time stands still; the file then takes a second page |
 |  | [Beside f liars, a draft can expire while a booted validator holds it back](time/a-boot-holds-drafts-back.md) | mended | that of a time that heals |
 |  | [A stopped chain waits 30 s more after the slow clock that held it up is put right](time/a-clock-put-right-is-on-trial.md) | mended | that of a time that heals |
+|  | [After one false alarm, a peer's stamps revealed no pause for ten minutes](time/a-false-alarm-hides-a-pause.md) | mended | protocol 11. A parcel with too few timely acknowledgements waits one more round, if the timely parents are no majority either. While peers' clocks leap, the time is asked for up to ten times a second |
 |  | [At a first start, validators warned that right clocks were 57 years off](time/a-false-warning-of-the-clock.md) | mended | none |
 |  | [A liar and a clock that was 1.6 s fast could end every draft](time/a-fast-clock-ends-drafts.md) | mended | a loss of up to about 2 s is not recorded, where it was 1 s, so validators that start forget that much |
 |  | [A validator that had lost its log did not report it, and a liar settled an old draft](time/a-restored-witness-reports-nothing.md) | mended | a validator that has forgotten what it signed acknowledges no draft and reports lost time for 16 heights, as after a boot, so beside `f` liars it ends the open drafts; so does one that first starts after the chain has, or whose process starts again within those heights; a failed write of the note stops the validator |
@@ -578,7 +581,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A short leap of the clocks could escape its trial](time/leap-without-trial.md) | mended | availability: after a quorum's clocks leap by less than 34 s, the chain waits up to 4 s longer |
 |  | [Liars could end every draft by making one validator skip rounds](time/liars-end-drafts-by-skipped-rounds.md) | mended | none |
 |  | [A minority of fast clocks moved the chain's time after a pause](time/minority-clocks-leap-after-a-pause.md) | mended | while no linked majority's clocks agree, a validator waits up to 2 s, once, for each peer that returns |
-|  | [After a short pause of a minority, a payment ran at that minority's time](time/paused-minority-revives-a-pledge.md) | mended | a parcel waits for 75 timely acknowledgements of 150, and not 52 to 67, or else for three rounds. Each liar can make a validator wait for the clocks once in ten minutes, for 2 s at most |
+|  | [After a short pause of a minority, a payment ran at that minority's time](time/paused-minority-revives-a-pledge.md) | mended | a parcel waits for 75 timely acknowledgements of 150, and not 52 to 67, or else for three rounds |
 |  | [A liar and a fast clock end every draft, if the other clocks differ a little](time/skewed-clocks-end-drafts.md) | mended | that of a time that heals |
 |  | [A right clock was taken for a fast one, and two slow clocks paid late](time/slow-link-passes-for-a-fast-clock.md) | mended | a fast clock keeps out the batches whose deadlines it has passed, even if its error was known |
 |  | [A batch that was sent during a stall ran at a time from before it](time/stall-revives-a-lapsed-pledge.md) | mended | protocol 11. A parcel that lacks `f + 1` timely acknowledgements waits for about three more rounds |

@@ -3,7 +3,7 @@
 **State:** in force
 **Area:** ordering
 **Decision:** A parcel always needs `f + 2` holders. If only an absent validator can be the last, five rounds wait for it, each twice as long as the one before.
-**Cost:** Beside `f` silent liars and `f` far validators, each payment takes a round trip to the far ones. Beyond 21 s it is kept out.
+**Cost:** Beside `f` silent liars and `f` far validators, each payment takes a round trip to the far ones. Beyond 21 s it takes [several tries](../bugs/mempool/a-far-holder-outlasts-the-wait.md).
 
 ## The problem
 At `n = 3f + 1`, either [far validators kept batches out](../bugs/time/far-validator-keeps-drafts-out.md) or [a parcel had one honest holder](../bugs/disks/overdue-parcel-on-one-disk.md).

@@ -179,6 +179,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 173 | [Rounds wait for a far holder, but only in a bare quorum](173-rounds-wait-for-a-far-holder.md) | A parcel always needs `f + 2` holders. If only an absent validator can be the last, five rounds wait for it, each twice as long as the one before. | in force |
 | 174 | [A deadline needs a majority's clocks, and not their vertices](174-confirmations.md) | An old parcel with a deadline is also in time if `f + 1` validators confirm it. Each does so only if a majority's clocks, read after the batch came, had not passed its deadline. | in force |
 | 175 | [In a stall, leaders are drawn by lot](175-leaders-by-lot-in-a-stall.md) | In a round that is more than 12 past the last anchor, slots rank by a verifiable random number that each vertex shows. The rotation ranks below them. | in force |
+| 205 | [No minority holds the time back while the majority signs](205-no-minority-holds-the-time-back.md) | A height's time is at least what a majority have lately stamped. A decree is ordered like a batch with a deadline. A peer whose clock leaps is doubted, and stops nobody else's signing. | in force |
 | 021 | [How many anchors, and which](021-anchor-schedule.md) | Each round has four anchors, drawn from the best placed third of the validators. | superseded by [047](047-lineups.md) |
 | 023 | [The first second of a fault](023-the-first-second-of-a-fault.md) | Validators shun peers that make them fetch, to shorten the first second of a fault. | superseded by [038](038-doubts.md) |
 | 044 | [A bench of anchors, and one deadline](044-the-bench.md) | A small bench of anchors keeps its seats until they fail, and a round has one deadline. | superseded by [047](047-lineups.md) |

@@ -4,7 +4,7 @@
 **Cost:** protocol 11. Beside such liars a batch waits for a round trip to the far validators, and at `n = 3f + 1` so do the rounds
 
 A review of the design found that `f` liars beside `f` far validators kept every batch out at 4, 7 and 10, since a parcel needed `f + 2` holders and only `f + 1` honest ones were near.
-A first fix asked for fewer holders, and [could lose data](../disks/overdue-parcel-on-one-disk.md). Now [the rounds wait](../../decisions/173-rounds-wait-for-a-far-holder.md) for the far holder, for up to 21 s.
+A first fix asked for fewer holders, and [could lose data](../disks/overdue-parcel-on-one-disk.md). Now [the rounds wait](../../decisions/173-rounds-wait-for-a-far-holder.md) for the far holder, [however long it takes](../mempool/a-far-holder-outlasts-the-wait.md).
 
 A batch with a deadline was also kept out at any size, if liars and far validators were half of all. Now [the near ones confirm it](../../decisions/174-confirmations.md), by the far ones' clocks.
 

@@ -16,7 +16,16 @@ One thing tells this run from that of two slow clocks: the batch may be in time 
 A batch whose deadline lies between the two readings. Discounting an error that was known beforehand was built, and [paid late](slow-link-passes-for-a-fast-clock.md).
 
 Suppose that all three machines are suspended for a minute, and that only one has its clock corrected. It sees its clock step forward, and the others see the same over unbroken links. That is the same run, message for message, as one clock that goes a minute fast. A draft of 10 s is late in the first and good in the second.
-Only the second is within the promises, so this is a choice: a delay is preferred to a late payment.
+
+The other two cases have such a twin as well, with the fourth validator down in each:
+
+| The draft is good | The same messages and readings, and it is late |
+| --- | --- |
+| One validator starts with a clock that is a minute fast. | Two were paused for a minute with their clocks, and the third starts with a right one. |
+| One was known to be a minute fast, and starts again. | The two were paused for a minute, while the third was down and had its clock put right. |
+
+So no rule settles the good draft and refuses the late one. `a_draft_that_is_first_sent_late_does_not_settle_after_a_minority_was_paused` demands the refusal, and a late payment cannot be undone, so the draft waits.
+It settles if the clock is corrected, or the fourth validator returns, before its deadline.
 
 ## The test
 In `crates/validator/tests/validator/clocks.rs`, `…stops_no_draft_that_is_good_by_every_clock` failed before. `one_fast_clock_beside_f_dead_stops_no_draft` and `a_clock_that_a_majority_has_seen_to_be_fast…` are expected to fail.

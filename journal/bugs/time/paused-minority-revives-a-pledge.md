@@ -1,7 +1,7 @@
 # After a short pause of a minority, a payment ran at that minority's time
 
 **State:** mended
-**Cost:** a parcel waits for 75 timely acknowledgements of 150, and not 52 to 67, or else for three rounds. Each liar can make a validator wait for the clocks once in ten minutes, for 2 s at most
+**Cost:** a parcel waits for 75 timely acknowledgements of 150, and not 52 to 67, or else for three rounds
 
 ## How it showed
 An independent test of [the first fix](stall-revives-a-lapsed-pledge.md) paused three machines of seven for 3 s, with their clocks. A pledge and a decree that had lapsed meanwhile still acted, in 7 pauses of 8.
@@ -16,7 +16,7 @@ A further test paused six of 13, who were holders enough by themselves, and sign
 
 In one simulated run each, at 31 validators and 2,000 tx/s, that moved a cycle's p99 from 713 to 716 ms, and with ten crashed from 1,086 to 1,194.
 
-Slow clocks that cannot hear a right majority still make the time, which was never promised to be right then.
+Slow clocks that cannot hear a right majority [still make the time](unheard-majority-revives-a-pledge.md). The wait after a leap [has since been replaced](a-false-alarm-hides-a-pause.md).
 
 ## The test
 `a_payment_never_runs_at_the_time_of_a_minority_that_was_paused` and `a_payment_that_only_a_paused_minority_has_acknowledged…`, in `crates/validator/tests/validator/drafts.rs`.

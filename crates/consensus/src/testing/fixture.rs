@@ -93,11 +93,12 @@ impl Fixture {
     pub fn sign_draft(&self, draft: Draft) -> Vertex {
         let timestamp =
             Timestamp(draft.slot.round.0 * self.round_ms + u64::from(draft.slot.author.0));
-        Vertex::sign(
-            &self.chain,
-            &self.keys[draft.slot.author.index()],
-            Draft { timestamp, ..draft },
-        )
+        self.sign_as_it_is(Draft { timestamp, ..draft })
+    }
+
+    /// Keeps the draft's own stamp.
+    pub fn sign_as_it_is(&self, draft: Draft) -> Vertex {
+        Vertex::sign(&self.chain, &self.keys[draft.slot.author.index()], draft)
     }
 
     pub fn ticket(&self, Slot { round, author }: Slot) -> Box<Ticket> {

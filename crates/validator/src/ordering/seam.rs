@@ -7,6 +7,7 @@ use tidewater_store::CoreRecord;
 use tidewater_types::{HeightRecord, Round, ValidatorId, ValidatorSet};
 
 use super::Ordering;
+use crate::clock::Clock;
 use crate::context::Context;
 use crate::disk::Withheld;
 use crate::finality::Extent;
@@ -65,8 +66,8 @@ impl Ordering {
             let since = self.top() - ROUNDS_TO_ACKNOWLEDGE;
             let short = self.orderer.short_of_a_holder(&self.intake.graph, since);
             self.far_holders.review(
-                short.filter(|id| parcels.is_useful(id)),
-                self.intake.graph.top(),
+                short.filter_map(|id| Some((id, parcels.first_needed(&id)?))),
+                &self.intake.graph,
                 &cx.peers,
             );
         }
@@ -74,6 +75,7 @@ impl Ordering {
 
     fn sign(&mut self, now: Now, parts: &mut Parts) {
         let Parts { cx, clock, parcels, finality, .. } = parts;
+        let doubted = self.doubted(clock, cx.now);
         let stamp = clock.step(now, cx);
         self.rejoin.read_answers_in(&self.intake.graph, self.config.id);
         if self.may_clear() {
@@ -83,7 +85,17 @@ impl Ordering {
         let latest_at = |moment| clock.latest_at(moment, now);
         let now = stamp.map(|timestamp| Now { timestamp, ..now });
         let most = self.config.chain.committee().size();
-        self.propose(|round, resume| parcels.acknowledge(round, most, resume, latest_at), now, cx);
+        let acks = |round, resume: &Resume| parcels.acknowledge(round, most, resume, latest_at);
+        self.propose(acks, now, doubted, cx);
+    }
+
+    /// The possible parents of our next vertex whose stamps `clock` doubts.
+    fn doubted(&self, clock: &mut Clock, now: Duration) -> ValidatorSet {
+        let Some(pacemaker) = &self.proposer.pacemaker else { return ValidatorSet::EMPTY };
+        let round = pacemaker.next_round(&self.orderer) - 1;
+        let nodes = self.intake.graph.row(round).into_iter().flat_map(|row| row.firsts());
+        let stamps = nodes.map(|node| (node.vertex().author(), node.vertex().timestamp()));
+        clock.doubted(round, stamps.filter(|(author, _)| *author != self.config.id), now)
     }
 }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tidewater_consensus::time::confirms;
 use tidewater_consensus::{ParcelId, Resume};
-use tidewater_types::{Digest, Round, Timestamp, ValidatorId};
+use tidewater_types::{Digest, Round, Timestamp, ValidatorId, deadlines_of};
 
 use super::Parcels;
 
@@ -64,7 +64,8 @@ impl Parcels {
             let arrivals = arrivals.entry(id.carrier()).or_default();
             let mut is_good = true;
             for batch in held.opened.batches.iter().filter(|batch| !spent.is_dead(batch)) {
-                let Some(deadline) = batch.terms().deadline else { continue };
+                let open = deadlines_of(batch, version).filter(|it| *it >= spent.time());
+                let Some(deadline) = open.min_by_key(|it| it.ms) else { continue };
                 if arrivals.len() == MOST_ARRIVALS {
                     arrivals.clear();
                 }

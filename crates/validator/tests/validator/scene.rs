@@ -144,6 +144,12 @@ impl Scene {
         }
     }
 
+    /// From now on the last `f` are honest, and have right clocks.
+    pub fn stop_lying(&mut self) {
+        self.set(self.quorum..self.size, 0);
+        self.network.lies = Lies::default();
+    }
+
     /// From now on the liars acknowledge no honest carrier's parcel.
     pub fn abstain(&mut self) {
         self.network.lies.abstain = true;

@@ -302,7 +302,10 @@ fn batches_with_and_without_deadlines_take_turns_in_separate_parcels() {
         assert!(new.iter().all(|batch| submit(&mut queue, batch, 0)));
         let at = slot(lapsed + 1, 0);
         let batches = queue.pack(at, Round(lapsed), AMPLE, |_| Elsewhere::Unseen, ms(0));
-        batches.iter().filter(|batch| !has_deadline(batch)).for_each(|batch| queue.remove(batch));
+        batches
+            .iter()
+            .filter(|batch| batch.terms().deadline.is_none())
+            .for_each(|batch| queue.remove(batch));
         let mut nonces = Vec::from_iter(batches.iter().map(|batch| batch.terms().first_nonce.0));
         nonces.sort_unstable();
         nonces

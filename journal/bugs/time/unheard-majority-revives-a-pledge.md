@@ -1,0 +1,32 @@
+# Slow clocks that no majority corrected let a lapsed pledge or decree act
+
+**State:** partly mended
+**Cost:** protocol 11. A decree waits for a majority's clocks, like any batch with a deadline. The simulated waits did not change
+
+## How it showed
+A review of the changed tests found it admitted in the design, with no page. In memory, at 5, 7, 9, 10 and 13 validators, a bare majority had right clocks. The others lied or were a day slow,
+and each had lost its link to one right validator. Every payment ran at a time a day before it was sent. So did a lapsed decree, among seven of whom two right ones were down.
+
+## The cause
+A slow validator corrects its stamps only by a majority that it hears itself. Over `f` slow stamps are most of a bare quorum of parents, and so make the time. A parcel with no deadline is ordered whatever the time.
+
+## The fix
+1. A height's time is no earlier than what a majority of all validators have stamped in the last four rounds of its history.
+2. A decree travels in a parcel with a deadline. No minority of clocks can then have it pass late, whoever is down.
+
+[The decision](../../decisions/205-no-minority-holds-the-time-back.md) has the options.
+
+## What is left
+A pledge, while part of the right majority is in no recent history. Those validators may be down, far behind, or cut off from over `f` others, which makes them suspects. **No rule can mend this and keep the other promises.** Take two runs of seven, with two down in both:
+
+| | Three validators | Two others | The pledge |
+| --- | --- | --- | --- |
+| First run | Right, and read 10:00 | Fast, and read 12:00 | Holds until 11:00, so it is in force |
+| Second run | Slow, and read 10:00 | Right, and read 12:00 | Lapsed at 11:00 |
+
+The five see the same messages and readings in both, so they do the same. In the first only `f` clocks are wrong and a quorum is up. There the pledgee's plain debit must be ordered, at the right time, and so must be paid. Then it is paid in the second too.
+To hold it back or fail it would let two fast clocks take a good pledge from its pledgee, and a minority's clocks would again have decided.
+
+## The test
+In `crates/validator/tests/validator/backdating.rs`, `liars_and_slow_clocks_that_nobody_corrects…` fails without the first rule, and `a_lapsed_decree_never_runs…` without the second.
+`three_slow_clocks_of_seven_backdate_nothing_while_two_right_ones_are_down` is the second run, and is expected to fail.
