@@ -163,7 +163,6 @@ def test_a_revocation_outlasts_a_give_up(chain: Harbour) -> None:
         pytest.fail("the key read until it was revoked again")
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="known issue suspended-venue-cannot-revoke")
 def test_a_suspended_venue_revokes_a_read_key(chain: Harbour) -> None:
     revoking_id = chain.run("delegate", "stolen.key", "--key", "w1/venue.key")["revoking_id"]
     chain.decree([{"suspend": 1}])
@@ -172,6 +171,50 @@ def test_a_suspended_venue_revokes_a_read_key(chain: Harbour) -> None:
     with connect(chain, "stolen.key") as link:
         if ask(link, f"/v1/council?min_height={later}")[0] == 200:
             pytest.fail("the key is still known")
+    chain.decree([{"resume": 1}])
+    assert chain.refusal("account", 200, "--key", "stolen.key") == "bad_credential"
+
+
+def test_what_a_suspended_venue_withdraws_is_not_paid_after_resume(chain: Harbour) -> None:
+    payment = chain.write_lines("held", [{"settle": [[100, -7], [200, 7]]}])
+    chain.decree([{"suspend": 1}])
+    for number in 50, 55, 61:
+        assert chain.refusal("submit", payment, *chain.desk(1, number)) == "suspended"
+    # This copy stands for anyone who kept the signed batches.
+    shutil.copy(chain.home / "journal-1", chain.home / "kept")
+    assert chain.refusal("withdraw", *chain.desk(1, 50)) == "suspended"
+    assert chain.refusal("withdraw", *chain.desk(1, 51), "--through", 60) == "suspended"
+    chain.hand_over()
+    chain.decree([{"resume": 1}])
+    (chain.home / "kept").replace(chain.home / "journal-1")
+    reports = [chain.attempt("submit", payment, *chain.desk(1, number)) for number in (50, 55, 61)]
+    assert [it["batches"][0]["answer"] for it in reports] == ["superseded", "superseded", "committed"]
+    assert chain.run("withdraw", *chain.desk(1, 60))["paid"] == []
+
+
+def test_a_suspended_thiefs_withdrawals_use_no_id_and_show_it_no_height(chain: Harbour) -> None:
+    chain.decree([{"suspend": 1}])
+    first = pay(chain, 0, 50, "a secret")
+    assert chain.refusal("withdraw", *chain.desk(1, 1), "--through", 1000) == "suspended"
+    last = pay(chain, 0, 51, "another")
+    leaf = chain.get(0, "/v1/venues/1/nonces")
+    assert (leaf["used"], leaf["barred"]) == ([], [[1, 1000]])
+    with connect(chain, "w1/venue.key") as link:
+        assert {ask(link, f"/v1/log?from_height={at}")[0] for at in range(first, last)} == {403}
+    recover(chain)
+    pay(chain, 1, 500, "our own")
+
+
+def test_no_id_below_the_limit_revokes_a_read_key_and_no_revocation_uses_one(chain: Harbour) -> None:
+    revoking_id = chain.run("delegate", "clerk.key", "--key", "w1/venue.key")["revoking_id"]
+    digits = f"{revoking_id:x}"[1:11]
+    pay(chain, 1, int(f"8{digits}", 16), "any id will do")
+    chain.run("account", 200, "--key", "clerk.key")
+    used = chain.get(0, "/v1/venues/1/nonces")["used"]
+    chain.run("withdraw", *chain.desk(1, revoking_id))
+    pay(chain, 0, 50, "later")
+    assert chain.get(0, "/v1/venues/1/nonces")["used"] == used
+    assert chain.refusal("submit", "payment", *chain.desk(1, revoking_id)) == "bad_id"
 
 
 @pytest.mark.parametrize("opened", [QUOTA - 1, QUOTA])

@@ -159,6 +159,12 @@ func (s *State) begin(next council, handOver wire.Digest) {
 		venue.Open = slices.DeleteFunc(slices.Clone(venue.Open), func(o wire.OpenCycle) bool { return o.Number >= series.From })
 		s.venueTree.touch(series.Venue)
 	}
+	for number := range s.Venues {
+		if s.charter.Venues[number].Key != next.charter.Venues[number].Key {
+			s.Venues[number].Barred = nil
+			s.venueTree.touch(uint64(number))
+		}
+	}
 	for len(s.Venues) < len(next.charter.Venues) {
 		s.venueTree.touch(uint64(len(s.Venues)))
 		s.Venues = append(s.Venues, wire.VenueLeaf{})

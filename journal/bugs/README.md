@@ -20,7 +20,6 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A `--give-up` can revive a revoked read key](api/give-up-revives-a-read-key.md) | open | none yet |
 |  | [A private chain shows a venue some facts about the others](api/lesser-leaks.md) | open | none yet |
 |  | [Hostile venues make an honest venue's reads take many times as long](api/reads-wait-beside-hostile-venues.md) | partly mended | one more thread, which took 2 to 7 MB; the API can now take about 1.4 cores and not one, beside its workers; speed: forty venues that read as fast as they could got a third fewer answers on an overloaded machine |
-|  | [A suspended venue cannot revoke a read key](api/suspended-venue-cannot-revoke.md) | open | none yet |
 |  | [Cursors and `verify` believed a hand-over that had lost payments](books/lost-side-still-verifies.md) | partly mended | None. |
 |  | [Too low a `--free-from` reopens a range that the venue had ended itself](clients/a-freed-range-forgets-its-withdrawal.md) | partly mended | a journal that has ended a range is of version 5 |
 |  | [After a give-up, a trade that had failed and been sent again was paid twice](clients/given-up-failure-pays-twice.md) | partly mended | such an id is refused, even if the later line is equal only by chance. Its repeat reads the later part of the journal |
@@ -77,9 +76,10 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A long wait for the other API thread could make a spent credential good again](api/a-wait-for-a-lock-revives-a-credential.md) | mended | none |
 |  | [On a private chain, one liar could make a statement omit lines](api/a-whole-height-in-place-of-a-view.md) | mended | none |
 |  | [Behind the documented proxy, one stranger kept venues out](api/one-stranger-behind-the-proxy.md) | mended | an operator with a proxy changes one line of each config; one more dependency |
+|  | [Some ordinary ids revoked read keys](api/ordinary-ids-revoke-read-keys.md) | mended | a revocation needs protocol 11 |
 |  | [A binary read of a page went back after a restart](api/page-read-goes-back.md) | mended | none |
 |  | [A private chain showed everything to a caller with no key](api/private-open-to-strangers.md) | mended | a private test chain's page, status and metrics need an auditor's key or `operator_listen` |
-|  | [A stolen read key could not be revoked](api/read-key-for-good.md) | mended | each revocation takes one of the venue's 4,096 runs of nonces |
+|  | [A stolen read key could not be revoked](api/read-key-for-good.md) | mended | each revocation takes one of the venue's 4,096 bars |
 |  | [Eight venues could keep every new address out, with connections that did nothing](api/remembered-addresses-fill-every-place.md) | mended | once remembered addresses hold over half of the strangers' places, they lose connections among themselves |
 |  | [A flood of dials that said nothing made a venue's open connection wait for seconds](api/silent-dials-stall-open-connections.md) | mended | the API accepts 16 connections between two turns of its other work, and not 128, so in a flood of 30,000 dials a second a new connection more often waits a second or two |
 |  | [A validator with a very slow disk served no read after a restart](api/slow-disk-never-serves-reads.md) | mended | none |
@@ -89,6 +89,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A stranger wrote 1,000 warnings a second into the log](api/stranger-floods-the-log.md) | mended | none |
 |  | [After a freeing under protocol 10, a suspended venue could not ask about its ids](api/suspended-key-cannot-ask-paid.md) | mended | none |
 |  | [A suspended key still reads everything](api/suspended-key-reads.md) | mended | a suspended venue's statements and books stop; a validator that is catching up serves a venue a height only once it has executed it |
+|  | [A suspended venue could neither withdraw an id nor revoke a read key](api/suspended-venue-cannot-revoke.md) | mended | a new field in the venue's leaf; validators carry up to 4,096 small batches for a suspended key |
 |  | [Sixty venues took 2.5 GB by leaving large heights unread](api/unread-heights-outweigh-the-pool.md) | mended | speed: while the memory for unread responses is short, a height of over 2 MiB is read again for each piece, so 10.6 MB of JSON took 0.8 s for 0.2; the sum of memory counts 800 MB more |
 |  | [HTTP/2 streams that nobody read took a gigabyte, which no limit counted](api/unread-refusals-fill-memory.md) | mended | a party with about 3,000 HTTP/2 streams open, or 256 once others have filled the pool, has further ones reset where it got 429; a stranger is assured only one for each connection |
 |  | [Twelve venues that asked for large heights made another's cycles wait over four times as long](api/venues-crowd-the-workers.md) | mended | while the API's workers are all busy, a party that has lately used them much, such as a reader of old heights, goes last, three times in four |

@@ -4,10 +4,8 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use tidewater_ledger::State;
-use tidewater_types::api::Delegation;
-use tidewater_types::state::CouncilState;
-use tidewater_types::{Height, Keepers, Nonce, Question, Told, UsedNonces, VenueId};
+use tidewater_types::state::{Barred, CouncilState};
+use tidewater_types::{Batch, Height, Keepers, Question, Told, VenueId};
 use tidewater_validator::Execution;
 use tokio::sync::{oneshot, watch};
 
@@ -27,8 +25,8 @@ struct Latest {
     height: Height,
     council: Option<Arc<CouncilState>>,
     keepers: Arc<Keepers>,
-    /// The used nonces of each venue that may have revoked a read key.
-    revoking: HashMap<VenueId, UsedNonces>,
+    /// Each venue's, in their order.
+    barred: Vec<Barred>,
 }
 
 /// Ends the wait for a question when it is dropped.
@@ -39,7 +37,8 @@ impl LedgerNews {
     pub fn update(&self, execution: &Execution) {
         let (height, state) = (execution.height(), execution.state());
         let (council, keepers) = (state.council().cloned(), state.keepers().clone());
-        self.latest.send_replace(Latest { height, council, keepers, revoking: revoking(state) });
+        let barred = state.venues().iter().map(|leaf| leaf.barred.clone()).collect();
+        self.latest.send_replace(Latest { height, council, keepers, barred });
         for question in execution.questions() {
             if let Some(asker) = self.awaited().remove(question) {
                 // The caller may have hung up.
@@ -52,10 +51,18 @@ impl LedgerNews {
         self.latest.borrow().council.clone()
     }
 
-    /// Whether `venue` has used the id that revokes one of its read keys.
+    /// Whether `venue` has barred the id that revokes one of its read keys.
     pub(crate) fn has_revoked(&self, venue: VenueId, id: u64) -> bool {
         let latest = self.latest.borrow();
-        latest.revoking.get(&venue).is_some_and(|used| used.overlaps(Nonce::all_of(id)))
+        latest.barred.get(venue.index()).is_some_and(|barred| barred.overlaps(id..=id))
+    }
+
+    /// Whether a suspended key's `batch` would bar anything more, if it were ordered.
+    pub(crate) fn would_bar(&self, batch: &Batch) -> bool {
+        let latest = self.latest.borrow();
+        let barred = latest.barred.get(batch.terms().venue.index());
+        latest.council.as_ref().is_some_and(|council| council.charter.version >= 11)
+            && barred.zip(batch.bars(true)).is_some_and(|(barred, ids)| barred.would_grow(ids))
     }
 
     /// Returns once the news are of `height` or a later one.
@@ -84,14 +91,6 @@ impl LedgerNews {
     fn awaited(&self) -> MutexGuard<'_, HashMap<Question, oneshot::Sender<Answer>>> {
         self.awaited.lock().expect("no panic under the lock")
     }
-}
-
-fn revoking(state: &State) -> HashMap<VenueId, UsedNonces> {
-    let ids = Delegation::REVOKING_IDS;
-    let nonces = *Nonce::all_of(ids.start).start()..=*Nonce::all_of(ids.end - 1).end();
-    let venues = (0..=u16::MAX).map(VenueId).map_while(|id| Some((id, state.used_nonces(id)?)));
-    let revoking = venues.filter(|(_, used)| used.overlaps(nonces.clone()));
-    revoking.map(|(id, used)| (id, used.clone())).collect()
 }
 
 impl Drop for Awaiting<'_> {

@@ -223,7 +223,7 @@ impl Client {
     pub async fn latest_nonce_read(&self, venue: VenueId) -> Result<NonceRead, Error> {
         let enough = self.committee().max_faulty() + 1;
         let question = |remote: Remote| async move { Ok(remote.read_nonces(venue).await?.0) };
-        let reads = self.ask_several(enough, self.freed_at(venue), question).await?;
+        let reads = self.ask_several(enough, self.rekeyed_at(venue), question).await?;
         Ok(reads.into_iter().max_by_key(|read| place(&read.certified)).expect("one at least"))
     }
 

@@ -1,14 +1,17 @@
 //! A venue's ids. Each is a number, and owns the nonces that [`Nonce::all_of`] gives it.
 
 use tidewater_types::Nonce;
+use tidewater_types::api::Delegation;
 
 use crate::Error;
 
-/// Reads an id: digits, which `_` may group, as in `270104_00017`.
+/// Reads an id: digits, which `_` may group, as in `270104_00017`. It may be a read key's
+/// revoking id, which only a withdrawal takes.
 pub fn parse_id(text: &str) -> Result<u64, Error> {
     let is_digits = |group: &str| !group.is_empty() && group.bytes().all(|it| it.is_ascii_digit());
     let number = text.replace('_', "").parse().ok().filter(|_| text.split('_').all(is_digits));
-    number.filter(|&id| Nonce::is_number(id)).ok_or_else(|| Error::BadId(text.into()))
+    let is_id = |id: &u64| Nonce::is_number(*id) || Delegation::REVOKING_IDS.contains(id);
+    number.filter(is_id).ok_or_else(|| Error::BadId(text.into()))
 }
 
 pub(crate) fn check_id(id: u64) -> Result<(), Error> {

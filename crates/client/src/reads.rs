@@ -7,7 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_types::api::{Lookup, NonceRead};
 use tidewater_types::{
-    Account, AccountId, Asked, Batch, Height, Nonce, Receipt, Seen, UsedNonces, VenueId, Wire,
+    Account, AccountId, Asked, Batch, Chain, Epoch, Height, Nonce, Receipt, Seen, UsedNonces,
+    VenueId, Wire,
 };
 use tokio::time::timeout;
 
@@ -108,14 +109,17 @@ impl Client {
 
     /// A verified read of a venue's whole leaf.
     pub(crate) async fn nonce_read(&self, venue: VenueId) -> Result<NonceRead, Error> {
-        self.at_least(self.freed_at(venue)).nonce_read(venue).await
+        self.at_least(self.rekeyed_at(venue)).nonce_read(venue).await
     }
 
-    /// The first height since any of a venue's ids were last freed, or 0. An older leaf shows them used.
-    pub(crate) fn freed_at(&self, venue: VenueId) -> Height {
+    /// The first height of a venue's present key, or 0 if that is its first. An older leaf may show ids
+    /// as used or barred that no longer are.
+    pub(crate) fn rekeyed_at(&self, venue: VenueId) -> Height {
         let chain = self.chain().latest();
-        let last = chain.charter().series_of(venue, u64::MAX);
-        last.and_then(|it| chain.end_of(it.epoch - 1)).map_or(Height(0), |base| base.height + 1)
+        let key_in = |epoch: &Chain| Some(epoch.charter().venues.get(venue.index())?.key.clone());
+        let mut earlier = (0..chain.epoch().0).rev().filter_map(|it| chain.in_epoch(Epoch(it)));
+        let last = earlier.find(|it| key_in(it).is_some_and(|old| Some(old) != key_in(&chain)));
+        last.and_then(|it| chain.end_of(it.epoch())).map_or(Height(0), |base| base.height + 1)
     }
 
     /// The encoded proof of an account's asset and keeper, to be shown to another venue. A private

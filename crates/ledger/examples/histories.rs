@@ -22,8 +22,9 @@ fn history(seed: u64) -> Value {
     let mut genesis = with_council(world.genesis.clone());
     genesis.private = seed % 2 == 1;
     let mut state = State::genesis(&genesis);
-    let height = |number| {
+    let height = |number: u64| {
         let mut batches = world.batches(60);
+        batches.extend(world.numbered_and_ended((1 << 30) + number / 2, 6));
         politics.meddle(state.council().expect("it has one"), &mut batches);
         // Some pledges lapse halfway.
         let time = (NOW - u64::from(number < 20)).into();

@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use tidewater_types::state::{CouncilProof, CouncilState, Profile, UsedNonces};
+use tidewater_types::state::{Barred, CouncilProof, CouncilState, Profile, UsedNonces};
 use tidewater_types::{
     AccountId, AssetId, Chain, Decree, Digest, Failure, Note, Outcome, Time, Timestamp,
     ValidatorId, VenueId,
@@ -71,7 +71,7 @@ impl State {
         leaf.used = used;
     }
 
-    /// Frees the ids and adds the venues that the next epoch's charter brings.
+    /// Frees ids, ends replaced keys' bars and adds venues, as the next epoch's charter says.
     fn take_charter(&mut self, next: CouncilState) {
         self.venues.grow_to(next.charter.venues.len());
         let known = self.council().map_or(0, |council| council.charter.series.len());
@@ -83,6 +83,11 @@ impl State {
             if keeps_erased {
                 venue.keep_erased(place, erased);
             }
+        }
+        let ended = self.council().map(|ended| ended.charter.clone());
+        for venue in ended.iter().flat_map(|ended| next.charter.rekeyed_since(ended)) {
+            let leaf = self.venues.get_mut(venue).expect("only a present venue is re-keyed");
+            leaf.barred = Barred::default();
         }
         self.set_council(next);
     }

@@ -263,10 +263,11 @@ impl Name {
 }
 
 fn is_live(batch: &Batch, state: &State, now: Time) -> bool {
-    let used = state.used_nonces(batch.terms().venue);
+    let leaf = state.venues().get(batch.terms().venue.index());
     let is_suspended =
         state.council().is_some_and(|it| it.suspended_keys.contains(batch.terms().venue));
     !is_suspended
         && !batch.terms().has_expired_at(now)
-        && used.is_some_and(|used| !used.overlaps(batch.nonces()))
+        && leaf
+            .is_some_and(|it| !it.used.overlaps(batch.nonces()) && !it.barred.overlaps(batch.ids()))
 }

@@ -1,7 +1,7 @@
 # A stolen read key could not be revoked
 
 **State:** mended
-**Cost:** each revocation takes one of the venue's 4,096 runs of nonces
+**Cost:** each revocation takes one of the venue's 4,096 bars
 
 ## How it showed
 
@@ -13,7 +13,7 @@ A delegation is a signature with an expiry, and nothing on the chain referred to
 
 ## The fix
 
-Each read key has an id that follows from its first five bytes, and works only while its venue has not used that id. So `withdraw` revokes it, with no new transaction or format, for keys that exist already and on protocol 10 too.
+Each read key has an id that follows from its first bytes, and works only until its venue withdraws that id. At first that was [an ordinary id](ordinary-ids-revoke-read-keys.md).
 A list in each validator's config would have needed every operator, and a restart. A revocation that a `--give-up` discards must be made again, like any withdrawal.
 
 ## The test

@@ -1,17 +1,18 @@
-# A suspended venue cannot revoke a read key
+# A suspended venue could neither withdraw an id nor revoke a read key
 
-**State:** open
-**Cost:** none yet
+**State:** mended
+**Cost:** a new field in the venue's leaf; validators carry up to 4,096 small batches for a suspended key
 
 ## How it showed
-A review of [revocation](read-key-for-good.md) noted it, and a real chain showed it. The stolen key keeps what any suspended key may read, which includes the venue's earlier trades. After `resume` it reads everything, until the withdrawal commits.
+A review of [revocation](read-key-for-good.md) noted it, and a real chain showed it. After `resume` a stolen read key read everything again.
+A review of the documents found the same of payments: whoever held a batch that the venue had signed could have it paid at `resume`, before any withdrawal.
 
 ## The cause
-A revocation is a batch, and nothing that a suspended key signs may commit.
+Both were batches, and nothing that a suspended key signs may commit.
 
-## What is left
-No fix was built. An exception for revoking ids would break that promise, and let a thief of the venue's key use up its runs of nonces. An order by which the council revokes would do, and needs a new protocol.
-A new key for the venue ends all its read keys.
+## The fix
+They need not commit. [A withdrawal that is dropped bars its ids](../../decisions/200-a-key-can-bar-what-it-cannot-commit.md), for as long as its key lasts.
 
 ## The test
-`test_a_suspended_venue_revokes_a_read_key`, in `check/guards/test_stolen_keys.py`, is expected to fail.
+`test_a_suspended_venue_revokes_a_read_key`, `test_what_a_suspended_venue_withdraws_is_not_paid_after_resume` and `test_a_suspended_thiefs_withdrawals…`, in `check/guards/test_stolen_keys.py`.
+The ledger's model and the Go ledger follow the rule over random histories.

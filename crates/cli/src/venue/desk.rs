@@ -145,7 +145,7 @@ impl Open {
         &self,
         work: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Failure> {
-        if self.venue.has_all_receipts(self.id).await? {
+        if Nonce::is_number(self.id) && self.venue.has_all_receipts(self.id).await? {
             return Ok(work.await?);
         }
         self.before_deadline(work).await

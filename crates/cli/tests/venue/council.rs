@@ -162,10 +162,10 @@ async fn a_suspended_venue_pays_nothing_and_loses_no_id_until_it_is_resumed() {
         let page: Value = serde_json::from_slice(&page).unwrap();
         for height in page["heights"].as_array().unwrap() {
             let mut ordered = height["batches"].as_array().unwrap().iter();
-            assert!(
-                ordered.all(|it| it["venue"] == 0 || it["first_nonce"] == "1048576"),
-                "{height}"
-            );
+            let is_allowed = |it: &Value| it["venue"] == 0 || it["first_nonce"] == "1048576";
+            // The withdrawal is ordered, to bar its id, and does not commit.
+            assert!(ordered.all(|it| is_allowed(it) || it["first_nonce"] == "3145728"), "{height}");
+            assert!(height["results"].as_array().unwrap().iter().all(is_allowed), "{height}");
             next += 1;
         }
     }

@@ -35,7 +35,7 @@ impl Client {
             if let Ok(read) = read {
                 let time = read.certified.header.time();
                 match obstacle_in(&read.proof.leaf, &batches) {
-                    Some(reused @ Error::IdReused(_)) => return reused,
+                    Some(never @ (Error::IdReused(_) | Error::Superseded(_))) => return never,
                     Some(other) if time >= *since.get_or_insert(time) + LASTS_MS => return other,
                     Some(_) => {}
                     None => since = None,
@@ -53,6 +53,9 @@ fn obstacle_in(leaf: &VenueState, batches: &[Batch]) -> Option<Error> {
     let first = &batches[0];
     if leaf.open_cycle(id(first)).zip(cycle(first)).is_some_and(|(open, ours)| open != ours) {
         return Some(Error::IdReused(id(first)));
+    }
+    if missing(leaf, batches).any(|it| leaf.barred.overlaps(it.ids()) && !it.is_lone_noop()) {
+        return Some(Error::Superseded(id(first)));
     }
     let has_room = |batch: &Batch| leaf.clone().take_nonces(batch.nonces(), cycle(batch)).is_ok();
     let mut due = missing(leaf, batches).filter(|batch| is_due(leaf, batch)).peekable();

@@ -97,7 +97,8 @@ impl Venue {
                 && batch.numbers() == cosigners
                 && !batch.terms().has_expired_at(latest)
         };
-        let draft = if is_touched(&read, id) || !recorded.takers.is_empty() {
+        let is_barred = read.proof.leaf.barred.covers(id..=id);
+        let draft = if is_touched(&read, id) || is_barred || !recorded.takers.is_empty() {
             let taker = self.end(id, &trade.transactions, &recorded).await?;
             if taker.is_withdrawal() {
                 return Err(Error::Superseded(id));

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use tidewater_types::api::Lookup;
+use tidewater_types::api::{Delegation, Lookup};
 use tidewater_types::{
     Batch, Height, Instruction, Net, Nonce, Outcome, Receipt, Trade, Transaction, Wire,
 };
@@ -78,6 +78,9 @@ impl Venue {
     /// If a new key has freed the id, and nothing has been paid since, it gives what was paid before.
     pub async fn paid(&self, id: u64) -> Result<Paid, Error> {
         let look_up = || async {
+            if Delegation::REVOKING_IDS.contains(&id) {
+                return Box::pin(self.look_up_revocation(id)).await;
+            }
             let mut recorded = self.recall(id).await?;
             self.learn_takers(id, &mut recorded).await?;
             self.sum_up(id, &recorded).await

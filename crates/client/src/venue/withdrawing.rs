@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use std::slice;
 
 use futures_util::future::join_all;
-use tidewater_types::api::NonceRead;
+use tidewater_types::api::{Delegation, NonceRead};
 use tidewater_types::protocol::{CYCLE_NONCES, SPARE_LIMIT};
 use tidewater_types::state::VenueState;
 use tidewater_types::{Batch, Digest, Nonce, Part, Transaction};
@@ -35,6 +35,8 @@ impl Venue {
     /// trade can do this, and gets the trade if that came first. Of a cycle that is partly paid, it
     /// cancels the rest.
     ///
+    /// Given a read key's [revoking id](Delegation::revoking_id), it revokes that key.
+    ///
     /// An empty list can carry no mark, so it fails instead unless a quorum confirms the epoch.
     pub async fn withdraw(&self, id: u64) -> Result<Vec<Settled>, Error> {
         let confirmed = || async {
@@ -53,6 +55,9 @@ impl Venue {
     }
 
     async fn withdraw_once(&self, id: u64) -> Result<Paid, Error> {
+        if Delegation::REVOKING_IDS.contains(&id) {
+            return Box::pin(self.revoke(id)).await;
+        }
         let mut recorded = self.recall(id).await?;
         self.end_id(id, &mut recorded).await?;
         let paid = self.sum_up(id, &recorded).await?;
@@ -120,7 +125,7 @@ impl Venue {
     }
 
     /// Fills the holes in `ids` until a proved leaf has none, and gives what it signed for that.
-    async fn use_up(&self, ids: RangeInclusive<u64>) -> Result<Vec<Batch>, Error> {
+    pub(super) async fn use_up(&self, ids: RangeInclusive<u64>) -> Result<Vec<Batch>, Error> {
         self.use_up_of(None, ids).await
     }
 
@@ -146,8 +151,35 @@ impl Venue {
             if holes.is_empty() {
                 return Ok(signed);
             }
-            signed.extend(self.fill(&read, holes).await?);
+            match self.fill(&read, holes).await {
+                Err(Error::Suspended(_)) if self.client().chain().latest().version() >= 11 => {
+                    Box::pin(self.bar(&ids)).await?;
+                }
+                filled => signed.extend(filled?),
+            }
             self.note_fetched(*ids.start());
+        }
+    }
+
+    /// Fails as [`Error::Barred`] once a proved leaf bars every hole in `ids`. It returns only if
+    /// there are no holes, or the key is no longer suspended.
+    async fn bar(&self, ids: &RangeInclusive<u64>) -> Result<(), Error> {
+        loop {
+            let read = self.latest_leaf().await?;
+            let (holes, barred) = (holes(&read.proof.leaf, ids), &read.proof.leaf.barred);
+            let ids_of = |(nonces, _): &Hole| nonces.start().cycle()..=nonces.end().cycle();
+            let open = holes.iter().filter(|hole| !barred.covers(ids_of(hole)));
+            let open = Vec::from_iter(open.map(|(nonces, _)| (nonces.clone(), NO_CYCLE)));
+            match open.first() {
+                None if holes.is_empty() => return Ok(()),
+                None => return Err(Error::Barred(self.id())),
+                Some(hole) if !barred.would_grow(ids_of(hole)) => return Err(Error::TooManyBars),
+                Some(_) => {}
+            }
+            match self.fill(&read, open).await {
+                Err(Error::Suspended(_)) => {}
+                filled => return filled.map(drop),
+            }
         }
     }
 

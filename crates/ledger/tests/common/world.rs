@@ -196,6 +196,21 @@ impl World {
         (0..count).map(one).collect()
     }
 
+    /// The same, mixed with withdrawals of those numbers and revocations of read keys.
+    pub fn numbered_and_ended(&mut self, first: u64, count: usize) -> Vec<Batch> {
+        let mut batches = self.numbered(first, count);
+        for _ in 0..count {
+            let (venue, id) =
+                (self.rng.random_range(0..VENUES), first + self.rng.random_range(0..6));
+            let batch = match self.rng.random_range(0..4) {
+                3 => super::revocation(venue, id * CYCLE_NONCES, [self.rng.random_range(0..9); 32]),
+                more => super::withdrawal(venue, id..=id + more),
+            };
+            batches.insert(self.rng.random_range(0..=batches.len()), batch);
+        }
+        batches
+    }
+
     /// So many trades. Some undo or repeat an earlier one, so that even extreme amounts net.
     pub fn net(&mut self, count: usize) -> Net {
         let mut net = Net::default();

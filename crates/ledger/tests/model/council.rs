@@ -98,11 +98,12 @@ impl Model {
         let state = self.council.as_ref().unwrap();
         let mut places = state.charter.series.len() as u16..;
         for (venue, from) in rekeyed(&state.pending.as_ref().unwrap().decree) {
+            self.barred[venue.index()].clear();
             let Some(from) = from else { continue };
             let used = &mut self.used[venue.index()];
             let erased = Vec::from_iter(used.iter().map(|it| it.start.max(from << 20)..it.end));
-            self.erased[venue.index()]
-                .push((places.next().unwrap(), crate::model::as_set(&erased)));
+            let entry = (places.next().unwrap(), crate::model::as_set(&erased));
+            self.erased[venue.index()].extend((state.charter.version >= 11).then_some(entry));
             used.iter_mut().for_each(|nonces| nonces.end = nonces.end.min(from << 20));
             used.retain(|nonces| !nonces.is_empty());
             self.open[venue.index()].split_off(&from);
@@ -112,6 +113,7 @@ impl Model {
         self.used.resize(venues, Vec::new());
         self.open.resize(venues, BTreeMap::new());
         self.erased.resize(venues, Vec::new());
+        self.barred.resize(venues, Vec::new());
         self.opened.resize(venues, 0);
         self.council = Some(next);
     }

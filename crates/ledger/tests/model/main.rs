@@ -198,3 +198,34 @@ fn an_earlier_state_is_read_with_its_root_and_the_present_one_is_left_as_it_was(
         }
     }
 }
+
+#[test]
+fn bars_follow_the_rules_through_suspensions_and_new_keys_and_a_snapshot_keeps_them() {
+    let mut kept_out = 0;
+    for seed in 0..80 {
+        let (mut world, mut politics) = (World::new(seed, 0), Politics::new(seed));
+        let mut genesis = with_council(world.genesis.clone());
+        genesis.protocol_version -= u32::from(seed % 8 == 0);
+        let (mut state, mut model) = (State::genesis(&genesis), Model::new(&genesis));
+        for height in 0..60 {
+            let mut batches = world.numbered_and_ended(u64::from(height) / 2, 6);
+            politics.meddle(state.council().unwrap(), &mut batches);
+            let before = state.venues().to_vec();
+            let executed = reference::execute(&mut state, block(&batches));
+            assert_eq!(executed, model.execute(&batches), "seed {seed}");
+            batches.retain(|it| executed.dropped.contains(&(it.digest(), DropReason::OtherCycle)));
+            batches.retain(|it| before[it.terms().venue.index()].barred.overlaps(it.ids()));
+            kept_out += batches.len();
+            let (notes, now) = politics.notes(state.council().unwrap());
+            state.take_notes(&notes, now);
+            model.take_notes(&notes, now);
+            if model.has_ended() {
+                state.begin_epoch(Digest([height; 32]));
+                model.begin_epoch(Digest([height; 32]));
+            }
+            assert_eq!(state.root(), model.root(), "seed {seed}");
+            state = common::restored(&genesis, &mut state);
+        }
+    }
+    assert!(kept_out > 20, "only {kept_out} batches met a bar");
+}

@@ -24,7 +24,7 @@ pub struct Delegation {
     pub venue: VenueId,
     /// The key that may read.
     pub key: PublicKey,
-    /// Until when, unless the venue uses its [revoking id](Self::revoking_id) sooner.
+    /// Until when, unless the venue withdraws its [revoking id](Self::revoking_id) sooner.
     pub valid_until: Timestamp,
     /// The venue's signature.
     pub signature: Signature,
@@ -32,8 +32,8 @@ pub struct Delegation {
 wire_struct!(Delegation { venue, key, valid_until, signature });
 
 impl Delegation {
-    /// The ids that can revoke a read key. No count, date or time in milliseconds is near them.
-    pub const REVOKING_IDS: Range<u64> = 8 << 40..9 << 40;
+    /// The numbers that revoke read keys. They are above every cycle's id, and own no nonces.
+    pub const REVOKING_IDS: Range<u64> = 1 << 48..2 << 48;
 
     /// Lets `key` read for `venue`, whose own key is `venue_key`.
     pub fn sign(
@@ -54,11 +54,14 @@ impl Delegation {
         })
     }
 
-    /// The id that its venue withdraws to revoke it. In hexadecimal that is 8, and then the key's
-    /// first ten digits.
+    /// The id that its venue withdraws to revoke it. In hexadecimal that is 1, and then the key's
+    /// first twelve digits.
     pub fn revoking_id(&self) -> u64 {
-        let [a, b, c, d, e, ..] = self.key.to_bytes();
-        Self::REVOKING_IDS.start + u64::from_be_bytes([0, 0, 0, a, b, c, d, e])
+        Self::revoking_id_of(self.key.to_bytes())
+    }
+
+    pub(crate) fn revoking_id_of([a, b, c, d, e, f, ..]: [u8; 32]) -> u64 {
+        Self::REVOKING_IDS.start + u64::from_be_bytes([0, 0, a, b, c, d, e, f])
     }
 
     /// Its form in a read key's certificate, where it is a subject alternative name.

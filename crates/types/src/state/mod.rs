@@ -4,6 +4,7 @@
 //! `docs/reference/formats.md` gives the bytes.
 
 mod account;
+mod barred;
 mod council;
 pub mod layout;
 mod nonces;
@@ -13,6 +14,7 @@ mod proof;
 mod venue_set;
 
 pub use account::{Account, Capped, Meter, Metering, Pledge, Profile, ProfileRun, Restriction};
+pub use barred::Barred;
 pub use council::{AssetState, CouncilProof, CouncilState, Pending};
 pub use nonces::{UsedNonces, VenueState};
 pub use pages::{PageLeaves, PagesProof};

@@ -18,7 +18,7 @@ fn line(record: &Arc<HeightRecord>) -> String {
 #[test]
 fn transcript_of_protocol_11() {
     let transcript = json!({
-        "constants": BTreeMap::from_iter([protocol::slices::CONSTANTS, protocol::freeing::CONSTANTS, protocol::waits::CONSTANTS].concat()),
+        "constants": BTreeMap::from_iter([protocol::slices::CONSTANTS, protocol::freeing::CONSTANTS, protocol::barring::CONSTANTS, protocol::waits::CONSTANTS].concat()),
         "headers": History::play(11).heights().map(line).collect::<Vec<_>>(),
     });
     pin_to_version("protocol-11/transcript", Versioned::Protocol, transcript);
