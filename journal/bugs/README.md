@@ -21,7 +21,6 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A private chain shows a venue some facts about the others](api/lesser-leaks.md) | open | none yet |
 |  | [Hostile venues make an honest venue's reads take many times as long](api/reads-wait-beside-hostile-venues.md) | partly mended | one more thread, which took 2 to 7 MB; the API can now take about 1.4 cores and not one, beside its workers; speed: forty venues that read as fast as they could got a third fewer answers on an overloaded machine |
 |  | [Cursors and `verify` believed a hand-over that had lost payments](books/lost-side-still-verifies.md) | partly mended | None. |
-|  | [Too low a `--free-from` reopens a range that the venue had ended itself](clients/a-freed-range-forgets-its-withdrawal.md) | partly mended | a journal that has ended a range is of version 5 |
 |  | [After a give-up, a trade that had failed and been sent again was paid twice](clients/given-up-failure-pays-twice.md) | partly mended | such an id is refused, even if the later line is equal only by chance. Its repeat reads the later part of the journal |
 |  | [On a thin uplink, one silent validator holds up a net](clients/silent-validator-holds-a-net.md) | partly mended | an uplink that suddenly falls to under half its pace may carry two copies at once |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](disks/convicts-beside-a-lost-disk.md) | partly mended | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
@@ -204,6 +203,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A cycle of several batches did not run in its order](clients/a-cycle-ran-out-of-order.md) | mended | a very large cycle is slower, unless it is `--unordered` |
 |  | [`--at 20270108` was taken for a height](clients/a-date-was-taken-for-a-height.md) | mended | about 365 heights for each year since 2020 must be written as `height:N` |
 |  | [A good draft that was given again was refused as postdated](clients/a-draft-given-again-is-postdated.md) | mended | none |
+|  | [Too low a `--free-from` reopened a range that the venue had ended itself](clients/a-freed-range-forgets-its-withdrawal.md) | mended | a journal that has ended a range is of version 5; a venue whose thief ended ranges must pass `--stolen-after` |
 |  | [A withdrawal that was given up was forgotten](clients/a-given-up-withdrawal-was-forgotten.md) | mended | none |
 |  | [An HSM that did not answer hung the call, and any fork or exit](clients/a-hung-hsm-hangs-the-program.md) | mended | a thread for each signature by an HSM. One that takes over 30 s fails |
 |  | [One near liar had the command's withdrawal of a large cycle time out at every try](clients/a-large-id-meets-the-timeout.md) | mended | `--timeout` no longer bounds a whole run, but the wait for each receipt, height or account that it fetches. The liar can still make the run slow |

@@ -1,7 +1,7 @@
-# Too low a `--free-from` reopens a range that the venue had ended itself
+# Too low a `--free-from` reopened a range that the venue had ended itself
 
-**State:** partly mended
-**Cost:** a journal that has ended a range is of version 5
+**State:** mended
+**Cost:** a journal that has ended a range is of version 5; a venue whose thief ended ranges must pass `--stolen-after`
 
 ## How it showed
 
@@ -18,12 +18,14 @@ The journal did not record its own ranges.
 
 The journal records each range that it ends, and withdraws any of those ids again before it could be paid.
 
-Without that journal, or if an earlier release ended the range, it is still reopened. The venue's range and a thief's then give the same chain, the same
-`--free-from` and the same command, and the second must be paid. [A review](../../reviews/the-tests-that-protocol-11-changed.md) found that sound, unless
-the venue says more. It proposed that the new key name the last height that the venue vouches for. That was not built:
-it would be a second number to get right, for a venue that got the first one wrong.
+That left a venue with no journal, or an old one, and every successor chain. The venue's range and a thief's give the same chain and the same command, so one
+of the two must need a word from the venue. It used to be assumed that a range was a thief's, which can pay twice. It is now assumed to be the venue's, which at worst costs an id.
+`--stolen-after HEIGHT` disowns the ranges that one key ended after a height.
+
+The height is the client's option, and not in the new key's contribution, so that a venue which leaves it out needs no second hand-over.
+Trusting a journal that is older than the range and does not list it was weighed, since the manual's steps would then need no option. But a backup or a standby's journal looks the same.
 
 ## The test
 
-`a_journal_keeps_its_own_range_ended_and_its_own_id_from_another_cycle` in `crates/cli/tests/venue`.
-`an_id_of_a_range_that_the_venue_ended_itself_stays_ended_without_its_journal` is expected to fail.
+In `crates/cli/tests/venue/freed_ids.rs`: `a_journal_keeps_its_own_range_ended…`, `an_id_of_a_range_that_the_venue_ended_itself_stays_ended_without_its_journal`
+and `only_a_range_that_the_stolen_key_ended_after_the_named_height_is_given_back`.

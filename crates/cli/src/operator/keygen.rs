@@ -5,11 +5,11 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use serde::Serialize;
-use tidewater_client::parse_id;
+use tidewater_client::{Error, parse_id};
 use tidewater_node::{KeyFile, KeyUse, NodeConfig};
 use tidewater_settings::{TokenKey, create_folder};
 use tidewater_types::contribution::check_name;
-use tidewater_types::{Contribution, PublicKey, Role as Offer, SecretKey};
+use tidewater_types::{Contribution, Nonce, PublicKey, Role as Offer, SecretKey};
 
 use super::contribution::{self, Addresses};
 use super::{cannot_write, refuse_to_replace, ticket};
@@ -28,6 +28,7 @@ pub enum Role {
     Venue {
         /// For replacing a stolen key: frees this id and every higher one from whatever the thief
         /// did. It must be above every id that the venue itself has paid, or those can be paid twice.
+        /// To use ids of a range that the thief ended, also give your clients `--stolen-after`.
         #[arg(long, value_name = "ID")]
         free_from: Option<String>,
         #[command(flatten)]
@@ -149,6 +150,9 @@ fn generate(
     free_from: Option<u64>,
 ) -> Result<Generated, Failure> {
     check_name("--name", name).map_err(|flaw| Failure::new("bad_name", flaw))?;
+    if let Some(id) = free_from.filter(|&id| !Nonce::is_number(id)) {
+        return Err(Error::BadId(id.to_string()).into());
+    }
     let key_file = dir.join(offer.name()).with_extension("key");
     let contribution = key_file.with_extension("toml");
     refuse_to_replace(&key_file)?;

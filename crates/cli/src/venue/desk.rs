@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidewater_client::{Client, Error, JournalError, Sender, Venue, parse_id};
 use tidewater_node::KeyFile;
 use tidewater_types::api::Identity;
-use tidewater_types::{Chain, Nonce, SecretKey, VenueId};
+use tidewater_types::{Chain, Height, Nonce, SecretKey, VenueId};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Genesis, with_client};
@@ -40,6 +40,10 @@ pub struct Desk {
     /// Pass it only if that was above every id that you had used yourself.
     #[arg(long)]
     trust_free_from: bool,
+    /// A height after which you ended no range of ids with a key that was stolen. Later ranges are
+    /// then the thief's, and ids in them that `keygen --free-from` gave back can be used.
+    #[arg(long, value_name = "HEIGHT")]
+    stolen_after: Vec<u64>,
 }
 
 /// A desk whose key is a venue's.
@@ -116,6 +120,7 @@ impl Signer<'_> {
         let sender = Sender::new(client, self.venue, self.key.clone(), Nonce(0))?;
         let sender = sender.valid_for(self.valid_for).trust_chain_time(self.trusts_chain_time);
         let sender = sender.trust_free_from(self.desk.trust_free_from);
+        let sender = sender.stolen_after(self.desk.stolen_after.iter().copied().map(Height));
         loop {
             match Venue::open_with(sender.clone(), &self.desk.journal) {
                 Err(Error::Journal { source: JournalError::Busy, .. })

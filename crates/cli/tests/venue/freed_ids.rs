@@ -36,6 +36,12 @@ impl Desk {
         decree(r#"{"resume": 0}"#, 103);
     }
 
+    fn exported_nonces(&self) -> Vec<String> {
+        let accounts = std::fs::read_to_string(self.path("accounts.csv")).unwrap();
+        let used = accounts.lines().filter_map(|line| line.strip_prefix(",,0,"));
+        used.map(|nonces| nonces.trim_matches(',').into()).collect()
+    }
+
     fn with_new_key(&self, command: &str, journal: &str, id: u64) -> Value {
         let line = format!("{command} --key new/venue.key --journal {journal} --id {id} --json");
         self.run(&line).1.parse().unwrap()
@@ -84,7 +90,7 @@ async fn a_freed_id_repeats_no_payment_trade_or_withdrawal_and_the_thiefs_ids_ar
     }
     assert_eq!(desk.json("account 2")["account"]["balance"], "2");
     for id in [4, 5, 1001] {
-        let report = desk.with_new_key("submit pay", "0.journal", id);
+        let report = desk.with_new_key("submit pay --stolen-after 0", "0.journal", id);
         assert_eq!((&report["run"], &report["unfinished"]), (&json!("new"), &json!([])));
     }
     assert_eq!(desk.json("account 2")["account"]["balance"], "5");
@@ -181,14 +187,30 @@ async fn a_journal_keeps_its_own_range_ended_and_its_own_id_from_another_cycle()
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue a-freed-range-forgets-its-withdrawal")]
 async fn an_id_of_a_range_that_the_venue_ended_itself_stays_ended_without_its_journal() {
     let desk = Desk::before_a_theft(NodeConfig::default()).await;
     desk.json(&format!("withdraw {} --through 9", signer(0, 2)));
     desk.free_every_id();
     let answer = desk.with_new_key("submit pay", "empty", 2)["batches"][0]["answer"].take();
-    assert!(answer.is_string());
-    assert_eq!(answer, "superseded", "known issue a-freed-range-forgets-its-withdrawal");
+    assert_eq!(answer, "superseded");
+}
+
+#[tokio::test]
+async fn only_a_range_that_the_stolen_key_ended_after_the_named_height_is_given_back() {
+    let desk = Desk::before_a_theft(NodeConfig::default()).await;
+    desk.json(&format!("withdraw {} --through 9", signer(0, 2)));
+    let height = desk.json(&format!("submit pay {}", signer(0, 10)))["batches"][0]["height"].take();
+    desk.json("withdraw --key venues/venue-0.key --journal thief --id 11 --through 1000");
+    desk.free_every_id();
+    desk.with_new_key("withdraw --through 2009", "0.journal", 2000);
+    desk.free_every_id();
+
+    desk.json(&format!("export-accounts accounts.csv --validator 0 --stolen-after 0:{height}"));
+    let nonces = |first: u64, last: u64| format!("{}-{}", first << 20, ((last + 1) << 20) - 1);
+    assert_eq!(desk.exported_nonces(), [nonces(1, 10), nonces(2000, 2009)]);
+    let submit = format!("submit pay --stolen-after {height}");
+    let answer = |id| desk.with_new_key(&submit, "empty", id)["batches"][0]["answer"].take();
+    assert_eq!([9, 11, 2000].map(answer), ["superseded", "committed", "superseded"]);
 }
 
 #[tokio::test]
@@ -196,9 +218,6 @@ async fn a_successor_is_given_the_freed_ids_that_had_been_paid_and_not_a_thiefs_
     let desk = Desk::before_a_theft(NodeConfig::default()).await;
     desk.json(&format!("withdraw {} --through 1000", signer(0, 2)));
     desk.free_every_id();
-    desk.json("export-accounts accounts.csv --validator 0");
-    let accounts = std::fs::read_to_string(desk.path("accounts.csv")).unwrap();
-    let used =
-        accounts.lines().filter_map(|line| Some(line.strip_prefix(",,0,")?.trim_matches(',')));
-    assert_eq!(Vec::from_iter(used), ["1048576-2097151"]);
+    desk.json("export-accounts accounts.csv --validator 0 --stolen-after 0:0");
+    assert_eq!(desk.exported_nonces(), ["1048576-2097151"]);
 }

@@ -4,7 +4,8 @@
 //! before a freed id is used, each nonce that it used in an earlier series must have its receipt.
 //!
 //! A thief signs with the venue's key, so only contents tell the two apart. An earlier use counts
-//! as the venue's own if it shares a payment with the caller's, or is a withdrawal of that one id.
+//! as the venue's own if it shares a payment with the caller's, or is a withdrawal. Only the
+//! venue can say that a withdrawn range was a thief's, by naming a height.
 //! See `journal/decisions/169-the-leaf-keeps-what-was-freed.md`.
 
 use std::collections::HashSet;
@@ -17,7 +18,7 @@ use super::takers::{NO_CYCLE, spent_of};
 use crate::Error;
 use crate::journal::{Recorded, Taker};
 
-/// The nonces of a batch that used up many ids in some ended epochs.
+/// The nonces of a thief's batch that used up many ids in some ended epochs.
 pub(super) type Burnt = (RangeInclusive<Epoch>, RangeInclusive<Nonce>);
 
 impl Venue {
@@ -125,7 +126,10 @@ impl Venue {
                 let receipt = self.client().earlier_use(self.id(), epochs, nonce).await?;
                 self.note_fetched(id);
                 let spent = spent_of(&receipt, self.id());
-                if spent.start().cycle() == spent.end().cycle() {
+                let (header, thefts) = (&receipt.certified.header, self.0.sender.thefts());
+                if spent.start().cycle() == spent.end().cycle()
+                    || !self.client().chain().is_after_theft(self.id(), header, thefts)
+                {
                     receipts.push(receipt);
                 } else {
                     // No cycle spans ids. This is how a thief uses them up, and what freeing undoes.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::Chain;
 use crate::{
     Charter, Digest, Epoch, Extension, Frontier, Genesis, HandOver, Header, Height, MerklePath,
-    Online, Plan, ProofError, Protocol, Time, ValidatorEntry,
+    Online, Plan, ProofError, Protocol, Time, ValidatorEntry, VenueId,
 };
 
 /// What is fixed for one epoch.
@@ -130,6 +130,16 @@ impl Chain {
     pub fn in_epoch(&self, epoch: Epoch) -> Option<Self> {
         let terms = self.known().get(usize::try_from(epoch.0).ok()?)?.clone();
         Some(self.with(terms))
+    }
+
+    /// Whether `header` comes after one of these heights, with no new key for `venue` in between.
+    pub fn is_after_theft(&self, venue: VenueId, header: &Header, stolen_after: &[Height]) -> bool {
+        let key_in = |epoch| self.in_epoch(epoch)?.venue_key(venue).cloned();
+        let is_stolen = |height: Height| {
+            let mut epochs = self.epoch_at(height + 1).0..header.epoch().0;
+            epochs.all(|it| key_in(Epoch(it)).is_none_or(|key| Some(key) == key_in(header.epoch())))
+        };
+        stolen_after.iter().any(|&height| height < header.height && is_stolen(height))
     }
 
     /// The known epoch that has this height.

@@ -36,7 +36,8 @@ class Venue:
     A cycle stays payable until its id is withdrawn, unless `lifetime_s` gives each call a deadline. Pass
     `trust_chain_time` only if this machine's clock is known to be slow, and so refuses good drafts. Pass
     `trust_free_from` only if a new key's `--free-from` was above every id that you had used yourself: freed
-    ids are then used without asking an archive what they paid before.
+    ids are then used without asking an archive what they paid before. A range that was ended before it was
+    freed stays ended, unless `stolen_after` has a height after which only a thief ended any with that key.
     """
 
     def __init__(
@@ -48,10 +49,12 @@ class Venue:
         lifetime_s: float | None = None,
         trust_chain_time: bool = False,
         trust_free_from: bool = False,
+        stolen_after: Iterable[int] = (),
     ) -> None:
         sender = _native.Sender(client._native, key, lifetime_s, bool(trust_chain_time))
         self.number = sender.number()
-        self._native = _native.Venue(client._native, sender, journal, bool(trust_free_from))
+        thefts = list(stolen_after)
+        self._native = _native.Venue(client._native, sender, journal, bool(trust_free_from), thefts)
 
     def __enter__(self) -> Self:
         return self

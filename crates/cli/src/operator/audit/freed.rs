@@ -1,23 +1,30 @@
 //! Carrying freed ids over to a successor as used, since it lacks the history that tells a
 //! thief's use of an id from the venue's own.
 //!
-//! Invariant: every id that may have paid anything is used up. Unused ids between them are too,
-//! but only as far as the leaf's limit on runs demands.
+//! Invariant: every id that the venue may have paid or withdrawn is used up. Unused ids between them
+//! are too, but only as far as the leaf's limit on runs demands.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::rc::Rc;
 
 use tidewater_ledger::State;
 use tidewater_types::protocol::{MAX_NONCE_RUNS, MAX_OPEN_CYCLES};
-use tidewater_types::{BatchResult, Chain, HeightRecord, Nonce, UsedNonces, VenueId};
+use tidewater_types::{
+    BatchResult, Chain, Header, Height, HeightRecord, Nonce, UsedNonces, VenueId,
+};
 
 /// Freed ids fill a leaf no further than this, so that the venue has room for gaps of its own.
 const MOST_RUNS: usize = MAX_NONCE_RUNS - MAX_OPEN_CYCLES;
 
-/// Each venue's ids that were used, other than by a withdrawal of many, and have been freed since.
+/// Each venue's ids that were used, and have been freed since.
 #[derive(Default)]
-pub struct Freed(BTreeMap<VenueId, Vec<RangeInclusive<u64>>>);
+pub struct Freed {
+    ids: BTreeMap<VenueId, Vec<RangeInclusive<u64>>>,
+    /// The withdrawals of many ids, which may be a thief's, and the headers that have them.
+    ranges: Vec<(VenueId, RangeInclusive<u64>, Rc<Header>)>,
+}
 
 impl Freed {
     /// Those that the genesis had carried over from an earlier chain.
@@ -27,25 +34,39 @@ impl Freed {
             let Some(leaf) = opening.venues().get(series.venue.index()) else { continue };
             let ids =
                 leaf.used.runs().map(|it| it.start().cycle().max(series.from)..=it.end().cycle());
-            freed.0.entry(series.venue).or_default().extend(ids.filter(|ids| !ids.is_empty()));
+            freed.ids.entry(series.venue).or_default().extend(ids.filter(|ids| !ids.is_empty()));
         }
         freed
     }
 
     pub fn note(&mut self, chain: &Chain, record: &HeightRecord) {
-        let (latest, epoch) = (chain.latest(), record.header().epoch());
+        let (latest, header) = (chain.latest(), Rc::new(*record.header()));
         for (venue, nonces) in record.results.iter().flat_map(BatchResult::spent) {
-            let id = nonces.start().cycle();
-            if id == nonces.end().cycle() && !latest.charter().honours(venue, id, epoch) {
-                self.0.entry(venue).or_default().push(id..=id);
+            let (first, last) = (nonces.start().cycle(), nonces.end().cycle());
+            match latest.charter().honours(venue, last, header.epoch()) {
+                true => {}
+                false if first == last => self.ids.entry(venue).or_default().push(first..=last),
+                false => self.ranges.push((venue, first..=last, header.clone())),
             }
         }
     }
 
-    /// Uses them up in `state`, or fails with a venue that has no room for that.
-    pub fn end_in(&self, state: &mut State) -> Result<(), VenueId> {
-        for (&venue, ids) in &self.0 {
-            let used = widened(&state.venues()[venue.index()].used, ids.clone()).ok_or(venue)?;
+    /// Uses them up in `state`, but for the ranges that followed `thefts`. It fails with a venue that
+    /// has no room for that.
+    pub fn end_in(
+        mut self,
+        state: &mut State,
+        chain: &Chain,
+        thefts: &[(VenueId, Height)],
+    ) -> Result<(), VenueId> {
+        for (venue, ids, header) in self.ranges {
+            let mut own = thefts.iter().filter(|theft| theft.0 == venue);
+            if !own.any(|theft| chain.is_after_theft(venue, &header, &[theft.1])) {
+                self.ids.entry(venue).or_default().push(ids);
+            }
+        }
+        for (venue, ids) in self.ids {
+            let used = widened(&state.venues()[venue.index()].used, ids).ok_or(venue)?;
             state.widen_used(venue, used);
         }
         Ok(())

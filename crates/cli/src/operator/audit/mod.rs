@@ -24,7 +24,9 @@ use tidewater_books::Time;
 use tidewater_client::{Client, Fault, LogStart, Remote};
 use tidewater_node::{load_chain, opening_state, save_accounts, survey_accounts};
 use tidewater_types::api::Code;
-use tidewater_types::{AccountsFile, Chain, Digest, Epoch, Height, Timestamp, ValidatorId};
+use tidewater_types::{
+    AccountsFile, Chain, Digest, Epoch, Height, Timestamp, ValidatorId, VenueId,
+};
 
 use self::auditor::{Auditor, Difference};
 use super::contribution::api_url;
@@ -87,8 +89,19 @@ enum Start {
 pub struct Export {
     /// The file to write, in the form that `genesis assemble --accounts` takes.
     out: PathBuf,
+    /// Leaves unused the freed ranges of ids that this venue's stolen key ended after this height.
+    /// The venue must say which height. Any other range stays ended on the successor.
+    #[arg(long, value_name = "VENUE:HEIGHT", value_parser = theft)]
+    stolen_after: Vec<(VenueId, Height)>,
     #[command(flatten)]
     audit: Options,
+}
+
+fn theft(text: &str) -> Result<(VenueId, Height), &'static str> {
+    let parse = |(venue, height): (&str, &str)| {
+        Some((VenueId(venue.parse().ok()?), Height(height.parse().ok()?)))
+    };
+    text.split_once(':').and_then(parse).ok_or("write a venue's number and a height, as in 1:500")
 }
 
 #[derive(Serialize)]
@@ -145,15 +158,19 @@ impl From<Difference> for Failure {
 }
 
 pub fn run(options: &Options) -> ExitCode {
-    options.format.finish(audit(options, None))
+    options.format.finish(audit(options, None, &[]))
 }
 
 pub fn export(options: &Export) -> ExitCode {
-    options.audit.format.finish(audit(&options.audit, Some(&options.out)))
+    options.audit.format.finish(audit(&options.audit, Some(&options.out), &options.stolen_after))
 }
 
 /// Only a state that has matched its certified root is ever exported.
-fn audit(options: &Options, export_to: Option<&Path>) -> Result<Passed, Failure> {
+fn audit(
+    options: &Options,
+    export_to: Option<&Path>,
+    thefts: &[(VenueId, Height)],
+) -> Result<Passed, Failure> {
     export_to.map_or(Ok(()), refuse_to_replace)?;
     let chain = options.known.tell(load_chain(&options.genesis)?)?;
     let last = options.to_height.map(Height);
@@ -169,7 +186,7 @@ fn audit(options: &Options, export_to: Option<&Path>) -> Result<Passed, Failure>
         let start = options.from.unwrap_or(usual);
         runtime.block_on(audit_validator(&chain, id, start, export_to.is_some(), options))?
     };
-    if let Some(Err(venue)) = export_to.map(|_| auditor.end_freed_ids()) {
+    if let Some(Err(venue)) = export_to.map(|_| auditor.end_freed_ids(thefts)) {
         let message = format!(
             "venue {venue} has too many gaps to carry its freed ids over. If every `--free-from` \
  was above its venue's own ids, pass `--from checkpoint`"
