@@ -72,6 +72,48 @@ with Venue(Client(Genesis.load("genesis.toml")), key, "journal") as venue:
     open("hang", "w").close()
 sys.exit(os.waitstatus_to_exitcode(os.wait()[1]) + 1 if os.fork() else 7)
 """
+SIGNS_AGAIN = """
+import os, sys, time
+from tidewater import Batch, Genesis, Key, Noop, TidewaterError
+
+def sign(key):
+    Batch.sign(Genesis.load("genesis.toml"), key, [Noop()], first_nonce=0)
+
+key = Key.load("w0/venue.key")
+open("hang", "w").close()
+try:
+    sign(key)
+except TidewaterError as error:
+    print(error.code, flush=True)
+os.remove("hang")
+if sys.argv[1] == "later":
+    time.sleep(31)
+    sign(key)
+elif os.fork():
+    sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))
+else:
+    sign(Key.load("w0/venue.key"))
+"""
+# While `hang` exists, this one has forgotten its sessions, and `C_Login`, the 19th, never returns.
+FORGETFUL_MODULE = """
+#include <dlfcn.h>
+#include <unistd.h>
+static long (*sign)(long, void *, long, void *, void *), (*login)(long, long, void *, long);
+static long forget(long a, void *b, long c, void *d, void *e) {
+    return access("hang", F_OK) ? sign(a, b, c, d, e) : 0xb3;
+}
+static long hang(long a, long b, void *c, long d) {
+    if (access("hang", F_OK) == 0) for (;;) sleep(1);
+    return login(a, b, c, d);
+}
+long C_GetFunctionList(void ***list) {
+    void *module = dlopen("/usr/lib/softhsm/libsofthsm2.so", RTLD_NOW);
+    long result = ((long (*)(void ***))dlsym(module, "C_GetFunctionList"))(list);
+    if (!sign) sign = (*list)[44], login = (*list)[19];
+    (*list)[44] = forget, (*list)[19] = hang;
+    return result;
+}
+"""
 
 
 @pytest.fixture(autouse=True)
@@ -100,11 +142,23 @@ def test_python_neither_hangs_nor_dies(empty: Harbour, program: str) -> None:
         assert subprocess.run(command, cwd=empty.home, timeout=120).returncode == 0
 
 
-def test_a_token_that_hangs_fails_the_call_and_holds_up_no_fork_or_exit(empty: Harbour) -> None:
+def found_with_module(empty: Harbour, source: str) -> None:
     module = empty.home / "hanging.so"
     compiler = ["cc", "-shared", "-fPIC", "-o", str(module), "-x", "c", "-"]
-    subprocess.run(compiler, input=HANGING_MODULE, text=True, check=True)
+    subprocess.run(compiler, input=source, text=True, check=True)
     empty.run("keygen", "venue", "w0", "--pkcs11", module, "--token", "desk")
     empty.found_from()
+
+
+def test_a_token_that_hangs_fails_the_call_and_holds_up_no_fork_or_exit(empty: Harbour) -> None:
+    found_with_module(empty, HANGING_MODULE)
     ended = subprocess.run([sys.executable, "-c", HANGS], cwd=empty.home, timeout=150, capture_output=True)
     assert (ended.returncode, ended.stdout) == (8, b"signing_failed\n"), ended.stderr
+
+
+@pytest.mark.parametrize("when", ["later", "in a child"])
+def test_a_token_signs_again_after_a_lost_call(empty: Harbour, when: str) -> None:
+    found_with_module(empty, FORGETFUL_MODULE if when == "later" else HANGING_MODULE)
+    command = [sys.executable, "-c", SIGNS_AGAIN, when]
+    ended = subprocess.run(command, cwd=empty.home, timeout=150, capture_output=True)
+    assert (ended.returncode, ended.stdout) == (0, b"signing_failed\n"), ended.stderr

@@ -22,7 +22,6 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Hostile venues make an honest venue's reads take many times as long](api/reads-wait-beside-hostile-venues.md) | partly mended | one more thread, which took 2 to 7 MB; the API can now take about 1.4 cores and not one, beside its workers; speed: forty venues that read as fast as they could got a third fewer answers on an overloaded machine |
 |  | [Cursors and `verify` believed a hand-over that had lost payments](books/lost-side-still-verifies.md) | partly mended | None. |
 |  | [After a give-up, a trade that had failed and been sent again was paid twice](clients/given-up-failure-pays-twice.md) | partly mended | such an id is refused, even if the later line is equal only by chance. Its repeat reads the later part of the journal |
-|  | [On a thin uplink, one silent validator holds up a net](clients/silent-validator-holds-a-net.md) | partly mended | an uplink that suddenly falls to under half its pace may carry two copies at once |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](disks/convicts-beside-a-lost-disk.md) | partly mended | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
 |  | [On the next core, old images that are shown a receipt halt as forked](disks/core-images-halt.md) | open | none |
 |  | [On the next core, an overdue parcel can be ordered from one honest disk](disks/core-overdue-parcel.md) | open | none yet |
@@ -267,6 +266,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A net did not get through the least documented uplink](clients/least-uplink-stops-a-net.md) | mended | on a thin uplink, a silent validator can hold up a full `net` batch; a request of one batch has 16 µs more for each byte |
 |  | [Liars could make the Rust client hold gigabytes](clients/liar-bloats-the-client.md) | mended | none |
 |  | [A validator that lied in HTTP itself could take a client's thread, sockets and memory](clients/liar-in-http2.md) | mended | the Rust client reads 16 kB a second of what answers nothing, and shows 500 plain characters of a refusal; the Python package takes 4 KiB of a response's headers |
+|  | [After one lost call, an HSM could never sign again](clients/lost-login-ends-the-hsm.md) | mended | a forked child whose module has a lock held waits 30 s for each failure, where it failed at once |
 |  | [50,000 small cycles jammed a client](clients/many-cycles-jam.md) | mended | a venue has at most 1,024 cycles under way, and a client 1,024 parts in each lane |
 |  | [Near liars that stalled kept Python from reading or drafting, at every try](clients/near-liars-stall-every-read.md) | mended | after one validator has failed a read, the next may be a far one |
 |  | [In an outage, a new key failed at once as `unknown_venue`](clients/new-key-unknown-in-outage.md) | mended | a wrong key is refused only once a quorum has answered |
@@ -286,6 +286,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A repeated id whose height was pruned had no answer until its batch expired](clients/pruned-id-waits-for-expiry.md) | mended | one read of a venue's leaf for each request that has waited 2 s |
 |  | [Some withdrawals left no trace in the journal, so a `--give-up` reopened their ids](clients/pruned-withdrawal-is-forgotten.md) | mended | once such a withdrawal has been sent, a repeat with that journal withdraws the id, even if the withdrawal timed out |
 |  | [Beside liars that stalled, Python's log did not find the only archive](clients/python-misses-the-only-archive.md) | mended | each page that a validator calls pruned may be asked of all the others |
+|  | [Python's `Batch.sign` and `Sender.cosign` hid a failure of the HSM](clients/python-signs-with-a-blank.md) | mended | none |
 |  | [The libraries said "never paid" on one stale validator's word](clients/python-withdraw-says-never.md) | mended | these calls fail while no quorum is in reach |
 |  | [Without a quorum, a read passed for the chain's](clients/reads-had-no-mark.md) | mended | none |
 |  | [A receipt that refuted a plain hand-over was dropped, and paid again](clients/refuted-hand-over-pays-again.md) | mended | the id is `forked` until a hand-over admits the loss |
@@ -298,6 +299,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Saving a receipt could destroy an earlier one](clients/saving-spoils-a-receipt.md) | mended | none |
 |  | [Shares called `ALL` were written as a currency](clients/shares-were-written-as-a-currency.md) | mended | a currency outside the 18 that CLS settles must be named with `--currencies` |
 |  | [A cycle that was told `id_reused` was paid after a give-up or a freeing](clients/signed-id-reused-pays-twice.md) | mended | such a cycle needs a new id, even if nothing else has taken its own |
+|  | [On a thin uplink, one silent validator holds up a net](clients/silent-validator-holds-a-net.md) | mended | an uplink that suddenly falls to under half its pace may carry two copies at once. Behind a proxy that buffers, one slice in five minutes is uploaded twice |
 |  | [`used_before` was said though an archive had the receipt, if it was slow or busy](clients/slow-archive-is-passed-over.md) | mended | a read of a pruned height takes up to 5 s longer if some validator is down, busy or silent |
 |  | [The gateway never settled a cycle whose upload outlasted `--timeout`](clients/slow-body-is-never-settled.md) | mended | none |
 |  | [A large net did not commit over an uplink of a few Mbit/s](clients/slow-uplink-stops-a-net.md) | mended | every open chain serves `POST /v1/answers` |
@@ -306,6 +308,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [In a stall, "the highest height on offer" was below confirmed receipts](clients/stalled-export-loses-receipts.md) | mended | none |
 |  | [The manual's recipe after `id_reused` paid lines twice](clients/standby-recipe-pays-twice.md) | mended | none |
 |  | [A stray quote in a directory hid the rows after it](clients/stray-quote-hides-rows.md) | mended | none |
+|  | [A stuck Python call never gave up while other calls were being paid](clients/stuck-call-keeps-its-patience.md) | mended | none |
 |  | [`submit` could hide a failure, and named none by its line](clients/submit-hid-a-failure.md) | mended | the report has a line for every failure, however many there are |
 |  | [A sweep from a number to a name kept 100 times too much](clients/sweep-keep-times-100.md) | mended | such a sweep is refused unless it keeps zero |
 |  | [The command ignored `--timeout` for an id of which its journal had only one receipt](clients/timeout-ignored-after-id-reused.md) | mended | none |

@@ -20,6 +20,7 @@ use crate::committee::Links;
 use crate::denials::{Denials, WAIT_FOR_THE_REST};
 use crate::epochs::{Following, keep_confirming};
 use crate::link::Link;
+use crate::outflow::Outflow;
 use crate::remote::GRACE;
 use crate::routing::{Order, Ranking};
 use crate::uploader::Uploader;
@@ -62,6 +63,7 @@ pub(crate) struct Shared {
     raised_height: AtomicU64,
     verified_setbacks: AtomicU64,
     pub(crate) answered_parts: AtomicU64,
+    pub(crate) outflow: Outflow,
     /// How much of the log it has ever received.
     pub(crate) log_bytes: AtomicU64,
 }
@@ -92,6 +94,8 @@ impl Client {
     pub fn unsurveyed(chain: Arc<Chain>, options: Options) -> Result<Self, Error> {
         let uplink = options.uplink_mbit.map(crate::thin::ThinUplink::new);
         let (of, Options { urls, delays, outages, packets, .. }) = (chain.clone(), options.clone());
+        let outflow = Outflow::default();
+        let of_links = outflow.clone();
         let link = move |id: ValidatorId| {
             let one_way = delays.get(id.index()).copied().unwrap_or_default();
             let outages = outages.get(id.index()).cloned();
@@ -100,7 +104,7 @@ impl Client {
                 Some(url) => Link::to(url, of.clone(), id, distance, outages),
                 None => Link::new(of.clone(), id, distance, outages),
             };
-            link.map(|link| link.behind(uplink.clone()))
+            link.map(|link| link.behind(of_links.clone(), uplink.clone()))
         };
         if let Some((id, bad)) = chain.entries().find(|(id, _)| link(*id).is_none()) {
             return Err(Error::BadUrl(id, options.urls.get(&id).unwrap_or(&bad.api).clone()));
@@ -127,6 +131,7 @@ impl Client {
             raised_height: AtomicU64::new(0),
             verified_setbacks: AtomicU64::new(0),
             answered_parts: AtomicU64::new(0),
+            outflow,
             log_bytes: AtomicU64::new(0),
         })))
     }

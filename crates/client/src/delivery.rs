@@ -17,13 +17,16 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use crate::denials::{Denials, WAIT_FOR_THE_REST};
+use crate::remote::SLOWEST_BYTE;
 use crate::routing::{Escape, Part, Recipient, Recipients, Setback};
 use crate::slices::Slices;
 use crate::window::{Mark, Pass, SPAN};
-use crate::{Client, Error, Fault, Observation, Replies, Settled};
+use crate::{Client, Error, Fault, Observation, OwnParts, Replies, Settled};
 
 /// How long each validator is asked to wait for the answers.
 const WAIT: Duration = Duration::from_secs(10);
+/// The longest that clients support.
+const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(2);
 
 /// News of a cycle's batches, for a caller who may not want to wait for all their answers.
 #[derive(Default)]
@@ -40,6 +43,7 @@ pub(crate) struct News {
 
 impl News {
     pub fn note_receipt(&self) {
+        OwnParts::note_step();
         self.watchers.iter().for_each(|progress| progress.note());
     }
 }
@@ -88,8 +92,17 @@ struct Delivery<'a> {
     is_handed_in: bool,
     /// Who is to be sent the part once the upload that is under way has ended.
     deferred: Vec<Recipient>,
-    /// When the last upload has had twice the time that it needs, and so holds up no other.
-    upload_late_at: Option<Instant>,
+    last_upload: Option<Upload>,
+    /// The validator that was [guessed](crate::outflow) to be silent, while its upload lasts.
+    suspect: Option<ValidatorId>,
+}
+
+#[derive(Clone, Copy)]
+struct Upload {
+    to: Recipient,
+    began: Instant,
+    /// When it has had twice the time that it needs, if the uplink has been measured.
+    late_at: Option<Instant>,
 }
 
 /// Sends a part's batches to its first recipients, and then to whoever it takes. It gives
@@ -132,7 +145,8 @@ pub(crate) async fn deliver(
         unsent_slices: batches.iter().filter(|batch| batch.slice().is_some()).count(),
         is_handed_in: false,
         deferred: Vec::new(),
-        upload_late_at: None,
+        last_upload: None,
+        suspect: None,
         batches,
         uploading: FuturesUnordered::new(),
         listening: FuturesUnordered::new(),
@@ -141,7 +155,9 @@ pub(crate) async fn deliver(
         following: FuturesUnordered::new(),
         news: news.clone(),
     };
-    delivery.run().await
+    let _out = OwnParts::send_one();
+    let answers = delivery.run().await?;
+    Ok(answers.inspect(|_| OwnParts::note_step()))
 }
 
 /// What each batch adds to a request. One that travels in a coded parcel is only named there.
@@ -184,10 +200,11 @@ impl Delivery<'_> {
                 self.pass.stuck();
                 return Ok(None);
             }
+            self.leave_stalled_upload();
             let more = self.recipients.poll(&self.client.ranking(), Instant::now());
             std::mem::take(&mut self.deferred).into_iter().chain(more).for_each(|it| self.send(it));
             let deadline = self.recipients.deadline(&self.client.ranking());
-            let late_at = self.upload_late_at.filter(|_| !self.deferred.is_empty());
+            let late_at = self.copies_wait_until();
             let deadline =
                 [give_up_at, stuck_at, late_at].into_iter().flatten().fold(deadline, Instant::min);
             tokio::select! {
@@ -209,15 +226,45 @@ impl Delivery<'_> {
         Ok(Some(self.settled.drain(..).flatten().collect()))
     }
 
+    /// Two copies of a full `net` at once would both run out of time. So while one is uploading, this
+    /// says when it no longer needs the uplink.
+    fn copies_wait_until(&self) -> Option<Instant> {
+        let Upload { to, began, late_at } = self.last_upload?;
+        let is_heavy = || self.batches.iter().all(Batch::is_net) && self.pass.fills_the_uplink();
+        if self.is_handed_in || self.uploading.is_empty() || !is_heavy() {
+            return None;
+        }
+        let outflow = &self.client.0.outflow;
+        let mut silent_at = outflow.idle_at(began) + to.round_trip.min(LONGEST_ROUND_TRIP);
+        if !outflow.may_guess() {
+            let bytes: usize = request_sizes(self.coder, &self.batches).sum();
+            silent_at = silent_at.max(began + SLOWEST_BYTE * bytes as u32 + 2 * SPAN);
+        }
+        Some(late_at.map_or(silent_at, |at| at.min(silent_at)))
+    }
+
+    fn leave_stalled_upload(&mut self) {
+        if self.copies_wait_until().is_none_or(|at| Instant::now() < at) {
+            return;
+        }
+        let (stalled, outflow) = (self.last_upload.take(), &self.client.0.outflow);
+        if outflow.may_guess() {
+            outflow.guess();
+            self.suspect = stalled.map(|upload| upload.to.validator);
+        }
+        if self.deferred.is_empty() {
+            self.recipients.hasten();
+        }
+    }
+
     /// Sends every batch that has no answer, in order.
     fn send(&mut self, recipient: Recipient) {
-        // Two copies of a full `net` at once would both run out of time.
-        let is_heavy = self.pass.fills_the_uplink() && self.batches.iter().all(Batch::is_net);
-        let is_late = self.upload_late_at.is_some_and(|at| at <= Instant::now());
-        if is_heavy && !self.is_handed_in && !self.uploading.is_empty() && !is_late {
+        if self.copies_wait_until().is_some() {
             return self.deferred.push(recipient);
         }
-        self.upload_late_at = self.pass.time_to_upload().map(|time| Instant::now() + 2 * time);
+        let began = Instant::now();
+        let late_at = self.pass.time_to_upload().map(|time| began + 2 * time);
+        self.last_upload = Some(Upload { to: recipient, began, late_at });
         let Recipient { validator, hold, .. } = recipient;
         let places: Vec<_> =
             (0..self.batches.len()).filter(|&place| self.settled[place].is_none()).collect();
@@ -253,6 +300,10 @@ impl Delivery<'_> {
     }
 
     fn taken(&mut self, (attempt, mark, replies): Taken) {
+        self.suspect.take_if(|suspect| *suspect == attempt.validator);
+        if replies.is_ok() && self.suspect.take().is_some() {
+            self.client.0.outflow.guessed_right();
+        }
         if replies.as_ref().err().is_none_or(|fault| fault.code() == Some(Code::RetryLater)) {
             self.pass.uploaded(mark);
             self.is_handed_in |= replies.is_ok();

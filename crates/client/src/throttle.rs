@@ -65,12 +65,16 @@ impl Credit {
 }
 
 /// What is told of a stream's bytes.
-pub(crate) trait Watch: Unpin {
+pub(crate) trait Watch: Unpin + Sized {
     fn poll_may_read(&mut self, _: &mut Context<'_>) -> Poll<()> {
         Poll::Ready(())
     }
     fn read(&mut self, bytes: &[u8]);
     fn written(&mut self, _: &[u8]) {}
+
+    fn over<S>(self, socket: S) -> Watched<S, Self> {
+        Watched { socket, watch: self }
+    }
 }
 
 pub(crate) struct Charging {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
 use pyo3::prelude::*;
-use tidewater_client::{Cursor, Error, LogStart, Options, Reads};
+use tidewater_client::{Cursor, Error, LogStart, Options, OwnParts, Reads};
 use tidewater_types::{AccountId, AssetId, Batch, Height, Nonce, VenueId};
 use tokio::time::{Instant, timeout};
 
@@ -43,15 +43,17 @@ impl Connection {
     }
 
     /// Waits for work that the library never gives up. It stops if the chain has forked, or if
-    /// no batch is answered and `progress` stays the same for the whole of the patience.
+    /// nothing that the work has sent is answered for the whole of the patience. While it has nothing
+    /// out it may be waiting its turn, so any answer, or a change of `progress`, then counts.
     pub async fn patiently<T, P: PartialEq>(
         &self,
         progress: impl Fn() -> P,
         work: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Problem> {
         let client = self.ready().await;
-        let look = || (client.answered_parts(), progress());
-        let (mut work, mut seen, mut since) = (pin!(work), look(), Instant::now());
+        let own = OwnParts::default();
+        let look = || own.steps().ok_or_else(|| (client.answered_parts(), progress()));
+        let (mut work, mut seen, mut since) = (pin!(own.count(work)), look(), Instant::now());
         let began = Instant::now();
         loop {
             // Thousands of calls may wait for room, and their looks must not starve those that work.

@@ -52,9 +52,11 @@ pub fn sign_batch<'py>(
         part.map(|(cycle, spare, numbers)| Part { cycle: Digest(cycle), spare: spare.0, numbers });
     let cosigners = Vec::from_iter(cosigners.iter().map(|venue| VenueId(venue.0)));
     let batch = py.detach(|| {
-        Batch::of_signing(signing.0, chain, &key, terms, part, &cosigners, &transactions)
+        key.signing(|key| {
+            Batch::of_signing(signing.0, chain, key, terms, part, &cosigners, &transactions)
+        })
     });
-    batch.map_err(Problem::from)?.to_python(py)
+    batch.map_err(Problem::from)?.map_err(Problem::from)?.to_python(py)
 }
 
 #[pyfunction]

@@ -63,8 +63,8 @@ impl Sender {
         let ((sender, key), draft) = (self.0.get()?, Draft::from(batch.0));
         let (chain, venue) = (sender.client().chain(), sender.id());
         draft.verify(chain).map_err(Problem::from)?;
-        let signed = draft.batch.cosigned(chain, venue, key);
-        let signed = signed.filter(|batch| batch.terms().venue != venue);
+        let signed = py.detach(|| key.signing(|key| draft.batch.cosigned(chain, venue, key)));
+        let signed = signed.map_err(Problem::from)?.filter(|batch| batch.terms().venue != venue);
         signed.ok_or(Problem::from(DraftError::NotAsked(venue)))?.to_python(py)
     }
 }

@@ -1,7 +1,7 @@
 # On a thin uplink, one silent validator holds up a net
 
-**State:** partly mended
-**Cost:** an uplink that suddenly falls to under half its pace may carry two copies at once
+**State:** mended
+**Cost:** an uplink that suddenly falls to under half its pace may carry two copies at once. Behind a proxy that buffers, one slice in five minutes is uploaded twice
 
 ## How it showed
 An independent test of the fixes paused the validator to which a venue uploaded a full `net` batch at 3 Mbit/s. The net took 10 to 12 s. Before [the fix for the least uplink](least-uplink-stops-a-net.md) it took under 4.
@@ -10,10 +10,11 @@ An independent test of the fixes paused the validator to which a venue uploaded 
 That fix held every other copy back until the first upload had ended, and gave that upload 9 s, however soon the uplink was idle again.
 
 ## The fix
-The next copy goes once the last has had twice the time that it needs, at the uplink's measured pace.
+At first the next copy went once the last had had twice the time that it needs, at the uplink's measured pace. That still took 11.6 s at 0.8 Mbit/s, and did nothing for a client's first upload.
 
-## What is left
-That makes three uploads' time, which is over 6 s below about 1 Mbit/s. A client that has yet to measure its uplink still waits the 9 s. It would have to see its sockets drain to do better.
+Now it also goes once the client's sockets have taken under 16 KiB for a second and a round trip. Nothing then competes with it. A proxy that takes everything at once makes the sockets look idle too, and a copy each second would stop the net altogether. So this is a guess, which is made again only once its copy has won. Until then, idle sockets count only after the time that the least uplink needs.
+
+A silent validator may swallow a whole copy, so each one still costs up to an upload and that second. No client can avoid that on a link which carries one copy at a time.
 
 ## The test
-`a_net_leaves_a_silent_carrier_once_the_uplink_should_have_carried_it`, in `crates/node/tests/api/uplink.rs`. The test after it, at 0.8 Mbit/s, is expected to fail.
+The last four in `crates/node/tests/api/uplink.rs`. The second and third fail without the fix, and the last holds the guess in check.

@@ -27,11 +27,12 @@ MOVABLE_CLOCK = """
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <time.h>
-long ahead_s;
+long ahead_s, passed_s;
 int clock_gettime(clockid_t clock, struct timespec *time) {
     int (*real)(clockid_t, struct timespec *) = dlsym(RTLD_NEXT, "clock_gettime");
     int result = real(clock, time);
     if (clock == CLOCK_REALTIME) time->tv_sec += ahead_s;
+    if (clock == CLOCK_REALTIME || clock == CLOCK_MONOTONIC) time->tv_sec += passed_s;
     return result;
 }
 """
@@ -45,6 +46,16 @@ def set_clock() -> Callable[[int], None]:
         ctypes.c_long.in_dll(ctypes.CDLL(os.environ["MOVABLE_CLOCK"]), "ahead_s").value = seconds
 
     return put_ahead
+
+
+@pytest.fixture
+def pass_time(set_clock: Callable[[int], None]) -> Callable[[int], None]:
+    """Moves the monotonic clock too, as if so many seconds had gone by."""
+
+    def let_pass(seconds: int) -> None:
+        ctypes.c_long.in_dll(ctypes.CDLL(os.environ["MOVABLE_CLOCK"]), "passed_s").value += seconds
+
+    return let_pass
 
 
 @pytest.hookimpl(tryfirst=True)

@@ -344,6 +344,18 @@ async def test_a_program_that_has_been_idle_for_a_day_signs_no_expired_batch(
     assert sent.valid_until_ms is None
 
 
+async def test_a_program_that_has_run_for_a_day_with_no_new_height_is_paid_at_its_first_try(
+    network: Network, tmp_path: Path, pass_time: Callable[[int], None]
+) -> None:
+    async with Client(network.genesis) as client:
+        with Venue(client, network.keys[0], tmp_path / "journal") as venue:
+            await venue.settle(1, [PAYMENT])
+            pass_time(86_400)
+            [receipt] = await venue.settle(2, [PAYMENT])
+        record = await anext(client.log(after=receipt.header.height - 1))
+    assert [batch.valid_until_ms for batch, _ in record.committed] == [None]
+
+
 async def test_a_reader_that_keeps_cancelling_its_wait_still_leaves_a_silent_liar(network: Network) -> None:
     """Whoever a new reader asks first is silent, and it never waits long enough to find that out."""
     asked, is_over = dict[str, None](), threading.Event()

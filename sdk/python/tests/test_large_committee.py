@@ -57,13 +57,17 @@ def first_height(folder: Path, results: bytes, faulty: int = FAULTY) -> bytes:
 
 
 @asynccontextmanager
-async def imitated(folder: Path, reply: Callable[[int], Reply]) -> AsyncIterator[Client]:
+async def imitated(
+    folder: Path, reply: Callable[[int], Reply], requests: list[tuple[int, str]] | None = None
+) -> AsyncIterator[Client]:
     """Validator 0 is the nearest, the next 49 are near, and one that has no reply stalls."""
 
     async def answer(number: int, path: str, _body: bytes) -> tuple[int, bytes]:
         if path == "/health":
             await asyncio.sleep(0.1 * (number > 0) + 0.2 * (number > FAULTY))
             return 200, b"{}"
+        if requests is not None:
+            requests.append((number, path))
         return reply(number) or await asyncio.Future[tuple[int, bytes]]()
 
     async with (
@@ -75,16 +79,18 @@ async def imitated(folder: Path, reply: Callable[[int], Reply]) -> AsyncIterator
 
 @pytest.mark.parametrize("silent", [0, FAULTY])
 async def test_all_are_asked_for_a_pruned_receipt(folder: Path, silent: int) -> None:
-    asked = set[int]()
+    requests = list[tuple[int, str]]()
 
     def reply(number: int) -> Reply:
-        asked.add(number)
         return None if number in range(0, 3 * silent, 3) else PRUNED
 
-    async with imitated(folder, reply) as client:
+    async with imitated(folder, reply, requests) as client:
         with pytest.raises(NotHeldError):
             await client.lookup(0, 0)
-    assert len(asked) == SIZE
+    asked = [number for number, path in requests if "/nonces/" in path]
+    assert set(asked) == set(range(SIZE))
+    # One that is silent may be the only archive, and is asked again.
+    assert {asked.count(number) for number in asked if reply(number)} == {1}
 
 
 async def test_a_read_gets_past_the_nearest_49(folder: Path) -> None:

@@ -41,6 +41,7 @@ from tidewater import (
     TooManyRunsError,
     Transaction,
     UnansweredError,
+    Venue,
 )
 
 pytestmark = pytest.mark.anyio
@@ -233,6 +234,23 @@ async def test_it_carries_on_when_a_validator_stops_as_it_is_asked(
         if stopped and fault == signal.SIGSTOP:
             os.kill(stopped[0], signal.SIGCONT)
     assert stopped
+
+
+async def test_a_stuck_call_loses_patience_though_others_are_paid(network: Network, tmp_path: Path) -> None:
+    async def answer(number: int, path: str, body: bytes) -> tuple[int, bytes]:
+        if b"censored" in body:
+            await asyncio.Event().wait()
+        return await keeper.answer(number, path, body)
+
+    keeper, file = Keeper(network.genesis.apis, lambda: True), tmp_path / "censors.toml"
+    async with standing_in(network.genesis_file, file, answer), asyncio.timeout(60):
+        async with Client(Genesis.load(file), patience_s=10) as client:
+            with Venue(client, network.keys[0], tmp_path / "journal") as venue:
+                stuck = asyncio.ensure_future(venue.settle(0, [Settle({0: -1, 1: 1}, ref="censored")]))
+                paid = 0
+                while not stuck.done():
+                    await venue.settle(paid := paid + 1, [PAYMENT])
+    assert isinstance(stuck.exception(), UnansweredError)
 
 
 async def test_without_a_quorum_it_gives_up_and_signs_nothing_new(network: Network) -> None:

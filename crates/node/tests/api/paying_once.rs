@@ -341,7 +341,7 @@ async fn a_receipt_that_only_the_farthest_validator_holds_is_waited_for() {
 async fn a_slow_archive_is_waited_for_by_a_lookup_and_for_another_signings_batch() {
     let network = Network::start().await;
     let paid = Machine::start(&network, "first").await.pay(1, payment(1)).await;
-    network.set_manner(0, Manner::Rummages(Duration::from_millis(1200)));
+    network.set_manner(0, Manner::Rummages(Duration::from_secs(4)));
     (1..VALIDATORS).for_each(|validator| network.set_manner(validator, Manner::Pruned));
 
     let open = async |journal: &str| {

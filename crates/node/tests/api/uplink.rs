@@ -212,8 +212,57 @@ async fn a_net_leaves_a_silent_carrier_once_the_uplink_should_have_carried_it() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue silent-validator-holds-a-net")]
 async fn a_net_takes_six_seconds_beside_a_silent_carrier_if_two_copies_take_five() {
     let (_, took) = net_beside_a_silent_carrier(100_000.0).await;
-    assert!(took < Duration::from_secs(6), "known issue silent-validator-holds-a-net: {took:?}");
+    assert!(took < Duration::from_secs(6), "{took:?}");
+}
+
+/// A client has not measured its uplink yet, and the net has two slices.
+#[tokio::test]
+async fn a_first_net_leaves_a_carrier_that_falls_silent_in_the_middle() {
+    let (network, copies) = (Network::start().await, Arc::new(Mutex::new(Vec::new())));
+    let reached = copies.clone();
+    let thin = behind(&network, move |near, far, free_at| {
+        relay_noting(near, far, free_at, 250_000.0, reached.clone())
+    });
+    let client = Client::connect(thin, Options::default()).await.unwrap();
+    let venue = Venue::open(client, VenueId(0), venue_key(0), &network.folder().join("journal"));
+    let trade = |n: u32| {
+        let text = if (2000..2010).contains(&n) { SILENCER } else { "" };
+        pay(n % 2, 1 - n % 2, 1).with_reference(Reference::new(&format!("{text:r<64}")).unwrap())
+    };
+    let trades = Vec::from_iter((0..3600).map(trade));
+    timeout(PATIENCE, venue.unwrap().net(1, &trades)).await.unwrap().unwrap();
+    let copies = copies.lock().await;
+    assert!(copies[1] - copies[0] < Duration::from_secs(6), "{:?}", copies[1] - copies[0]);
+}
+
+/// The client's sockets fall idle at once, although each slice then takes over 4 s.
+#[tokio::test]
+async fn a_net_gets_through_the_least_uplink_behind_a_proxy_that_takes_all_it_is_given() {
+    let network = Network::start().await;
+    let thin = behind(&network, |near, far, free_at| async move {
+        let ((mut from_near, mut to_near), (mut from_far, mut to_far)) =
+            (near.into_split(), far.into_split());
+        let (mut buffered, mut buffer) = tokio::io::duplex(64 << 20);
+        let up = async {
+            let mut bytes = vec![0; 8 << 10];
+            while let Ok(length @ 1..) = buffered.read(&mut bytes).await {
+                let _turn = free_at.lock().await;
+                tokio::time::sleep(Duration::from_secs_f64(length as f64 / 62_500.0)).await;
+                _ = to_far.write_all(&bytes[..length]).await;
+            }
+        };
+        tokio::select! {
+            () = up => {}
+            _ = tokio::io::copy(&mut from_near, &mut buffer) => {}
+            _ = tokio::io::copy(&mut from_far, &mut to_near) => {}
+        }
+    });
+    let client = Client::connect(thin, Options::default()).await.unwrap();
+    let venue = Venue::open(client, VenueId(0), venue_key(0), &network.folder().join("journal"));
+    let reference = Reference::new(&"r".repeat(64)).unwrap();
+    let trade = |n: u32| pay(n % 2, 1 - n % 2, 1).with_reference(reference.clone());
+    let trades = Vec::from_iter((0..3400).map(trade));
+    timeout(2 * PATIENCE, venue.unwrap().net(1, &trades)).await.unwrap().unwrap();
 }

@@ -5,7 +5,7 @@
 //! program will do either, so both wait here.
 //!
 //! Invariant: while a thread forks, and once one exits, no other has a [`Pass`], unless it is
-//! [`Abandoned`]. A child then calls no module, and an exit runs no more destructors. These are
+//! [`Abandoned`]. A child then closes no module, and an exit runs no more destructors. These are
 //! counters and not a lock, since a child must reset them.
 
 #![allow(unsafe_code, reason = "the standard library has no hooks for `fork` and `exit`")]

@@ -166,11 +166,12 @@ impl Token {
         let is_ours = |&slot: &_| library.get_token_info(slot).is_ok_and(|it| it.label() == token);
         let slot = library.get_slots_with_token()?.into_iter().find(is_ours);
         let slot = slot.ok_or(TokenError::Missing(format!("no token has the label {token:?}")))?;
-        let (session, mut pin) = (open(library, slot)?, self.pin.lock().expect(POISONED));
+        // A login that never returns must not keep the lock.
+        let (session, pin) = (open(library, slot)?, self.pin.lock().expect(POISONED).clone());
         match pin.as_ref().map(|pin| session.login(UserType::User, Some(pin))) {
             Some(Ok(()) | Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _))) => Ok(session),
             Some(Err(Error::Pkcs11(RvError::PinIncorrect, _))) | None => {
-                *pin = None;
+                *self.pin.lock().expect(POISONED) = None;
                 Err(TokenError::Missing(format!("the token {token:?} refused the PIN")))
             }
             Some(Err(error)) => Err(error.into()),
@@ -237,6 +238,9 @@ impl Drop for Device {
     fn drop(&mut self) {
         // Closing calls the module too, so a token that hangs is left open.
         let token = ManuallyDrop::new(self.token.take());
+        if gate::is_spoilt() {
+            return;
+        }
         _ = self.watchdog.call(move || {
             drop(ManuallyDrop::into_inner(token));
             Ok(())

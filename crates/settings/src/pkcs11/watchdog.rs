@@ -9,7 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use super::TokenError;
-use super::gate::{self, Abandoned, Pass};
+use super::gate::{Abandoned, Pass};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -32,7 +32,7 @@ impl Watchdog {
         &self,
         job: impl FnOnce() -> Result<T, TokenError> + Send + 'static,
     ) -> Result<T, TokenError> {
-        if self.started.elapsed().as_secs() < self.rests_until_s.load(SeqCst) || gate::is_spoilt() {
+        if self.started.elapsed().as_secs() < self.rests_until_s.load(SeqCst) {
             return Err(TokenError::Hung);
         }
         let ((sender, answer), mark) = (mpsc::channel(), Arc::new(OnceLock::new()));
