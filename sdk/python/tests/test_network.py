@@ -243,13 +243,16 @@ async def test_a_stuck_call_loses_patience_though_others_are_paid(network: Netwo
         return await keeper.answer(number, path, body)
 
     keeper, file = Keeper(network.genesis.apis, lambda: True), tmp_path / "censors.toml"
-    async with standing_in(network.genesis_file, file, answer), asyncio.timeout(60):
-        async with Client(Genesis.load(file), patience_s=10) as client:
-            with Venue(client, network.keys[0], tmp_path / "journal") as venue:
-                stuck = asyncio.ensure_future(venue.settle(0, [Settle({0: -1, 1: 1}, ref="censored")]))
-                paid = 0
-                while not stuck.done():
-                    await venue.settle(paid := paid + 1, [PAYMENT])
+    async with (
+        asyncio.timeout(60),
+        standing_in(network.genesis_file, file, answer),
+        Client(Genesis.load(file), patience_s=10) as client,
+    ):
+        with Venue(client, network.keys[0], tmp_path / "journal") as venue:
+            stuck = asyncio.ensure_future(venue.settle(0, [Settle({0: -1, 1: 1}, ref="censored")]))
+            paid = 0
+            while not stuck.done():
+                await venue.settle(paid := paid + 1, [PAYMENT])
     assert isinstance(stuck.exception(), UnansweredError)
 
 
