@@ -49,7 +49,7 @@ func (d *driver) badInputs() []badInput {
 	altered := func(signer int, alter func(*wire.Batch)) []byte {
 		b := d.sign(noop(0, nonce), lifetime)
 		alter(b)
-		b.Sign(d.keys[signer])
+		b.SignOn(d.verifier.Chain, d.keys[signer])
 		return b.Encode()
 	}
 	cosigned := func(cosigners []uint64, signers ...int) []byte {
@@ -59,7 +59,7 @@ func (d *driver) badInputs() []badInput {
 			keys = append(keys, d.keys[signer])
 		}
 		b.Cosigners = cosigners
-		b.Sign(keys...)
+		b.SignOn(d.verifier.Chain, keys...)
 		return b.Encode()
 	}
 	nothing := wire.Tx{Kind: wire.Noop}

@@ -141,7 +141,6 @@ def test_a_venue_revokes_one_read_key_for_good(chain: Harbour) -> None:
     assert chain.refusal("account", 200, "--key", "stolen.key") == "bad_credential"
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="known issue give-up-revives-a-read-key")
 def test_a_revocation_outlasts_a_give_up(chain: Harbour) -> None:
     revoking_id = chain.run("delegate", "stolen.key", "--key", "w1/venue.key")["revoking_id"]
     folders = [chain.home / f"v{v}/data" for v in EVERYONE]
@@ -156,11 +155,9 @@ def test_a_revocation_outlasts_a_give_up(chain: Harbour) -> None:
         data.with_name("backup").rename(data)
     chain.migrate("--give-up", "--key", "chair/councillor.key")
     chain.start()
-    read = chain.attempt("account", 200, "--key", "stolen.key")
-    chain.run("withdraw", *chain.desk(1, revoking_id))
     assert chain.refusal("account", 200, "--key", "stolen.key") == "bad_credential"
-    if "error" not in read:
-        pytest.fail("the key read until it was revoked again")
+    chain.run("delegate", "new.key", "--key", "w1/venue.key")
+    chain.run("account", 200, "--key", "new.key")
 
 
 def test_a_suspended_venue_revokes_a_read_key(chain: Harbour) -> None:

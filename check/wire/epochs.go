@@ -16,6 +16,8 @@ type HandOver struct {
 	Preview  []string
 	Suspends Numbers
 	Retires  Option // the account numbers below this that the base has not given out
+	Disputes Option // the first account number that both sides of a fork may have given out
+	EndsKeys bool   // whether it ends the read keys
 	GivesUp  bool
 	Online   *Online // nil if stopped validators made it
 	Tokens   []Token
@@ -53,6 +55,12 @@ func (h *HandOver) Digest() Digest {
 	if h.Retires.Set {
 		w = w.Uint(4).Uint(h.Retires.Value)
 	}
+	if h.Disputes.Set {
+		w = w.Uint(5).Uint(h.Disputes.Value)
+	}
+	if h.EndsKeys {
+		w = w.Uint(6)
+	}
 	if h.Rebuilt > 0 {
 		w = w.Uint(8).Uint(h.Rebuilt)
 	}
@@ -81,6 +89,12 @@ func ReadHandOvers(r *Reader) []*HandOver {
 		}
 		if manner == 4 {
 			h.Retires, manner = Option{Set: true, Value: r.u32()}, r.byte()
+		}
+		if manner == 5 {
+			h.Disputes, manner = Option{Set: true, Value: r.u32()}, r.byte()
+		}
+		if manner == 6 {
+			h.EndsKeys, manner = true, r.byte()
 		}
 		if manner == 8 {
 			h.Rebuilt, manner = r.u64(), r.byte()
@@ -145,9 +159,24 @@ func (v *Verifier) FewestSetbacks() uint64 {
 	return latest.setbacks
 }
 
+// History is what a batch must name as its chain in the latest epoch.
+func (v *Verifier) History() Digest {
+	latest, _ := v.epoch(uint64(len(v.HandOvers())))
+	return latest.history
+}
+
+// HasLapsed says whether a history had ended before the known epoch of that number.
+func (v *Verifier) HasLapsed(history Digest, number uint64) bool {
+	v.mutex.RLock()
+	defer v.mutex.RUnlock()
+	return number < uint64(len(v.epochs)) && v.epochs[number].history != history &&
+		slices.ContainsFunc(v.epochs[:number], func(e epoch) bool { return e.history == history })
+}
+
 // epoch is what a header is verified against.
 type epoch struct {
 	id       Digest
+	history  Digest // what its batches name as their chain
 	charter  *Charter
 	base     *Header // nil in epoch 0
 	setbacks uint64  // the fewest that a header has
@@ -191,7 +220,11 @@ func (v *Verifier) Follow(handOvers ...*HandOver) error {
 			setbacks = h.Base.Setbacks
 		}
 		v.mutex.Lock()
-		v.handOvers, v.epochs = append(v.handOvers, h), append(v.epochs, epoch{id, h.Charter, &h.Base, setbacks, h.Rebuilt})
+		history := v.epochs[len(v.epochs)-1].history
+		if h.GivesUp && h.Charter.Version >= 11 {
+			history = id
+		}
+		v.handOvers, v.epochs = append(v.handOvers, h), append(v.epochs, epoch{id, history, h.Charter, &h.Base, setbacks, h.Rebuilt})
 		v.mutex.Unlock()
 	}
 	return nil
@@ -214,6 +247,8 @@ func (v *Verifier) checkHandOver(h *HandOver) error {
 		return errors.New("is not signed by a quorum")
 	case h.Retires.Set && (!h.GivesUp || next.Version < 11 || h.Retires.Value > v.mostToRetire(old, next)):
 		return errors.New("retires account numbers that it may not")
+	case (h.Disputes.Set || h.EndsKeys) && (h.Online != nil || next.Version < 11):
+		return errors.New("disputes numbers or ends read keys, which it may not")
 	case (h.Rebuilt > 0 || len(h.SuspendsAccounts) > 0) && (h.Online != nil || next.Version < 11):
 		return errors.New("has a field that it may not")
 	case h.Rebuilt > h.Base.Height || h.Rebuilt > 0 && ending.base != nil && h.Base.Height-h.Rebuilt < ending.base.Height:

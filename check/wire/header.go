@@ -123,7 +123,7 @@ type Verifier struct {
 
 // NewVerifier makes the verifier of one chain.
 func NewVerifier(g *Genesis) *Verifier {
-	return &Verifier{Genesis: g, Chain: g.ChainID(), epochs: []epoch{{id: g.ChainID(), charter: g.FirstCharter()}}}
+	return &Verifier{Genesis: g, Chain: g.ChainID(), epochs: []epoch{{id: g.ChainID(), history: g.ChainID(), charter: g.FirstCharter()}}}
 }
 
 func (v *Verifier) signed(message []byte, key Digest, signature [64]byte) bool {
@@ -146,13 +146,13 @@ func (v *Verifier) signed(message []byte, key Digest, signature [64]byte) bool {
 // Batch checks a batch's chain, signers and signatures, by the keys of the latest epoch.
 func (v *Verifier) Batch(b *Batch) error { return v.BatchIn(uint64(len(v.HandOvers())), b) }
 
-// BatchIn does so by the keys of a known epoch.
+// BatchIn does so by the history and the keys of a known epoch.
 func (v *Verifier) BatchIn(number uint64, b *Batch) error {
 	epoch, _ := v.epoch(number)
 	if err := v.checkKinds(b); err != nil {
 		return err
 	}
-	if b.Chain != v.Chain {
+	if b.Chain != epoch.history {
 		return errors.New("wrong_chain")
 	}
 	digest := b.Digest()

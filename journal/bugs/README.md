@@ -17,17 +17,16 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | H13 | [Beyond its capacity, a chain that is short of CPU commits less](mempool/H13-overload-collapses.md) | partly mended | while 4 MiB are under way, liars can add 16 rounds to the wait of a batch that they sit on, or 32 with a hostile venue; at 200,000 tx/s among 13, `smother` took p99 from 2.1 to 3.2 s, and at 40,000 nothing changed |
 | S5 | [A flood from many addresses can keep a venue's new connections out](api/S5-floods-from-many-addresses.md) | partly mended | while over 256 addresses hold strangers' connections, one from an address that has had a turn and proved nothing waits in line, about 2 ms for each address ahead of it |
 |  | [On a private chain with coded parcels, a venue can time which ids another has used](api/answers-time-another-venues-ids.md) | open | none yet |
-|  | [A `--give-up` can revive a revoked read key](api/give-up-revives-a-read-key.md) | open | none yet |
+|  | [A `--give-up` could revive a revoked read key](api/give-up-revives-a-read-key.md) | partly mended | after a plan that may undo a receipt, every venue delegates new read keys. `delegate` asks the validators for hand-overs |
 |  | [A private chain shows a venue some facts about the others](api/lesser-leaks.md) | open | none yet |
 |  | [Hostile venues make an honest venue's reads take many times as long](api/reads-wait-beside-hostile-venues.md) | partly mended | one more thread, which took 2 to 7 MB; the API can now take about 1.4 cores and not one, beside its workers; speed: forty venues that read as fast as they could got a third fewer answers on an overloaded machine |
 |  | [Cursors and `verify` believed a hand-over that had lost payments](books/lost-side-still-verifies.md) | partly mended | None. |
-|  | [After a give-up, a trade that had failed and been sent again was paid twice](clients/given-up-failure-pays-twice.md) | partly mended | such an id is refused, even if the later line is equal only by chance. Its repeat reads the later part of the journal |
+|  | [A journal that lacks a given-up receipt repeats the whole cycle](clients/repeat-without-the-lost-receipt.md) | open | none |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](disks/convicts-beside-a-lost-disk.md) | partly mended | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
 |  | [On the next core, old images that are shown a receipt halt as forked](disks/core-images-halt.md) | open | none |
 |  | [On the next core, an overdue parcel can be ordered from one honest disk](disks/core-overdue-parcel.md) | open | none yet |
 |  | [On the next core, liars and two lost disks can halt the chain](disks/core-two-lost-disks.md) | open | none yet |
 |  | [On the next core, liars that sign and do not answer keep a validator that lost its disk out](disks/core-wiped-kept-out.md) | open | none |
-|  | [After a `--give-up`, a repeated id can pay another venue's account](disks/give-up-renumbers-accounts.md) | partly mended | After every `--give-up`, even one that lost nothing, numbers jump by all venues' quotas. Each takes about 11 bytes, and a line in an export. A repeated payment to a discarded account fails. |
 |  | [A lying drafter can give up a receipt by leaving out its only holder's report](disks/lying-drafter-outvotes-the-holder.md) | open | none |
 |  | [A migration from the first release could lose its newest receipts](disks/migration-reads-no-graph.md) | partly mended | About 300 lines that only a migration runs. |
 |  | [A key that is replaced on a running chain brings no new quota](ledger/core-renews-no-quota.md) | open | none yet |
@@ -247,6 +246,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [After a `--give-up`, a repeat dropped good receipts from the journal](clients/give-up-drops-good-receipts.md) | mended | a lookup and a read for a pruned id; a read for `unfinished` in a journal from before a `--give-up` |
 |  | [A give-up between two reads panicked a statement](clients/give-up-panics-a-statement.md) | mended | none |
 |  | [A `--give-up` between the two cycles of `mandate` left a mandate with no cap](clients/give-up-uncaps-a-mandate.md) | mended | the mandate's batch has a deadline, and is signed again after a hand-over |
+|  | [After a give-up, a trade that had failed and been sent again was paid twice](clients/given-up-failure-pays-twice.md) | mended | a line that had failed fails in the repeat too, as `unknown_account`. A co-signed trade with such a line is refused as `given_up` |
 |  | [After a `--give-up`, a cycle that had got `id_reused` was paid beside its remainder](clients/given-up-id-reused-pays-twice.md) | mended | none |
 |  | [A height that was given up seems pruned](clients/given-up-seems-pruned.md) | mended | A read of pruned history takes one more round trip to a quorum. |
 |  | [After a `--give-up`, a withdrawn id was paid beside its replacement](clients/given-up-withdrawal-pays-twice.md) | mended | none |
@@ -371,6 +371,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [One false report had a net's height rebuilt without the net](disks/false-slices-rebuild-another-height.md) | mended | While a net is on its way, a report holds the heights since it began. A drafter keeps one state for each run of heights that joins no other. |
 |  | [The repair of a fork erased the archives' earlier history](disks/fork-repair-erases-the-archives.md) | mended | An archive whose fork nothing places needs `--shared-to`. |
 |  | [`--give-up` discarded receipts that intact disks could rebuild](disks/give-up-loses-receipts.md) | mended | An undrained folder's report holds its whole state, and so does the plan if some folder has none. Batches that were in flight may be paid. |
+|  | [After a `--give-up`, a repeated id could pay another venue's account](disks/give-up-renumbers-accounts.md) | mended | After every `--give-up`, even one that lost nothing, numbers jump by all venues' quotas. Each takes about 11 bytes, and a line in an export. A repeated payment to a discarded or disputed account fails, and so does a repeated `open` of a listed asset. |
 |  | [An intact validator signed away its payments, and was told after it was sealed](disks/give-up-signed-unwarned.md) | mended | One more flag for a signer on the lost side of a fork. |
 |  | [Going back an epoch undid anchored receipts that a disk still held](disks/going-back-gives-up-anchored.md) | mended | One more flag, if a validator gives no report. |
 |  | [Going back to an earlier epoch could take a fork's lost side](disks/going-back-takes-the-lost-side.md) | mended | none |

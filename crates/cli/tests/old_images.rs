@@ -222,3 +222,38 @@ async fn a_receipt_that_comes_too_late_halts_the_fork_until_its_history_is_given
     let paid = network.json(&next_payment);
     assert!(paid["error"].is_null(), "{paid}");
 }
+
+#[tokio::test]
+async fn a_repeat_from_a_forks_lost_side_pays_no_number_that_both_sides_gave_out() {
+    let mut network = Network::with_images().await;
+    let submit = |network: &Network, id: u64, journal: &str, lines: &str| {
+        fs::write(network.folder.path().join("cycle"), lines).unwrap();
+        let venue = "--key venues/venue-0.key";
+        network.json(&format!("submit cycle {venue} --id {id} --journal {journal}"))
+    };
+    let (open, pay) = (
+        r#"{"open": {"asset": 0}}"#,
+        "{\"settle\": [[0, -5], [2, 5]]}\n{\"settle\": [[0, -7], [1, 7]]}",
+    );
+    submit(&network, 1, "lost-opener", open);
+    // Above the kept side's base, the receipt does not show that it is of a fork.
+    let opened = network.until_status(CURRENT, |_| true).await["certified_height"].as_u64();
+    network
+        .until_status(CURRENT, |it| it["certified_height"].as_u64() > opened.map(|at| at + 150))
+        .await;
+    assert_eq!(submit(&network, 2, "payer", pay)["failures"], json!([]));
+    network.restore_images();
+    network.start(&IMAGES);
+    let kept = submit(&network, 3, "kept-opener", open)["batches"][0]["height"].as_u64().unwrap();
+    for id in IMAGES {
+        network.until_status(id, |it| it["certified_height"].as_u64() > Some(kept + 20)).await;
+    }
+    network.fleet.kill(&IMAGES);
+    let all = [&IMAGES[..], &[CURRENT]].concat();
+    network.hand_over(&all, &format!(" --height {kept}"));
+    network.start(&all);
+    network.until_ready().await;
+    let repeated = submit(&network, 2, "payer", pay);
+    let failed = repeated["failures"].as_array().unwrap_or_else(|| panic!("{repeated}"));
+    assert_eq!(Vec::from_iter(failed.iter().map(|it| &it["line"])), [1]);
+}

@@ -367,7 +367,7 @@ impl Delivery<'_> {
         let chain = self.client.chain().latest();
         if !matches!(identity.signer(), Signer::Venue(_))
             || chain.venue_key(venue) == Some(&identity.key().public())
-            || Batch::verify_all(&self.batches[..1], &chain).is_ok()
+            || Batch::verify_in_any_history(&self.batches[..1], &chain).is_ok()
         {
             return Ok(());
         }

@@ -243,7 +243,7 @@ impl Draft {
     /// The same, by the keys of the epoch of `chain`.
     pub fn verify_in(&self, chain: &Chain) -> Result<(), DraftError> {
         let (mut claims, unsigned) = (Vec::new(), self.unsigned());
-        self.batch.add_claims(chain, &mut claims)?;
+        self.batch.add_claims_in_any_history(chain, &mut claims)?;
         let is_false =
             |(signer, claim): &(VenueId, Claim)| !unsigned.contains(signer) && !claim.holds();
         match self.batch.signers().iter().zip(claims).find(is_false) {

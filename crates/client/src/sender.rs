@@ -13,13 +13,14 @@ use std::time::{Duration, SystemTime};
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use tidewater_types::api::Identity;
+use tidewater_types::api::{Answer, Identity};
 use tidewater_types::{
     Batch, BatchTerms, Digest, Height, Instruction, Nonce, Part, SecretKey, Signers, Slice, Time,
     Timestamp, VenueId,
 };
 
 pub(crate) use self::course::Course;
+use self::obstacle::lasts;
 pub(crate) use self::obstacle::{is_due, missing};
 use crate::{Client, Cycle, DraftError, Error, Observation, Options, Settled};
 
@@ -109,9 +110,28 @@ impl Sender {
             let cycle = Arc::new(cycle);
             let batches = sender.sign_all(cycle.clone(), cuts, first_nonce, None).await?;
             let course = Course { via: &cycle.via, news: Arc::default() };
-            sender.client().deliver_unless_blocked(&batches, &course).await
+            sender.deliver_in_newest_history(batches, &course).await
         };
         Ok(settlement.boxed())
+    }
+
+    /// Signs again the batches that were to last, and that have lapsed with their history.
+    async fn deliver_in_newest_history(
+        &self,
+        mut batches: Vec<Batch>,
+        course: &Course<'_>,
+    ) -> Result<Vec<Settled>, Error> {
+        let has_lapsed = |it: &Settled| matches!(it.answer, Answer::Expired(_)) && lasts(&it.batch);
+        loop {
+            let settled = self.client().deliver_unless_blocked(&batches, course).await?;
+            if !settled.iter().any(has_lapsed) {
+                return Ok(settled);
+            }
+            for (batch, _) in batches.iter_mut().zip(&settled).filter(|it| has_lapsed(it.1)) {
+                *batch = self.with_deadline(batch, batch.terms().deadline)?;
+                self.client().observe(Observation::Signed(std::slice::from_ref(batch)));
+            }
+        }
     }
 
     pub(crate) fn check_via(&self, cycle: &Cycle) -> Result<(), Error> {
@@ -149,7 +169,7 @@ impl Sender {
     }
 
     pub(crate) fn terms(&self, first_nonce: Nonce, deadline: Option<Time>) -> BatchTerms {
-        let (chain, venue) = (self.client().chain().id(), self.shared.id);
+        let (chain, venue) = (self.client().chain().latest().history(), self.shared.id);
         BatchTerms { chain, venue, first_nonce, deadline, after: None }
     }
 
@@ -303,7 +323,8 @@ impl Sender {
 
     /// Its nonces stay, so at most one of the two commits.
     fn with_deadline(&self, old: &Batch, deadline: Option<Time>) -> Result<Batch, Error> {
-        let terms = BatchTerms { deadline, ..*old.terms() };
+        let chain = self.client().chain().latest().history();
+        let terms = BatchTerms { chain, deadline, ..*old.terms() };
         let transactions = Vec::from_iter(old.instructions());
         self.sign_slice(terms, (old.part(), old.slice()), &old.signers().cosigners, &transactions)
     }
@@ -312,6 +333,12 @@ impl Sender {
     pub(crate) fn untied(&self, slice: &Batch) -> Result<Batch, Error> {
         let (sender, net) = (Self { signing: new_signing(), ..self.clone() }, slice.instructions());
         sender.sign_batch(*slice.terms(), slice.part(), &[], &Vec::from_iter(net))
+    }
+
+    /// One of a cycle's batches with other lines, on the same terms.
+    pub(crate) fn with_lines(&self, old: &Batch, lines: &[Instruction]) -> Result<Batch, Error> {
+        let sender = Self { signing: old.signing(), ..self.clone() };
+        sender.sign_slice(*old.terms(), (old.part(), old.slice()), &[], lines)
     }
 
     /// Another venue's batch with our signature, if it names us as a cosigner.

@@ -52,16 +52,19 @@ impl Client {
         }
         self.following().undone.send_if_modified(|undone| {
             let is_new = undone.epoch < epoch;
+            // What a call has signed for an earlier history has lapsed.
+            let history = |epoch| self.chain().in_epoch(epoch).map(|it| it.history());
+            let has_lapsed = is_new && history(undone.epoch) != history(epoch);
             undone.epoch = undone.epoch.max(epoch);
             let Some(highest) = self.witnesses().verified().filter(|_| is_new) else {
-                return false;
+                return has_lapsed;
             };
             let mark = Mark::from(&highest.header);
             if highest.refuse_fork(self.chain()).is_err() {
                 self.witnesses().keep(&highest);
                 undone.refuting = Some(mark);
             }
-            !matches!(self.chain().fate(mark), Fate::Stands | Fate::DroppedEmpty)
+            has_lapsed || !matches!(self.chain().fate(mark), Fate::Stands | Fate::DroppedEmpty)
         });
     }
 }

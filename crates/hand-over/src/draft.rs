@@ -15,6 +15,7 @@ use tidewater_types::{
 };
 use tidewater_validator::{Closing, Remains, Unlogged};
 
+use crate::fork::disputed_from;
 use crate::pool::Pool;
 use crate::rebuilt::execute;
 use crate::suspensions::Suspensions;
@@ -52,6 +53,7 @@ pub struct Draft {
 /// What is kept of every report.
 struct Reported {
     token: Digest,
+    intact: bool,
     /// Only a plan that gives heights up needs it.
     statement: Option<Statement>,
     last: Option<Header>,
@@ -153,7 +155,16 @@ impl Draft {
         }
         self.reported.insert(
             validator,
-            Reported { token, statement, last, passes_wanted, landmarks, remains, unlogged },
+            Reported {
+                token,
+                intact: report.intact,
+                statement,
+                last,
+                passes_wanted,
+                landmarks,
+                remains,
+                unlogged,
+            },
         );
         Ok(())
     }
@@ -216,6 +227,11 @@ impl Draft {
         {
             landmarks.merge(&on_side.landmarks, &self.chain);
         }
+        let mut of_all = landmarks.clone();
+        self.reported.values().for_each(|it| of_all.merge(&it.landmarks, &self.chain));
+        let certified = self.pool.records().map(|it| it.header()).chain(&self.certified);
+        let disputes_from =
+            disputed_from(&self.chain, (&kept, &landmarks), certified.chain(of_all.headers()));
         let is_of_a_fork = |it: &Header| kept.contradict(it) || landmarks.contradict(it);
         let is_left_out = |header: &Header| {
             kept.leave_out_payments_of(header)
@@ -247,6 +263,7 @@ impl Draft {
         if let Some(held) = heights_held.min().flatten().filter(|_| !self.gives_up) {
             self.heights.drop_batches_up_to(held);
         }
+        let may_lose = leaves_out.is_some() || self.may_lose_unseen(&base);
         let Self { chain, gives_up, reported, heights, states, receipts, .. } = self;
         let state = states.into_iter().next().map(|(_, it)| it).filter(|_| !all_reach);
         let signed = reported.values().filter_map(|it| Some((it.statement.as_ref()?, &it.remains)));
@@ -254,6 +271,8 @@ impl Draft {
         let tokens = reported.into_iter().map(|(validator, it)| (validator, it.token)).collect();
         let mut plan = Plan { gives_up, tokens, charter, suspends, ..Plan::after(&chain, base) };
         plan.retires_below = plan.due_to_retire(&chain);
+        plan.disputes_from = disputes_from.filter(|_| gives_up);
+        plan.ends_read_keys = gives_up && may_lose;
         plan.rebuilt = rebuilt.as_ref().map_or(0, |it| it.heights.all().len() as u64);
         plan.suspends_accounts =
             undone.accounts.iter().filter(|it| !plan.suspends.contains(*it)).collect();
@@ -268,6 +287,15 @@ impl Draft {
             testimony,
             ..Proposal::new(plan, heights)
         })
+    }
+
+    /// Whether a plan with this `base` could undo a receipt that no report shows.
+    fn may_lose_unseen(&self, base: &Header) -> bool {
+        let (committee, intact) =
+            (self.chain.committee(), self.reported.values().filter(|it| it.intact));
+        committee.size() - intact.count() > committee.one_honest()
+            || self.wanted.is_some()
+            || base.height < self.chain.base_height()
     }
 
     /// Chooses the certified heights: those up to `best`, and any that damage had cut off from it.

@@ -42,6 +42,10 @@ impl Landmarks {
         }
     }
 
+    pub(crate) fn headers(&self) -> impl Iterator<Item = &Header> {
+        self.0.iter().map(|it| &it.header)
+    }
+
     pub(crate) fn digests(&self) -> impl Iterator<Item = (Height, Digest)> {
         self.0.iter().map(|it| (it.header.height, it.header.digest()))
     }

@@ -18,6 +18,7 @@
 //! [`Disk`]: tidewater_store::Disk
 
 mod draft;
+mod fork;
 mod heights;
 mod in_hex;
 mod landmarks;

@@ -42,7 +42,7 @@ pub fn sign_batch<'py>(
         (transactions.py(), &genesis.0, transactions.borrow_mut().take());
     let ((venue, key), (signing, first_nonce, setbacks, ms, after)) = (key.venue(chain)?, terms);
     let terms = BatchTerms {
-        chain: chain.id(),
+        chain: chain.latest().history(),
         venue,
         first_nonce: Nonce(first_nonce.0),
         deadline: ms.map(|ms| (setbacks.0, Timestamp(ms.0)).into()),
@@ -69,7 +69,7 @@ pub fn check_batch(genesis: &Genesis, batch: Decoded<Batch>, blanks: bool) -> Re
     if blanks {
         Draft::from(batch.0).verify(&genesis.0)?;
     } else {
-        Batch::verify_all(&[batch.0], &genesis.0.latest()).map_err(|(_, why)| why)?;
+        Batch::verify_in_any_history(&[batch.0], &genesis.0.latest()).map_err(|(_, why)| why)?;
     }
     Ok(())
 }

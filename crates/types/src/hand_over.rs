@@ -55,6 +55,13 @@ pub struct Plan {
     /// base has not given out are [retired](crate::state::Profile::retired).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retires_below: Option<AccountId>,
+    /// The base's side of a fork has given out the numbers from this one on since the sides parted,
+    /// so they may have meant other accounts on the lost side. It is `None` if no fork is known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub disputes_from: Option<AccountId>,
+    /// Whether every earlier read key ends, since the plan may undo a revocation.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub ends_read_keys: bool,
     /// How many heights up to the base were in no log. Only those may be [signed](Self::sign_header)
     /// in the new epoch.
     #[serde(default, skip_serializing_if = "is_zero")]
@@ -84,6 +91,10 @@ wire_enum!(Manner { 0 => Drained, 1 => GivenUp, 2 => Online(online) });
 const SUSPENDS: u8 = 3;
 /// Comes next in a plan that retires account numbers, and is followed by their end.
 const RETIRES: u8 = 4;
+/// Comes next in a plan that disputes account numbers, and is followed by the first.
+const DISPUTES: u8 = 5;
+/// Comes next in a plan that ends the read keys.
+const ENDS_READ_KEYS: u8 = 6;
 /// Then, in a plan that makes heights again, this and their number.
 const REBUILT: u8 = 8;
 /// Then, in a plan that suspends only the accounts of some venues, this and those.
@@ -115,6 +126,12 @@ impl Wire for Plan {
         if let Some(end) = self.retires_below {
             (RETIRES, end).put(out);
         }
+        if let Some(first) = self.disputes_from {
+            (DISPUTES, first).put(out);
+        }
+        if self.ends_read_keys {
+            ENDS_READ_KEYS.put(out);
+        }
         if self.rebuilt > 0 {
             (REBUILT, self.rebuilt).put(out);
         }
@@ -132,6 +149,11 @@ impl Wire for Plan {
             RETIRES => Some(reader.take::<(u8, AccountId)>()?.1),
             _ => None,
         };
+        let disputes_from = match reader.peek()? {
+            DISPUTES => Some(reader.take::<(u8, AccountId)>()?.1),
+            _ => None,
+        };
+        let ends_read_keys = reader.skip_mark(&[ENDS_READ_KEYS]);
         let rebuilt = take_tagged(reader, REBUILT, "number of rebuilt heights")?;
         let suspends_accounts = take_tagged(reader, SUSPENDS_ACCOUNTS, "set of suspended venues")?;
         let (gives_up, online) = match reader.take()? {
@@ -149,6 +171,8 @@ impl Wire for Plan {
             tokens,
             suspends,
             retires_below,
+            disputes_from,
+            ends_read_keys,
             rebuilt,
             suspends_accounts,
             online,
@@ -174,6 +198,8 @@ impl Plan {
             tokens: Vec::new(),
             suspends: VenueSet::default(),
             retires_below: None,
+            disputes_from: None,
+            ends_read_keys: false,
             rebuilt: 0,
             suspends_accounts: Default::default(),
             online: None,
@@ -254,6 +280,9 @@ impl Plan {
             let fits = end.0 <= self.most_to_retire(ending);
             require(may_retire && fits, "retires account numbers that it may not")?;
         }
+        let guards = self.disputes_from.is_some() || self.ends_read_keys;
+        let may_guard = self.online.is_none() && new.version >= 11;
+        require(may_guard || !guards, "disputes numbers or ends read keys, which it may not")?;
         require(
             new.version >= 11 || self.rebuilt == 0 && self.suspends_accounts.is_empty(),
             "has a field that its version lacks",

@@ -11,7 +11,7 @@ use serde::de::{self, DeserializeSeed, IntoDeserializer, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::protocol::MAX_REFERENCE_BYTES;
-use crate::{DecodeError, Malformed, Reader, Transaction, Wire};
+use crate::{AccountId, DecodeError, Malformed, Posting, Reader, Transaction, Wire};
 
 /// A reference starts with its length plus this. Every kind of transaction has a lower tag, so one
 /// with no reference spends no byte on saying so.
@@ -94,6 +94,18 @@ impl Transaction {
 }
 
 impl Instruction {
+    /// The `unknown_account` of a line that is [struck out](Self::struck_out). No chain has it.
+    pub const STRUCK_OUT: AccountId = AccountId(u32::MAX);
+
+    /// What stands for it in a repeat that must not pay it: a `settle` that can only fail, under
+    /// the same reference.
+    pub fn struck_out(&self) -> Self {
+        let posting =
+            |below, delta| Posting { account: AccountId(Self::STRUCK_OUT.0 - below), delta };
+        let transaction = Transaction::Settle(vec![posting(0, -1), posting(1, 1)]);
+        Self { transaction, reference: self.reference.clone() }
+    }
+
     /// Checks the rules that need no state.
     pub fn check(&self) -> Result<(), Malformed> {
         self.transaction.as_ref().check()

@@ -37,6 +37,8 @@ impl Plan {
             gives_up: false,
             suspends: Default::default(),
             retires_below: None,
+            disputes_from: None,
+            ends_read_keys: false,
             rebuilt: 0,
             suspends_accounts: Default::default(),
             tokens: Vec::new(),

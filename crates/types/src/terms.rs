@@ -13,7 +13,7 @@ const PROTOCOL_10_MARK: [u8; 2] = [0x80, 0];
 /// Everything that a venue signs beside the transactions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BatchTerms {
-    /// The chain id.
+    /// The chain id, or after a give-up the [history](crate::Chain::history) that it is signed for.
     pub chain: Digest,
     /// The venue whose nonces its transactions have.
     pub venue: VenueId,

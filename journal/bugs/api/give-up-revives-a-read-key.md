@@ -1,17 +1,20 @@
-# A `--give-up` can revive a revoked read key
+# A `--give-up` could revive a revoked read key
 
-**State:** open
-**Cost:** none yet
+**State:** partly mended
+**Cost:** after a plan that may undo a receipt, every venue delegates new read keys. `delegate` asks the validators for hand-overs
 
 ## How it showed
 A review of [revocation](read-key-for-good.md) noted it, and a real chain showed it. All four folders were restored from before a revocation. After `--give-up` the key read every account again, and nothing said so.
 
 ## The cause
-A revocation is a used id, so it is lost with the height that holds it. If a signer's folder holds that height, `sign` asks for consent, but names no read key.
+A revocation is lost with the height that holds it. Where no disk has the height, validators cannot tell that key from any other.
+
+## The fix
+A delegation names [its history](../../decisions/195-a-give-up-begins-a-history.md), and a plan can end all earlier ones. It does so if it undoes a known receipt, has a chosen height, goes back to an earlier epoch, or lacks over `f + 1` intact folders.
 
 ## What is left
-No fix was built. Where no disk has the height, validators cannot tell that key from any other, so a give-up would have to end every read key, and with them every indexer.
-A delegation names no epoch, so that needs a new format of certificate. Repeating the withdrawal revokes the key again.
+A plan that seems to lose nothing keeps the keys, so that indexers outlast an ordinary recovery. Old images, or liars beside lost disks, can make a loss seem so. A lying drafter can also keep the keys, which `review` shows. Ending them at every `--give-up` was built first, and broke the recovery in the last release's manual.
 
 ## The test
-`test_a_revocation_outlasts_a_give_up`, in `check/guards/test_stolen_keys.py`, is expected to fail.
+`test_a_revocation_outlasts_a_give_up` in `check/guards/test_stolen_keys.py`, and the last test of `check/migration/test_repeats.py`.
+`a_plan_from_old_images_ends_the_read_keys`, in `crates/hand-over/tests/hand_over/forks.rs`, is expected to fail.

@@ -1,7 +1,7 @@
 # After a give-up, a trade that had failed and been sent again was paid twice
 
-**State:** partly mended
-**Cost:** such an id is refused, even if the later line is equal only by chance. Its repeat reads the later part of the journal
+**State:** mended
+**Cost:** a line that had failed fails in the repeat too, as `unknown_account`. A co-signed trade with such a line is refused as `given_up`
 
 ## How it showed
 
@@ -9,17 +9,17 @@ An independent test of the clients had a trade fail under one id, and sent it ag
 
 ## The cause
 
-A repeat looked among its given-up receipts for a withdrawal or another cycle, and not for a failure that the venue had acted on.
+A repeat ignored the failure that the venue had acted on. And the old batch stayed valid, so a lying validator could have repeated it too.
 
 ## The fix
 
-A cycle or trade is refused as `given_up` while a later id of the journal has one of its failed transactions, and may pay it. Refusing every id that
-had a failure would stop most real cycles after a recovery.
+[Old batches lapse, and a repeat strikes out the lines that had failed](../../decisions/195-a-give-up-begins-a-history.md).
 
-A line that was sent again in another form, or with another journal, is not seen, and the manual warns of that. The same goes for
-[a cycle that a thief kept from its id](signed-id-reused-pays-twice.md), once that id is freed.
+The first fix refused the id while a later id of the journal had an equal line. It missed a line that was edited, named by its net, or sent with another journal, and took two equal fees for one.
+
+[A journal that lacks the lost receipt](repeat-without-the-lost-receipt.md) still pays every line.
 
 ## The test
 
-`a_given_up_failure_is_not_repeated_while_a_later_id_may_pay_the_same` in `crates/cli/tests/following`.
-`a_given_up_failure_that_was_sent_again_under_another_reference_is_not_repeated` is expected to fail.
+`a_given_up_failure_is_paid_once_however_it_was_sent_again` and the next in `crates/cli/tests/following/repeats.rs`, and `check/migration/test_repeats.py` on real processes.
+`a_liar_cannot_have_a_batch_from_before_a_give_up_run_again` in `crates/hand-over` has the liar.

@@ -1,7 +1,7 @@
-# After a `--give-up`, a repeated id can pay another venue's account
+# After a `--give-up`, a repeated id could pay another venue's account
 
-**State:** partly mended
-**Cost:** After every `--give-up`, even one that lost nothing, numbers jump by all venues' quotas. Each takes about 11 bytes, and a line in an export. A repeated payment to a discarded account fails.
+**State:** mended
+**Cost:** After every `--give-up`, even one that lost nothing, numbers jump by all venues' quotas. Each takes about 11 bytes, and a line in an export. A repeated payment to a discarded or disputed account fails, and so does a repeated `open` of a listed asset.
 
 ## How it showed
 
@@ -26,11 +26,20 @@ Two other fixes were weighed by reading:
 | A client refuses to repeat a cycle that names an account above the base's count | It has no proof of that count. And anyone may resend the batches that it signed before. |
 | Each venue numbers its own accounts | Another protocol, and another layout of the state. |
 
-## What is still open
+## Numbers that cannot be retired
 
-- **A fork whose sides both gave out one number.** That takes more than `f` faults. The kept side's account is in use, so it cannot be retired. A repeat from the lost side has the very bytes of a true payment to that account, so the chain could tell them apart only if a plan ended the ids that the lost side's reports show. That is not built. The client refuses a given-up id that names an account which its own journal saw opened there, at the cost of reading that whole journal. A payment to another venue's new account, or from a new journal, is not caught, nor any on a private chain.
-- **Two limits.** The lost heights are taken to have opened at most 2^24 accounts, since quotas of billions could not be retired in any memory. And no number is retired once the quotas fill 32 bits, which takes 700 such plans at 60 venues.
+[A repeat strikes out](../../decisions/195-a-give-up-begins-a-history.md) each line that names one of these:
+
+| Number | Why it is in doubt |
+| --- | --- |
+| From the plan's `disputes_from` on | The reports show a fork, and its kept side has given that number out since. If they do not show where it began, it is the epoch's first. |
+| Any opened account, if the lost receipt is below the base and the plan knows of no fork | That receipt shows one. |
+| One that the journal saw opened in a lost height | It may be of a fork that nothing else shows. |
+| From `retires_below` on | A plan retires at most 2^24 numbers, and none once the quotas fill 32 bits. |
+| An asset that a decree listed | Lost decrees may pass again in another order. |
+
+All of that needs [the lost receipt](../clients/repeat-without-the-lost-receipt.md). A fork that neither a report nor the journal shows is part of [A3](A3-old-backup-forks.md).
 
 ## The test
 
-In `check/migration/test_recovery.py`: `test_the_numbers_that_a_discarded_height_gave_out_are_retired` and `test_a_number_that_no_disk_remembers_goes_to_no_other_venue`. In `crates/cli/tests/following`: `a_repeat_pays_no_account_whose_number_a_forks_kept_side_gave_to_another`. In `crates/hand-over/tests/hand_over/forks.rs`, `a_repeat_from_a_forks_lost_side_pays_no_other_venue` is expected to fail.
+In `check/migration/test_recovery.py`: `test_the_numbers_that_a_discarded_height_gave_out_are_retired` and `test_a_number_that_no_disk_remembers_goes_to_no_other_venue`. The tests of numbers in `crates/cli/tests/following/repeats.rs`, `a_plan_disputes_the_numbers_that_its_side_gave_out_since_a_fork` in `crates/hand-over`, and on real processes the last test of `crates/cli/tests/old_images.rs`.

@@ -48,22 +48,28 @@ impl Member {
                 "the client certificate is of neither a venue's key nor a read key on this chain, nor \
                  an auditor's; make one with `tidewater client-certificate`",
             )
-        })
+        })?
     }
 
-    fn find(chain: &Chain, certificate: &CertificateDer<'_>) -> Option<Self> {
+    fn find(chain: &Chain, certificate: &CertificateDer<'_>) -> Option<Result<Self, Refusal>> {
         let certificate = EndEntityCert::try_from(certificate).ok()?;
         let key = certificate.subject_public_key_info();
         let key = PublicKey::from_bytes(key.strip_prefix(KEY_PREFIX)?.try_into().ok()?);
         if let Some(venue) = chain.charter().venue_of(&key) {
-            return Some(Party::Venue(venue).into());
+            return Some(Ok(Party::Venue(venue).into()));
         }
         if chain.latest().charter().has_auditor(&key) {
-            return Some(Party::Auditor(key.to_bytes()).into());
+            return Some(Ok(Party::Auditor(key.to_bytes()).into()));
         }
         let delegation = certificate.valid_uri_names().find_map(Delegation::from_uri)?;
         let (party, until) = (Party::Reader(delegation.venue), Some(delegation.valid_until));
         let reader = Self { party, until, revoking_id: Some(delegation.revoking_id()) };
+        let lapsed = "a hand-over that gave heights up has ended the read keys that were made without \
+                      knowing of it; have the venue delegate another";
+        let reader = match delegation.has_lapsed(chain) {
+            true => Err(Refusal::new(Code::BadCredential, lapsed)),
+            false => Ok(reader),
+        };
         (delegation.key == key && delegation.is_signed(chain)).then_some(reader)
     }
 

@@ -74,6 +74,8 @@ pub struct Review {
     /// No new account or meter gets a number below this.
     #[serde(skip_serializing_if = "Option::is_none")]
     retires_below: Option<AccountId>,
+    disputes_from: Option<AccountId>,
+    ends_read_keys: bool,
     /// The parameters that change.
     parameters: BTreeMap<String, u64>,
     /// What it does to the venues, in words.
@@ -129,6 +131,8 @@ impl Review {
             unchecked_receipts: proposal.receipts.iter().map(|it| it.header.height).collect(),
             goes_back_to: (plan.base.height < ending.base_height()).then(|| plan.base.epoch()),
             retires_below: plan.retires_below,
+            disputes_from: plan.disputes_from.filter(|first| first.0 < u32::MAX),
+            ends_read_keys: plan.ends_read_keys,
             parameters,
             venues: suspensions.chain(venue_changes(old, new)).collect(),
             council: (!keeps_council).then_some(council),
@@ -186,6 +190,17 @@ impl fmt::Display for Review {
         }
         if let Some(end) = self.retires_below {
             writeln!(f, "It retires the unused account numbers below {end}.")?;
+        }
+        if let Some(first) = self.disputes_from {
+            writeln!(
+                f,
+                "Both sides of a FORK may have given out the account numbers from {first} on."
+            )?;
+        }
+        if self.ends_read_keys {
+            writeln!(f, "It ENDS EVERY READ KEY, since it may undo a revocation.")?;
+        } else if self.gives_up {
+            writeln!(f, "It keeps the read keys, which is safe only if it undoes no receipt.")?;
         }
         if let Some(height) = self.unchecked_receipts.iter().min() {
             let advice = "A signer checks those that its log reaches, so let an archive sign first";

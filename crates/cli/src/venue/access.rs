@@ -70,6 +70,8 @@ struct Delegated {
     revoking_id: u64,
     #[serde(skip)]
     days: u64,
+    #[serde(skip)]
+    current: bool,
 }
 
 #[derive(Serialize)]
@@ -114,6 +116,12 @@ fn make_read_key(options: &DelegateOptions) -> Result<Delegated, Failure> {
         let message = format!("{} is not the key of a venue in the genesis", options.key.display());
         return Err(Failure::new("unknown_venue", message));
     };
+    // A give-up ends the read keys that do not name it.
+    let current = super::block_on(async {
+        let client = crate::epochs::client_of(&chain, identity)?;
+        client.follow_epochs().await?;
+        Ok(client.knows_newest_epoch())
+    })?;
     let mut file = KeyFile::generate(KeyUse::Real);
     let valid_until = wall_clock() + options.days * DAY_MS;
     let delegate = |key: &_| Delegation::sign(&chain, (venue, key), file.key.public(), valid_until);
@@ -125,6 +133,7 @@ fn make_read_key(options: &DelegateOptions) -> Result<Delegated, Failure> {
         valid_until,
         revoking_id,
         days: options.days,
+        current,
     })
 }
 
@@ -143,6 +152,12 @@ impl fmt::Display for Delegated {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (file, Self { venue, days, revoking_id, .. }) = (self.key_file.display(), self);
         writeln!(f, "{file} can read as venue {venue} for {days} days, and can move nothing.")?;
+        if !self.current {
+            writeln!(
+                f,
+                "No quorum answered. If a hand-over has ended the read keys, repeat with --epochs."
+            )?;
+        }
         write!(f, "To revoke it sooner, run `tidewater withdraw --id {revoking_id}` as that venue.")
     }
 }

@@ -283,7 +283,8 @@ fn save(folder: &Path, client: &Client, receipt: &Receipt, batch: &Batch) -> Res
     let mut path = folder.join(format!("{venue}-{nonce}.json"));
     let found = fs::read(&path).unwrap_or_default();
     let other = serde_json::from_slice::<Value>(&found).unwrap_or_default();
-    if other["batch"]["chain"].as_str().is_some_and(|it| it != batch.terms().chain.to_string()) {
+    let named = serde_json::from_value(other["batch"]["chain"].clone());
+    if named.is_ok_and(|history| !client.chain().has_had(history)) {
         let why = "it is a receipt of another chain, so name another folder";
         return Err(unwritable(&path, std::io::Error::other(why)));
     }

@@ -109,6 +109,13 @@ pub fn note(
             format!("{} in {}", failure.code(), Vec::from_iter(lacked).join(", "))
         }
         Outcome::Failed(failure) => match failure.account() {
+            Some(Instruction::STRUCK_OUT)
+                if instruction.is_some_and(|it| *it == it.struck_out()) =>
+            {
+                "struck out of a repeat: it had failed before the give-up, or names a number that \
+                 may have changed its meaning"
+                    .into()
+            }
             Some(account) => format!("{} in account {account}", failure.code()),
             None => failure.code().into(),
         },

@@ -318,51 +318,6 @@ async fn a_statement_fails_if_its_height_is_given_up_while_it_reads_the_accounts
 }
 
 #[tokio::test]
-async fn a_given_up_failure_is_not_repeated_while_a_later_id_may_pay_the_same() {
-    let (stage, old) = Stage::start().await;
-    let venue = stage.venue().await;
-    let short: Transaction =
-        serde_json::from_str(r#"{"settle": [[0, -1500], [1, 1500]]}"#).unwrap();
-    let settle = |id| in_time(venue.settle(id, Cycle::new(vec![payment(), short.clone()])));
-    for id in [1, 2] {
-        headers(settle(id).await);
-    }
-    let new = old.hand_over_at(2, true).idle(1);
-    stage.serve(&new);
-    venue.client().ask_for_hand_overs().await.unwrap();
-    assert!(matches!(settle(1).await, Err(Error::Resent { id: 1, later: 2, .. })));
-    assert_eq!(in_time(venue.resume(1)).await.unwrap_err().code(), "given_up");
-    assert_eq!(new.height(), 3);
-    // Once it has failed under the later id too, the first can pay it.
-    for id in [2, 1] {
-        headers(settle(id).await);
-    }
-}
-
-#[tokio::test]
-async fn a_repeat_pays_no_account_whose_number_a_forks_kept_side_gave_to_another() {
-    let (stage, lost) = Stage::start().await;
-    let (venue, kept) = (stage.venue().await, lost.fork_at(lost.height()));
-    let parse = |json: &str| serde_json::from_str::<Transaction>(json).unwrap();
-    let number = stage.chain().genesis().account_count();
-    let open = parse(r#"{"open": {"asset": 0}}"#);
-    let funding = parse(&format!(r#"{{"settle": [[0, -5], [{number}, 5]]}}"#));
-    let settle = |id, it: &Transaction| in_time(venue.settle(id, Cycle::new(vec![it.clone()])));
-    headers(settle(1, &open).await);
-    headers(settle(2, &funding).await);
-    let mandate =
-        parse(&format!(r#"{{"mandate": {{"account": {number}, "venue": 1, "allow": true}}}}"#));
-    headers(settle(3, &mandate).await);
-
-    kept.commit(9, std::slice::from_ref(&open)).hand_over(true);
-    stage.serve(&kept.idle(1));
-    venue.client().ask_for_hand_overs().await.unwrap();
-    headers(settle(1, &open).await);
-    assert!(matches!(settle(2, &funding).await, Err(Error::Renumbered { id: 2, .. })));
-    assert!(matches!(settle(3, &mandate).await, Err(Error::Renumbered { id: 3, .. })));
-}
-
-#[tokio::test]
 async fn equal_trades_are_told_apart_by_the_references_of_their_nets() {
     let (stage, _) = Stage::start().await;
     let fee = |month| {
@@ -422,27 +377,6 @@ async fn a_signed_cycle_that_lost_its_id_does_not_get_it_back_by_a_give_up() {
         assert!(in_time(venue.resume(8)).await.is_err());
         assert_eq!(refusal().await, "id_reused");
     }
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue given-up-failure-pays-twice")]
-async fn a_given_up_failure_that_was_sent_again_under_another_reference_is_not_repeated() {
-    let (stage, old) = Stage::start().await;
-    let venue = stage.venue().await;
-    let settle = |id: u64| {
-        let line =
-            serde_json::json!({"settle": [[0, -1500], [1, 1500]], "ref": format!("try {id}")});
-        in_time(
-            venue
-                .settle(id, Cycle::new(vec![serde_json::from_value::<Instruction>(line).unwrap()])),
-        )
-    };
-    for id in [1, 2] {
-        headers(settle(id).await);
-    }
-    stage.serve(&old.hand_over_at(2, true).idle(1));
-    venue.client().ask_for_hand_overs().await.unwrap();
-    assert!(settle(1).await.is_err(), "known issue given-up-failure-pays-twice");
 }
 
 #[tokio::test]

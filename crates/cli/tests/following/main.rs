@@ -12,6 +12,7 @@ mod leases;
 mod narrow_links;
 mod near_liars;
 mod patience;
+mod repeats;
 mod stage;
 
 use std::time::Duration;

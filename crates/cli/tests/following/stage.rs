@@ -132,7 +132,7 @@ impl Branch {
     pub fn commit(&self, id: u64, transactions: &[Transaction]) -> Self {
         let mut heights = self.lock();
         let terms = BatchTerms {
-            chain: heights.chain.id(),
+            chain: heights.chain.latest().history(),
             venue: VenueId(0),
             first_nonce: *Nonce::all_of(id).start(),
             deadline: None,
@@ -181,9 +181,14 @@ impl Branch {
 
     /// Ends its epoch at its last height.
     pub fn hand_over(&self, gives_up: bool) {
+        self.hand_over_by(|plan| Plan { gives_up, ..plan });
+    }
+
+    /// The same with a plan of the caller's.
+    pub fn hand_over_by(&self, amend: impl FnOnce(Plan) -> Plan) {
         let heights = self.lock();
         let (chain, base) = (&heights.chain, *heights.records.last().unwrap().header());
-        let plan = Plan { gives_up, ..Plan::after(chain, base) };
+        let plan = amend(Plan::after(chain, base));
         let validators = [1, 2, 3].map(|id| (ValidatorId(id.into()), plan.sign(chain, &key(id))));
         let hand_over = HandOver { plan, validators: validators.into(), councillors: Vec::new() };
         chain.follow(hand_over.into()).unwrap();
@@ -253,6 +258,17 @@ impl Heights {
         })
     }
 
+    fn expiry(&mut self) -> Answer {
+        if self.records.last().unwrap().header().epoch() < self.chain.latest().epoch() {
+            self.add(Vec::new());
+        }
+        let certified = self.records.last().unwrap().certified.clone();
+        Answer::Expired(NonceRead {
+            certified,
+            proof: self.state.prove_nonces(VenueId(0)).unwrap(),
+        })
+    }
+
     fn submit(&mut self, batches: Vec<Batch>) -> Vec<u8> {
         let (mut encoder, mut out) = (ReplyEncoder::default(), Vec::new());
         for (index, batch) in batches.into_iter().enumerate() {
@@ -260,6 +276,10 @@ impl Heights {
             if self.receipt(nonce).is_none() {
                 if self.records.len() as u64 >= self.stalls_at {
                     encoder.put(index, Reply::NotFinal(Progress::Pending), &mut out);
+                    continue;
+                }
+                if batch.check_history(&self.chain.latest()).is_err() {
+                    encoder.put(index, Reply::Final(self.expiry()), &mut out);
                     continue;
                 }
                 self.add(vec![batch]);

@@ -34,7 +34,8 @@ impl Sender {
     /// the counter alone.
     ///
     /// It asks nobody, so a deadline counts from this machine's clock, and from the last setback
-    /// that the client has seen. Call [`Client::latest_header`] once before you ask for one.
+    /// that the client has seen. Call [`Client::latest_header`] once before you ask for one. On a
+    /// chain that has given heights up, call it in any case, or the batches are answered as expired.
     pub fn sign_cycle(&self, cycle: Cycle, first_nonce: Nonce) -> Result<Vec<Batch>, Error> {
         cycle.check_size()?;
         cycle.check_slices(self.client().chain())?;
@@ -63,7 +64,7 @@ impl Client {
     /// to use that nonce and no longer can. That is [`Error::Stranded`].
     pub async fn submit(&self, batches: &[Batch]) -> Result<Vec<Settled>, Error> {
         // A validator's refusal proves nothing, so a bad batch would be sent for ever.
-        Batch::verify_all(batches, &self.chain().latest()).map_err(|(_, why)| why)?;
+        Batch::verify_in_any_history(batches, &self.chain().latest()).map_err(|(_, why)| why)?;
         self.deliver_unless_blocked(batches, &Course::default()).await
     }
 }

@@ -116,14 +116,12 @@ impl Venue {
             }
             Draft::dated(batch.clone(), read)
         } else {
-            Box::pin(self.refuse_renumbered(id, &recorded)).await?;
-            Box::pin(self.refuse_resent(id, &recorded)).await?;
             let sender = &self.0.sender;
             sender.check_own_clock(deadline, valid_for)?;
             let terms = sender.terms(*Nonce::all_of(id).start(), Some(deadline));
             let part = Some(Part { numbers, ..trade.part(NO_CYCLE, &cuts[0]) });
             let batch = sender.sign_batch(terms, part, &trade.cosigners, &trade.transactions)?;
-            Box::pin(self.refuse_again(id, slice::from_ref(&batch), &recorded)).await?;
+            Box::pin(self.check_repeat(id, &batch, &recorded)).await?;
             self.record_signed(id, vec![batch.clone()]).await?;
             Draft::dated(batch, read)
         };
@@ -168,9 +166,7 @@ impl Venue {
                 _ => return Err(DraftError::AnotherBatch.into()),
             }
             consent.check(draft, chain)?;
-            Box::pin(self.refuse_again(id, slice::from_ref(&batch), &recorded)).await?;
-            Box::pin(self.refuse_renumbered(id, &recorded)).await?;
-            Box::pin(self.refuse_resent(id, &recorded)).await?;
+            Box::pin(self.check_repeat(id, &batch, &recorded)).await?;
             self.0.sender.check_own_clock(batch.terms().expires_after(), consent.longest)?;
             self.record_signed(id, vec![batch.clone()]).await?;
         }

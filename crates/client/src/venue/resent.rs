@@ -1,8 +1,8 @@
-//! Payments that were refused for good, until a hand-over undid the refusal.
+//! Cycles that were told `id_reused`, until a hand-over gave their id back.
 //!
-//! A venue that is told of a failure, or of a reused id, may send those transactions under another
-//! id. Once a hand-over has given that height up, or freed the id, a repeat of the first id could
-//! succeed, and both would be paid. Only the journal knows of either.
+//! The venue may have sent those transactions under another id. Once a hand-over has given the
+//! other cycle up, or freed the id, a repeat could succeed, and both would be paid. Only the journal
+//! knows of either.
 
 use std::collections::HashSet;
 
@@ -16,19 +16,6 @@ use crate::Error;
 use crate::journal::{Recorded, Taker};
 
 impl Venue {
-    /// Fails if a given-up transaction of `id` had failed, and a later id may pay the same.
-    pub(super) async fn refuse_resent(&self, id: u64, recorded: &Recorded) -> Result<(), Error> {
-        let is_open =
-            |it: &&Taker| self.taker_of(&recorded.takers, it.nonces_of(self.id())).is_none();
-        let lost = recorded.given_up.iter().filter(is_open);
-        let failed = lost.flat_map(|it| outcomes(&it.batch, &it.receipt)).filter(|it| !it.1);
-        let failed = Vec::from_iter(failed.map(|it| it.0));
-        match self.sent_again(id, failed).await? {
-            Some((later, equal)) => Err(Error::Resent { id, later, transaction: equal.into() }),
-            None => Ok(()),
-        }
-    }
-
     /// Fails if `id` is unused, but had gone to another cycle than that of `batches`.
     ///
     /// Ids are freed so that the venue can have them back from a thief. So after a freeing this
@@ -65,39 +52,38 @@ impl Venue {
         let signed_in = self.on_disk(move |journal| Ok(journal.signed_in(id))).await?;
         is_freed &= !signed_in.is_some_and(|epoch| chain.charter().honours(self.id(), id, epoch));
         let ours = || batches.iter().flat_map(Batch::instructions).flat_map(items).collect();
-        let is_refused = is_given_up || is_freed && self.sent_again(id, ours()).await?.is_some();
+        let is_refused = is_given_up || is_freed && self.sent_again(id, ours()).await?;
         if is_refused && !is_touched(&self.latest_leaf().await?, id) {
             return Err(Error::IdReused(id));
         }
         Ok(())
     }
 
-    /// An id that was begun after `id`, and has paid one of `refused` or may yet.
-    async fn sent_again(
-        &self,
-        id: u64,
-        refused: Vec<Instruction>,
-    ) -> Result<Option<(u64, Instruction)>, Error> {
+    /// Whether an id that was begun after `id` has paid one of `refused` or may yet.
+    async fn sent_again(&self, id: u64, refused: Vec<Instruction>) -> Result<bool, Error> {
         let pays = |item: &&Instruction| item.transaction != Transaction::Noop {};
         let refused: HashSet<_> = refused.iter().filter(pays).map(Wire::encode).collect();
         if refused.is_empty() {
-            return Ok(None);
+            return Ok(false);
         }
         let is_equal = |item: &Instruction| refused.contains(&item.encode());
-        let equal_in = |batch: &Batch| batch.instructions().flat_map(items).find(is_equal);
+        let has_equal =
+            |batch: &Batch| batch.instructions().flat_map(items).any(|it| is_equal(&it));
         for later in self.on_disk(move |journal| Ok(journal.begun_since(id))).await? {
             let other = self.on_disk(move |journal| journal.read(later)).await?;
             self.note_fetched(id);
             let mut batches = other.signed.iter().chain(other.takers.iter().map(|it| &it.batch));
-            let Some(equal) = batches.find_map(equal_in) else { continue };
+            if !batches.any(has_equal) {
+                continue;
+            }
             let takers = self.recall(later).await?.takers;
             let mut answers = takers.iter().flat_map(|it| outcomes(&it.batch, &it.receipt));
             if !self.have_all_of(later, &takers)
                 || answers.any(|(item, has_settled)| has_settled && is_equal(&item))
             {
-                return Ok(Some((later, equal)));
+                return Ok(true);
             }
         }
-        Ok(None)
+        Ok(false)
     }
 }

@@ -1,13 +1,16 @@
 //! The repair of a fork keeps the side that was chosen, and the history that both sides share.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_hand_over::{Consent, Proposal, Refusal};
 use tidewater_store::Retention;
-use tidewater_types::{Height, HeightRecord, Preview, Transaction, ValidatorId, Wire};
+use tidewater_types::{
+    AccountId, Height, HeightRecord, Preview, Transaction, ValidatorId, Verified, Wire,
+};
 use tidewater_validator::{Message, Witness};
 
-use crate::network::{COUNCILLOR, Network, code, key};
+use crate::network::{Network, code};
 
 struct Fork {
     /// Validator 0 is of the lost side, and the others of the kept one.
@@ -160,22 +163,51 @@ fn going_back_never_takes_a_side_that_is_known_to_have_been_given_up() {
 }
 
 #[test]
-#[should_panic(expected = "known issue give-up-renumbers-accounts")]
-fn a_repeat_from_a_forks_lost_side_pays_no_other_venue() {
-    let [open, funding] = [r#"{"open": {"asset": 0}}"#, r#"{"settle": [[0, -1], [1, 1]]}"#]
-        .map(|json| serde_json::from_str::<Transaction>(json).unwrap());
-    let [mut lost, mut network] = [(); 2].map(|()| Network::with_a_ledger());
-    lost.commit(0, 0, open.clone());
-    let paid = lost.commit(0, 1, funding.clone());
-    network.commit(1, 0, open);
+fn a_plan_disputes_the_numbers_that_its_side_gave_out_since_a_fork() {
+    let open: Transaction = serde_json::from_str(r#"{"open": {"asset": 0}}"#).unwrap();
+    // After over 256 heights, no report shows where the sides parted.
+    for (last_lost, disputed) in [(30, 2), (400, 1)] {
+        let [lost, mut network] = [(0, last_lost), (1, 40)].map(|(venue, last)| {
+            let mut network = Network::with_a_ledger();
+            network.commit(0, 0, open.clone());
+            network.run_ms(2000);
+            let opened_at = network.commit(venue, 1, open.clone()).height();
+            assert!(network.runs_until(60_000, |it| it.highest() > opened_at + last));
+            network.stop_all();
+            network
+        });
+        assert_eq!(network.draft(&[0, 1, 2, 3], true).unwrap().plan().disputes_from, None);
+        network.disks[0] = lost.disk(0).clone();
+        let height = network.report(1).unwrap().heights.last().map(|it| it.height);
+        let proposal = network.draft_at(height, &[1, 2, 3, 0], true).unwrap();
+        assert_eq!(proposal.plan().disputes_from, Some(AccountId(disputed)));
+    }
+}
+
+#[test]
+fn a_liar_cannot_have_a_batch_from_before_a_give_up_run_again() {
+    let mut network = Network::of(4, Preview::NONE, 0);
+    let (base, lost) = (network.pay(0, 0).height(), network.pay(0, 1).batches[0].clone());
+    network.run_ms(2000);
     network.stop_all();
-    let mut proposal = network.draft(&[0, 1, 2, 3], true).unwrap();
-    proposal.approve(&network.chain, &key(COUNCILLOR)).unwrap();
+    let mut proposal = network.draft_at(Some(base), &[0, 1, 2, 3], true).unwrap();
+    for id in 0..4 {
+        network.seat(id).sign_discarding(&mut proposal, Some(Height(u64::MAX))).unwrap();
+    }
     network.enact(&mut proposal, &[0, 1, 2, 3]);
     (0..4).for_each(|id| network.join(id, &proposal));
-    let repeated = network.commit(0, 1, funding);
-    let is_paid = repeated.results[0].outcomes == paid.results[0].outcomes;
-    assert!(!is_paid, "known issue give-up-renumbers-accounts");
+    network.pay(3, 2);
+    let earlier = network.certified.len();
+    network.validator(3).submit(Verified::vouch(lost), Duration::ZERO).unwrap();
+    network.run_ms(10_000);
+    assert!(
+        network.certified[earlier..].iter().all(|it| it.batches.iter().all(|it| it
+            .terms()
+            .first_nonce
+            .0
+            != 1))
+    );
+    network.pay(0, 1);
 }
 
 #[test]
@@ -228,4 +260,15 @@ fn images_from_a_hand_over_wait_for_its_silent_signers_and_for_no_others() {
         (0..3).for_each(|id| network.start(id));
         assert_eq!(network.goes_on(), !signers.contains(&3));
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue give-up-revives-a-read-key")]
+fn a_plan_from_old_images_ends_the_read_keys() {
+    let [mut network, mut images] = [(); 2].map(|()| Network::drained(4, Preview::NONE));
+    (0..4).for_each(|id| network.start(id));
+    let lost = network.pay(0, 9);
+    let proposal = images.draft(&[0, 1, 2, 3], true).unwrap();
+    assert!(proposal.plan().base.next_position() < lost.header().next_position());
+    assert!(proposal.plan().ends_read_keys, "known issue give-up-revives-a-read-key");
 }

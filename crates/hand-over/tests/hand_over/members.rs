@@ -72,7 +72,13 @@ fn pass(network: &mut Network, order: Order) {
     };
     decree.sign(0, &key(CHAIR));
     let (venue, first_nonce) = (VenueId(0), Nonce(1));
-    let terms = BatchTerms { chain: chain.id(), venue, first_nonce, deadline: None, after: None };
+    let terms = BatchTerms {
+        chain: chain.latest().history(),
+        venue,
+        first_nonce,
+        deadline: None,
+        after: None,
+    };
     let batch = Batch::sign(&chain, &key(STOLEN), terms, &[Transaction::Decree(decree.into())]);
     network.validator(0).submit(Verified::vouch(batch.unwrap()), Duration::ZERO).unwrap();
     network.run_ms(1000);
@@ -161,7 +167,13 @@ fn a_suspended_key_that_goes_on_submitting_does_not_keep_the_chain_from_draining
     suspend(&mut network);
     let chain = network.chain.latest();
     let (venue, first_nonce) = (VenueId(1), Nonce(0));
-    let terms = BatchTerms { chain: chain.id(), venue, first_nonce, deadline: None, after: None };
+    let terms = BatchTerms {
+        chain: chain.latest().history(),
+        venue,
+        first_nonce,
+        deadline: None,
+        after: None,
+    };
     let batch = Batch::sign(&chain, &key(101), terms, &[Transaction::Noop {}]);
     network.validator(0).submit(Verified::vouch(batch.unwrap()), Duration::ZERO).unwrap();
     drain(&mut network);

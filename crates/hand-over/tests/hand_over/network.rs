@@ -242,7 +242,7 @@ impl Network {
 
     pub fn submit_after(&mut self, after: Option<Nonce>, id: u16, nonce: u64) {
         let terms = BatchTerms {
-            chain: self.chain.id(),
+            chain: self.chain.latest().history(),
             venue: VenueId(0),
             first_nonce: Nonce(nonce),
             deadline: None,
@@ -265,7 +265,12 @@ impl Network {
         let trade = Instruction::from(Transaction::Settle([(0, -1), (1, 1)].map(posting).into()));
         let net = [Transaction::from(Net::try_from(vec![trade]).unwrap())];
         let (first_nonce, after) = (first + u64::from(index), (index > 0).then_some(first));
-        let terms = BatchTerms { chain: self.chain.id(), first_nonce, after, ..Default::default() };
+        let terms = BatchTerms {
+            chain: self.chain.latest().history(),
+            first_nonce,
+            after,
+            ..Default::default()
+        };
         let place = (None, Some(Slice { index, count: 2 }));
         let slice = Batch::of_slice(0, &self.chain, &key(VENUE), terms, place, &[], &net).unwrap();
         self.validator(id).submit(Verified::vouch(slice), Duration::ZERO).unwrap();
@@ -283,7 +288,7 @@ impl Network {
 
     /// Has validator 0 carry one transaction, and gives the height that commits it.
     pub fn commit(&mut self, venue: u16, nonce: u64, it: Transaction) -> Arc<HeightRecord> {
-        let (chain, first_nonce) = (self.chain.id(), Nonce(nonce));
+        let (chain, first_nonce) = (self.chain.latest().history(), Nonce(nonce));
         let terms = BatchTerms { chain, venue: VenueId(venue), first_nonce, ..Default::default() };
         let batch = Batch::sign(&self.chain, &key(VENUE - venue), terms, &[it]).unwrap();
         let (earlier, digest) = (self.certified.len(), batch.digest());

@@ -236,7 +236,7 @@ impl Network {
     /// Terms for venue 0 that will not expire during a test.
     pub fn terms(&self, first_nonce: u64) -> BatchTerms {
         BatchTerms {
-            chain: self.chain.id(),
+            chain: self.chain.latest().history(),
             venue: VenueId(0),
             first_nonce: Nonce(first_nonce),
             deadline: Some((wall_clock() + 600_000).into()),

@@ -1,6 +1,6 @@
 //! What a validator must know of a batch to answer it.
 
-use crate::{Batch, Digest, Nonce, Time, VenueId, wire_struct};
+use crate::{Batch, Chain, Digest, Nonce, Time, VenueId, wire_struct};
 
 /// Names a batch whose answer is awaited.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,5 +24,10 @@ impl Awaited {
         let crate::BatchTerms { venue, first_nonce, deadline, .. } = *batch.terms();
         let more_nonces = batch.nonces().end().since(first_nonce);
         Self { digest: batch.digest(), venue, first_nonce, more_nonces, deadline }
+    }
+
+    /// The same, with the end of its history as its deadline if `chain` has gone on to another.
+    pub fn on(chain: &Chain, batch: &Batch) -> Self {
+        Self { deadline: chain.deadline_of(batch.terms()), ..Self::of(batch) }
     }
 }

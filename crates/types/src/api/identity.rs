@@ -9,8 +9,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Chain, Claim, Digest, Domain, Kind, PublicKey, SecretKey, Signature, Timestamp, VenueId, Wire,
-    wire_struct,
+    Chain, Claim, DecodeError, Digest, Domain, Kind, PublicKey, Reader, SecretKey, Signature,
+    Timestamp, VenueId, Wire,
 };
 
 const DELEGATION: Domain = Domain::new("tidewater/delegation");
@@ -28,21 +28,40 @@ pub struct Delegation {
     pub valid_until: Timestamp,
     /// The venue's signature.
     pub signature: Signature,
+    /// The [history](Chain::history) in which it was made, unless that is the first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history: Option<Digest>,
 }
-wire_struct!(Delegation { venue, key, valid_until, signature });
+
+/// It takes all that is left, so it can only be the last thing in an encoding.
+impl Wire for Delegation {
+    fn put(&self, out: &mut Vec<u8>) {
+        ((self.venue, self.key.clone()), (self.valid_until, self.signature)).put(out);
+        if let Some(history) = self.history {
+            history.put(out);
+        }
+    }
+
+    fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let ((venue, key), (valid_until, signature)) = reader.take()?;
+        let history = if reader.is_empty() { None } else { Some(reader.take()?) };
+        Ok(Self { venue, key, valid_until, signature, history })
+    }
+}
 
 impl Delegation {
     /// The numbers that revoke read keys. They are above every cycle's id, and own no nonces.
     pub const REVOKING_IDS: Range<u64> = 1 << 48..2 << 48;
 
-    /// Lets `key` read for `venue`, whose own key is `venue_key`.
+    /// Lets `key` read for `venue`, whose own key is `venue_key`, in the newest known history.
     pub fn sign(
         chain: &Chain,
         (venue, venue_key): (VenueId, &SecretKey),
         key: PublicKey,
         valid_until: Timestamp,
     ) -> Self {
-        let mut this = Self { venue, key, valid_until, signature: Signature([0; 64]) };
+        let history = Some(chain.latest().history()).filter(|&it| it != chain.id());
+        let mut this = Self { venue, key, valid_until, signature: Signature::BLANK, history };
         this.signature = venue_key.sign(Kind::Delegation, chain, this.digest());
         this
     }
@@ -52,6 +71,11 @@ impl Delegation {
         chain.latest().venue_key(self.venue).is_some_and(|key| {
             Claim::new(Kind::Delegation, chain, self.digest(), key, &self.signature).holds()
         })
+    }
+
+    /// Whether a hand-over that may have undone its revocation has ended it.
+    pub fn has_lapsed(&self, chain: &Chain) -> bool {
+        !chain.keeps_read_keys_of(self.history.unwrap_or(chain.id()))
     }
 
     /// The id that its venue withdraws to revoke it. In hexadecimal that is 1, and then the key's
@@ -75,7 +99,11 @@ impl Delegation {
     }
 
     fn digest(&self) -> Digest {
-        DELEGATION.hash_value(&(self.venue, (self.key.clone(), self.valid_until)))
+        let terms = (self.venue, (self.key.clone(), self.valid_until));
+        match self.history {
+            Some(history) => DELEGATION.hash_value(&(terms, history)),
+            None => DELEGATION.hash_value(&terms),
+        }
     }
 }
 

@@ -19,6 +19,8 @@ use crate::{
 pub(super) struct Terms {
     /// The digest of its hand-over, or the chain id in epoch 0.
     pub id: Digest,
+    /// See [`Chain::history`].
+    pub history: Digest,
     pub charter: Charter,
     pub protocol: Protocol,
     /// The validators, by seat.
@@ -41,6 +43,7 @@ impl Terms {
         let (entries, restarted_at) = (genesis.validators.clone(), Height(0));
         Self {
             id,
+            history: id,
             charter,
             protocol,
             entries,
@@ -221,9 +224,11 @@ impl Chain {
         let (charter, online) = (hand_over.plan.charter.clone(), hand_over.plan.online.as_ref());
         let entries = ending.entries_after(charter.validator_set(), online.map(|it| &*it.decree));
         let restarted_at = online.map_or(hand_over.plan.base.height, |_| ending.restarted_at());
+        let history = if hand_over.plan.begins_history() { id } else { ending.history() };
         let hand_over = Some(hand_over);
         let terms = Terms {
             id,
+            history,
             charter,
             protocol,
             entries,
@@ -361,7 +366,7 @@ impl Chain {
         self.known().iter().find(|terms| terms.id == id).map(|terms| terms.charter.epoch)
     }
 
-    fn known(&self) -> RwLockReadGuard<'_, Vec<Arc<Terms>>> {
+    pub(super) fn known(&self) -> RwLockReadGuard<'_, Vec<Arc<Terms>>> {
         self.epochs.read().expect(UNPOISONED)
     }
 

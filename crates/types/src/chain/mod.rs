@@ -2,6 +2,7 @@
 
 mod epochs;
 mod fate;
+mod history;
 mod seats;
 mod trust;
 

@@ -1,0 +1,178 @@
+//! A repeat of a given-up id pays nothing but what its lost receipts show as paid.
+
+use serde_json::{Value, json};
+use tidewater_client::{Cycle, Error, Sender, Settled, Venue};
+use tidewater_types::api::Answer;
+use tidewater_types::{AccountId, Epoch, Instruction, Nonce, Plan, Transaction, VenueId};
+
+use crate::in_time;
+use crate::stage::{Branch, Stage, payment, venue_key};
+
+fn pay(from: u32, to: u32, amount: i64) -> Value {
+    json!({"settle": [[from, -amount], [to, amount]]})
+}
+
+fn open() -> Value {
+    json!({"open": {"asset": 0}})
+}
+
+fn transaction(line: Value) -> Transaction {
+    serde_json::from_value(line).unwrap()
+}
+
+/// The code of each line's or trade's outcome.
+fn codes(settled: Result<Vec<Settled>, Error>) -> Vec<&'static str> {
+    let outcomes = |one: &Settled| one.receipt().unwrap().result.outcomes.items();
+    settled
+        .unwrap()
+        .iter()
+        .flat_map(|one| Vec::from_iter(outcomes(one).iter().map(|it| it.code())))
+        .collect()
+}
+
+async fn settle(venue: &Venue, id: u64, lines: &[Value]) -> Vec<&'static str> {
+    let lines: Vec<Instruction> = serde_json::from_value(lines.into()).unwrap();
+    codes(in_time(venue.settle(id, Cycle::new(lines))).await)
+}
+
+async fn with_another_journal(stage: &Stage) -> Venue {
+    Venue::open(stage.client().await, VenueId(0), venue_key(), &stage.path("another")).unwrap()
+}
+
+fn balance(branch: &Branch, account: u32) -> u64 {
+    let read = branch.account(account);
+    read.proof.verify(read.certified.header.state, AccountId(account)).unwrap().unwrap().balance
+}
+
+/// Ends the epoch of `kept` as a drafter would that knows of no fork. The genesis has three accounts.
+async fn give_up(stage: &Stage, kept: &Branch, venue: &Venue, retires_below: u32) {
+    let retires_below = Some(AccountId(retires_below));
+    kept.hand_over_by(|plan| Plan { gives_up: true, retires_below, ..plan });
+    stage.serve(&kept.idle(1));
+    venue.client().ask_for_hand_overs().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_given_up_failure_is_paid_once_however_it_was_sent_again() {
+    let edited = json!({"settle": [[0, -1500], [1, 1500]], "ref": "second try"});
+    for (again, is_netted) in [(pay(0, 1, 1500), false), (edited.clone(), false), (edited, true)] {
+        let (stage, lost) = Stage::start().await;
+        let (venue, other) = (stage.venue().await, with_another_journal(&stage).await);
+        let mut first = vec![pay(0, 1, 5), pay(0, 1, 1500)];
+        if is_netted {
+            first = vec![json!({"net": first})];
+        }
+        let second = [pay(1, 0, 900), again];
+        assert_eq!(settle(&venue, 1, &first).await, ["ok", "insufficient_funds"]);
+        assert_eq!(settle(&other, 2, &second).await, ["ok", "ok"]);
+
+        let kept = lost.fork_at(2);
+        give_up(&stage, &kept, &venue, 7).await;
+        other.client().ask_for_hand_overs().await.unwrap();
+        assert_eq!(settle(&other, 2, &second).await, ["ok", "ok"]);
+        kept.commit(3, &[transaction(pay(1, 0, 1600))]);
+        assert_eq!(codes(in_time(venue.resume(1)).await), ["ok", "unknown_account"]);
+        for venue in [&venue, &other] {
+            assert_eq!(settle(venue, 1, &first).await, ["ok", "unknown_account"]);
+        }
+        assert_eq!(balance(&kept, 0), 1995);
+    }
+}
+
+#[tokio::test]
+async fn of_two_equal_lines_a_repeat_pays_the_one_that_was_paid() {
+    let (stage, lost) = Stage::start().await;
+    let (venue, fees) = (stage.venue().await, [pay(0, 1, 600), pay(0, 1, 600)]);
+    assert_eq!(settle(&venue, 1, &fees).await, ["ok", "insufficient_funds"]);
+    let mut kept = lost.fork_at(2).commit(2, &[transaction(pay(1, 0, 1000))]);
+    for _ in 0..2 {
+        give_up(&stage, &kept, &venue, 7).await;
+        let before = kept.height();
+        assert_eq!(settle(&venue, 1, &fees).await, ["ok", "unknown_account"]);
+        kept = kept.fork_at(before);
+    }
+}
+
+#[tokio::test]
+async fn a_repeat_pays_no_account_whose_number_a_forks_kept_side_gave_to_another() {
+    let (stage, lost) = Stage::start().await;
+    let (venue, kept) = (stage.venue().await, lost.fork_at(2).commit(9, &[transaction(open())]));
+    let mandate = json!({"mandate": {"account": 3, "venue": 1, "allow": true}});
+    let lines = [pay(0, 3, 5), mandate, pay(0, 1, 7)];
+    settle(&venue, 1, &[open()]).await;
+    assert_eq!(settle(&venue, 2, &lines).await, ["ok"; 3]);
+
+    give_up(&stage, &kept, &venue, 7).await;
+    assert_eq!(settle(&venue, 1, &[open()]).await, ["ok"]);
+    assert_eq!(settle(&venue, 2, &lines).await, ["unknown_account", "unknown_account", "ok"]);
+    assert_eq!([0, 3].map(|account| balance(&kept, account)), [993, 0]);
+}
+
+#[tokio::test]
+async fn a_repeat_pays_an_account_from_below_the_base_and_no_number_that_was_not_retired() {
+    let (stage, lost) = Stage::start().await;
+    let (venue, lines) = (stage.venue().await, [pay(0, 3, 5), pay(0, 4, 7)]);
+    let kept = lost.commit(8, &[transaction(open())]).fork_at(3);
+    lost.commit(9, &[transaction(open())]);
+    assert_eq!(settle(&venue, 1, &lines).await, ["ok"; 2]);
+
+    give_up(&stage, &kept, &venue, 4).await;
+    kept.commit(10, &[transaction(open())]);
+    assert_eq!(settle(&venue, 1, &lines).await, ["ok", "unknown_account"]);
+    assert_eq!([3, 4].map(|account| balance(&kept, account)), [5, 0]);
+}
+
+#[tokio::test]
+async fn clients_that_have_not_heard_of_a_give_up_sign_again_but_for_batches_given_by_hand() {
+    let (stage, old) = Stage::start().await;
+    let sender = async |nonce| Sender::new(stage.client().await, VenueId(0), venue_key(), nonce);
+    let (venue, by_hand) = (stage.venue().await, sender(Nonce(0)).await.unwrap());
+    let sender = sender(Nonce(1)).await.unwrap();
+    let signed = by_hand.sign_cycle(Cycle::new(vec![payment()]), Nonce(0)).unwrap();
+    for client in [venue.client(), sender.client(), by_hand.client()] {
+        client.follow_epochs().await.unwrap();
+    }
+    stage.serve(&old.hand_over_at(2, true).idle(1));
+
+    assert_eq!(settle(&venue, 1, &[pay(0, 1, 5)]).await, ["ok"]);
+    assert_eq!(codes(in_time(sender.settle(Cycle::new(vec![payment()])).unwrap()).await), ["ok"]);
+    let lapsed = in_time(by_hand.client().submit(&signed)).await.unwrap();
+    assert!(
+        matches!(&lapsed[0].answer, Answer::Expired(it) if it.certified.header.epoch() == Epoch(1))
+    );
+    let renewed = [by_hand.renew(&signed[0]).unwrap()];
+    assert_eq!(codes(in_time(by_hand.client().submit(&renewed)).await), ["ok"]);
+}
+
+#[tokio::test]
+async fn a_repeat_pays_no_disputed_number_that_another_had_opened() {
+    // The plan shows the fork, or else the lost receipt is below its base.
+    for (disputes_from, idle) in [(Some(AccountId(3)), 0), (None, 5)] {
+        let (stage, lost) = Stage::start().await;
+        let kept = lost.fork_at(2).commit(8, &[transaction(open())]).idle(idle);
+        lost.commit(9, &[transaction(open())]).idle(2);
+        let (venue, lines) = (stage.venue().await, [pay(0, 3, 5), pay(0, 1, 7)]);
+        assert_eq!(settle(&venue, 1, &lines).await, ["ok"; 2]);
+
+        let retires_below = Some(AccountId(7));
+        kept.hand_over_by(|plan| Plan { gives_up: true, retires_below, disputes_from, ..plan });
+        stage.serve(&kept.idle(1));
+        venue.client().ask_for_hand_overs().await.unwrap();
+        assert_eq!(settle(&venue, 1, &lines).await, ["unknown_account", "ok"]);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue repeat-without-the-lost-receipt")]
+async fn a_given_up_failure_is_not_paid_by_a_journal_that_never_saw_it() {
+    let (stage, lost) = Stage::start().await;
+    let lines = [pay(0, 1, 1500)];
+    assert_eq!(settle(&stage.venue().await, 1, &lines).await, ["insufficient_funds"]);
+    let other = with_another_journal(&stage).await;
+    give_up(&stage, &lost.fork_at(2).commit(2, &[transaction(pay(1, 0, 900))]), &other, 7).await;
+    assert_ne!(
+        settle(&other, 1, &lines).await,
+        ["ok"],
+        "known issue repeat-without-the-lost-receipt"
+    );
+}

@@ -1,0 +1,213 @@
+//! Repeating an id whose receipts a hand-over has given up.
+//!
+//! The batches that were signed before have lapsed, so only the venue can have them run again.
+//!
+//! Invariant: a repeat pays nothing but what its lost receipts show as paid. A line that had failed
+//! may have been sent again since, in any form. A line that names a number of the lost history may
+//! now mean another account or asset. Each is [struck out](Instruction::struck_out), and fails.
+//! That follows from the lost receipts alone, which the journal never drops.
+
+use std::collections::BTreeSet;
+
+use tidewater_types::state::Capped;
+use tidewater_types::{
+    AccountId, Batch, BatchError, Instruction, Net, Outcome, Transaction, VenueId,
+};
+
+use super::Venue;
+use super::paid::{items, outcomes};
+use crate::Error;
+use crate::journal::{Recorded, Taker};
+
+/// The numbers that may not mean what they did when a cycle was paid.
+struct Doubts {
+    accounts_from: u64,
+    accounts: BTreeSet<AccountId>,
+    assets_from: usize,
+}
+
+impl Doubts {
+    fn touch(&self, line: &Transaction) -> bool {
+        let is_doubted =
+            |it: &AccountId| u64::from(it.0) >= self.accounts_from || self.accounts.contains(it);
+        match line {
+            Transaction::Open { asset } => asset.index() >= self.assets_from,
+            _ => named_by(line).iter().any(is_doubted),
+        }
+    }
+}
+
+impl Venue {
+    /// The unpaid batches of a cycle, as they may be sent in the newest history.
+    pub(super) async fn as_repeat(
+        &self,
+        id: u64,
+        mut batches: Vec<Batch>,
+        recorded: &Recorded,
+    ) -> Result<Vec<Batch>, Error> {
+        for (place, lines) in self.strike_out(id, &batches, recorded).await? {
+            batches[place] = match self.0.sender.with_lines(&batches[place], &lines) {
+                Err(Error::BadBatch(BatchError::Oversized(_))) => Err(Error::Unrepeatable(id)),
+                signed => signed,
+            }?;
+        }
+        Ok(batches)
+    }
+
+    /// The same for a trade, which no signer may alter.
+    pub(super) async fn check_repeat(
+        &self,
+        id: u64,
+        trade: &Batch,
+        recorded: &Recorded,
+    ) -> Result<(), Error> {
+        let trade = std::slice::from_ref(trade);
+        self.refuse_again(id, trade, recorded).await?;
+        let is_whole = self.strike_out(id, trade, recorded).await?.is_empty();
+        if is_whole { Ok(()) } else { Err(Error::Unrepeatable(id)) }
+    }
+
+    /// The place and the new lines of each batch that has any to strike out.
+    async fn strike_out(
+        &self,
+        id: u64,
+        batches: &[Batch],
+        recorded: &Recorded,
+    ) -> Result<Vec<(usize, Vec<Instruction>)>, Error> {
+        let lost = Vec::from_iter(recorded.given_up.iter().filter(|it| it.is_of(&batches[0])));
+        if lost.is_empty() {
+            return Ok(Vec::new());
+        }
+        let doubts = self.doubts(id, &lost, batches).await?;
+        let altered = batches.iter().map(|batch| struck_out(batch, self.id(), &lost, &doubts));
+        Ok(altered.enumerate().filter_map(|(place, lines)| Some((place, lines?))).collect())
+    }
+
+    async fn doubts(&self, id: u64, lost: &[&Taker], batches: &[Batch]) -> Result<Doubts, Error> {
+        let chain = self.client().chain().latest();
+        let sure = lost.iter().map(|it| chain.accounts_shared_with(&it.receipt.certified.header));
+        let accounts_from = sure.min().unwrap_or(u64::MAX);
+        let lines = batches.iter().flat_map(Batch::transactions);
+        let opened = chain.genesis().account_count()..accounts_from;
+        let named = lines.flat_map(|it| named_by(&it)).filter(|it| opened.contains(&it.0.into()));
+        let accounts = self.opened_in_vain(id, named.collect()).await?;
+        Ok(Doubts { accounts_from, accounts, assets_from: chain.genesis().assets.len() })
+    }
+
+    /// Those of `named` that this journal saw opened in a lost height, and that are not retired.
+    /// That takes a fork which the hand-over knew nothing of.
+    async fn opened_in_vain(
+        &self,
+        id: u64,
+        named: BTreeSet<AccountId>,
+    ) -> Result<BTreeSet<AccountId>, Error> {
+        if named.is_empty() {
+            return Ok(named);
+        }
+        let ids = self.on_disk(|journal| {
+            Ok(BTreeSet::from_iter(journal.finished().map(|it| it.0).chain(journal.unfinished())))
+        });
+        let mut found = BTreeSet::new();
+        for opener in ids.await? {
+            let answers = self.on_disk(move |journal| journal.read(opener)).await?.takers;
+            self.note_fetched(id);
+            let mut opened = opened_by(&answers);
+            opened.retain(|(account, _)| named.contains(account));
+            if opened.is_empty() {
+                continue;
+            }
+            let standing = self.recall(opener).await?;
+            for (account, _) in &opened - &opened_by(standing.takers.iter().chain(&standing.freed))
+            {
+                if !self.is_known_retired(account).await? {
+                    found.insert(account);
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    async fn is_known_retired(&self, account: AccountId) -> Result<bool, Error> {
+        let chain = self.client().chain().latest();
+        // A private chain shows no other venue's account.
+        if chain.is_private() {
+            return Ok(false);
+        }
+        let now = self.client().at_least(chain.base_height() + 1).account(account).await?.value;
+        Ok(now.is_some_and(|it| it.meter_of == Some(Capped::NOTHING)))
+    }
+}
+
+impl Taker {
+    /// Whether it is of the same cycle as `ours`, or is the same trade.
+    fn is_of(&self, ours: &Batch) -> bool {
+        let cycle = |batch: &Batch| batch.part().map(|part| part.cycle);
+        match ours.signature_count() {
+            1 => cycle(&self.batch) == cycle(ours),
+            _ => self.is_trade(&Vec::from_iter(ours.instructions())),
+        }
+    }
+}
+
+/// Whether two batches have the same lines, but for any that either has struck out.
+pub(super) fn have_same_lines(one: &Batch, other: &Batch) -> bool {
+    let lines = |batch: &Batch| Vec::from_iter(batch.instructions().flat_map(items));
+    let agree = |(a, b): (&Instruction, &Instruction)| {
+        a == b || *a == b.struck_out() || a.struck_out() == *b
+    };
+    one.instructions().eq(other.instructions()) || {
+        let (one, other) = (lines(one), lines(other));
+        one != other && one.len() == other.len() && one.iter().zip(&other).all(agree)
+    }
+}
+
+/// The lines of `batch`, if any must be struck out.
+fn struck_out(
+    batch: &Batch,
+    venue: VenueId,
+    lost: &[&Taker],
+    doubts: &Doubts,
+) -> Option<Vec<Instruction>> {
+    let is_twin =
+        |it: &&&Taker| batch.signature_count() > 1 || it.nonces_of(venue) == batch.nonces();
+    let mut failed = BTreeSet::new();
+    for twin in lost.iter().filter(is_twin) {
+        let answers = outcomes(&twin.batch, &twin.receipt).into_iter().enumerate();
+        failed.extend(answers.filter(|(_, (_, has_settled))| !has_settled).map(|(at, _)| at));
+    }
+    let (mut lines, mut place) = (Vec::new(), 0);
+    for line in batch.instructions() {
+        let mut items = items(line.clone());
+        for item in &mut items {
+            if failed.contains(&place) || doubts.touch(&item.transaction) {
+                *item = item.struck_out();
+            }
+            place += 1;
+        }
+        if matches!(line.transaction, Transaction::Net(_)) {
+            let net = Net::try_from(items).expect("a line that is struck out is a settle");
+            lines.push(Instruction { transaction: net.into(), ..line });
+        } else {
+            lines.extend(items);
+        }
+    }
+    batch.instructions().ne(lines.iter().cloned()).then_some(lines)
+}
+
+fn named_by(line: &Transaction) -> Vec<AccountId> {
+    let mut named = Vec::from_iter(line.amended_account());
+    line.as_ref().for_each_account(|account| named.push(account));
+    if let Transaction::Funder { from, .. } = line {
+        named.extend(from);
+    }
+    named
+}
+
+/// Each account that they opened, with the nonce that did so.
+fn opened_by<'a>(takers: impl IntoIterator<Item = &'a Taker>) -> BTreeSet<(AccountId, u64)> {
+    let outcomes = |it: &'a Taker| {
+        it.receipt.result.outcomes.iter().zip(it.receipt.result.first_nonce.0..=u64::MAX)
+    };
+    let opened = |(it, nonce)| if let Outcome::Opened(id) = it { Some((id, nonce)) } else { None };
+    takers.into_iter().flat_map(outcomes).filter_map(opened).collect()
+}
