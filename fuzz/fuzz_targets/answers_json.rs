@@ -9,7 +9,7 @@ use tidewater_types::api::{AccountRead, ApiError, Lookup, Reply};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     if let Some(Reply::Final(answer)) = parse(input) {
-        let _ = answer.verify_path(&WORLD.batches[0]);
+        let _ = answer.verify_under_header(&WORLD.chain, &WORLD.batches[0]);
     }
     let _ = parse::<Lookup>(input).map(|lookup| lookup.verify_path(VENUE, Nonce(0)));
     let _ = parse::<AccountRead>(input).map(|read| read.verify_path(ACCOUNT));

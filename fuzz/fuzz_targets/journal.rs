@@ -3,6 +3,7 @@
 #![no_main]
 
 use bytes::Bytes;
+use tidewater_client::Draft;
 use tidewater_fuzz::world::{VENUE, WORLD};
 use tidewater_fuzz::{bounded, parts};
 use tidewater_types::Wire;

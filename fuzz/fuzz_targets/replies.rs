@@ -24,7 +24,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     assert_eq!(replies, read(stream, 16 + usize::from(step)));
     for (index, reply) in replies.unwrap_or_default() {
         if let Reply::Final(answer) = reply {
-            let _ = answer.verify_path(&batches[index]);
+            let _ = answer.verify_under_header(&WORLD.chain, &batches[index]);
         }
     }
 });
