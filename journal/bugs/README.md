@@ -31,7 +31,6 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A migration from the first release could lose its newest receipts](disks/migration-reads-no-graph.md) | partly mended | About 300 lines that only a migration runs. |
 |  | [A key that is replaced on a running chain brings no new quota](ledger/core-renews-no-quota.md) | open | none yet |
 |  | [A `settle` can cost far more than its weight](ledger/cpu-beyond-weight.md) | open | none yet |
-|  | [Large nets on fast links can keep out one on a slow link](ledger/fast-nets-keep-a-slow-net-out.md) | open | none yet |
 |  | [On a private chain, a mandate shows the balance of the account's funder](ledger/mandate-shows-funder.md) | open | none yet |
 |  | [With coded parcels, liars and a hostile venue take a validator past its bound on memory](mempool/a-hostile-venue-fills-coded-memory.md) | open | none yet |
 |  | [With coded parcels, a small cycle can wait behind its venue's large ones](mempool/a-small-cycle-waits-for-the-window.md) | open | none yet |
@@ -416,6 +415,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [An abandoned net kept the next net out, past its cut-off](ledger/abandoned-net-blocks-others.md) | mended | none |
 |  | [On a busy chain, an abandoned net stayed for thousands of heights](ledger/abandoned-net-outstays.md) | mended | none |
 |  | [An account and a parsed batch took more memory than their first bounds](ledger/accounts-and-batches-grew.md) | mended | the costliest change to a page of profiles takes 0.7 µs, where it took 0.2 |
+|  | [Large nets on fast links kept out one on a slow link](ledger/fast-nets-keep-a-slow-net-out.md) | mended | up to 16 MiB more of waiting slices, in memory and in each checkpoint's height |
 |  | [Other venues' ordinary nets kept the largest out](ledger/large-net-is-crowded-out.md) | mended | while over 24 MiB of slices wait, the slowest net is delayed |
 |  | [A net drew on the funder of a member with no net shortfall](ledger/net-draws-beyond-the-shortfall.md) | mended | protocol 11 |
 |  | [A large net failed trades that it covered](ledger/net-in-slices.md) | mended | protocol 11, and that of slices that wait. A net of over 20 MiB of weight needs `--in-parts` |

@@ -1,6 +1,6 @@
 # The net that should end soonest has the room
 
-**State:** in force
+**State:** partly superseded by [201](201-nets-also-take-turns.md)
 **Area:** ledger
 **Decision:** Waiting slices count by their bytes, and nothing is reserved. Over 24 MiB, the nets with the longest time left lose slices.
 **Cost:** While the room stays full, the slowest net waits, and uploads slices again.

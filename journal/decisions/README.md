@@ -93,8 +93,9 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 125 | [Towards three million a second, on four validators of two cores](125-three-million-a-second.md) | A checkpoint keeps an undo log, packets are sealed with AES-GCM, the API keeps the last second's heights, and the limits that bound the rate follow from `uplink_mbit`. | in force |
 | 151 | [A net's slices wait beside the ledger](151-slices-wait-beside-the-ledger.md) | The ledger commits a net's slices only together. Execution keeps those that are ordered early, and adds them to the height that orders the last. | in force |
 | 178 | [A checkpoint marks the nets that grow](178-a-checkpoint-marks-the-nets-that-grow.md) | Every checkpoint lists the slices that wait, and lists a net's last one twice if the net has lately gained a slice. A sweep drops only the unmarked. | in force |
-| 179 | [The net that should end soonest has the room](179-the-net-that-ends-soonest-goes-first.md) | Waiting slices count by their bytes, and nothing is reserved. Over 24 MiB, the nets with the longest time left lose slices. | in force |
+| 179 | [The net that should end soonest has the room](179-the-net-that-ends-soonest-goes-first.md) | Waiting slices count by their bytes, and nothing is reserved. Over 24 MiB, the nets with the longest time left lose slices. | partly superseded by [201](201-nets-also-take-turns.md) |
 | 200 | [A key can bar what it cannot commit](200-a-key-can-bar-what-it-cannot-commit.md) | A suspended key's withdrawal is still dropped, but bars its ids in the venue's leaf until the key is replaced. A read key is revoked by a bar too. | in force |
+| 201 | [Nets also take turns](201-nets-also-take-turns.md) | Each venue has one waiting net in a line. The head of the line loses no slice, and the rest of the room goes to the nets that should end soonest. | in force |
 
 ## Links
 

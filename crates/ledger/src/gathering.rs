@@ -8,11 +8,17 @@
 //! checkpoint's list therefore ends with the slices that are to wait on, and has a net's last one
 //! twice if that net has gained a slice since the last **sweep**. Every 512th height is a sweep, and
 //! lets go of the nets that have gained none.
+//!
+//! The room goes to the nets that should end soonest. So that none starves, each venue also has one
+//! net in a **line**, first come, first served, and the net at its head loses no slice. A checkpoint
+//! lists the nets in that order.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_types::protocol::slices::{
-    LEAST_SLICE_BYTES, MAX_SLICES, STALL_HEIGHTS, WAITING_BYTES, WAITING_HEIGHTS,
+    LEAST_SLICE_BYTES, MARK_BYTES, MAX_SLICES, MAX_STALL_HEIGHTS, STALL_HEIGHTS, WAITING_BYTES,
+    WAITING_HEIGHTS,
 };
 use tidewater_types::{
     Batch, Digest, DropReason, Height, HeightRecord, Nonce, Slice, Time, VenueId,
@@ -54,7 +60,8 @@ struct Pace {
 impl Waiting {
     /// Whether the net has been idle for far longer than ever before, and so seems abandoned.
     fn has_stalled(&self) -> bool {
-        self.pace.idle_heights > STALL_HEIGHTS + 4 * u64::from(self.pace.longest_gap)
+        let patience = STALL_HEIGHTS + 4 * u64::from(self.pace.longest_gap);
+        self.pace.idle_heights > patience.min(MAX_STALL_HEIGHTS)
     }
 
     /// How long the net would take to have `count` slices at its pace, in 64ths of a height.
@@ -67,7 +74,11 @@ impl Waiting {
 
 /// The nets that have had some of their slices ordered.
 #[derive(Default, PartialEq)]
-pub struct Gathering(BTreeMap<Name, Waiting>);
+pub struct Gathering {
+    nets: BTreeMap<Name, Waiting>,
+    /// One of `nets` for each venue that has any.
+    line: Vec<Name>,
+}
 
 impl Gathering {
     /// What waits at a checkpoint, whose height is `record` and whose ledger is `state`.
@@ -79,7 +90,7 @@ impl Gathering {
 
     /// Every slice that waits.
     pub fn slices(&self) -> Vec<Batch> {
-        self.0.values().flat_map(|net| net.slices.values().cloned()).collect()
+        self.nets.values().flat_map(|net| net.slices.values().cloned()).collect()
     }
 
     /// The list of batches for the height that follows `state`, and has `ordered` these. Each net
@@ -121,13 +132,17 @@ impl Gathering {
                 && is_live(batch, state, now)
         };
         let mut list = Vec::from_iter(batches.iter().filter(|it| !is_moved(it)).cloned());
-        for (name, slices) in nets {
-            let before = self.0.get(&name);
+        let in_line = self.line.iter().filter(|name| self.keeps_its_turn(name, state, now));
+        let in_line = Vec::from_iter(in_line.filter_map(|name| nets.remove_entry(name)));
+        let mut room = MARK_BYTES;
+        for (name, slices) in in_line.into_iter().chain(nets) {
+            let before = self.nets.get(&name);
             let gains = before.is_none_or(|net| net.slices.len() < slices.len());
             let has_gained = gains || before.is_some_and(|net| net.pace.has_gained);
             let is_marked = if sweeps { gains } else { has_gained };
             if has_gained || !sweeps {
-                let mark = slices.values().next_back().filter(|_| is_marked);
+                let mark =
+                    slices.values().next_back().filter(|it| is_marked && take_room(&mut room, it));
                 list.extend(slices.values().chain(mark).cloned());
             }
         }
@@ -147,29 +162,32 @@ impl Gathering {
         is_checkpoint: impl FnOnce() -> bool,
         dropped: &mut Vec<(Digest, DropReason)>,
     ) {
-        self.0
+        let line = self.line.iter().filter(|name| self.keeps_its_turn(name, state, block.time));
+        self.line = line.copied().collect();
+        self.nets
             .values_mut()
             .for_each(|net| net.slices.retain(|_, it| is_live(it, state, block.time)));
         let waited = self.slices();
-        self.0.retain(|_, net| {
+        self.nets.retain(|_, net| {
             net.pace.heights = net.pace.heights.saturating_add(1);
             net.pace.idle_heights += 1;
             let is_swept = is_sweep(height) && !std::mem::take(&mut net.pace.has_gained);
             !is_swept && !net.slices.is_empty() && net.pace.idle_heights < WAITING_HEIGHTS
         });
         let listed = Vec::from_iter(block.batches.iter().filter_map(Name::of));
-        let is_checkpoint = !(self.0.is_empty() && listed.is_empty()) && is_checkpoint();
+        let is_checkpoint = !(self.nets.is_empty() && listed.is_empty()) && is_checkpoint();
         if is_checkpoint {
-            self.0.clear();
+            self.nets.clear();
         }
+        self.line.retain(|name| self.nets.contains_key(name));
         let ends = BTreeMap::from_iter(listed.iter().enumerate().map(|(at, it)| (it.0, at)));
         for (name, slices) in self.extended_by(block.batches, state, block.time) {
             if name.is_whole(&slices, state) {
                 // The ledger has dropped it for some other reason.
-                self.0.remove(&name);
+                self.nets.remove(&name);
                 continue;
             }
-            let net = self.0.entry(name).or_default();
+            let net = self.nets.entry(name).or_default();
             if is_checkpoint {
                 net.pace.has_gained = listed[..ends[&name]].last() == Some(&listed[ends[&name]]);
             } else if net.slices.len() < slices.len() {
@@ -178,11 +196,12 @@ impl Gathering {
             }
             net.slices = slices;
         }
+        self.join_line(&ends);
         self.trim();
 
         let waits = |batch: &&Batch| {
             Name::of(batch).is_some_and(|(name, index)| {
-                self.0.get(&name).is_some_and(|net| net.slices.contains_key(&index))
+                self.nets.get(&name).is_some_and(|net| net.slices.contains_key(&index))
             }) && is_live(batch, state, block.time)
         };
         let waiting = BTreeSet::from_iter(block.batches.iter().filter(waits).map(Batch::digest));
@@ -206,7 +225,7 @@ impl Gathering {
                 continue;
             };
             let slices = nets.entry(name).or_insert_with(|| {
-                let waited = self.0.get(&name).into_iter().flat_map(|net| net.slices.clone());
+                let waited = self.nets.get(&name).into_iter().flat_map(|net| net.slices.clone());
                 waited.filter(|(_, slice)| is_live(slice, state, now)).collect()
             });
             let expiry = |slice: &Batch| slice.terms().expires_after();
@@ -217,23 +236,45 @@ impl Gathering {
         nets
     }
 
-    /// Keeps as many slices as there is room for, first of the nets that should finish soonest. So
-    /// an abandoned net gives way, and of several that do not fit together, one stays ahead and ends.
+    /// A net whose slices expired and came again could otherwise stay at the head for ever.
+    fn keeps_its_turn(&self, name: &Name, state: &State, now: Time) -> bool {
+        self.nets[name].slices.values().all(|slice| is_live(slice, state, now))
+    }
+
+    /// Adds the oldest net of each venue that has none in line. `ends` are places in this height.
+    fn join_line(&mut self, ends: &BTreeMap<Name, usize>) {
+        self.line.retain(|name| self.nets.contains_key(name));
+        let mut venues = BTreeSet::from_iter(self.line.iter().map(|name| name.venue));
+        let mut new = Vec::from_iter(self.nets.iter().filter(|it| !venues.contains(&it.0.venue)));
+        new.sort_by_key(|(name, net)| (Reverse(net.pace.heights), ends.get(name)));
+        self.line.extend(new.iter().map(|it| *it.0).filter(|name| venues.insert(name.venue)));
+    }
+
+    /// Keeps as many slices as there is room for: all of the net at the head of the line, one of each
+    /// behind it, and then those of the nets that should finish soonest.
     fn trim(&mut self) {
-        let mut nets = Vec::from_iter(&mut self.0);
+        let (mut room, mut assured) = (WAITING_BYTES, BTreeSet::new());
+        for (place, name) in self.line.iter().enumerate() {
+            let slices =
+                self.nets[name].slices.iter().take(if place == 0 { MAX_SLICES } else { 1 });
+            assured.extend(slices.filter(|it| take_room(&mut room, it.1)).map(|it| (*name, *it.0)));
+        }
+        let mut nets = Vec::from_iter(&mut self.nets);
         nets.sort_by_key(|(name, net)| (net.has_stalled(), net.time_to_finish(name.count)));
-        let (mut room, mut counts) = (WAITING_BYTES, BTreeMap::<VenueId, usize>::new());
+        let mut counts = BTreeMap::<VenueId, usize>::new();
         for (name, net) in nets {
             let count = counts.entry(name.venue).or_default();
-            net.slices.retain(|_, slice| {
-                let fits = *count < MAX_SLICES && room_for(slice) <= room;
-                if fits {
-                    (*count, room) = (*count + 1, room - room_for(slice));
+            net.slices.retain(|index, slice| {
+                if assured.contains(&(*name, *index)) {
+                    return true;
                 }
+                let fits = *count < MAX_SLICES && take_room(&mut room, slice);
+                *count += usize::from(fits);
                 fits
             });
         }
-        self.0.retain(|_, net| !net.slices.is_empty());
+        self.nets.retain(|_, net| !net.slices.is_empty());
+        self.line.retain(|name| self.nets.contains_key(name));
     }
 }
 
@@ -241,8 +282,11 @@ fn is_sweep(height: Height) -> bool {
     height.0.is_multiple_of(WAITING_HEIGHTS)
 }
 
-fn room_for(slice: &Batch) -> usize {
-    slice.bytes().len().max(LEAST_SLICE_BYTES)
+/// Takes what `slice` needs out of `room`, if that has enough.
+fn take_room(room: &mut usize, slice: &Batch) -> bool {
+    let left = room.checked_sub(slice.bytes().len().max(LEAST_SLICE_BYTES));
+    *room = left.unwrap_or(*room);
+    left.is_some()
 }
 
 impl Name {

@@ -1,7 +1,7 @@
-# Large nets on fast links can keep out one on a slow link
+# Large nets on fast links kept out one on a slow link
 
-**State:** open
-**Cost:** none yet
+**State:** mended
+**Cost:** up to 16 MiB more of waiting slices, in memory and in each checkpoint's height
 
 ## How it showed
 A review of the design expected it of two hostile venues. A test of the gathering shows that one venue is enough, and that it need not be hostile. It sends nets of 54 full slices, one after another.
@@ -12,8 +12,11 @@ An independent test met it on a real chain with no fault. Three venues each nett
 ## The cause
 Over 24 MiB, the net with the longest time left loses slices. Two of the largest nets do not fit together, so each fast one cuts the slow one back. That never ends if it cannot upload the lost slices before the next cut.
 
-## What is left
-No fix was built, since the rule decides headers. A net could rise in rank with its age, but a hostile venue could then hold the room by trickling. Room for every venue's largest net is 960 MiB at 60 venues.
+## The fix
+[Venues take turns at a place that never gives way](../../decisions/201-nets-also-take-turns.md).
+
+The same tests had two leads, both borne out. A checkpoint's marks could take a height past `most_batch_bytes`, so they are now limited, and counted there.
+And a nearly whole net that had once paused for 124 heights never counted as abandoned, so any net now does after 128.
 
 ## The test
-`a_slow_net_ends_beside_a_venue_that_sends_one_large_net_after_another`, in `crates/ledger/tests/nets/gathering.rs`, is expected to fail.
+`a_slow_net_ends_beside_a_venue_that_sends_one_large_net_after_another` and the five tests after it, in `crates/ledger/tests/nets/gathering.rs`.

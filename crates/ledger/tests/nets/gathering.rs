@@ -6,17 +6,18 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use tidewater_ledger::{Executed, Gathering, State, reference};
-use tidewater_types::protocol::slices::WAITING_HEIGHTS;
+use tidewater_types::protocol::slices::{WAITING_BYTES, WAITING_HEIGHTS};
 use tidewater_types::*;
 
-use crate::common::{NOW, batch, block, range, sliced, terms};
-use crate::{ledger, open_to_all};
+use crate::common::{NOW, batch, block, genesis, range, sliced, terms};
+use crate::open_to_all;
 
 struct Heights(State, Gathering);
 
 impl Heights {
     fn new() -> Self {
-        Self(ledger(vec![open_to_all(range(64, 0, 0, 0))]), Gathering::default())
+        let genesis = genesis(12, 1, 0, vec![open_to_all(range(64, 0, 0, 0))]);
+        Self(State::genesis(&genesis), Gathering::default())
     }
 
     fn order(&mut self, ordered: &[Batch]) -> Executed {
@@ -107,9 +108,9 @@ fn venues_that_fill_every_place_with_unfinished_nets_keep_no_smaller_net_out() {
 
 #[test]
 fn of_a_venues_nets_that_do_not_all_fit_the_first_keeps_its_places() {
-    let (mut heights, first, second) = (Heights::new(), ring(0, 0, 40), ring(0, 40, 40));
-    let pairs = first.into_iter().zip(second).map(<[_; 2]>::from);
-    assert_eq!(pairs.map(|pair| heights.settled_by(&pair)).sum::<usize>(), 40);
+    let (mut heights, nets) = (Heights::new(), [0, 40, 80].map(|first| ring(0, first, 40)));
+    let triples = (0..40).map(|at| nets.each_ref().map(|net| net[at].clone()));
+    assert_eq!(triples.map(|triple| heights.settled_by(&triple)).sum::<usize>(), 80);
 }
 
 #[test]
@@ -155,7 +156,7 @@ impl Heights {
                 }
             }
             let held: usize = self.1.slices().iter().map(|it| it.bytes().len()).sum();
-            assert!(held <= 24 << 20);
+            assert!(held <= WAITING_BYTES);
         }
         let is_used =
             |it: &Batch| self.0.used_nonces(it.terms().venue).unwrap().overlaps(it.nonces());
@@ -194,7 +195,6 @@ fn nets_that_do_not_fit_together_end_no_later_than_if_they_took_turns() {
 
 /// At 0.5 Mbit/s the slow net's last four slices take 340 heights. Here they have 1,080.
 #[test]
-#[should_panic(expected = "known issue fast-nets-keep-a-slow-net-out")]
 fn a_slow_net_ends_beside_a_venue_that_sends_one_large_net_after_another() {
     let (mut heights, mut uploads) = (Heights::new(), vec![Upload::new(0, 0, 54, 85)]);
     heights.run(50 * 85, &mut uploads);
@@ -205,5 +205,77 @@ fn a_slow_net_ends_beside_a_venue_that_sends_one_large_net_after_another() {
         uploads.pop();
     }
     assert_eq!(heights.run(1080, &mut uploads), [true], "it ends once the other stops");
-    assert!(has_ended, "known issue fast-nets-keep-a-slow-net-out");
+    assert!(has_ended);
+}
+
+#[test]
+fn a_slow_net_has_its_turn_though_fast_ones_keep_the_room_full() {
+    let mut heights = Heights::new();
+    let mut uploads = Vec::from_iter((1..9).map(|venue| Upload::new(venue, 0, 54, 1)));
+    heights.run(40, &mut uploads);
+    uploads.push(Upload::new(0, 0, 8, 40));
+    let has_ended = (1..30).any(|nth| {
+        let ended = heights.run(40, &mut uploads);
+        for at in (0..8).filter(|&at| ended[at]) {
+            uploads[at] = Upload::new(at as u16 + 1, 64 * nth, 54, 1);
+        }
+        ended[8]
+    });
+    assert!(has_ended);
+}
+
+#[test]
+fn a_checkpoint_in_a_full_room_gives_the_first_nets_turn_to_no_newcomer() {
+    let (mut heights, first) = (Heights::new(), Upload::new(9, 0, 54, 1).slices);
+    heights.order(&first[..20]);
+    for venue in 0..5 {
+        heights.checkpoint(&Upload::new(venue, 0, 54, 1).slices[..53], false);
+    }
+    let held: usize = heights.1.slices().iter().map(|it| it.bytes().len()).sum();
+    assert!(WAITING_BYTES - held < first[0].bytes().len() + 64, "the room is full");
+    assert_eq!(heights.order(&first[20..]).results.len(), 54);
+}
+
+#[test]
+fn a_net_whose_slices_expire_and_come_again_does_not_keep_its_turn() {
+    let (mut heights, mut first) = (Heights::new(), ring(1, 0, 3));
+    first[0] = api::BatchJson { deadline: None, ..(&first[0]).into() }.try_into().unwrap();
+    let lasting = |venue, count| {
+        let again = |it| api::BatchJson { deadline: None, ..api::BatchJson::from(&it) }.try_into();
+        Upload::new(venue, 0, count, 1).slices.into_iter().map(again).map(Result::unwrap).collect()
+    };
+    let second: Vec<Batch> = lasting(0, 54);
+    heights.order(&first[..2]);
+    heights.order(&second[..20]);
+    for venue in 2..7 {
+        let batches = &lasting(venue, 54)[..53];
+        let late = tidewater_ledger::Block { time: (NOW + 1).into(), ..block(batches) };
+        heights.1.note(late, Height(1), &heights.0, || false, &mut Vec::new());
+    }
+    assert_eq!(heights.order(&second[20..]).results.len(), 54);
+}
+
+#[test]
+fn a_checkpoint_with_many_nets_of_one_slice_fits_a_height() {
+    let (mut heights, protocol) = (Heights::new(), Protocol::default());
+    let firsts =
+        |venue| Vec::from_iter((0..40).map(|n| Upload::new(venue, 2 * n, 2, 1).slices.remove(0)));
+    (0..4).for_each(|venue| _ = heights.order(&firsts(venue)));
+    let ordered = firsts(4);
+    assert!(ordered.iter().map(weight_of).sum::<usize>() as u64 <= protocol.height_weight);
+    let list = heights.1.at_checkpoint(&ordered, &heights.0, NOW.into(), Height(1)).unwrap();
+    assert!(
+        list.iter().map(|it| it.bytes().len() as u64).sum::<u64>() <= protocol.most_batch_bytes()
+    );
+}
+
+#[test]
+fn nearly_whole_nets_that_once_paused_give_way_when_they_are_abandoned() {
+    let mut heights = Heights::new();
+    let mut uploads = Vec::from_iter((1..5).map(|venue| Upload::new(venue, 0, 42, 1)));
+    heights.run(20, &mut uploads);
+    heights.run(130, &mut []);
+    heights.run(21, &mut uploads);
+    heights.run(130, &mut []);
+    assert_eq!(heights.run(54 * 8, &mut [Upload::new(0, 0, 54, 8)]), [true]);
 }
