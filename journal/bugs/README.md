@@ -342,6 +342,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | P12 | [Damage to the last write, with a loss of power, passed for an old disk](disks/P12-damaged-last-write.md) | mended | speed: each proposal waits for a second `fdatasync`, which took 0.9 ms beside the log's 1.7 on a busy virtual disk |
 | P13 | [More than f lost disks stop the chain, and the override could contradict receipts](disks/P13-more-than-f-lost-disks.md) | mended | none beyond that of A4 |
 | R9 | [A validator that an old disk image led to sign twins served no reads for minutes](disks/R9-convicted-serves-no-reads.md) | mended | none |
+|  | [A `--give-up` deleted the last good states, for a base that no honest folder could reach](disks/a-base-that-no-signer-holds.md) | mended | Every report holds the state, unless it is `--brief`. A `--height` beside an empty or stale folder needs reports that were made with it. |
 |  | [A checkpoint could pass a witness, which was then dropped unseen](disks/a-checkpoint-drops-a-witness.md) | mended | none |
 |  | [A peer on an old image, beside f liars, made a convict serve old reads](disks/a-convict-believes-an-old-peer.md) | mended | none |
 |  | [One dropped challenge kept a validator that is never cited from serving reads](disks/a-dropped-challenge-keeps-reads-shut.md) | mended | a challenge of a few bytes each second to a linked peer that has not answered, or has forgotten |
@@ -362,6 +363,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Three kinds of copied folder passed for the validator's own](disks/copies-pass-for-images.md) | mended | speed: each sync also makes a file and syncs the folder, which added 1.4 to 10 ms in a script of those calls, on a busy virtual disk, and 24 to 44 ms to a cycle's p99 at 31 validators, and about 240 ms at 150 on one disk, which takes it past a second; availability: a real chain's validator refuses a file system with no times of birth, and a folder that is moved to another file system before its first start counts as a lost disk |
 |  | [Three more kinds of copied folder passed for the validator's own](disks/copies-without-a-birth-pass.md) | mended | availability: on a real chain, a watermark that is missing, or whose note of its birth is damaged, counts as a lost disk, and so does a crash in the first sync after hard links were made |
 |  | [One flipped bit in the only archive's index had a freed id paid twice](disks/damaged-index-repays-a-freed-id.md) | mended | none |
+|  | [One damaged parcel in an honest folder made every signer refuse a `--give-up`](disks/damaged-reporter-blocks-recovery.md) | mended | none |
 |  | [A signer with a damaged log certified what followed from the drafter's state](disks/damaged-signer-certifies-a-borrowed-state.md) | mended | none |
 |  | [Damage to both the end of the log and the watermark passed for a torn tail](disks/damaged-tail-and-watermark.md) | mended | availability: a validator whose watermark is damaged or removed just after a loss of power may count as a damaged disk |
 |  | [A liar that alone holds certified heights can stretch a start by 30 s for each](disks/dripped-heights.md) | no bug | none |

@@ -72,6 +72,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 157 | [After a long outage a start waits ten minutes for the silent](157-waiting-after-an-outage.md) | If a validator's last vertex is over a minute old, and at most `f` peers answer that they are signing, it waits for every silent peer. It waits ten minutes. SIGUSR1 ends the wait. | in force |
 | 166 | [A height that only the closing rule gives is signed in the next epoch](166-a-closing-height-is-signed-in-the-next-epoch.md) | A plan's signer signs such a header under the plan's digest and epoch. A verifier takes that signature only once it has followed that hand-over, and only on the heights that it counts. | in force |
 | 167 | [A plan that gives heights up carries its signed reports](167-a-plan-carries-its-signed-reports.md) | A reporter signs its token with its last header, its vertices and parcels, and its state's height. Every signer holds the plan to those, for each token in it. | in force |
+| 190 | [Every signer of a hand-over has the state at its base](190-every-signer-holds-the-base.md) | A validator signs only if its folder or the plan gives it the base's state. So every report carries a state by default. | in force |
 
 ## Ledger
 

@@ -59,6 +59,8 @@ struct Reported {
     last: Option<Header>,
     /// Whether its folder goes on from its own header of the wanted height.
     passes_wanted: bool,
+    /// The headers at which it can rebuild the state. That of height 0 is the chain id.
+    starts: Vec<(Height, Digest)>,
     landmarks: Landmarks,
     remains: Remains,
     unlogged: Heights,
@@ -114,7 +116,8 @@ impl Draft {
         if passes_wanted && at_wanted.is_none() && self.chosen.is_none() {
             return Err(bad(
                 "comes first, and does not reach back to the chosen height; make it again with \
-                 the same `--height`, or list first another report of its side",
+                 the same `--height`, or if its folder has pruned that height, list first another \
+                 report of its side",
             ));
         }
         self.chosen = self.chosen.or(last.filter(|_| self.wanted.is_some()));
@@ -135,7 +138,14 @@ impl Draft {
         {
             self.best = offer.map(|it| *it.header()).or(self.best);
         }
-        if let Some(state) = report.state.filter(|_| !passes_wanted) {
+        let own = heights.all().iter().map(|it| (it.height(), it.header().digest()));
+        let mut starts = Vec::from_iter(own.chain([(Height(0), self.chain.id())]));
+        starts.retain(|(height, _)| *height >= report.replays_from);
+        let is_too_high = |state: &Snapshot| {
+            let place = state.place_in(&heights).zip(self.wanted);
+            place.is_some_and(|(at, wanted)| heights.all()[at].height() > wanted)
+        };
+        if let Some(state) = report.state.filter(|it| self.gives_up && !is_too_high(it)) {
             self.add_state(state, &heights)
                 .ok_or_else(|| bad("is false: its state is not certified"))?;
         }
@@ -161,6 +171,7 @@ impl Draft {
                 statement,
                 last,
                 passes_wanted,
+                starts,
                 landmarks,
                 remains,
                 unlogged,
@@ -216,8 +227,11 @@ impl Draft {
         self.join_heights(&logged);
         let all_reach = self.reported.iter().try_for_each(|(id, it)| self.reaches(*id, it.last));
         let all_reach = if self.gives_up { all_reach.is_ok() } else { all_reach.map(|()| true)? };
+        self.check_state(&logged)?;
         let closing = self.close().unwrap_or_default();
-        let rebuilt = self.rebuild(closing, all_reach);
+        let rebuilt = self.rebuild(closing);
+        // A folder that must go down to a chosen height may find damage on its way there.
+        let needs_state = !all_reach || self.wanted.is_some();
 
         let kept = self.heights.followed_by(rebuilt.as_ref());
         let base = *kept.last().unwrap_or(&logged);
@@ -265,7 +279,7 @@ impl Draft {
         }
         let may_lose = leaves_out.is_some() || self.may_lose_unseen(&base);
         let Self { chain, gives_up, reported, heights, states, receipts, .. } = self;
-        let state = states.into_iter().next().map(|(_, it)| it).filter(|_| !all_reach);
+        let state = states.into_iter().next().map(|(_, it)| it).filter(|_| needs_state);
         let signed = reported.values().filter_map(|it| Some((it.statement.as_ref()?, &it.remains)));
         let testimony = Testimony::of(&Vec::from_iter(signed));
         let tokens = reported.into_iter().map(|(validator, it)| (validator, it.token)).collect();
@@ -335,6 +349,20 @@ impl Draft {
         }
     }
 
+    /// Refuses a plan that some reporter could not sign, for lack of the state at the `logged` base.
+    fn check_state(&self, logged: &Header) -> Result<(), Refusal> {
+        let is_on_the_way = |(height, digest): &(Height, Digest)| {
+            self.heights.get(*height + 1).is_some_and(|next| next.header().previous == *digest)
+                || self.heights.last().is_some_and(|last| last.digest() == *digest)
+        };
+        let all_have_it = self.reported.values().all(|it| it.starts.iter().any(is_on_the_way));
+        let is_lacking = self.gives_up && self.states.is_empty() && !all_have_it;
+        match self.reported.iter().find(|(_, it)| is_lacking && it.last == Some(*logged)) {
+            Some((&holder, _)) => Err(Refusal::NoState { holder, height: logged.height }),
+            None => Ok(()),
+        }
+    }
+
     /// A chosen height is the base. But if it is the last that its side of a fork has logged, it
     /// names that side, whose later payments are then kept.
     fn ends_at_wanted(&self) -> bool {
@@ -353,7 +381,7 @@ impl Draft {
     }
 
     /// The heights above the logged ones that anyone may have seen, as far as they can be made.
-    fn rebuild(&self, mut closing: Closing, all_reach: bool) -> Option<Rebuilt> {
+    fn rebuild(&self, mut closing: Closing) -> Option<Rebuilt> {
         let last = self.heights.all().last()?;
         let whole = closing.heights.iter().take_while(|it| it.batches.is_some()).count();
         // A liar may hide the votes that decided a height, so every height counts, decided or not.
@@ -365,9 +393,7 @@ impl Draft {
             self.states.first().and_then(|(_, it)| it.advance(&self.chain, &self.heights));
         let (heights, copied_from) = match execution {
             Some(mut execution) => (execute(&mut execution, &self.chain, &closing.heights), None),
-            None if all_reach => self.best_copy(last.header(), &closing.heights)?,
-            // Every folder with a state is drained, so these heights pay nothing.
-            None => return None,
+            None => self.best_copy(last.header(), &closing.heights)?,
         };
         heights.last()?;
         Some(Rebuilt { heights, remains: closing.evidence, copied_from, signatures: vec![] })

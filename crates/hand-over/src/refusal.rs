@@ -63,8 +63,10 @@ pub enum Refusal {
     #[error("the plan's {0}; draft it again")]
     BadOrders(#[from] Flaw),
     #[error(
-        "validator {validator}'s folder stops at height {height}, too far below the base. Leave it \
-         out, and have it only `apply` the hand-over. Or let it catch up, and begin again"
+        "validator {validator}'s folder has a state only at height {height}, and the plan does not \
+         lead from there to its base. Leave it out, and have it only `apply` the hand-over. Or let \
+         it catch up, and begin again. With `--give-up`, have someone else draft from new reports, \
+         made with the plan's `--height` if it has one"
     )]
     Behind { validator: ValidatorId, height: Height },
     #[error(
@@ -114,6 +116,13 @@ pub enum Refusal {
     )]
     NoBase(Option<Height>),
     #[error(
+        "some folder cannot rebuild the state at height {height}, which validator {holder} has \
+         reported, and no report carries it. Have that validator report again, with no `--brief`, \
+         and with the same `--height` if you chose one. If that does not help, choose a higher \
+         height, or leave its report out"
+    )]
+    NoState { holder: ValidatorId, height: Height },
+    #[error(
         "{absent} validators have not signed. With more than {most}, liars among the signers could \
          hide a payment above the base. Get more signatures, or pass `--allow-absent`"
     )]
@@ -148,7 +157,7 @@ impl Refusal {
             Self::StaleToken => "stale_token",
             Self::BadReport { .. } => "bad_report",
             Self::TooFew { .. } => "too_few",
-            Self::NoBase(_) => "no_base",
+            Self::NoBase(_) | Self::NoState { .. } => "no_base",
             Self::TooManyAbsent { .. } => "too_many_absent",
             Self::BadPlan(ProofError::RivalHandOver(_)) => "forked",
             Self::OtherPlan(..)

@@ -26,7 +26,7 @@ pub struct Report {
     /// Whether it still has all that it synced: it is not empty, a copy, or damaged.
     #[serde(default)]
     pub intact: bool,
-    /// The lowest height at which it can rebuild the state.
+    /// The height from which on it can rebuild the state.
     pub replays_from: Height,
     /// The heights up to the highest at which it can, or up to the one that was asked for.
     pub heights: Heights,
@@ -42,7 +42,7 @@ pub struct Report {
     /// If it is drained, the heights that it has made of those. They have no certificates.
     #[serde(default)]
     pub unlogged: Heights,
-    /// If it is not, its state at one of `heights`, so that the drafter can make them.
+    /// Its state at one of `heights`, for the drafter and for the signers that have none.
     #[serde(default)]
     pub state: Option<Snapshot>,
     /// The highest certificate in its log, and the highest that it has been shown.

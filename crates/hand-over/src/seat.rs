@@ -93,6 +93,20 @@ impl Seat<'_> {
         height: Option<Height>,
         random: [u8; 32],
     ) -> Result<Report, Refusal> {
+        self.describe(height, true, random)
+    }
+
+    /// A report without a drained folder's state, which only a plan that gives heights up needs.
+    pub fn report_briefly(&self, random: [u8; 32]) -> Result<Report, Refusal> {
+        self.describe(None, false, random)
+    }
+
+    fn describe(
+        &self,
+        height: Option<Height>,
+        with_state: bool,
+        random: [u8; 32],
+    ) -> Result<Report, Refusal> {
         let (folder, chain) = (self.open_for_a_plan()?, self.chain());
         if let Some(plan) = folder.bound_to() {
             return Err(Refusal::Sealed(plan));
@@ -109,20 +123,28 @@ impl Seat<'_> {
 
         let last = at.record.as_deref();
         let council = last.map(|it| it.certified.clone()).zip(at.execution.state().prove_council());
-        let (mut unlogged, mut state) = (Heights::default(), None);
+        let (end_record, mut unlogged) = (at.record.clone(), Heights::default());
         if problem.is_none() {
             let closing = Remains::close(&chain, last, &[&remains]);
             unlogged = execute(&mut at.execution, &chain, &closing.heights);
-        } else if !(remains.vertices.is_empty() && remains.parcels.is_empty())
-            && let Some(last) = at.record.clone()
-        {
-            state = Some(self.snapshot(&folder, at.execution, last)?);
+        }
+        let last = lower.clone().or(end_record.clone());
+        let mut state = None;
+        if let Some(last) = last.as_ref().filter(|_| with_state || problem.is_some()) {
+            if lower.is_some() || unlogged.last().is_some() {
+                // Two states may not fit in memory.
+                drop(at);
+                at = self.replay(&folder, last.height(), &Heights::default(), None)?.0;
+            }
+            if at.record.is_some_and(|it| it.header() == last.header()) {
+                state = Some(self.snapshot(&folder, at.execution, last.clone())?);
+            }
         }
         let highest = folder.highest().map(|it| it.certified.clone());
-        let reached = at.record.as_ref().map_or(0, |it| it.height().0);
+        let reached = end_record.map_or(0, |it| it.height().0);
         let top = highest.as_ref().filter(|_| lower.is_none()).map_or(0, |it| it.header.height.0);
         let stranded = (reached + 1..=top.min(end.0)).filter_map(|at| folder.height(Height(at)));
-        let heights = Heights::up_to(lower.or(at.record), |height| folder.height(height));
+        let heights = Heights::up_to(last, |height| folder.height(height));
         let (stands_at, state) = state.unzip();
         let lowest = heights.all().first().map_or(0, |it| it.height().0);
         let earlier = stands_at.map_or(lowest, |it| it.0)..lowest;

@@ -9,7 +9,8 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_types::{
-    Chain, Claim, Digest, Domain, Header, Height, Kind, SecretKey, Signature, ValidatorId, Wire,
+    CertifiedHeader, Chain, Claim, Digest, Domain, Header, Height, HeightRecord, Kind,
+    MAX_DESCENDANTS, SecretKey, Signature, ValidatorId, Wire,
 };
 use tidewater_validator::Remains;
 
@@ -24,6 +25,9 @@ pub(crate) struct Statement {
     validator: ValidatorId,
     /// The last of its heights.
     last: Option<Header>,
+    /// The state of the ordering there.
+    #[serde(with = "hex")]
+    resume: Vec<u8>,
     /// Its landmarks, which tell its side of a fork.
     trail: Vec<(Height, Digest)>,
     /// Where its state stands. The slices that wait follow from the heights since.
@@ -42,6 +46,7 @@ impl Statement {
         Self {
             validator: report.validator,
             last: report.heights.last().copied(),
+            resume: heights.last().map(|it| it.resume.to_vec()).unwrap_or_default(),
             trail: report.landmarks.digests().collect(),
             state_at: place.map(|at| heights[at].height()),
             orders_to: ordered.heights.last().map(|it| it.height),
@@ -50,10 +55,25 @@ impl Statement {
         }
     }
 
+    /// Whether the `graphs` give every height from this reporter's last up to `end`, whole.
+    fn leads_to(&self, end: Height, chain: &Chain, graphs: &[&Remains]) -> bool {
+        let Some(header) = self.last.filter(|_| self.orders_to >= Some(end)) else { return false };
+        let count = end.since(header.height) as usize;
+        let certified = CertifiedHeader { header, certificate: Default::default() }.into();
+        let (resume, batches, results) = (self.resume.clone().into(), Vec::new(), Vec::new());
+        let last = HeightRecord { certified, resume, batches, results };
+        // The certificate of the height after them must serve for them all.
+        count <= MAX_DESCENDANTS / 2 && {
+            let ordered = Remains::close(chain, Some(&last), graphs).heights;
+            ordered.iter().take_while(|it| it.batches.is_some()).count() >= count
+        }
+    }
+
     /// What the reporter signs. Its domain keeps it from ever being a plan's digest.
     fn digest(&self, chain: &Chain, token: Digest, remains: &Remains) -> Digest {
         let mut bytes = ((chain.epoch_id(), token), (self.validator, self.last)).encode().to_vec();
         (self.state_at, (self.orders_to, self.pays_to)).put(&mut bytes);
+        REPORT.hash(&self.resume).put(&mut bytes);
         self.trail.put(&mut bytes);
         for list in [&remains.vertices, &remains.parcels] {
             Vec::from_iter(list.iter().map(|it| REPORT.hash(it))).put(&mut bytes);
@@ -136,46 +156,62 @@ impl Proposal {
     ///
     /// A plan that gives nothing up needs none of this, since each of its signers has a whole folder.
     pub fn check_reports(&self, ending: &Chain) -> Result<Option<Height>, Refusal> {
+        self.check_reports_and(ending, &[])
+    }
+
+    /// The same, also for `more` reports that have not passed through the drafter's hands.
+    pub(crate) fn check_reports_and(
+        &self,
+        ending: &Chain,
+        more: &[(Statement, Remains)],
+    ) -> Result<Option<Height>, Refusal> {
         if !self.plan().gives_up {
             return Ok(None);
         }
+        let bad = |validator, problem: &str| Refusal::BadReport {
+            validator,
+            problem: format!(
+                "{problem}. Have someone else draft from new reports, and leave that one out only \
+                 if this happens again"
+            ),
+        };
+        let open = |&(validator, token): &(_, _)| {
+            (self.testimony.open(ending, validator, token))
+                .ok_or_else(|| bad(validator, "is not in the plan as that validator signed it"))
+        };
+        let carried: Vec<_> = self.plan().tokens.iter().map(open).collect::<Result<_, _>>()?;
+        let mut all = Vec::from_iter(more.iter().map(|(said, remains)| (said, remains)));
+        all.retain(|(said, _)| carried.iter().all(|(other, _)| other.signature != said.signature));
+        all.extend(carried.iter().map(|(said, remains)| (*said, remains)));
+
         let last = self.heights.all().last().expect("the proposal has been checked");
+        let is_of_a_fork = |own: &Header, trail| {
+            self.heights.contradict(own)
+                || own.height > last.height()
+                    && (ending.has_lost(own) || self.has_forked_from(trail, ending))
+        };
+        all.retain(|&(said, _)| said.last.is_none_or(|own| !is_of_a_fork(&own, &said.trail)));
+        let graphs = Vec::from_iter(all.iter().map(|(_, remains)| *remains));
+
         let kept = self.heights.followed_by(self.rebuilt.as_ref());
         let state = self.state.as_ref().filter(|_| self.rebuilt.is_some());
         let place = state.and_then(|it| it.place_in(&self.heights));
         let state_at = place.map(|at| self.heights.all()[at].height());
-
-        let (mut dropped, mut graphs) = (None, Vec::new());
-        for &(validator, token) in &self.plan().tokens {
-            let bad = |problem: &str| Refusal::BadReport {
-                validator,
-                problem: format!(
-                    "{problem}. Have someone else draft from new reports, and leave that one out \
-                     only if this happens again"
-                ),
-            };
-            let (said, remains) = (self.testimony.open(ending, validator, token))
-                .ok_or_else(|| bad("is not in the plan as that validator signed it"))?;
-            match said.last {
-                Some(own) if self.heights.contradict(&own) => continue,
-                Some(own) if own.height > last.height() => {
-                    if ending.has_lost(&own) || self.has_forked_from(&said.trail, ending) {
-                        continue;
-                    }
-                    let logged = kept.leave_out_payments_of(&own).then_some(own.height);
-                    dropped = dropped.max(logged).max(said.pays_to);
-                }
-                _ if state_at <= said.orders_to
-                    && said.state_at.is_some_and(|own| Some(own) < state_at) =>
-                {
-                    return Err(bad("has a state below the plan's, which may hide part of a net"));
-                }
-                _ => {}
+        let (mut dropped, below) = (None, self.heights.all()[0].height() - 1);
+        for (said, own) in all.iter().filter_map(|(said, _)| Some((said, said.last?))) {
+            if own.height > last.height() {
+                let logged = kept.leave_out_payments_of(&own).then_some(own.height);
+                dropped = dropped.max(logged).max(said.pays_to);
+            } else if own.height < below {
+                // The heights between may then be in no log.
+                dropped = dropped.max(said.leads_to(below, ending, &graphs).then_some(below));
+            } else if said.state_at.is_some_and(|own| Some(own) < state_at) {
+                let problem = "has a state below the plan's, which may hide part of a net";
+                return Err(bad(said.validator, problem));
             }
-            graphs.push(remains);
         }
 
-        let ordered = Remains::close(ending, Some(last), &Vec::from_iter(&graphs)).heights;
+        let ordered = Remains::close(ending, Some(last), &graphs).heights;
         let whole = self.left_out_of(&ordered).iter().take_while(|it| it.batches.is_some());
         Ok(dropped.max(whole.filter(|it| it.may_pay()).map(|it| it.height).max()))
     }

@@ -147,7 +147,10 @@ fn agree(options: &Options, homes: &[Home]) -> Result<Proposal, Failure> {
     let load = |path: &PathBuf| KeyFile::load_for(path, chain);
     let keys: Vec<SecretKey> = options.key.iter().map(load).collect::<Result<_, _>>()?;
     let height = options.terms.height.map(Height);
-    let reports = homes.iter().map(|home| Ok(home.seat.report_up_to(height, rand::random())?));
+    let reports = homes.iter().map(|home| match options.terms.give_up {
+        true => Ok(home.seat.report_up_to(height, rand::random())?),
+        false => Ok(home.seat.report_briefly(rand::random())?),
+    });
     let mut proposal = options.terms.draft(chain, reports)?;
     for key in &keys {
         proposal.approve(chain, key)?;

@@ -39,7 +39,7 @@ pub struct Terms {
     pub height: Option<u64>,
     /// After lost disks or a fork: go on although that may undo receipts.
     #[arg(long)]
-    give_up: bool,
+    pub give_up: bool,
     /// On a test chain, the previews that the new epoch runs [default: the same].
     #[arg(long, value_name = "PARTS")]
     preview: Option<Preview>,

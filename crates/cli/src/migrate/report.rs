@@ -19,9 +19,12 @@ pub struct Options {
     /// Where to write the report.
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
-    /// End the report at this height, for a `draft --height` that lies far back.
+    /// End the report at this height, for a `draft --height`.
     #[arg(long, value_name = "H")]
     height: Option<u64>,
+    /// Leave a drained folder's state out, which only a `draft --give-up` can need.
+    #[arg(long, conflicts_with = "height")]
+    brief: bool,
     #[command(flatten)]
     expected: Expected,
     #[command(flatten)]
@@ -39,9 +42,12 @@ pub struct Summary {
 
 pub fn run(options: &Options) -> Result<Summary, Failure> {
     let home = Home::open(&options.config, &options.expected)?;
-    let Report { validator, token, drained, problem, heights, .. } = REPORT
-        .save(&options.out, || {
-            Ok(home.seat.report_up_to(options.height.map(Height), rand::random())?)
+    let Report { validator, token, drained, problem, heights, .. } =
+        REPORT.save(&options.out, || {
+            Ok(match options.brief {
+                true => home.seat.report_briefly(rand::random())?,
+                false => home.seat.report_up_to(options.height.map(Height), rand::random())?,
+            })
         })?;
     let height = heights.last().map(|last| last.height).unwrap_or_default();
     Ok(Summary { validator, height, token, drained, problem })

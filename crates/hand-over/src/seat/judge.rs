@@ -84,8 +84,9 @@ impl Seat<'_> {
                 return Err(Refusal::NotDrained { validator, problem });
             }
         }
-        // Nothing but its own execution shows a signer that a rebuilt base is true.
-        if !is_at_base && (!plan.gives_up || proposal.rebuilt.is_some()) {
+        // Nothing but its own execution shows a signer that a rebuilt base is true, or that anyone
+        // honest will have the base's state once the later ones are deleted.
+        if !is_at_base {
             let height = at.record.map(|record| record.height()).unwrap_or_default();
             return Err(Refusal::Behind { validator, height });
         }

@@ -342,7 +342,7 @@ fn a_chain_whose_base_is_lost_goes_on_from_the_best_disk_that_is_left() {
         network.run_ms(1000);
         network.stop_all();
         if is_converted {
-            network.apply(0, &first).unwrap();
+            network.apply(0, &tidewater_hand_over::Proposal { state: None, ..first }).unwrap();
         }
         let found_later = network.disk(3).clone();
         (1..4).for_each(|id| network.wipe(id));

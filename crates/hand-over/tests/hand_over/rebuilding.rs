@@ -15,7 +15,7 @@ use crate::network::{Network, code, key};
 const ALL: [u16; 4] = [0, 1, 2, 3];
 
 /// Pays for a while, and then cuts all power: just after a receipt, if `is_aimed`.
-fn cut_under_load(network: &mut Network, first_nonce: u64, is_aimed: bool) {
+pub fn cut_under_load(network: &mut Network, first_nonce: u64, is_aimed: bool) {
     let size = network.disks.len() as u64;
     for nonce in first_nonce..first_nonce + network.rng.random_range(60..160) {
         network.submit((nonce % size) as u16, nonce);
@@ -44,13 +44,13 @@ fn with_an_unlogged_receipt(heights: u64) -> (Network, Arc<HeightRecord>) {
 }
 
 /// What a liar reports: that it is drained, and has nothing above its log.
-fn hiding(report: Report) -> Report {
+pub fn hiding(report: Report) -> Report {
     let (remains, unlogged, state, certificates) = Default::default();
     Report { drained: true, problem: None, remains, unlogged, state, certificates, ..report }
 }
 
 /// A liar has its own key.
-fn signed(network: &Network, lie: Report) -> Report {
+pub fn signed(network: &Network, lie: Report) -> Report {
     let key = key(lie.validator.0);
     lie.signed(&network.chain, &key)
 }
@@ -487,7 +487,7 @@ fn a_drafter_who_skips_heights_that_only_a_signers_graph_holds_needs_its_consent
 }
 
 /// Validator 3 lies and drafts, 2 has lost its disk, and 1 was down. The rest stop so long after.
-fn with_a_receipt_that_only_0_holds(ms: u64) -> Network {
+pub fn with_a_receipt_that_only_0_holds(ms: u64) -> Network {
     let mut network = Network::of(4, Preview::NONE, 0);
     network.run_ms(1000);
     network.stop(1);

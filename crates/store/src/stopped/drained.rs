@@ -75,7 +75,9 @@ impl Stopped {
                         .map(|it| Undrained::Batch(it.terms().venue, it.terms().first_nonce)),
                     None => Some(Undrained::Damaged(number)),
                 };
-                found = found.or(problem);
+                // Damage says more than a batch: the folder may have lost what it had synced.
+                found =
+                    problem.filter(|it| matches!(it, Undrained::Damaged(_))).or(found).or(problem);
             });
         }
         Ok(found)
