@@ -1,5 +1,6 @@
 """What the operator's commands say and write around a hand-over."""
 
+import os
 import shutil
 
 import pytest
@@ -96,3 +97,26 @@ def test_status_fails_among_validators_of_a_rival_epoch(today: Consortium) -> No
     today.start()
     today.run("status", *READER)
     assert today.refusal("status", *READER, "--epochs", "copy0/epochs.json") == "forked"
+
+
+def test_an_emptied_validator_does_not_take_the_drafters_word_that_a_holder_is_absent(
+    today: Consortium,
+) -> None:
+    today.kill([1])
+    today.pay(0)
+    today.kill()
+    for v in (2, 3):
+        shutil.rmtree(today.home / f"v{v}/data")
+    (today.home / "sent").mkdir()
+    reports = ["sent/report-0", "report-1", "report-2", "report-3"]
+    for v in EVERYONE:
+        today.run("migrate", "report", *config(v), "--out", reports[v])
+    digest = today.run("migrate", "draft", *reports[1:], "--give-up", "--out", "plan")["digest"]
+    sign = ["migrate", "sign", "plan", "--agree", digest, *config(2), "--out", "signed"]
+    assert today.refusal(*sign) == "reports_missing"
+    assert today.refusal(*sign, "--reports", "sent", *reports[1:]) == "would_give_up"
+    shutil.copy(today.home / reports[0], today.home)
+    assert today.refusal(*sign) == "would_give_up"
+    os.utime(today.home / "report-0", (0, 0))
+    assert today.refusal(*sign) == "reports_missing"
+    today.run(*sign, "--absent", 0)

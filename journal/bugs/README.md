@@ -27,7 +27,6 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [On the next core, an overdue parcel can be ordered from one honest disk](disks/core-overdue-parcel.md) | open | none yet |
 |  | [On the next core, liars and two lost disks can halt the chain](disks/core-two-lost-disks.md) | open | none yet |
 |  | [On the next core, liars that sign and do not answer keep a validator that lost its disk out](disks/core-wiped-kept-out.md) | open | none |
-|  | [A lying drafter can give up a receipt by leaving out its only holder's report](disks/lying-drafter-outvotes-the-holder.md) | open | none |
 |  | [A migration from the first release could lose its newest receipts](disks/migration-reads-no-graph.md) | partly mended | About 300 lines that only a migration runs. |
 |  | [A key that is replaced on a running chain brings no new quota](ledger/core-renews-no-quota.md) | open | none yet |
 |  | [A `settle` can cost far more than its weight](ledger/cpu-beyond-weight.md) | open | none yet |
@@ -388,6 +387,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A missing segment was never noticed](disks/lost-segment-never-fetched.md) | mended | a gap that a checkpoint left beside a removed segment is fetched too |
 |  | [A power cut on Btrfs could pass for a restored backup](disks/lost-time-of-birth.md) | mended | on Btrfs, a copy that was born in 1970 or over ten years later passes for an image |
 |  | [A lying drafter counted a validator as present, and dropped what it had reported](disks/lying-drafter-alters-a-report.md) | mended | A plan that gives heights up carries every reported vertex and parcel once more. A liar's report can cost one more draft. |
+|  | [A lying drafter gave up a receipt by leaving out its only holder's report](disks/lying-drafter-outvotes-the-holder.md) | mended | Each operator sends its report to every other, and each signer reads them all. One that has lost its data must name the absent. |
 |  | [A liar could keep a start from ending, by showing each new certificate](disks/new-certificates-stretch-a-start.md) | mended | none |
 |  | [The next epoch's signatures counted on any header of an ended epoch](disks/next-epoch-signs-any-header.md) | mended | A plan has one more field. |
 |  | [A small `retention_mb` left only one checkpoint](disks/only-one-checkpoint-kept.md) | mended | none |

@@ -26,4 +26,4 @@ Only the last was built.
 `draft` and `review` only print the objection. The signers enforce it, before any seal.
 
 ## What it does not cover
-[A report that is left out, or an older one](../bugs/disks/lying-drafter-outvotes-the-holder.md). Nor does the signature cover heights beyond damage in a log, or a report's suspensions.
+[A report that is left out, or an older one](../bugs/disks/lying-drafter-outvotes-the-holder.md). Nor does the signature cover heights beyond damage in a log, or a report's suspensions. [Decision 191](191-signers-read-the-reports-at-first-hand.md) covers all three.

@@ -73,6 +73,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 166 | [A height that only the closing rule gives is signed in the next epoch](166-a-closing-height-is-signed-in-the-next-epoch.md) | A plan's signer signs such a header under the plan's digest and epoch. A verifier takes that signature only once it has followed that hand-over, and only on the heights that it counts. | in force |
 | 167 | [A plan that gives heights up carries its signed reports](167-a-plan-carries-its-signed-reports.md) | A reporter signs its token with its last header, its vertices and parcels, and its state's height. Every signer holds the plan to those, for each token in it. | in force |
 | 190 | [Every signer of a hand-over has the state at its base](190-every-signer-holds-the-base.md) | A validator signs only if its folder or the plan gives it the base's state. So every report carries a state by default. | in force |
+| 191 | [Signers of a `--give-up` read the reports at first hand](191-signers-read-the-reports-at-first-hand.md) | `sign` holds the plan to the reports that its operator was sent. A folder that has lost data signs only with every validator's, or with its operator's word that one can give none. | in force |
 
 ## Ledger
 

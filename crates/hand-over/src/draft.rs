@@ -19,7 +19,7 @@ use crate::fork::disputed_from;
 use crate::pool::Pool;
 use crate::rebuilt::execute;
 use crate::suspensions::Suspensions;
-use crate::testimony::{Statement, Testimony};
+use crate::testimony::{Statement, Testimony, share};
 use crate::{Heights, Landmarks, Orders, Proposal, Rebuilt, Refusal, Report, Snapshot};
 
 /// A plan in the making. It takes one report at a time, and keeps one copy of what they share.
@@ -123,13 +123,7 @@ impl Draft {
         self.chosen = self.chosen.or(last.filter(|_| self.wanted.is_some()));
         let is_on_side = self.chosen.is_none_or(|chosen| !heights.contradict(&chosen));
         let offered = self.wanted.or(last.map(|last| last.height));
-        for record in heights.all().iter().chain(report.stranded.all()) {
-            // A folder of an ended epoch may be of a side that was given up.
-            match self.pool.add(record, &self.chain) {
-                Ok(()) | Err(ProofError::GivenUp { .. }) => {}
-                Err(why) => return Err(bad(&format!("is false: {why}"))),
-            }
-        }
+        self.pool.add_reported(validator, [&heights, &report.stranded], &self.chain)?;
         let offer = offered.and_then(|at| self.pool.down_from(heights.get(at)?.header()).next());
         let offer = offer.filter(|it| !self.chain.has_lost(it.header()));
         if is_on_side
@@ -157,12 +151,7 @@ impl Draft {
         {
             self.councils.push((certified.header, state.clone()));
         }
-        for bytes in remains.vertices.iter_mut().chain(&mut remains.parcels) {
-            match self.shared.get(bytes) {
-                Some(shared) => *bytes = shared.clone(),
-                None => _ = self.shared.insert(bytes.clone()),
-            }
-        }
+        share(&mut remains, &mut self.shared);
         self.reported.insert(
             validator,
             Reported {

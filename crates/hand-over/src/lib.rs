@@ -10,7 +10,7 @@
 //! step 3 certifies them: see [`Rebuilt`].
 //!
 //! Nobody trusts a report or the drafter. Safety rests on step 3, and so on each receipt being
-//! held by an honest signer, or shown by the reporters' [`Testimony`].
+//! held by an honest signer, or shown by a report that it has at [`FirstHand`].
 //!
 //! Invariant: a step that refuses has changed nothing. All I/O goes through a [`Disk`], so tests
 //! can cut the power at any point.
@@ -18,6 +18,7 @@
 //! [`Disk`]: tidewater_store::Disk
 
 mod draft;
+mod first_hand;
 mod fork;
 mod heights;
 mod in_hex;
@@ -35,6 +36,7 @@ mod suspensions;
 mod testimony;
 
 pub use draft::Draft;
+pub use first_hand::FirstHand;
 pub use heights::Heights;
 pub use landmarks::Landmarks;
 pub use orders::Orders;

@@ -7,10 +7,10 @@ use std::iter::successors;
 use std::sync::Arc;
 
 use tidewater_types::{
-    CertifiedHeader, Chain, Digest, Header, HeightRecord, MAX_DESCENDANTS, ProofError,
+    CertifiedHeader, Chain, Digest, Header, HeightRecord, MAX_DESCENDANTS, ProofError, ValidatorId,
 };
 
-use crate::Heights;
+use crate::{Heights, Refusal};
 
 #[derive(Default)]
 pub(crate) struct Pool {
@@ -23,12 +23,27 @@ pub(crate) struct Pool {
 }
 
 impl Pool {
-    /// Takes a record, unless it is false.
-    pub(crate) fn add(
+    /// Takes every certified height of a report.
+    pub(crate) fn add_reported(
         &mut self,
-        record: &Arc<HeightRecord>,
+        validator: ValidatorId,
+        runs: [&Heights; 2],
         chain: &Chain,
-    ) -> Result<(), ProofError> {
+    ) -> Result<(), Refusal> {
+        for record in runs.into_iter().flat_map(Heights::all) {
+            // A folder of an ended epoch may be of a side that was given up.
+            if let Err(why) = self.add(record, chain)
+                && !matches!(why, ProofError::GivenUp { .. })
+            {
+                let problem = format!("is false: {why}");
+                return Err(Refusal::BadReport { validator, problem });
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes a record, unless it is false.
+    fn add(&mut self, record: &Arc<HeightRecord>, chain: &Chain) -> Result<(), ProofError> {
         let digest = record.header().digest();
         if self.certified.contains_key(&digest) {
             return Ok(());

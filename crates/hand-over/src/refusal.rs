@@ -1,7 +1,7 @@
 //! Why a step of a hand-over was refused, and the way on.
 
 use tidewater_store::StoreError;
-use tidewater_types::{Digest, Flaw, Height, ProofError, ValidatorId};
+use tidewater_types::{Digest, Flaw, Height, ProofError, ValidatorId, VenueId};
 
 /// Why a step was refused. Unless the disk failed, nothing has changed.
 #[derive(Debug, thiserror::Error)]
@@ -105,6 +105,19 @@ pub enum Refusal {
          could not help to start the new epoch. Make a new report, and draft again"
     )]
     StaleToken,
+    #[error(
+        "this folder has lost data, so it needs every validator's report, and has none of this epoch \
+         from {ids}. Get those from their own operators, never from the drafter, and give all the \
+         reports as `--reports`. If they cannot report, pass `--absent {ids}`: a receipt that only \
+         they hold is then undone",
+        ids = Vec::from_iter(.0.iter().map(ToString::to_string)).join(",")
+    )]
+    Unheard(Vec<ValidatorId>),
+    #[error(
+        "a report shows that venue {0} was suspended, and this plan would lift that. Draft again \
+         from every report, or with a `suspend` order"
+    )]
+    LiftsSuspension(VenueId),
     #[error("validator {validator}'s report {problem}")]
     BadReport { validator: ValidatorId, problem: String },
     #[error("this needs {needed} {what}, and has {found}; give the files of more")]
@@ -150,7 +163,8 @@ impl Refusal {
             | Self::Refuted(_)
             | Self::NeedsConsent { .. }
             | Self::Outrun { .. } => "would_give_up",
-            Self::BadOrders(_) => "bad_orders",
+            Self::Unheard(_) => "reports_missing",
+            Self::BadOrders(_) | Self::LiftsSuspension(_) => "bad_orders",
             Self::Behind { .. } => "too_far_behind",
             Self::SideUnknown { .. } | Self::ForkUnplaced { .. } => "side_unknown",
             Self::Sealed(_) | Self::StillOpen(_) | Self::OtherWayOn(_) => "already_signed",

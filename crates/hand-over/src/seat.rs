@@ -23,7 +23,7 @@ use tidewater_validator::{Execution, Remains};
 use self::place::{Kept, logged_and_left_out, shown_and_left_out};
 use crate::proposal::merge;
 use crate::rebuilt::execute;
-use crate::{Heights, Landmarks, Proposal, Refusal, Report, Snapshot, Split};
+use crate::{FirstHand, Heights, Landmarks, Proposal, Refusal, Report, Snapshot, Split};
 
 /// A validator syncs its log in every round, so it has served reads at about two heights that its
 /// log lacks. This allows for a slow disk.
@@ -231,7 +231,7 @@ impl Seat<'_> {
         shared_to: Option<Height>,
         leads_to_base: impl FnMut(&Header) -> Option<bool>,
     ) -> Result<(), Refusal> {
-        let (folder, ..) = self.judge(proposal, discard_to, &Split::new(&self.chain()))?;
+        let (folder, ..) = self.judge(proposal, discard_to, &Split::new(&self.chain()), None)?;
         let (ending, plan) = (&self.chain(), proposal.plan());
         let kept =
             Kept { ending, plan, heights: &proposal.heights, landmarks: &proposal.landmarks };
@@ -259,6 +259,8 @@ impl Seat<'_> {
 
     /// Seals the folder and signs the plan, unless that undoes a payment which could be kept. Gives
     /// the highest height with payments that it knows to be given up.
+    ///
+    /// This is for an operator who has drafted the plan. Others call [`Self::sign_against`].
     pub fn sign(&self, proposal: &mut Proposal) -> Result<Option<Height>, Refusal> {
         self.sign_discarding(proposal, None)
     }
@@ -279,7 +281,25 @@ impl Seat<'_> {
         proposal: &mut Proposal,
         discard_to: Option<Height>,
     ) -> Result<Option<Height>, Refusal> {
-        let (mut folder, gives_up, is_own) = self.judge(proposal, discard_to, split)?;
+        self.seal_and_sign(self.judge(proposal, discard_to, split, None)?, proposal)
+    }
+
+    /// The same, for a plan that anyone may have drafted.
+    pub fn sign_against(
+        &self,
+        reports: &FirstHand,
+        split: &Split,
+        proposal: &mut Proposal,
+        discard_to: Option<Height>,
+    ) -> Result<Option<Height>, Refusal> {
+        self.seal_and_sign(self.judge(proposal, discard_to, split, Some(reports))?, proposal)
+    }
+
+    fn seal_and_sign(
+        &self,
+        (mut folder, gives_up, is_own): (Stopped, Option<Height>, bool),
+        proposal: &mut Proposal,
+    ) -> Result<Option<Height>, Refusal> {
         // It has been sealed for another plan, and so has not run in the epoch of this one.
         if folder.bound_to().is_some_and(|other| other != proposal.plan().digest()) {
             folder.let_token_stand_for(proposal.plan().digest())?;

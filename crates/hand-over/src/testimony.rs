@@ -1,8 +1,8 @@
 //! What each reporter has signed of its report. A plan that gives heights up carries it all, so that
 //! a signer with an empty or stale folder can judge the plan as the reporters would.
 //!
-//! Invariant: a plan counts a validator as present only with all that it reported. A drafter can
-//! still call one absent, which a review shows.
+//! Invariant: a plan counts a validator as present only with all that it reported. Only
+//! [`FirstHand`](crate::FirstHand) shows that a report is left out, or is not the latest.
 
 use std::collections::BTreeSet;
 
@@ -69,6 +69,14 @@ impl Statement {
         }
     }
 
+    pub(crate) fn is_signed(&self, chain: &Chain, token: Digest, remains: &Remains) -> bool {
+        let key = chain.seat_of(self.validator).and_then(|seat| chain.validator_key(seat));
+        key.zip(self.signature.as_ref()).is_some_and(|(key, signature)| {
+            let digest = self.digest(chain, token, remains);
+            Claim::new(Kind::HandOver, chain, digest, key, signature).holds()
+        })
+    }
+
     /// What the reporter signs. Its domain keeps it from ever being a plan's digest.
     fn digest(&self, chain: &Chain, token: Digest, remains: &Remains) -> Digest {
         let mut bytes = ((chain.epoch_id(), token), (self.validator, self.last)).encode().to_vec();
@@ -79,6 +87,16 @@ impl Statement {
             Vec::from_iter(list.iter().map(|it| REPORT.hash(it))).put(&mut bytes);
         }
         REPORT.hash(&bytes)
+    }
+}
+
+/// Has `remains` use the `shared` copy of each vertex and parcel, which most reports have alike.
+pub(crate) fn share(remains: &mut Remains, shared: &mut BTreeSet<Bytes>) {
+    for bytes in remains.vertices.iter_mut().chain(&mut remains.parcels) {
+        match shared.get(bytes) {
+            Some(known) => *bytes = known.clone(),
+            None => _ = shared.insert(bytes.clone()),
+        }
     }
 }
 
@@ -142,11 +160,7 @@ impl Testimony {
             places.iter().map(|at| self.shared.get(*at).cloned()).collect()
         };
         let remains = Remains { vertices: take(vertices)?, parcels: take(parcels)? };
-        let key = chain.validator_key(chain.seat_of(validator)?)?;
-        let digest = statement.digest(chain, token, &remains);
-        Claim::new(Kind::HandOver, chain, digest, key, statement.signature.as_ref()?)
-            .holds()
-            .then_some((statement, remains))
+        statement.is_signed(chain, token, &remains).then_some((statement, remains))
     }
 }
 

@@ -13,7 +13,7 @@ A token bound nothing of its report, and a signer judged a plan by its own folde
 
 ## The fix
 
-[Reports are signed, and the plan carries them](../../decisions/167-a-plan-carries-its-signed-reports.md). Every signer checks the plan against their heights, their graphs and their states' heights. [Leaving a whole report out](lying-drafter-outvotes-the-holder.md) is still possible.
+[Reports are signed, and the plan carries them](../../decisions/167-a-plan-carries-its-signed-reports.md). Every signer checks the plan against their heights, their graphs and their states' heights. [Leaving a whole report out](lying-drafter-outvotes-the-holder.md) was mended later.
 
 ## The test
 

@@ -5,6 +5,7 @@ mod all;
 mod apply;
 mod draft;
 mod files;
+mod first_hand;
 mod home;
 mod orders;
 mod report;

@@ -57,7 +57,11 @@ impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Validator {}'s folder is at height {}, ", self.validator, self.height)?;
         match &self.problem {
-            None => write!(f, "and is drained. Send the report to whoever drafts the plan."),
+            None => write!(
+                f,
+                "and is drained. Send the report to whoever drafts the plan, and for a \
+                 `--give-up` to every operator."
+            ),
             Some(problem) => write!(
                 f,
                 "and is NOT drained: {problem}.\nLet the chain run for ten seconds with no venue, \

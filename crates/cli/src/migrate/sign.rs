@@ -10,6 +10,7 @@ use tidewater_types::api::CONFIRMED_FOR;
 use tidewater_types::{Digest, Height, ValidatorId};
 
 use super::files::PLAN;
+use super::first_hand::Sent;
 use super::home::{Expected, Home};
 use super::review::Known;
 use crate::output::{Failure, Format};
@@ -34,6 +35,8 @@ pub struct Options {
     /// leaves its own plan, if they show that it cannot gain a quorum.
     #[arg(long, value_name = "FILE", num_args = 1.., requires = "config")]
     split: Vec<PathBuf>,
+    #[command(flatten)]
+    sent: Sent,
     /// Where to write the signed plan.
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -70,8 +73,10 @@ pub fn run(options: &Options) -> Result<Signed, Failure> {
                     Failure::new(why.code(), format!("{}: {why}", path.display()))
                 })?;
             }
+            let reports = options.sent.load(proposal.plan(), home.chain())?;
+            let discard_to = options.discard_to.map(Height);
             signed.given_up_height =
-                home.seat.sign_after(&split, &mut proposal, options.discard_to.map(Height))?;
+                home.seat.sign_against(&reports, &split, &mut proposal, discard_to)?;
             outwait_leases(&proposal);
             signed.validator = Some(home.validator());
         } else if let Some(key) = &options.key {

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use tidewater_store::{Replayed, Stopped};
+use tidewater_store::{Replayed, Stopped, Undrained};
 use tidewater_types::{CertifiedHeader, Height, Plan, ProofError};
 use tidewater_validator::{Execution, Remains, Unlogged};
 
 use super::Seat;
 use super::place::{Kept, logged_and_left_out, shown_and_left_out};
 use crate::rebuilt::has_ended;
-use crate::{Proposal, Refusal, Split};
+use crate::{FirstHand, Proposal, Refusal, Split};
 
 /// The highest heights with payments that a plan leaves out, as one folder sees them.
 #[derive(Clone, Copy, Default)]
@@ -28,6 +28,7 @@ impl Seat<'_> {
         proposal: &Proposal,
         discard_to: Option<Height>,
         split: &Split,
+        reports: Option<&FirstHand>,
     ) -> Result<(Stopped, Option<Height>, bool), Refusal> {
         let (plan, validator, chain) = (proposal.plan(), self.options.validator, self.chain());
         let ending = proposal.check(&chain)?;
@@ -103,23 +104,32 @@ impl Seat<'_> {
             None => Loss::default(),
         };
         // No folder can tell that it is stale, so every signer judges by the reports as well.
-        let reported = match proposal.check_reports(&chain) {
-            Err(_) if has_signed => None,
-            reported => reported?,
-        };
+        let reports = reports.filter(|_| plan.gives_up && !has_signed);
+        let reported =
+            match reports.map_or_else(|| proposal.check_reports(&chain), |it| it.check(proposal)) {
+                Err(_) if has_signed => None,
+                reported => reported?,
+            };
         // Clients have been told that all below the last hand-over's base is anchored.
         let anchored = ending.base().filter(|it| it.next_position() > plan.base.next_position());
         // No review could name the loss of an old receipt, so that too needs consent.
         let held = logged.max(unlogged.held).max(lacking).max(reported);
         let known = shown.max(unlogged.known).max(anchored.map(|base| base.height));
         // What no reporter holds is gone, whatever the plan. But an absent validator may hold it.
-        let avoidable = held.max(known.filter(|_| !proposal.absent(&ending).is_empty()));
-        match avoidable {
-            Some(height) if Some(height) > discard_to && !has_signed => {
-                Err(Refusal::NeedsConsent { validator, height })
-            }
-            _ => Ok((folder, held.max(known), is_own)),
+        let has_all =
+            proposal.absent(&ending).is_empty() && reports.is_none_or(FirstHand::is_of_all);
+        let avoidable = held.max(known.filter(|_| !has_all));
+        if let Some(height) = avoidable.filter(|it| Some(*it) > discard_to && !has_signed) {
+            return Err(Refusal::NeedsConsent { validator, height });
         }
+        if let Some(reports) = reports {
+            reports.check_suspensions(proposal)?;
+            // A quorum has an honest signer that held each receipt, or would have but for its loss.
+            if !matches!(folder.undrained(&at)?, None | Some(Undrained::Batch(..))) {
+                reports.count(validator)?;
+            }
+        }
+        Ok((folder, held.max(known), is_own))
     }
 
     /// Why the folder cannot vouch that nothing was paid above the height of `at`, if it cannot.

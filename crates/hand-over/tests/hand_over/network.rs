@@ -7,13 +7,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_hand_over::{Applied, Consent, Draft, Proposal, Refusal, Report, Seat};
+use tidewater_hand_over::{
+    Applied, Consent, Draft, FirstHand, Proposal, Refusal, Report, Seat, Split,
+};
 use tidewater_ledger::State;
 use tidewater_store::{Disk, Options, Retention, SimulatedDisk, StoreError, initialise};
 use tidewater_types::{
-    AccountId, Batch, BatchTerms, Chain, Council, Genesis, Height, HeightRecord, Instruction, Net,
-    Nonce, Posting, Preview, Protocol, SecretKey, Slice, Timestamp, Transaction, ValidatorEntry,
-    ValidatorId, VenueId, Verified, Wire,
+    AccountId, Batch, BatchTerms, Chain, Council, Digest, Genesis, Height, HeightRecord,
+    Instruction, Net, Nonce, Posting, Preview, Protocol, SecretKey, Slice, Timestamp, Transaction,
+    ValidatorEntry, ValidatorId, VenueId, Verified, Wire,
 };
 use tidewater_validator::{
     Config, Effect, Message, Now, Output, Status, Store, Tuning, Validator, Witness, serve,
@@ -39,6 +41,8 @@ pub struct Network {
     pub stall_percent: u32,
     /// Whether a validator held proof of twins when it was stopped.
     pub has_convicted: bool,
+    /// The reports from which each plan was drafted, which every operator has been sent.
+    sent: BTreeMap<Digest, Vec<Report>>,
     running: BTreeMap<u16, (Validator, Store)>,
     /// A second validator with a liar's key. It proposes to odd peers, and the first to even ones.
     second_faces: BTreeMap<u16, (Validator, Store)>,
@@ -99,6 +103,7 @@ impl Network {
             starved: Vec::new(),
             stall_percent: 0,
             has_convicted: false,
+            sent: BTreeMap::new(),
             running: BTreeMap::new(),
             second_faces: BTreeMap::new(),
             in_flight: Vec::new(),
@@ -337,24 +342,54 @@ impl Network {
         gives_up: bool,
     ) -> Result<Proposal, Refusal> {
         let mut draft = Draft::new(&self.chain, height, gives_up);
-        ids.iter().try_for_each(|id| draft.add(self.report(*id)?))?;
-        Ok(serde_json::from_value(serde_json::to_value(draft.finish()?).unwrap()).unwrap())
+        let reports: Vec<_> = ids.iter().map(|id| self.report(*id)).collect::<Result<_, _>>()?;
+        reports.iter().try_for_each(|it| draft.add(it.clone()))?;
+        let proposal = draft.finish()?;
+        self.sent.insert(proposal.plan().digest(), reports);
+        Ok(serde_json::from_value(serde_json::to_value(proposal).unwrap()).unwrap())
+    }
+
+    /// Has an operator sign who was sent these `reports`, and expects none from the `absent`.
+    pub fn sign_against(
+        &self,
+        (reports, absent): (&[Report], &[u16]),
+        id: u16,
+        proposal: &mut Proposal,
+        discard_to: Option<Height>,
+    ) -> Result<Option<Height>, Refusal> {
+        let mut sent =
+            FirstHand::new(&self.chain, absent.iter().copied().map(ValidatorId).collect());
+        reports.iter().try_for_each(|it| sent.add(it.clone()))?;
+        self.seat(id).sign_against(&sent, &Split::new(&self.chain), proposal, discard_to)
+    }
+
+    fn sign(
+        &self,
+        id: u16,
+        proposal: &mut Proposal,
+        discard_to: Option<Height>,
+    ) -> Result<Option<Height>, Refusal> {
+        let absent = Vec::from_iter(proposal.absent(&self.chain).iter().map(|it| it.0));
+        match self.sent.get(&proposal.plan().digest()) {
+            Some(reports) => self.sign_against((reports, &absent), id, proposal, discard_to),
+            None => self.seat(id).sign_discarding(proposal, discard_to),
+        }
     }
 
     /// Has these sign a plan, and the chain follow it.
     pub fn enact(&self, proposal: &mut Proposal, ids: &[u16]) {
-        ids.iter().for_each(|id| _ = self.seat(*id).sign(proposal).unwrap());
+        ids.iter().for_each(|id| _ = self.sign(*id, proposal, None).unwrap());
         proposal.enact(&self.chain, true).unwrap();
     }
 
     /// The same, with their operators' consent to just the height that each refusal names.
     pub fn enact_discarding(&self, proposal: &mut Proposal, ids: &[u16]) {
         for id in ids {
-            let named = match self.seat(*id).sign(proposal) {
+            let named = match self.sign(*id, proposal, None) {
                 Err(Refusal::NeedsConsent { height, .. }) => Some(height),
                 _ => None,
             };
-            self.seat(*id).sign_discarding(proposal, named).unwrap();
+            self.sign(*id, proposal, named).unwrap();
         }
         proposal.enact(&self.chain, true).unwrap();
     }

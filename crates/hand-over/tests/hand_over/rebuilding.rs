@@ -426,7 +426,7 @@ fn no_receipt_is_given_up_among_forgers_convicts_power_cuts_and_lost_disks() {
             };
             let mut copies = Vec::from_iter(honest.iter().map(|id| {
                 let mut copy = plan.clone();
-                network.seat(*id).sign(&mut copy).expect(&run);
+                network.sign_against((&reports, liars), *id, &mut copy, None).expect(&run);
                 copy
             }));
             copies.extend(liars.iter().map(|id| forging::copy(&mut network, *id, plan.clone())));
@@ -528,13 +528,45 @@ fn a_lying_drafter_finds_no_quorum_for_a_plan_that_drops_a_reported_receipt() {
 }
 
 #[test]
-#[should_panic(expected = "known issue lying-drafter-outvotes-the-holder")]
 fn a_lying_drafter_finds_no_quorum_for_a_plan_that_calls_a_receipts_holder_absent() {
-    let mut network = with_a_receipt_that_only_0_holds(0);
-    network.report(0).unwrap();
-    let mut proposal = network.draft(&[1, 2, 3], true).unwrap();
-    let both_sign = (1..3).all(|id| network.seat(id).sign(&mut proposal).is_ok());
-    assert!(!both_sign, "known issue lying-drafter-outvotes-the-holder");
+    for ms in [0, 2000] {
+        let mut network = with_a_receipt_that_only_0_holds(ms);
+        let reports = ALL.map(|id| network.report(id).unwrap());
+        let mut proposal = give_up_with(&network, &reports[1..]);
+        let mut sign = |id, sent| code(network.sign_against(sent, id, &mut proposal, None));
+        assert_eq!([1, 2].map(|id| sign(id, (&reports, &[]))), ["would_give_up"; 2]);
+        assert_eq!(sign(2, (&reports, &[0])), "would_give_up");
+        assert_eq!(sign(2, (&reports[1..], &[])), "reports_missing");
+        assert_eq!(sign(2, (&[], &ALL)), "too_few");
+        assert_eq!(sign(2, (&reports[1..], &[0])), "ok");
+    }
+}
+
+fn give_up_with(network: &Network, reports: &[Report]) -> Proposal {
+    let mut draft = Draft::new(&network.chain, None, true);
+    reports.iter().for_each(|it| draft.add(it.clone()).unwrap());
+    draft.finish().unwrap()
+}
+
+/// Validator 0 has reported for a hand-over that was abandoned. Then 1 was down, and 2 lost its disk.
+#[test]
+fn a_lying_drafter_finds_no_quorum_for_a_plan_with_the_holders_older_report() {
+    for ms in [0, 2000] {
+        let mut network = Network::drained(4, Preview::NONE);
+        let mut reports = vec![network.report(0).unwrap()];
+        [0, 2, 3].into_iter().for_each(|id| network.start(id));
+        assert!(network.goes_on());
+        network.pay(0, 1);
+        network.run_ms(ms);
+        network.stop_all();
+        [2, 3].into_iter().for_each(|id| network.wipe(id));
+        reports.extend([1, 2, 3, 0].map(|id| network.report(id).unwrap()));
+        for (used, answer) in [(&reports[..4], "would_give_up"), (&reports[1..], "ok")] {
+            let mut proposal = give_up_with(&network, used);
+            let sign = |id| code(network.sign_against((&reports, &[]), id, &mut proposal, None));
+            assert_eq!([1, 2].map(sign), [answer; 2]);
+        }
+    }
 }
 
 #[test]

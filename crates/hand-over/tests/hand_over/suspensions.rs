@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewater_hand_over::{Draft, Orders, Proposal, Report};
 use tidewater_types::*;
 
-use crate::network::{COUNCILLOR, Network, key};
+use crate::network::{COUNCILLOR, Network, code, key};
 
 const ALL: [u16; 4] = [0, 1, 2, 3];
 const ROBBED: VenueId = VenueId(1);
@@ -127,5 +127,28 @@ fn the_quieter_side_of_a_fork_is_named_as_lost_and_its_suspension_is_repeated() 
         let last = network.report(0).unwrap().heights.last().map(|it| it.height);
         let proposal = network.draft_at(last, &ALL, true).unwrap();
         assert!(repeats_it(&proposal) && proposal.leaves_out >= Some(receipt.height()));
+    }
+}
+
+#[test]
+fn a_drafter_can_leave_out_neither_a_suspension_nor_the_heights_beyond_damage() {
+    let mut network = Network::with_a_ledger();
+    network.run_ms(1000);
+    network.stop_all();
+    let early = ALL.map(|id| network.report(id).unwrap());
+    ALL.into_iter().for_each(|id| network.start(id));
+    assert!(network.goes_on());
+    let decree = suspend(&mut network, 1000);
+    let whole = network.report(0).unwrap().heights;
+    network.wipe(3);
+    let mut reports = [&early[..3], &[network.report(3).unwrap()]].concat();
+    let mut draft = Draft::new(&network.chain, None, true);
+    reports.iter().for_each(|it| draft.add(it.clone()).unwrap());
+    let mut proposal = draft.finish().unwrap();
+    for (stranded, answer) in
+        [(whole, "would_give_up"), ([decree].into_iter().collect(), "bad_orders")]
+    {
+        reports[0].stranded = stranded;
+        assert_eq!(code(network.sign_against((&reports, &[]), 3, &mut proposal, None)), answer);
     }
 }

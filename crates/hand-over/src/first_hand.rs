@@ -1,0 +1,124 @@
+//! The reports that a signer's operator was sent by the other operators themselves.
+//!
+//! A drafter chooses which reports a plan carries. It can call a receipt's only holder absent, or use
+//! an older report of that holder, and a folder that has lost its data cannot tell. These do not pass
+//! through the drafter's hands.
+//!
+//! Invariant: a report only adds to what a plan must keep. So an older one beside it does no harm.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_types::state::CouncilState;
+use tidewater_types::{Chain, Header, Height, ValidatorId, ValidatorSet};
+use tidewater_validator::Remains;
+
+use crate::pool::Pool;
+use crate::suspensions::Suspensions;
+use crate::testimony::{Statement, share};
+use crate::{Proposal, Refusal, Report};
+
+/// What a signer knows of the other folders, without the drafter's word.
+pub struct FirstHand {
+    chain: Chain,
+    /// The operator has asked these for a report, and has got none.
+    excused: Vec<ValidatorId>,
+    heard: ValidatorSet,
+    said: Vec<(Statement, Remains)>,
+    shared: BTreeSet<Bytes>,
+    pool: Pool,
+    councils: Vec<(Header, Arc<CouncilState>)>,
+}
+
+impl FirstHand {
+    /// For the latest epoch, with no report yet. The operator expects none from the `excused`.
+    pub fn new(chain: &Chain, excused: Vec<ValidatorId>) -> Self {
+        Self {
+            chain: chain.latest(),
+            excused,
+            heard: ValidatorSet::EMPTY,
+            said: Vec::new(),
+            shared: BTreeSet::new(),
+            pool: Pool::default(),
+            councils: Vec::new(),
+        }
+    }
+
+    /// Takes one report, unless it is left from another epoch.
+    pub fn add(&mut self, mut report: Report) -> Result<(), Refusal> {
+        if report.previous != self.chain.epoch_id() {
+            return Ok(());
+        }
+        let (validator, statement) = (report.validator, Statement::of(&report, &self.chain));
+        if !statement.is_signed(&self.chain, report.token, &report.remains) {
+            return Err(Refusal::BadReport { validator, problem: "is not signed by it".into() });
+        }
+        self.pool.add_reported(validator, [&report.heights, &report.stranded], &self.chain)?;
+        if let Some((certified, proof)) = &report.council
+            && let Ok(state) =
+                certified.verify_unanchored(&self.chain).and(proof.verify(certified.header.state))
+        {
+            self.councils.push((certified.header, state.clone()));
+        }
+        share(&mut report.remains, &mut self.shared);
+        self.said.push((statement, report.remains));
+        self.heard.insert(validator);
+        Ok(())
+    }
+
+    pub(crate) fn is_of_all(&self) -> bool {
+        self.heard == self.chain.charter().validator_set()
+    }
+
+    /// Refuses unless every validator but `own` has reported or is excused, and a quorum has reported.
+    pub(crate) fn count(&self, own: ValidatorId) -> Result<(), Refusal> {
+        let mut heard = self.heard;
+        heard.insert(own);
+        let unheard = self.chain.charter().validator_set() - heard;
+        let missing = Vec::from_iter(unheard.iter().filter(|it| !self.excused.contains(it)));
+        let (found, needed) = (heard.len(), self.chain.committee().quorum());
+        if !missing.is_empty() {
+            Err(Refusal::Unheard(missing))
+        } else if found < needed {
+            Err(Refusal::TooFew { what: "validators' reports", found, needed })
+        } else {
+            Ok(())
+        }
+    }
+
+    /// As [`Proposal::check_reports`], with these reports too.
+    pub(crate) fn check(&self, proposal: &Proposal) -> Result<Option<Height>, Refusal> {
+        let (plan, chain) = (proposal.plan(), &self.chain);
+        let kept = proposal.heights.followed_by(proposal.rebuilt.as_ref());
+        let is_left_out = |it: &Header| kept.leave_out_payments_of(it) && !chain.has_lost(it);
+        let mut dropped = proposal.check_reports_and(chain, &self.said)?;
+
+        // No statement covers the heights beyond damage in a log, which another's may lead to.
+        let last = proposal.heights.last().expect("the proposal has been checked");
+        if let Some(top) = self.pool.after(last).last() {
+            let graphs = Vec::from_iter(self.said.iter().map(|(_, remains)| remains));
+            let mut later = Remains::close(chain, Some(&top), &graphs).heights;
+            later.truncate(later.iter().take_while(|it| it.batches.is_some()).count());
+            let unlogged = later.iter().rfind(|it| it.may_pay() && it.height > plan.base.height);
+            let logged = is_left_out(top.header()).then_some(top.height());
+            dropped = dropped.max(logged).max(unlogged.map(|it| it.height));
+        }
+        Ok(dropped)
+    }
+
+    /// Refuses a plan that lifts a suspension which these reports show.
+    pub(crate) fn check_suspensions(&self, proposal: &Proposal) -> Result<(), Refusal> {
+        let (plan, kept) =
+            (proposal.plan(), proposal.heights.followed_by(proposal.rebuilt.as_ref()));
+        let is_left_out = |it: &Header| kept.leave_out_payments_of(it);
+        let undone =
+            Suspensions::undone(&self.chain, &plan.base, &self.pool, &self.councils, is_left_out);
+        let is_repeated = |venue| {
+            plan.suspends.contains(venue)
+                || plan.suspends_accounts.contains(venue) && !undone.keys.contains(venue)
+        };
+        let lifted = undone.accounts.iter().find(|venue| !is_repeated(*venue));
+        lifted.map_or(Ok(()), |venue| Err(Refusal::LiftsSuspension(venue)))
+    }
+}
