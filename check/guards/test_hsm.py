@@ -94,6 +94,20 @@ elif os.fork():
 else:
     sign(Key.load("w0/venue.key"))
 """
+BURST = """
+import asyncio
+from tidewater import Client, Genesis, Key, Settle, Venue
+
+async def main():
+    async with Client(Genesis.load("genesis.toml"), patience_s=15) as client:
+        with Venue(client, Key.load("w0/venue.key"), "journal") as venue:
+            await venue.settle(300, [Settle({0: -1, 1: 1})])
+            await asyncio.gather(*(venue.settle(n, [Settle({0: -1, 1: 1})]) for n in range(300)))
+
+asyncio.run(main())
+"""
+# Each signature takes two calls.
+SLOW_MODULE = HANGING_MODULE.replace("{ hang(); return", "{ usleep(75000); return")
 # While `hang` exists, this one has forgotten its sessions, and `C_Login`, the 19th, never returns.
 FORGETFUL_MODULE = """
 #include <dlfcn.h>
@@ -162,3 +176,10 @@ def test_a_token_signs_again_after_a_lost_call(empty: Harbour, when: str) -> Non
     command = [sys.executable, "-c", SIGNS_AGAIN, when]
     ended = subprocess.run(command, cwd=empty.home, timeout=150, capture_output=True)
     assert (ended.returncode, ended.stdout) == (0, b"signing_failed\n"), ended.stderr
+
+
+def test_a_slow_token_does_not_keep_a_burst_of_cycles_from_being_sent(empty: Harbour) -> None:
+    found_with_module(empty, SLOW_MODULE)
+    empty.start()
+    ended = subprocess.run([sys.executable, "-c", BURST], cwd=empty.home, timeout=250, capture_output=True)
+    assert ended.returncode == 0, ended.stderr

@@ -249,6 +249,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A height that was given up seems pruned](clients/given-up-seems-pruned.md) | mended | A read of pruned history takes one more round trip to a quorum. |
 |  | [After a `--give-up`, a withdrawn id was paid beside its replacement](clients/given-up-withdrawal-pays-twice.md) | mended | none |
 |  | [A net that was half paid out of order could not be finished](clients/half-paid-net-never-ends.md) | mended | none |
+|  | [Receipts of a half-paid id were shown, and not kept](clients/half-paid-receipts-are-not-kept.md) | mended | none |
 |  | [A new client could not follow about 200 hand-overs](clients/hand-overs-over-4-mib.md) | mended | a long binary list of hand-overs comes in pages |
 |  | [Hanging up on the gateway could cancel a whole request](clients/hanging-up-cancels.md) | mended | none |
 |  | [The gateway's `/health` refused a probe that added a parameter](clients/health-refuses-a-probe.md) | mended | none |
@@ -287,6 +288,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Python's `Batch.sign` and `Sender.cosign` hid a failure of the HSM](clients/python-signs-with-a-blank.md) | mended | none |
 |  | [The libraries said "never paid" on one stale validator's word](clients/python-withdraw-says-never.md) | mended | these calls fail while no quorum is in reach |
 |  | [Without a quorum, a read passed for the chain's](clients/reads-had-no-mark.md) | mended | none |
+|  | [What was told `id_reused` could be paid twice once a hand-over gave its id back](clients/refusals-leave-no-trace.md) | mended | one more entry in the journal for each refusal |
 |  | [A receipt that refuted a plain hand-over was dropped, and paid again](clients/refuted-hand-over-pays-again.md) | mended | the id is `forked` until a hand-over admits the loss |
 |  | [A repeat replaced an anchored saved receipt with one that was not](clients/repeat-spoils-a-saved-receipt.md) | mended | none |
 |  | [After a restart of all validators, clients said that history was pruned](clients/restart-is-called-pruned.md) | mended | a read of a height that never comes waits out its timeout |
@@ -300,11 +302,13 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [On a thin uplink, one silent validator holds up a net](clients/silent-validator-holds-a-net.md) | mended | an uplink that suddenly falls to under half its pace may carry two copies at once. Behind a proxy that buffers, one slice in five minutes is uploaded twice |
 |  | [`used_before` was said though an archive had the receipt, if it was slow or busy](clients/slow-archive-is-passed-over.md) | mended | a read of a pruned height takes up to 5 s longer if some validator is down, busy or silent |
 |  | [The gateway never settled a cycle whose upload outlasted `--timeout`](clients/slow-body-is-never-settled.md) | mended | none |
+|  | [With a slow HSM, a burst of cycles was signed and hardly any was paid](clients/slow-hsm-starves-the-client.md) | mended | none |
 |  | [A large net did not commit over an uplink of a few Mbit/s](clients/slow-uplink-stops-a-net.md) | mended | every open chain serves `POST /v1/answers` |
 |  | [In Python, a spent generator ended an id and `True` was an amount](clients/spent-generator-ends-an-id.md) | mended | none |
 |  | [Python said that its key was refused, when the validators' clocks had only been set back](clients/stale-credential-taken-for-a-bad-key.md) | mended | none |
 |  | [In a stall, "the highest height on offer" was below confirmed receipts](clients/stalled-export-loses-receipts.md) | mended | none |
 |  | [The manual's recipe after `id_reused` paid lines twice](clients/standby-recipe-pays-twice.md) | mended | none |
+|  | [A stray batch had the client untie a whole net, if its cycle had begun](clients/stray-batch-unties-a-begun-net.md) | mended | one more read before a net is untied |
 |  | [A stray quote in a directory hid the rows after it](clients/stray-quote-hides-rows.md) | mended | none |
 |  | [A stuck Python call never gave up while other calls were being paid](clients/stuck-call-keeps-its-patience.md) | mended | none |
 |  | [`submit` could hide a failure, and named none by its line](clients/submit-hid-a-failure.md) | mended | the report has a line for every failure, however many there are |
@@ -315,10 +319,12 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Two machines that saved one receipt in one folder could spoil it](clients/two-machines-tear-a-receipt.md) | mended | a command that is killed while it writes can leave a small hidden file, which no later run replaces |
 |  | [A chain that was not migrated refused a good key as `credential_required`](clients/unmigrated-asks-for-key.md) | mended | none |
 |  | [`paid --cycle` listed a paid `net` line as unpaid](clients/unpaid-ignores-a-nets-reference.md) | mended | none |
+|  | [`paid --cycle` listed a paid trade as unpaid](clients/unpaid-miscounts-equal-trades.md) | mended | none |
 |  | [A venue whose clock read 1970 was told that every validator was an impostor](clients/unset-clock-locks-a-venue-out.md) | mended | none |
 |  | [`paid` said that a half-paid id could not be paid again](clients/used-before-is-still-payable.md) | mended | none |
 |  | [`used_before` ended an ordered cycle whose last batch was still unpaid](clients/used-before-leaves-a-batch-unpaid.md) | mended | none |
 |  | [`verify` passed a receipt whose hand-over was edited](clients/verify-passes-edited-hand-overs.md) | mended | `verify` checks each hand-over's signatures twice |
+|  | [`verify` refused the gateway's list of receipts with a misleading message](clients/verify-refuses-the-gateways-list.md) | mended | none |
 |  | [A cycle that waited through a `--give-up` returned receipts that were undone](clients/waiting-cycle-keeps-given-up-receipts.md) | mended | such a call begins again |
 |  | [Stalled cycles held up a finished id, and a reader kept a stuck Python call waiting](clients/waits-that-never-ended.md) | mended | none |
 |  | [A net was netted in parts because its journal held a signing that allowed them](clients/whole-net-goes-in-parts.md) | mended | none |

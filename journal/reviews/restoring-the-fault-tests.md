@@ -49,7 +49,24 @@ Reviews had listed fault tests of the default chain that were weakened or lost, 
 | `a_venue_moves_to_the_quiet_thread…` | | Still 100 requests with no pause. A trial is void only if the venue stays and a request took over 2 ms. | Passes |
 | `receipts_hold_when_every_machine…` | | Unchanged | 6 runs of 6 passed at that load. Its cause is still a guess. |
 
-Two rows about Python's tests, and two about bytes of memory, are not on this page.
+Two rows about bytes of memory are not on this page.
+
+## Python's tests
+
+These had been loosened when [Python became a binding](checking-the-ported-python-tests.md).
+
+| What was weaker | Restored | As | Result |
+| --- | --- | --- | --- |
+| No call had to meet the false TLS record | Earlier | `test_a_call_outlives_a_false_tls_record_in_its_answer` | Passes |
+| The stopped validator need not be asked | Earlier | `test_it_carries_on_when_a_validator_stops_as_it_is_asked` | Passes |
+| A statement could make eight requests | Earlier | No validator is asked twice for a page | Passes |
+| Four bounds on a refusal's steps | Earlier | `crates/types/tests/false_proofs.rs` counts allocations | Pass |
+| The slow archive took 1.2 s | Yes | It takes 4 s | Passes |
+| The idle day moved only the wall clock | Yes | `test_a_program_that_has_run_for_a_day…` moves both | Passes |
+| Each of 150 was asked, but not just once | Yes | Each that answers is asked once | Passes. A silent one is asked again on purpose, since it may be the only archive. |
+| A reader that cancels had to move on at once | In part | Its next request must go to another validator | It goes after 7 s. The next call takes up the cancelled request on purpose, or a caller with a short timeout would never get a slow height. |
+| A height that is slow to verify | No | | The old test slowed a Python function. Rust verifies between two waits, where no time limit can end it, and has nothing to slow. |
+| A third decoder in the differential check | No | | It was Python's own, and is gone. |
 
 ## The planted faults
 

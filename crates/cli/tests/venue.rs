@@ -153,7 +153,8 @@ async fn a_receipt_verifies_as_the_api_gives_it() {
     let replies = desk.ask("POST /v1/batches?wait_ms=30000", "json", &batches);
     let lookup = |nonce, form| desk.ask(&format!("GET /v1/venues/0/nonces/{nonce}"), form, "");
     let bare = lookup(0, "octet-stream").split_off(1);
-    for given in [replies, lookup(0, "json"), lookup(0, "octet-stream"), bare] {
+    let of_gateway = json!([saved]).to_string().into_bytes();
+    for given in [replies, of_gateway, lookup(0, "json"), lookup(0, "octet-stream"), bare] {
         fs::write(desk.path("given"), &given).unwrap();
         let report = desk.json("verify given");
         assert_eq!(report["outcomes"], outcomes, "{report}: {}", given.escape_ascii());

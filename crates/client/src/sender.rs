@@ -51,6 +51,7 @@ struct Shared {
     key: SecretKey,
     cosigners: Mutex<BTreeMap<VenueId, SecretKey>>,
     next_nonce: Mutex<Nonce>,
+    device: tokio::sync::Mutex<()>,
 }
 
 /// A cycle that has its nonces. Await it to send it, and to get each batch's answer in order.
@@ -76,7 +77,7 @@ impl Sender {
         let Options { valid_for, trust_chain_time: trusts_chain_time, .. } = *client.options();
         let trusts_free_from = client.options().trust_free_from;
         let thefts = client.options().stolen_after[..].into();
-        let shared = Arc::new(Shared { client, id, key, cosigners, next_nonce });
+        let shared = Arc::new(Shared { client, id, key, cosigners, next_nonce, device: ().into() });
         Ok(Self { shared, valid_for, trusts_chain_time, trusts_free_from, thefts, signing: 0 })
     }
 
@@ -229,6 +230,23 @@ impl Sender {
         Ok(())
     }
 
+    /// Leave to sign. A key's device blocks its caller's thread, so a burst of calls must wait here,
+    /// or they would take every thread from those that send and listen.
+    async fn turn_to_sign(&self) -> Option<tokio::sync::MutexGuard<'_, ()>> {
+        if self.shared.key.is_in_memory() {
+            return None;
+        }
+        let turn = self.shared.device.lock().await;
+        tokio::task::yield_now().await;
+        Some(turn)
+    }
+
+    /// Runs a job that signs, in its [turn](Self::turn_to_sign).
+    pub(crate) async fn in_turn<T>(&self, job: impl FnOnce() -> T) -> T {
+        let _turn = self.turn_to_sign().await;
+        job()
+    }
+
     /// Signs every cut of a cycle. With a `digest`, they are its parts, and use up its whole id.
     pub(crate) async fn sign_all(
         &self,
@@ -249,6 +267,7 @@ impl Sender {
                 cuts.into_iter().map(sign).collect::<Result<Vec<_>, _>>()
             }
         };
+        let _turn = self.turn_to_sign().await;
         let mut shares = cuts.chunks(SIGNED_TOGETHER).map(signer);
         let ours = shares.next();
         let others: Vec<_> = shares.map(tokio::task::spawn_blocking).collect();
@@ -315,6 +334,7 @@ impl Sender {
     ) -> Result<Vec<Batch>, Error> {
         let deadline = self.deadline(not_after).await?;
         let sender = Self { signing: new_signing(), ..self.clone() };
+        let _turn = self.turn_to_sign().await;
         let batches = old.iter().map(|batch| sender.with_deadline(batch, deadline));
         let batches = batches.collect::<Result<Vec<_>, _>>()?;
         self.client().observe(Observation::Signed(&batches));

@@ -148,6 +148,8 @@ fn parse(bytes: Vec<u8>) -> anyhow::Result<ReceiptFile> {
     let outline: Value = serde_json::from_slice(&bytes)?;
     let wrapped = match outline.as_object().map(|keys| keys.len()) {
         Some(1) => serde_json::from_slice(&bytes),
+        None if outline.is_array() => serde_json::from_slice::<Vec<_>>(&bytes)
+            .map(|files| Wrapped::Replies(files.into_iter().map(Wrapped::Committed).collect())),
         _ => serde_json::from_slice(&bytes).map(Wrapped::Committed),
     };
     let not_a_receipt = "it must hold the receipt of a committed batch, and nothing else";

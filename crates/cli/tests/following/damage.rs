@@ -52,7 +52,7 @@ fn entries(bytes: &[u8]) -> Vec<Range<usize>> {
 }
 
 /// Signs a cycle on a chain that is stalled.
-async fn begin(venue: &Venue, id: u64, cycle: Cycle) {
+pub async fn begin(venue: &Venue, id: u64, cycle: Cycle) {
     let is_signed = async {
         while venue.stage(id).await == Progress::New {
             tokio::task::yield_now().await;

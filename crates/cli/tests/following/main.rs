@@ -14,6 +14,7 @@ mod near_liars;
 mod patience;
 mod repeats;
 mod stage;
+mod traces;
 
 use std::time::Duration;
 

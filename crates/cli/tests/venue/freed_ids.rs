@@ -1,9 +1,12 @@
 //! A new key frees too many ids, and still nothing that the venue paid or withdrew is paid again.
 
+use std::time::Duration;
+
 use serde_json::{Value, json};
-use tidewater_client::{Client, Options};
+use tidewater_client::{Client, Cycle, Options, Stage, Venue};
 use tidewater_node::NodeConfig;
-use tidewater_types::{Preview, ValidatorId};
+use tidewater_settings::KeyFile;
+use tidewater_types::{Instruction, Preview, ValidatorId, VenueId};
 
 use super::Desk;
 use super::council::signer;
@@ -220,4 +223,42 @@ async fn a_successor_is_given_the_freed_ids_that_had_been_paid_and_not_a_thiefs_
     desk.free_every_id();
     desk.json("export-accounts accounts.csv --validator 0 --stolen-after 0:0");
     assert_eq!(desk.exported_nonces(), ["1048576-2097151"]);
+}
+
+#[tokio::test]
+async fn what_was_told_id_reused_and_sent_again_is_refused_however_it_was_told() {
+    let desk = Desk::before_a_theft(NodeConfig::default()).await;
+    desk.write("loot", r#"{"settle": [[1, -7], [3, 7]]}"#);
+    let pay = |amount: i64| json!({"settle": [[0, -amount], [2, amount]], "ref": "T"});
+    for id in 4..=6 {
+        desk.json(&format!("submit loot --key venues/venue-0.key --journal thief --id {id}"));
+        desk.write(&format!("own-{id}"), &pay(id).to_string());
+    }
+    // The first has timed out, and then has the thief's receipt beside its own signing.
+    let (chain, key) = (desk.network.testnet.chain().clone(), desk.path("venues/venue-0.key"));
+    let far = Options { delays: vec![Duration::from_secs(600); 4], ..Options::default() };
+    let (client, key) = (Client::unsurveyed(chain, far).unwrap(), KeyFile::load(&key).unwrap().key);
+    let venue = Venue::open(client, VenueId(0), key, &desk.path("0.journal")).unwrap();
+    let line: Instruction = serde_json::from_value(pay(4)).unwrap();
+    let is_signed = async {
+        while venue.stage(4).await == Stage::New {
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::select! {
+        _ = venue.settle(4, Cycle::new(vec![line])) => panic!("nobody answers"),
+        () = is_signed => venue.release_journal().await.unwrap(),
+    }
+    desk.json(&format!("paid {}", signer(0, 4)));
+
+    desk.write("net-6", &json!({"net": [{"settle": pay(6)["settle"]}], "ref": "T"}).to_string());
+    let commands =
+        ["submit own-4", "cosign draft own-5 --cosigner 1:5 --out draft", "submit net-6"];
+    for (id, command) in (4..).zip(commands) {
+        assert_eq!(desk.code(&format!("{command} {}", signer(0, id))), "id_reused");
+        desk.json(&format!("submit own-{id} {}", signer(0, 10 + id)));
+    }
+    desk.free_every_id();
+    let code = |(id, command)| desk.with_new_key(command, "0.journal", id)["error"]["code"].clone();
+    assert_eq!(Vec::from_iter((4..).zip(commands).map(code)), ["id_reused"; 3]);
 }

@@ -164,6 +164,7 @@ struct Index {
     cut_offs: BTreeMap<u64, Option<Timestamp>>,
     /// Those of the forgotten `signed` entries, by their ids and offsets.
     forgotten_cut_offs: BTreeMap<(u64, u64), Timestamp>,
+    refused: BTreeMap<u64, Vec<(Digest, Epoch)>>,
     closed: Vec<RangeInclusive<u64>>,
     erased: BTreeMap<(u64, Digest), UsedNonces>,
     hand_overs: Vec<Arc<HandOver>>,
@@ -171,7 +172,7 @@ struct Index {
 
 impl Index {
     fn add(&mut self, id: u64, event: &Event, offset: u64) {
-        if matches!(event, Event::Signed(_) | Event::Answered(_)) {
+        if matches!(event, Event::Signed(_) | Event::Answered(_) | Event::Refused(_)) {
             let (_, last) = self.begun.entry(id).or_insert((offset, offset));
             if matches!(event, Event::Signed(_))
                 && self.ids.get(&id).is_none_or(|it| it.signed.is_none())
@@ -186,6 +187,11 @@ impl Index {
                     .insert(id, Places { signed: Some(offset), signed_in, ..Places::default() });
             }
             &Event::CutOff(cut_off) => _ = self.cut_offs.insert(id, Some(cut_off)),
+            &Event::Refused(digest) => {
+                let epoch = Epoch(self.hand_overs.len() as u64);
+                self.refused.entry(id).or_default().push((digest, epoch));
+            }
+            Event::Received(_) => _ = self.answers.insert((id, offset), None),
             Event::CutOffLost => _ = self.cut_offs.insert(id, None),
             &Event::Closed(last) => self.closed.push(id..=last),
             Event::Erased(base, nonces) => _ = self.erased.insert((id, *base), nonces.clone()),
@@ -396,7 +402,30 @@ impl Journal {
 
     pub fn answer(&mut self, id: u64, takers: &[Taker]) -> Result<(), JournalError> {
         self.follow_path()?;
-        self.append(id, Event::answered(takers))
+        self.append(id, Event::Answered(takers.iter().map(Taker::stored).collect()))
+    }
+
+    /// Keeps takers of an id that is not finished yet.
+    pub fn receive(&mut self, id: u64, takers: &[Taker]) -> Result<(), JournalError> {
+        if takers.is_empty() {
+            return Ok(());
+        }
+        self.follow_path()?;
+        self.append(id, Event::Received(takers.iter().map(Taker::stored).collect()))
+    }
+
+    /// Records that the transactions with this digest have been told `id_reused`.
+    pub fn refuse(&mut self, id: u64, digest: Digest) -> Result<(), JournalError> {
+        if self.refused_in(id)?.iter().any(|it| it.0 == digest) {
+            return Ok(());
+        }
+        self.append(id, Event::Refused(digest))
+    }
+
+    /// Each digest that has been refused under `id`, and in which epoch it first was.
+    pub fn refused_in(&mut self, id: u64) -> Result<Vec<(Digest, Epoch)>, JournalError> {
+        self.follow_path()?;
+        Ok(self.index.refused.get(&id).cloned().unwrap_or_default())
     }
 
     /// The hand-overs that it has recorded, from the first. They are not verified here.

@@ -240,7 +240,7 @@ fn pieces_of(event: &Event) -> Option<Vec<Piece>> {
     let receipt = |bytes: &Bytes| Wire::decode(bytes).ok().map(Piece::Receipt);
     match event {
         Event::Signed(batches) => batches.iter().map(batch).collect(),
-        Event::Answered(takers) => {
+        Event::Answered(takers) | Event::Received(takers) => {
             takers.iter().flat_map(|it| it.0.iter().map(batch).chain([receipt(&it.1)])).collect()
         }
         _ => Some(Vec::new()),

@@ -151,7 +151,8 @@ impl Venue {
         let terms = BatchTerms { after: Some(*Nonce::all_of(first).start()), ..terms };
         let (cuts, digest) = cycle.cut_for_id()?;
         let part = Some(cycle.part(digest, &cuts[0]));
-        let batch = sender.sign_batch(terms, part, &[], &cycle.transactions)?;
+        let batch =
+            sender.in_turn(|| sender.sign_batch(terms, part, &[], &cycle.transactions)).await?;
         if recorded.takers.is_empty() {
             self.record_signed(second, vec![batch.clone()]).await?;
         }

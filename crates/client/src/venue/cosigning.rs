@@ -120,7 +120,9 @@ impl Venue {
             sender.check_own_clock(deadline, valid_for)?;
             let terms = sender.terms(*Nonce::all_of(id).start(), Some(deadline));
             let part = Some(Part { numbers, ..trade.part(NO_CYCLE, &cuts[0]) });
-            let batch = sender.sign_batch(terms, part, &trade.cosigners, &trade.transactions)?;
+            let batch = sender
+                .in_turn(|| sender.sign_batch(terms, part, &trade.cosigners, &trade.transactions))
+                .await?;
             Box::pin(self.check_repeat(id, &batch, &recorded)).await?;
             self.record_signed(id, vec![batch.clone()]).await?;
             Draft::dated(batch, read)
@@ -141,7 +143,12 @@ impl Venue {
         check_id(id)?;
         let chain = self.client().chain();
         draft.verify(chain)?;
-        let batch = self.0.sender.cosign(draft.batch())?.ok_or(DraftError::NotAsked(self.id()))?;
+        let batch = self
+            .0
+            .sender
+            .in_turn(|| self.0.sender.cosign(draft.batch()))
+            .await?
+            .ok_or(DraftError::NotAsked(self.id()))?;
         if draft.id_of(self.id()) != Some(id) {
             return Err(DraftError::OtherId(id).into());
         }
@@ -387,7 +394,7 @@ impl Venue {
         if is_recorded || verdict.is_ok() {
             self.record_takers(id, vec![taker.clone()]).await?;
         }
-        verdict.map(|()| taker)
+        self.noting_refusal(id, trade, verdict).await.map(|()| taker)
     }
 
     /// It fills no holes: an id that is partly used is some cycle's, which may yet be finished.

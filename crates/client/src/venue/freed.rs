@@ -8,12 +8,12 @@
 //! venue can say that a withdrawn range was a thief's, by naming a height.
 //! See `journal/decisions/169-the-leaf-keeps-what-was-freed.md`.
 
-use std::collections::HashSet;
 use std::ops::RangeInclusive;
 
-use tidewater_types::{Batch, Epoch, Instruction, Nonce, Receipt, Transaction, Wire};
+use tidewater_types::{Batch, Epoch, Instruction, Nonce, Receipt};
 
 use super::Venue;
+use super::paid::Payments;
 use super::takers::{NO_CYCLE, spent_of};
 use crate::Error;
 use crate::journal::{Recorded, Taker};
@@ -161,13 +161,9 @@ impl Ours<'_> {
             ),
             Self::Trade(trade) => (None, trade.to_vec()),
         };
-        let ours = instructions.into_iter().flat_map(super::paid::items);
-        let ours = ours.filter(|item| item.transaction != Transaction::Noop {});
-        let ours: HashSet<_> = ours.map(|item| item.encode()).collect();
+        let ours = Payments::of(instructions);
         takers.iter().any(|Taker { batch, .. }| {
-            let mut theirs = batch.instructions().flat_map(super::paid::items);
-            digest.is_some() && cycle(batch) == digest
-                || theirs.any(|item| ours.contains(&item.encode()))
+            digest.is_some() && cycle(batch) == digest || ours.find_in(batch).contains(&true)
         })
     }
 }

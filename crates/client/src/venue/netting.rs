@@ -135,6 +135,8 @@ impl Venue {
                     .filter(|&net| net < nonce && used.contains(nonce) && !used.contains(nonce - 1))
             };
             let split = Vec::from_iter(batches.iter().filter_map(split_by));
+            let ahead = batches.iter().filter(|it| split_by(it).is_some()).map(Batch::nonces);
+            let ahead = Vec::from_iter(ahead.map(|nonces| *nonces.start()..=*nonces.start()));
             let untie = |batch: &Batch| match net_of(batch) {
                 Some(net) if split.contains(&net) => self.0.sender.untied(batch),
                 _ => Ok(batch.clone()),
@@ -142,7 +144,13 @@ impl Venue {
             let Some(&first) = split.first() else { continue };
             match read.proof.leaf.open_cycle(first.cycle()) {
                 Some(open) if open == digest_of(batches) => {
-                    return batches.iter().map(untie).collect();
+                    match self.takers_of(first.cycle(), &ahead, &[], &[]).await {
+                        Ok(takers) if takers.iter().any(|it| it.batch.part().is_none()) => {
+                            return Err(Error::Stranded(first));
+                        }
+                        Ok(_) | Err(Error::NotHeld) => return batches.iter().map(untie).collect(),
+                        Err(_) => {}
+                    }
                 }
                 // Another cycle or a withdrawal has the id, and sending finds that out.
                 Some(_) => {}

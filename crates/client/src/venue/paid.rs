@@ -10,6 +10,7 @@ use tidewater_types::{
 };
 
 use super::Venue;
+use super::cycles::digest_of;
 use super::freed::Ours;
 use super::takers::{runs_of, spent_of};
 use crate::journal::{Recorded, Taker};
@@ -120,11 +121,18 @@ impl Venue {
             used = self.client().used_nonces(self.id()).await?.value;
         }
         let found = self.takers_of(id, &runs_of(&used, id), &recorded.takers, &[]).await;
-        recorded.takers = self.or_used_before(id, found).await?;
+        let known = std::mem::replace(&mut recorded.takers, self.or_used_before(id, found).await?);
         if self.have_all_of(id, &recorded.takers) {
-            self.record_takers(id, recorded.takers.clone()).await?;
+            return self.record_takers(id, recorded.takers.clone()).await;
         }
-        Ok(())
+        // Another cycle's would keep what was signed here unfinished for ever.
+        let is_wanted = |it: &&Taker| {
+            self.taker_of(&known, it.nonces_of(self.id())).is_none()
+                && (recorded.signed.is_empty() || !it.is_foreign_to(digest_of(&recorded.signed)))
+        };
+        let new = Vec::from_iter(recorded.takers.iter().filter(is_wanted).cloned());
+        self.record_hand_overs().await?;
+        self.on_disk(move |journal| journal.receive(id, &new)).await
     }
 
     /// What the takers in `recorded`, and any from before `id` was freed, come to.
@@ -204,16 +212,46 @@ fn names(line: Instruction) -> impl Iterator<Item = Names> {
     })
 }
 
-/// What each of `ours` is compared by. A net's reference tells equal trades apart, unless `theirs`
-/// has that trade only with no reference at all.
-fn keys<'a>(ours: &'a [Names], theirs: &[Names]) -> Vec<&'a Bytes> {
-    let theirs: HashSet<_> =
-        theirs.iter().map(|(own, lent)| lent.as_ref().unwrap_or(own)).collect();
+/// What each of `ours` is compared by. A net's reference tells equal trades apart. A trade that
+/// finds no partner by that takes one of `theirs` that has no reference at all, if one is left.
+fn keys<'a>(ours: &'a [Names], theirs: &'a [Names]) -> Vec<&'a Bytes> {
+    let mut left = HashMap::<&Bytes, isize>::new();
+    let mut add = |name, count| *left.entry(name).and_modify(|it| *it += count).or_insert(count);
+    for (own, lent) in theirs {
+        add(lent.as_ref().unwrap_or(own), 1);
+    }
+    for (own, _) in ours.iter().filter(|(_, lent)| lent.is_none()) {
+        add(own, -1);
+    }
     let key = |(own, lent): &'a Names| match lent {
-        Some(lent) if theirs.contains(lent) || !theirs.contains(own) => lent,
+        Some(lent) if add(lent, -1) >= 0 || add(own, 0) <= 0 => lent,
         _ => own,
     };
     ours.iter().map(key).collect()
+}
+
+/// The payments of some lines, by which to recognise them in another cycle.
+pub(super) struct Payments(HashMap<Bytes, bool>);
+
+impl Payments {
+    pub fn of(lines: impl IntoIterator<Item = Instruction>) -> Self {
+        let paying = lines.into_iter().filter(|line| line.transaction != Transaction::Noop {});
+        // Each name says whether any payment has it as its fullest.
+        let mut all = HashMap::new();
+        for (own, lent) in paying.flat_map(names) {
+            *all.entry(own).or_default() |= lent.is_none();
+            all.extend(lent.map(|lent| (lent, true)));
+        }
+        Self(all)
+    }
+
+    /// Says of each transaction or netted trade of `batch` whether it is one of them.
+    pub fn find_in(&self, batch: &Batch) -> Vec<bool> {
+        let is_one = |(own, lent): Names| {
+            self.0.contains_key(lent.as_ref().unwrap_or(&own)) || self.0.get(&own) == Some(&true)
+        };
+        batch.instructions().flat_map(names).map(is_one).collect()
+    }
 }
 
 /// The trades of a `net`, or else the transaction itself.

@@ -4,18 +4,31 @@
 //! other cycle up, or freed the id, a repeat could succeed, and both would be paid. Only the journal
 //! knows of either.
 
-use std::collections::HashSet;
-
-use tidewater_types::{Batch, Epoch, Instruction, Transaction, Wire};
+use tidewater_types::{Batch, Digest, Epoch, Instruction};
 
 use super::Venue;
 use super::cycles::digest_of;
-use super::paid::{items, outcomes};
+use super::paid::{Payments, outcomes};
 use super::takers::is_touched;
-use crate::Error;
 use crate::journal::{Recorded, Taker};
+use crate::{Cycle, Error};
 
 impl Venue {
+    /// Passes on the answer for `lines`, and first records it if it is `id_reused`.
+    pub(super) async fn noting_refusal<T>(
+        &self,
+        id: u64,
+        lines: &[Instruction],
+        answer: Result<T, Error>,
+    ) -> Result<T, Error> {
+        if matches!(answer, Err(Error::IdReused(_))) {
+            let digest = digest_of_lines(lines.into())?;
+            self.record_hand_overs().await?;
+            self.on_disk(move |journal| journal.refuse(id, digest)).await?;
+        }
+        answer
+    }
+
     /// Fails if `id` is unused, but had gone to another cycle than that of `batches`.
     ///
     /// Ids are freed so that the venue can have them back from a thief. So after a freeing this
@@ -40,18 +53,27 @@ impl Venue {
         let any_foreign = |takers: &[Taker]| takers.iter().any(is_foreign);
         let (mut is_given_up, mut is_freed) =
             (any_foreign(&recorded.given_up), any_foreign(&recorded.freed));
+        let any_gave_up_since = |epoch: Epoch| {
+            chain.hand_overs().iter().skip(epoch.0 as usize).any(|it| it.plan.gives_up)
+        };
         for (signed, epoch) in self.on_disk(move |journal| journal.forgotten(id)).await? {
             if !chain.charter().honours(self.id(), id, epoch) {
                 is_freed = true;
             } else if digest_of(&signed) == digest {
-                let mut since = chain.hand_overs().into_iter().skip(epoch.0 as usize);
-                is_given_up |= since.any(|it| it.plan.gives_up);
+                is_given_up |= any_gave_up_since(epoch);
+            }
+        }
+        let ours = || Vec::from_iter(batches.iter().flat_map(Batch::instructions));
+        for (refused, epoch) in self.on_disk(move |journal| journal.refused_in(id)).await? {
+            if !chain.charter().honours(self.id(), id, epoch) {
+                is_freed = true;
+            } else if any_gave_up_since(epoch) {
+                is_given_up |= refused == digest_of_lines(ours())?;
             }
         }
         // What has been signed since the freeing may be under way, so it is too late to refuse it.
         let signed_in = self.on_disk(move |journal| Ok(journal.signed_in(id))).await?;
         is_freed &= !signed_in.is_some_and(|epoch| chain.charter().honours(self.id(), id, epoch));
-        let ours = || batches.iter().flat_map(Batch::instructions).flat_map(items).collect();
         let is_refused = is_given_up || is_freed && self.sent_again(id, ours()).await?;
         if is_refused && !is_touched(&self.latest_leaf().await?, id) {
             return Err(Error::IdReused(id));
@@ -61,14 +83,8 @@ impl Venue {
 
     /// Whether an id that was begun after `id` has paid one of `refused` or may yet.
     async fn sent_again(&self, id: u64, refused: Vec<Instruction>) -> Result<bool, Error> {
-        let pays = |item: &&Instruction| item.transaction != Transaction::Noop {};
-        let refused: HashSet<_> = refused.iter().filter(pays).map(Wire::encode).collect();
-        if refused.is_empty() {
-            return Ok(false);
-        }
-        let is_equal = |item: &Instruction| refused.contains(&item.encode());
-        let has_equal =
-            |batch: &Batch| batch.instructions().flat_map(items).any(|it| is_equal(&it));
+        let refused = Payments::of(refused);
+        let has_equal = |batch: &Batch| refused.find_in(batch).contains(&true);
         for later in self.on_disk(move |journal| Ok(journal.begun_since(id))).await? {
             let other = self.on_disk(move |journal| journal.read(later)).await?;
             self.note_fetched(id);
@@ -77,13 +93,20 @@ impl Venue {
                 continue;
             }
             let takers = self.recall(later).await?.takers;
-            let mut answers = takers.iter().flat_map(|it| outcomes(&it.batch, &it.receipt));
-            if !self.have_all_of(later, &takers)
-                || answers.any(|(item, has_settled)| has_settled && is_equal(&item))
-            {
+            let pays_one = |it: &Taker| {
+                let mut both =
+                    outcomes(&it.batch, &it.receipt).into_iter().zip(refused.find_in(&it.batch));
+                both.any(|((_, has_settled), is_equal)| has_settled && is_equal)
+            };
+            if !self.have_all_of(later, &takers) || takers.iter().any(pays_one) {
                 return Ok(true);
             }
         }
         Ok(false)
     }
+}
+
+/// It is the same for a trade as for a cycle, and however either was signed.
+fn digest_of_lines(lines: Vec<Instruction>) -> Result<Digest, Error> {
+    Ok(Cycle::new(lines).cut_for_id()?.1)
 }

@@ -198,8 +198,9 @@ impl Venue {
             sender.sign_batch(terms, part, &[], &[Transaction::Noop {}.into()])
         };
         let fits = |(nonces, cycle): &Hole| has_room(&read.proof.leaf, nonces.clone(), *cycle);
-        let batches = holes.into_iter().filter(fits).take(FILLED_TOGETHER).map(sign);
-        let batches = batches.collect::<Result<Vec<_>, _>>()?;
+        let holes = Vec::from_iter(holes.into_iter().filter(fits).take(FILLED_TOGETHER));
+        let sign_all = || holes.into_iter().map(sign).collect::<Result<Vec<_>, _>>();
+        let batches = sender.in_turn(sign_all).await?;
         if batches.is_empty() {
             return Err(Error::TooManyRuns(id));
         }

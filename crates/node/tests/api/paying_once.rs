@@ -798,3 +798,36 @@ async fn a_late_cycle_does_not_withdraw_another_that_has_just_begun_under_its_id
     assert_eq!(late.await.unwrap().unwrap_err().code(), "id_reused");
     first.pay(1, batches(&[1, 2])).await;
 }
+
+#[tokio::test]
+async fn a_cycle_that_has_partly_expired_keeps_the_receipts_that_it_was_given() {
+    let network = Network::start().await;
+    let kept = Machine::start(&network, "a").await.begin(1, batches(&[1, 2])).await;
+    assert!(release(&network, &kept[..1]).await);
+    let hasty = Machine::signing_for(&network, "b", Some(Duration::ZERO)).await;
+    let told = loop {
+        match hasty.settle(1, batches(&[1, 2])).await.unwrap() {
+            told if told[0].receipt().is_some() => break told,
+            _ => {}
+        }
+    };
+    assert!(matches!(told[1].answer, Answer::Expired(_)));
+    assert_eq!(hasty.venue.unfinished().await, [1]);
+    let journal = fs::read(network.folder().join("b")).unwrap();
+    let receipt = told[0].receipt().unwrap().encode();
+    assert!(journal.windows(receipt.len()).any(|bytes| bytes == receipt));
+}
+
+#[tokio::test]
+async fn a_stray_batch_does_not_untie_the_net_of_a_cycle_that_has_begun() {
+    let network = Network::start().await;
+    let machine = Machine::start(&network, "a").await;
+    let mut cycle = Cycle::netting(&vec![pay(0, 1, 1).into(); 20_000]).unwrap();
+    cycle.transactions.insert(0, Transaction::Noop {}.into());
+    let kept = machine.begin(1, cycle.clone()).await;
+    let terms = BatchTerms { after: None, ..*kept[3].terms() };
+    let stray = Batch::sign(&network.chain, &venue_key(0), terms, &[pay(2, 3, 1)]).unwrap();
+    assert!(release(&network, &[kept[0].clone(), stray]).await);
+    assert_eq!(machine.settle(1, cycle).await.err().map(|it| it.code()), Some("stranded"));
+    assert_eq!(machine.paid().await, 0);
+}
