@@ -261,7 +261,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A cycle that was sent as one JSON array ended the gateway](clients/json-array-kills-gateway.md) | mended | a line has at most 8 MiB |
 |  | [Python never finished reading a large height on a busy machine](clients/large-height-is-never-read.md) | mended | a Python client verifies one height at a time, and a validator that is silent holds up a search of history for 5 s and not 2 s; a reader of `log` now parses a batch's transactions itself, when it first looks at them |
 |  | [Python drafted a trade that Rust refused as too large](clients/largest-trade-differs.md) | mended | a trade in Python may have 69 bytes less for each cosigner |
-|  | [A wrong file with a past cut-off withdrew the cycle that had its id](clients/late-file-withdraws-another-cycle.md) | mended | none |
+|  | [A wrong file with a past cut-off withdrew the cycle that had its id](clients/late-file-withdraws-another-cycle.md) | mended | a journal that has been given a cut-off is of version 5 |
 |  | [A net did not get through the least documented uplink](clients/least-uplink-stops-a-net.md) | mended | on a thin uplink, a silent validator can hold up a full `net` batch; a request of one batch has 16 µs more for each byte |
 |  | [Liars could make the Rust client hold gigabytes](clients/liar-bloats-the-client.md) | mended | none |
 |  | [A validator that lied in HTTP itself could take a client's thread, sockets and memory](clients/liar-in-http2.md) | mended | the Rust client reads 16 kB a second of what answers nothing, and shows 500 plain characters of a refusal; the Python package takes 4 KiB of a response's headers |

@@ -22,4 +22,4 @@ A journal may hold the last copy of a receipt. A cycle's batches were one entry 
 
 Wider damage looks like one changed byte about once in 2^24 for each byte of the entry, which is nearly always at 30 MB. A wrongly mended batch would then be signed again and paid, so a mended entry counts only if its signatures hold. Entries with no signature are short: for a cut-off the chance is under one in a million.
 
-A signing with a deadline may have lost its cut-off. Taking the deadline for it would withdraw a cycle whose lifetime had merely ended, and ignoring it would pay late. So the copy records the doubt, and the venue must give the cut-off again.
+A signing with a deadline may have lost its cut-off. Taking the deadline for it would withdraw a cycle whose lifetime had merely ended, and ignoring it would pay late. So the copy records the doubt, and the venue must give the cut-off again. That is checked just before sending. A check when the call begins could miss a `--give-up` that reopens the id in between.

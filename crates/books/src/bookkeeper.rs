@@ -116,8 +116,8 @@ impl Bookkeeper {
         })
     }
 
-    /// Has any books of `chain` answer no more until another height is entered, since they may be on
-    /// the lost side of a fork.
+    /// Has any books of `chain` answer no more until they [are continued](Self::note_continued),
+    /// since they may be on the lost side of a fork.
     pub fn note_fork(location: &Location, chain: &Chain) -> Result<(), Error> {
         match Books::open(location).and_then(|books| books.check_chain(chain)) {
             Ok(()) => {}
@@ -135,7 +135,12 @@ impl Bookkeeper {
         database.run("COMMIT")
     }
 
-    /// Fails if no height has been entered since a [fork was noted](Self::note_fork).
+    /// Notes that the next height comes from the validators, and so is of the side that goes on.
+    pub fn note_continued(&mut self) {
+        self.summary.notes.has_met_fork = false;
+    }
+
+    /// Fails if they have not been continued since a [fork was noted](Self::note_fork).
     pub fn check_unforked(&self) -> Result<(), Error> {
         self.summary.check_unforked()
     }
@@ -184,7 +189,6 @@ impl Bookkeeper {
         let summary = &mut self.summary;
         self.timestamp = self.timestamp.max(time);
         summary.notes.certified = Some(record.certified().clone());
-        summary.notes.has_met_fork = false;
         let before = self.pending.len();
         self.pending.add(record, self.timestamp, summary.period, summary.venue, &mut self.balances);
         summary.filled_rows += (self.pending.len() - before) as u64;

@@ -67,6 +67,16 @@ impl Summary {
         if let Moment::HeightIn(height, _) = moment { Cut { height, ..cut } } else { cut }
     }
 
+    /// The cut after the last height that has a transaction before `cut`, or after the genesis.
+    pub fn last_busy(&self, database: &mut dyn Database, mut cut: Cut) -> Result<Cut, Error> {
+        let mut lowest = Height(0);
+        while lowest < cut.height {
+            let middle = self.after(database, lowest + cut.height.since(lowest) / 2)?;
+            if middle.position == cut.position { cut = middle } else { lowest = middle.height + 1 }
+        }
+        Ok(cut)
+    }
+
     /// The protocol of an epoch that the books have. The first release's books kept no header.
     pub fn protocol_in(&self, database: &mut dyn Database, epoch: Epoch) -> Result<u32, Error> {
         let recorded = hand_overs::recorded(database)?;

@@ -37,7 +37,7 @@ pub enum Error {
     /// The indexer met a fork when they ended at this height, and has entered none since.
     #[error(
         "the chain has forked, and these books may be on its lost side. They answer again once \
-         `tidewater index` has taken them beyond height {0}"
+         `tidewater index` has had a height above {0} from the validators"
     )]
     MetFork(Height),
     /// They hold history that a hand-over at this base has given up, or may have.

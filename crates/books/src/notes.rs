@@ -24,7 +24,7 @@ pub(crate) struct Notes {
     pub by_the_clock: Vec<Range<Timestamp>>,
     /// The height that has shown such a leap to be false. The books are then closed for good.
     pub misdated: Option<Height>,
-    /// Whether the indexer has met a fork since it entered their last height.
+    /// Whether the indexer has met a fork since validators last gave it a height.
     pub has_met_fork: bool,
     /// It rises whenever the row is written.
     commits: u64,

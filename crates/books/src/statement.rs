@@ -117,7 +117,12 @@ impl Books {
         let span = match self.summary.protocol_in(&mut *self.database, end.epoch)? {
             // Earlier releases have given these out.
             ..=10 => format!("{} {} {} {}", start.height, start.time, end.height, end.time),
-            _ => format!("{} {}", name_of(moments[0], start), name_of(moments[1], end)),
+            _ => {
+                // A history that was given up may have had as many transactions, but not at that time.
+                let last = self.summary.last_busy(&mut *self.database, to)?;
+                let [start, end] = [name_of(moments[0], start), name_of(moments[1], end)];
+                format!("{start} {end} {} {} {}", last.epoch, last.height, last.time)
+            }
         };
         let last = Time(Timestamp(end.time.0.0.saturating_sub(ends_before_its_time.into())));
         let mut first = start.time;

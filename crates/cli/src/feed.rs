@@ -33,8 +33,14 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// The code of the failure with which a feed ends at a new hand-over. No user sees it.
 const HANDED_OVER: &str = "handed_over";
 
-/// A height with its booking time, and any [unconfirmed leap](Sink::leap_unconfirmed) to it.
-type Booked = (Seen, Timestamp, Option<Range<Timestamp>>);
+/// A height with its booking time.
+type Booked = (Seen, Timestamp, Source);
+
+enum Source {
+    Validators,
+    /// With any [unconfirmed leap](Sink::leap_unconfirmed) to the height.
+    History(Option<Range<Timestamp>>),
+}
 
 /// Where heights go.
 pub trait Sink {
@@ -43,6 +49,9 @@ pub trait Sink {
 
     /// Hears that the next booking time leaps over these, and that no validator could confirm it.
     fn leap_unconfirmed(&mut self, _times: Range<Timestamp>) {}
+
+    /// Hears that the next height comes from the validators.
+    fn continued(&mut self) {}
 
     /// The header of the last height that it had from earlier runs, for validators to be shown.
     fn witness(&self) -> Option<Arc<CertifiedHeader>>;
@@ -170,7 +179,7 @@ impl Feed {
                 None => Some((record.header().timestamp, None)),
             };
             let Some((booked, unconfirmed)) = booked else { return Ok(Some(record.height())) };
-            if !hand_over((record, booked, unconfirmed), self.until, out) {
+            if !hand_over((record, booked, Source::History(unconfirmed)), self.until, out) {
                 return Ok(None);
             }
         }
@@ -201,7 +210,7 @@ impl Feed {
                 Some(booking) => booking.by_validators(record.header(), client).await?,
                 None => record.header().timestamp,
             };
-            if !hand_over((record, booked, None), until, out) {
+            if !hand_over((record, booked, Source::Validators), until, out) {
                 return Ok(());
             }
             // Heights that have already arrived would otherwise keep a signal from being seen.
@@ -274,9 +283,11 @@ fn drain(
     loop {
         let wake_at = due.map_or(report_at, |due: Instant| due.min(report_at));
         match heights.recv_timeout(wake_at.saturating_duration_since(Instant::now())) {
-            Ok((record, booked, unconfirmed)) => {
-                if let Some(times) = unconfirmed {
-                    sink.leap_unconfirmed(times);
+            Ok((record, booked, source)) => {
+                match source {
+                    Source::Validators => sink.continued(),
+                    Source::History(Some(times)) => sink.leap_unconfirmed(times),
+                    Source::History(None) => {}
                 }
                 sink.take(&record, booked)?;
                 progress.inc(1);

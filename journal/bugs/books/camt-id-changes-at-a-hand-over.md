@@ -13,7 +13,7 @@ The id was a hash of each end's height and time, and an end moves to the base wh
 
 ## The fix
 
-From protocol 11 it is a hash of the moments that were asked for, and their positions in the log. Ids that earlier releases gave out must stay, so spans that end before protocol 11 keep the old hash. For those, and for the closing time, the books remember the dropped heights' times. Books that never had those heights cannot know them.
+From protocol 11 it is a hash of the moments that were asked for, their positions in the log, and the height, epoch and time of the last transaction. Those three were missing at first, so an independent test got one id for a given-up statement and for the true one. Ids that earlier releases gave out must stay, so spans that end before protocol 11 keep the old hash. For those, and for the closing time, the books remember the dropped heights' times. Books that never had those heights cannot know them.
 
 ## The test
 

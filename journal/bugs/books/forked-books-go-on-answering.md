@@ -13,7 +13,7 @@ Only a hand-over that gave the books' history up closed them.
 
 ## The fix
 
-Whenever `index` fails with `forked`, it notes that in the books, and queries fail with that code. The next height that is entered clears the note. Closing them for good would have cost the winning side its books.
+Whenever `index` fails with `forked`, it notes that in the books, and queries fail with that code. The next height from the validators clears the note. At first any height did, and an independent test reopened the lost side's books from its own export. Closing them for good would have cost the winning side its books.
 
 ## The test
 

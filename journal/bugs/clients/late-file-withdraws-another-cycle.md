@@ -1,7 +1,7 @@
 # A wrong file with a past cut-off withdrew the cycle that had its id
 
 **State:** mended
-**Cost:** none
+**Cost:** a journal that has been given a cut-off is of version 5
 
 ## How it showed
 
@@ -13,7 +13,7 @@ A late cycle ended its id whoever had begun it. The journal also kept a cut-off 
 
 ## The fix
 
-The withdrawal for a cut-off fails as `id_reused` if the leaf shows another cycle. It is signed under the digest in that same leaf, so the ledger refuses it if another begins meanwhile. A cut-off applies only to the cycle that was signed with it.
+The withdrawal for a cut-off fails as `id_reused` if the leaf shows another cycle. It is signed under the digest in that same leaf, so the ledger refuses it if another begins meanwhile. The journal keeps each cut-off with its cycle's digest. It first went by what had been signed, and an independent test showed that an outage leaves nothing signed.
 
 ## The test
 

@@ -2,11 +2,11 @@
 <Document xmlns="urn:iso:std:iso:20022:tech:xsd:camt.053.001.08">
   <BkToCstmrStmt>
     <GrpHdr>
-      <MsgId>e33714088c737b462d3a327137b99920</MsgId>
+      <MsgId>26a2a96402a6359e3a4fac65d607f0c0</MsgId>
       <CreDtTm>2027-01-04T09:01:00.000Z</CreDtTm>
     </GrpHdr>
     <Stmt>
-      <Id>e33714088c737b462d3a327137b99920</Id>
+      <Id>26a2a96402a6359e3a4fac65d607f0c0</Id>
       <CreDtTm>2027-01-04T09:01:00.000Z</CreDtTm>
       <FrToDt>
         <FrDtTm>2027-01-04T00:00:00.000Z</FrDtTm>

@@ -2,11 +2,11 @@
 <Document xmlns="urn:iso:std:iso:20022:tech:xsd:camt.053.001.08">
   <BkToCstmrStmt>
     <GrpHdr>
-      <MsgId>64a767d8a6f7ca89b38167def76b59c2</MsgId>
+      <MsgId>fabe6a3425e6b78cb26f63b4c434bef7</MsgId>
       <CreDtTm>2027-01-04T09:01:00.000Z</CreDtTm>
     </GrpHdr>
     <Stmt>
-      <Id>64a767d8a6f7ca89b38167def76b59c2</Id>
+      <Id>fabe6a3425e6b78cb26f63b4c434bef7</Id>
       <CreDtTm>2027-01-04T09:01:00.000Z</CreDtTm>
       <FrToDt>
         <FrDtTm>2027-01-04T00:00:00.000Z</FrDtTm>

@@ -182,6 +182,10 @@ impl Sink for Bookkeeper {
         Bookkeeper::leap_unconfirmed(self, times);
     }
 
+    fn continued(&mut self) {
+        self.note_continued();
+    }
+
     fn witness(&self) -> Option<Arc<CertifiedHeader>> {
         self.last_certified().cloned()
     }

@@ -103,7 +103,16 @@ impl Directory {
             // Two stray quotes, such as ditto marks, make one valid row out of several.
             let lines =
                 text[start..records.reader().position().byte() as usize].split(['\n', '\r']);
-            if lines.filter(|line| could_be_a_row(line, delimiter.into(), &heading)).count() > 1 {
+            // A name is paired with another's account only if the break lies between the two.
+            let cells = || heading.iter().zip(&record);
+            let is_other = |(name, _): &(&str, &str)| !["account", "id"].contains(name);
+            let mut between = cells().skip_while(is_other).skip(1).take_while(is_other);
+            let could_splice = between.any(|(_, cell)| cell.contains(['\n', '\r']));
+            let is_prose =
+                |line: &str| !could_splice && line.matches(", ").count() + 1 >= heading.len();
+            let is_row =
+                |line: &&str| could_be_a_row(line, delimiter.into(), &heading) && !is_prose(line);
+            if lines.filter(is_row).count() > 1 {
                 return Err(format!("row {number} has a quote that takes in the next rows"));
             }
             if !record.as_slice().is_empty() {
@@ -357,6 +366,8 @@ mod tests {
         let parse = |note| format!("account,id,asset,note\n1,M1,USD,{note}\n2,M1,EUR,\n");
         let parse = |note| Directory::parse(parse(note).as_bytes()).map(|it| it.names.len());
         assert_eq!(parse("\"Quay 1,\n2, Dock Road, \"\"Leith\"\", Scotland\""), Ok(2));
+        assert!(Directory::parse(b"account,id,note\n1,A,\"A SA\n12, rue Neuve, Paris\"").is_ok());
+        assert!(Directory::parse(b"account,note,id\n1,\", A\n2, 12\", B").is_err());
         assert!(parse("\"main").unwrap_err().contains("row 2 has a quote"));
         assert!(Directory::parse(b"address,id,account\n\"Dock Road\nLeith\",A,0").is_ok());
         assert!(Directory::parse(b"account,id,\"note\n0,A,\n1,B,\"b\"\n2,C,").is_err());

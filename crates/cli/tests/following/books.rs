@@ -175,12 +175,16 @@ async fn books_that_have_met_a_fork_answer_only_once_their_side_goes_on() {
             [&ours, &theirs].iter().for_each(|side| side.hand_over(false));
         }
         stage.succeeds("index --until 3").await;
+        ours.idle(1);
+        stage.succeeds("history export log --until 4").await;
         stage.serve(&theirs.idle(1));
         stage.fails("index --until 4", "forked").await;
         stage.fails("books statement 0", "forked").await;
         stage.fails("index --until 3", "forked").await;
+        stage.fails("index --history log --until 4", "forked").await;
+        stage.fails("books statement 0", "forked").await;
         stage.serve(&ours.idle(1));
-        stage.succeeds("index --until 4").await;
+        stage.succeeds("index --until 5").await;
         assert_eq!(stage.succeeds("books statement 0").await["closing"], "995");
     }
 }
@@ -256,4 +260,21 @@ async fn a_camt_statement_stays_the_same_when_its_last_empty_heights_are_dropped
     assert_eq!(camt("books.db"), before);
     let id = |xml: String| xml.lines().find(|line| line.contains("MsgId")).unwrap().to_owned();
     assert_eq!(camt("rebuilt.db").map(id), before.map(id));
+}
+
+#[tokio::test]
+async fn a_given_up_camt_statement_has_another_id_than_the_true_one() {
+    let (stage, old) = Stage::start().await;
+    let mut ids = Vec::new();
+    for (books, branch) in [("old.db", old.pay(1)), ("new.db", old.hand_over_at(2, true).pay(2))] {
+        stage.serve(&branch.idle(2));
+        stage.succeeds(&format!("index --books {books} --until 5")).await;
+        let mut books = Books::open(&Location::Sqlite(stage.path(books))).unwrap();
+        let (from, mut xml) = (Moment::Height(Height(0)), Vec::new());
+        let statement = books.statement(AccountId(0), from, books.end()).unwrap();
+        camt::write(&mut books, &statement, &["USD"], BookingTime::default(), &mut xml).unwrap();
+        let xml = String::from_utf8(xml).unwrap();
+        ids.extend(xml.lines().find(|line| line.contains("MsgId")).map(String::from));
+    }
+    assert_ne!(ids[0], ids[1]);
 }

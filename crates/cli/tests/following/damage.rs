@@ -183,3 +183,16 @@ async fn a_receipt_whose_only_batch_is_destroyed_is_saved_in_a_file_that_verifie
     let verify = format!("verify {}.{}.receipt", copy.display(), paid[0].result.batch);
     assert_eq!(stage.succeeds(&verify).await["height"], 3);
 }
+
+#[tokio::test]
+async fn a_paid_cycle_that_has_lost_its_cut_off_is_not_sent_again_after_a_give_up() {
+    let (stage, old) = Stage::start().await;
+    in_time(stage.venue().await.settle(1, by(wall_clock() + 3_600_000))).await.unwrap();
+    let (whole, client) = (fs::read(stage.path("journal")).unwrap(), stage.client().await);
+    let bytes = spoilt(&whole, entries(&whole).swap_remove(0));
+    let venue = open(&client, &copy_of(&stage, &client, &bytes)).unwrap();
+    in_time(venue.settle(1, payments(1))).await.unwrap();
+    stage.serve(&old.hand_over_at(2, true).idle(1));
+    client.ask_for_hand_overs().await.unwrap();
+    assert_eq!(in_time(venue.settle(1, payments(1))).await.unwrap_err().code(), "damaged_journal");
+}

@@ -2,10 +2,11 @@
 
 use serde_json::{Value, json};
 use tidewater_client::{Cycle, Stage as Progress};
+use tidewater_node::wall_clock;
 use tidewater_types::Instruction;
 
 use crate::in_time;
-use crate::stage::{Stage, payment};
+use crate::stage::{Role, Stage, payment};
 
 fn payments(count: usize) -> Cycle {
     Cycle::new(vec![payment(); count])
@@ -62,4 +63,18 @@ async fn each_paid_trade_accounts_for_one_line_whether_or_not_its_net_names_it()
     assert_eq!(unpaid(&[net("A", 3)]).await, Some(vec![net("A", 1)]));
     assert_eq!(unpaid(&[net("B", 1), bare()]).await, Some(vec![net("B", 1)]));
     assert_eq!(unpaid(&[bare(), bare()]).await, Some(vec![]));
+}
+
+#[tokio::test]
+async fn a_cut_off_that_was_given_in_an_outage_is_not_another_cycles() {
+    let (stage, branch) = Stage::start().await;
+    let (venue, length) = (stage.venue().await, || stage.path("journal").metadata().unwrap().len());
+    (0..4).for_each(|id| stage.cast(id, Role::Silent));
+    let (empty, not_after) = (length(), Some(wall_clock() + 3_600_000));
+    tokio::select! {
+        _ = venue.settle(1, Cycle { not_after, ..payments(2) }) => panic!("nobody answers"),
+        () = crate::commands::until(|| length() > empty) => stage.serve(&branch),
+    }
+    in_time(venue.settle(1, payments(1))).await.unwrap();
+    assert_eq!(branch.batch().terms().deadline, None);
 }

@@ -14,7 +14,7 @@ mod syncs;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::RangeInclusive;
 use std::path::Path;
@@ -160,10 +160,10 @@ struct Index {
     forgotten: BTreeMap<(u64, u64), Epoch>,
     /// Where each id was first signed or answered, and where it was last begun anew.
     begun: BTreeMap<u64, (u64, u64)>,
-    /// It is `None` if it may have been lost.
-    cut_offs: BTreeMap<u64, Option<Timestamp>>,
-    /// Those of the forgotten `signed` entries, by their ids and offsets.
-    forgotten_cut_offs: BTreeMap<(u64, u64), Timestamp>,
+    /// Oldest first, each with its cycle, unless an earlier release recorded it.
+    cut_offs: BTreeMap<u64, Vec<(Option<Digest>, Timestamp)>>,
+    /// The ids that may have lost theirs.
+    undated: BTreeSet<u64>,
     refused: BTreeMap<u64, Vec<(Digest, Epoch)>>,
     closed: Vec<RangeInclusive<u64>>,
     erased: BTreeMap<(u64, Digest), UsedNonces>,
@@ -171,6 +171,11 @@ struct Index {
 }
 
 impl Index {
+    fn date(&mut self, id: u64, cycle: Option<Digest>, cut_off: Timestamp) {
+        self.undated.remove(&id);
+        self.cut_offs.entry(id).or_default().push((cycle, cut_off));
+    }
+
     fn add(&mut self, id: u64, event: &Event, offset: u64) {
         if matches!(event, Event::Signed(_) | Event::Answered(_) | Event::Refused(_)) {
             let (_, last) = self.begun.entry(id).or_insert((offset, offset));
@@ -186,13 +191,14 @@ impl Index {
                 self.ids
                     .insert(id, Places { signed: Some(offset), signed_in, ..Places::default() });
             }
-            &Event::CutOff(cut_off) => _ = self.cut_offs.insert(id, Some(cut_off)),
+            &Event::CutOff(cut_off) => self.date(id, None, cut_off),
+            &Event::CutOffOf(cycle, cut_off) => self.date(id, Some(cycle), cut_off),
             &Event::Refused(digest) => {
                 let epoch = Epoch(self.hand_overs.len() as u64);
                 self.refused.entry(id).or_default().push((digest, epoch));
             }
             Event::Received(_) => _ = self.answers.insert((id, offset), None),
-            Event::CutOffLost => _ = self.cut_offs.insert(id, None),
+            Event::CutOffLost => _ = self.undated.insert(id),
             &Event::Closed(last) => self.closed.push(id..=last),
             Event::Erased(base, nonces) => _ = self.erased.insert((id, *base), nonces.clone()),
             Event::Answered(_) => {
@@ -205,8 +211,6 @@ impl Index {
                 let signed = self.ids.remove(&id).and_then(|places| places.signed);
                 let epoch = Epoch(self.hand_overs.len() as u64);
                 self.forgotten.extend(signed.map(|signed| ((id, signed), epoch)));
-                let cut_off = self.cut_offs.remove(&id).flatten();
-                self.forgotten_cut_offs.extend(signed.map(|signed| (id, signed)).zip(cut_off));
             }
             Event::HandedOver(hand_over) => {
                 let end = (hand_over.plan.base.epoch(), hand_over.plan.base.height);
@@ -333,42 +337,50 @@ impl Journal {
         self.append(id, Event::Signed(batches.iter().map(|it| it.bytes().clone()).collect()))
     }
 
-    pub fn set_cut_off(&mut self, id: u64, cut_off: Timestamp) -> Result<(), JournalError> {
+    pub fn set_cut_off(
+        &mut self,
+        id: u64,
+        cycle: Digest,
+        cut_off: Timestamp,
+    ) -> Result<(), JournalError> {
         self.follow_path()?;
-        if self.index.cut_offs.get(&id) == Some(&Some(cut_off)) {
+        let last = self.index.cut_offs.get(&id).and_then(|all| all.last());
+        if last == Some(&(Some(cycle), cut_off)) && !self.index.undated.contains(&id) {
             return Ok(());
         }
-        self.append(id, Event::CutOff(cut_off))
+        self.append(id, Event::CutOffOf(cycle, cut_off))
     }
 
-    /// The last cut-off that `id` was given here.
+    /// The last cut-off of what is signed under `id`.
     pub fn cut_off(&mut self, id: u64) -> Result<Option<Timestamp>, JournalError> {
-        self.follow_path()?;
-        match self.index.cut_offs.get(&id) {
-            Some(None) if self.stage(id) == Stage::Unfinished => Err(JournalError::CutOffLost(id)),
-            found => Ok(found.copied().flatten()),
-        }
+        let signed = self.signed_cycle(id)?;
+        self.cut_off_of(id, |cycle| Some(cycle) == signed)
     }
 
-    /// The same for one cycle, which never gets the cut-off of another that was signed under `id`.
+    /// The last cut-off that one cycle was given under `id`.
     pub fn cut_off_of(
         &mut self,
         id: u64,
-        is_ours: impl Fn(&[Batch]) -> bool,
+        is_ours: impl Fn(Digest) -> bool,
     ) -> Result<Option<Timestamp>, JournalError> {
-        if let Some(cut_off) = self.cut_off(id)? {
-            let signed = self.signed(id)?.signed;
-            if signed.is_empty() || is_ours(&signed) {
-                return Ok(Some(cut_off));
-            }
-        }
-        let earlier = self.index.forgotten_cut_offs.range((id, 0)..=(id, u64::MAX)).rev();
-        for (signed, cut_off) in Vec::from_iter(earlier.map(|(key, &cut_off)| (key.1, cut_off))) {
-            if is_ours(&self.read_at(id, Some(signed), None)?.signed) {
+        self.follow_path()?;
+        for (cycle, cut_off) in self.index.cut_offs.get(&id).cloned().into_iter().flatten().rev() {
+            let cycle = if cycle.is_some() { cycle } else { self.signed_cycle(id)? };
+            if cycle.is_none_or(&is_ours) {
                 return Ok(Some(cut_off));
             }
         }
         Ok(None)
+    }
+
+    /// Fails if nothing may be sent under `id` until it is given a cut-off.
+    pub fn check_dated(&mut self, id: u64) -> Result<(), JournalError> {
+        self.follow_path()?;
+        if self.index.undated.contains(&id) { Err(JournalError::CutOffLost(id)) } else { Ok(()) }
+    }
+
+    fn signed_cycle(&mut self, id: u64) -> Result<Option<Digest>, JournalError> {
+        Ok(self.signed(id)?.signed.first().and_then(Batch::part).map(|part| part.cycle))
     }
 
     /// Records that the venue has ended these ids.

@@ -107,7 +107,9 @@ impl Salvage {
             }
             Event::Answered(takers) if is_after_loss => return self.answer(id, takers.clone()),
             Event::Answered(_) => _ = self.batches.entry(id).or_default(),
-            Event::CutOff(_) | Event::CutOffLost => _ = self.dated.as_mut().map(|it| it.insert(id)),
+            Event::CutOff(_) | Event::CutOffOf(..) | Event::CutOffLost => {
+                _ = self.dated.as_mut().map(|it| it.insert(id))
+            }
             Event::HandedOver(next) if next.plan.epoch() != self.epoch + 1 => return,
             Event::HandedOver(next) => {
                 // If it is false, opening the copy says so.

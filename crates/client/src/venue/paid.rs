@@ -128,6 +128,7 @@ impl Venue {
         // Another cycle's would keep what was signed here unfinished for ever.
         let is_wanted = |it: &&Taker| {
             self.taker_of(&known, it.nonces_of(self.id())).is_none()
+                && !it.is_withdrawal()
                 && (recorded.signed.is_empty() || !it.is_foreign_to(digest_of(&recorded.signed)))
         };
         let new = Vec::from_iter(recorded.takers.iter().filter(is_wanted).cloned());
