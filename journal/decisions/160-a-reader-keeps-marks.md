@@ -22,4 +22,4 @@ Only the last was built.
 Take a receipt with no path, two or more heights below a plain hand-over's base, whose position the base has passed. The verifier has the genesis, the receipt and the hand-overs. The base commits to that height only through hashes whose other inputs the verifier lacks. So it cannot tell the kept side from a lost one, and must take both or neither.
 To take neither would end every receipt that was saved before a migration. It takes both, which is wrong only after over `f` validators have certified a fork and nobody noticed. A reader with a network compares the header itself.
 
-An independent review agreed, and named two things that could still be done. `verify` could call both unanchored, but would then say that of every receipt saved before a migration. And receipts that are saved after a plain hand-over could carry a path. Neither is built, so the bug stays open.
+An independent review agreed, and named two things that could still be done. `verify` could call both unanchored, but would then say that of every receipt saved before a migration. And receipts that are saved after a plain hand-over could carry a path. Neither is built. Instead [an epochs file may prove the digests below the base](../bugs/books/lost-side-still-verifies.md).

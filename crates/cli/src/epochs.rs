@@ -13,11 +13,14 @@ use tidewater_settings::{KeyFile, load_epochs};
 use tidewater_types::api::Identity;
 use tidewater_types::state::Pending;
 use tidewater_types::{
-    Chain, Digest, Epoch, HandOver, Header, Height, ProofError, ValidatorId, VenueId,
+    Ancestry, Chain, Digest, Epoch, HandOver, Header, Height, ProofError, ValidatorId, VenueId,
 };
 
 use crate::output::{Failure, Format};
 use crate::venue::{Caller, Genesis, block_on, known_venue};
+
+/// How many heights below the last base are proved unasked. Their digests take 2 MB as JSON.
+const USUAL_ANCESTRY: u64 = 1 << 15;
 
 /// What is known of hand-overs before any validator is asked.
 #[derive(clap::Args)]
@@ -143,6 +146,10 @@ pub fn explain(file: impl fmt::Display, why: ProofError) -> Option<Failure> {
 
 #[derive(clap::Args)]
 pub struct Options {
+    /// With --json, proves the digest of each ended epoch's height from this one on, or fails. By
+    /// default it proves what it can of the last 32,768. `verify` then knows a fork's lost side.
+    #[arg(long, value_name = "HEIGHT")]
+    ancestry_from: Option<u64>,
     #[command(flatten)]
     genesis: Genesis,
     #[command(flatten)]
@@ -162,6 +169,8 @@ struct Report {
     /// Whether a quorum of validators has just said that they know of no later hand-over.
     current: bool,
     hand_overs: Vec<Arc<HandOver>>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    ancestry: Vec<Ancestry>,
 }
 
 pub fn run(options: &Options) -> ExitCode {
@@ -184,6 +193,14 @@ async fn report(options: &Options) -> Result<Report, Failure> {
     if current && chain.has_council() {
         pending.clone_from(&client.at_least(first_height).council().await?.value.pending);
     }
+    let mut ancestry = Vec::new();
+    let keep = |proof| ancestry.push(proof);
+    if let Some(lowest) = options.ancestry_from {
+        client.ancestry(Height(lowest), keep).await?;
+    } else if current && options.format.json {
+        let recent = client.ancestry(chain.base_height() - USUAL_ANCESTRY, keep);
+        _ = tokio::time::timeout(read_timeout(), recent).await;
+    }
     Ok(Report {
         epoch: chain.epoch(),
         digest: chain.epoch_id(),
@@ -193,6 +210,7 @@ async fn report(options: &Options) -> Result<Report, Failure> {
         pending,
         current,
         hand_overs: chain.hand_overs(),
+        ancestry,
     })
 }
 

@@ -220,12 +220,18 @@ impl Remote {
             return Ok(());
         }
         let count = top.height.since(header.height).min(MAX_ANCESTORS);
-        let path = format!("/v1/ancestors/{}?limit={count}", top.height);
+        let page = self.ancestors(top.height, count).await?;
+        Ok(self.client().anchors().descend(top, &page)?)
+    }
+
+    /// What it says are `count` headers, from `top` down.
+    pub(crate) async fn ancestors(&self, top: Height, count: u64) -> Result<Vec<Header>, Fault> {
+        let path = format!("/v1/ancestors/{top}?limit={count}");
         let page = Vec::<Header>::decode(&self.get(&path, MAX_SHORT_BYTES).await?)?;
         if page.len() as u64 != count {
             return Err(ProofError::Irrelevant("has other headers than were asked for").into());
         }
-        Ok(self.client().anchors().descend(top, &page)?)
+        Ok(page)
     }
 }
 

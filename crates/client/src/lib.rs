@@ -29,6 +29,7 @@
 //! A cycle passes through `venue`, `cycle` (cutting), `sender` (signing), `journal`, `routing` (who
 //! gets what), `window` (when), `delivery` (until it is answered), `remote` (one validator's API) and `link`.
 
+mod ancestry;
 mod anchors;
 mod belief;
 mod certificates;

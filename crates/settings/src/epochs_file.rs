@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tidewater_types::api::Epochs;
-use tidewater_types::{Chain, Epoch, HandOver, MAX_VALIDATORS, ProofError, PublicKey, ValidatorId};
+use tidewater_types::{
+    Ancestry, Chain, Epoch, HandOver, MAX_VALIDATORS, ProofError, PublicKey, ValidatorId,
+};
 
 use crate::{FileError, FileKind, NodeConfig, load_chain, publish, sync_name};
 
@@ -14,7 +16,11 @@ const RIVAL_EPOCHS: FileKind = FileKind::new("epochs file", "forked");
 
 /// Has `chain` verify and follow every hand-over in the file.
 pub fn load_epochs(path: &Path, chain: &Chain) -> Result<(), FileError> {
-    chain.follow_all(&read(path)?.hand_overs).map_err(|why| match why {
+    let EpochsFile { hand_overs, ancestry } = read(path)?;
+    // A file that ends before the trusted hand-over is not followed.
+    let mut ancestry = ancestry.iter().filter(|_| chain.awaited().is_none());
+    let learn = |()| ancestry.try_for_each(|it| chain.learn_ancestry(it).map(drop));
+    chain.follow_all(&hand_overs).and_then(learn).map_err(|why| match why {
         ProofError::RivalHandOver(_) => RIVAL_EPOCHS.error(path, why),
         _ => EPOCHS.error(path, why),
     })
@@ -25,7 +31,15 @@ pub fn save_epochs(path: &Path, chain: &Chain) -> Result<(), FileError> {
     write(path, &Epochs { hand_overs: chain.hand_overs() })
 }
 
-fn read(path: &Path) -> Result<Epochs, FileError> {
+/// [`Epochs`], and what `tidewater epochs` adds to those for a verifier.
+#[derive(serde::Deserialize)]
+struct EpochsFile {
+    hand_overs: Vec<Arc<HandOver>>,
+    #[serde(default)]
+    ancestry: Vec<Ancestry>,
+}
+
+fn read(path: &Path) -> Result<EpochsFile, FileError> {
     serde_json::from_str(EPOCHS.read(path)?.trim_start_matches('\u{feff}'))
         .map_err(|why| EPOCHS.error(path, format!("it is not what /v1/epochs answers ({why})")))
 }

@@ -43,6 +43,10 @@ impl SavedReceipt {
         self.receipt.check_formats(chain)?;
         self.receipt.verify_path()?;
         let header = &self.receipt.certified.header;
+        if chain.has_lost(header) {
+            let by = chain.ending_of(header.epoch()).expect("its epoch has ended").plan.epoch();
+            return Err(ProofError::GivenUp { height: header.height, by });
+        }
         let bases = || self.hand_overs.iter().map(|it| it.plan.base);
         let anchored = match (chain.anchor_needed(header), &self.anchor) {
             (needed, None) => needed.is_none(),

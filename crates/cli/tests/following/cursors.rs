@@ -7,6 +7,7 @@ use tidewater_types::{Chain, Epoch, Genesis, Height, Mark, Position, VenueId};
 
 use crate::commands::until;
 use crate::in_time;
+use crate::stage::Branch;
 use crate::stage::Stage;
 
 /// The first page that a new client gives.
@@ -179,12 +180,45 @@ async fn a_cursor_of_another_chain_is_refused_before_its_height_is_reached() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue lost-side-still-verifies")]
 async fn a_receipt_from_far_down_the_lost_side_of_an_unnoticed_fork_fails_offline() {
+    for (has_archives, gives_up, code) in
+        [(false, false, "forked"), (true, false, "forked"), (true, true, "given_up")]
+    {
+        let (stage, kept) = after_an_unnoticed_fork(gives_up).await;
+        if has_archives {
+            kept.give_paths();
+        }
+        let mut epochs = stage.succeeds("epochs").await;
+        fs::write(stage.path("epochs"), epochs.to_string()).unwrap();
+        stage.fails("verify lost.json --epochs epochs", code).await;
+        assert_eq!(stage.succeeds("verify kept.json --epochs epochs").await["anchored"], !gives_up);
+
+        let mut proof = epochs["ancestry"][0].as_str().unwrap().to_owned();
+        proof.replace_range(200..208, "00000000");
+        epochs["ancestry"][0] = proof.into();
+        fs::write(stage.path("epochs"), epochs.to_string()).unwrap();
+        stage.fails("verify kept.json --epochs epochs", "bad_epochs").await;
+    }
+}
+
+/// Each side has paid in height 3, and the hand-over comes 600 heights later.
+async fn after_an_unnoticed_fork(gives_up: bool) -> (Stage, Branch) {
     let (stage, lost) = Stage::start().await;
     lost.pay(1);
     stage.succeeds("nonce 0 1048576 --save lost.json").await;
-    stage.serve(&lost.fork_at(2).pay(2).idle(6).hand_over_at(9, false).idle(1));
+    let kept = lost.fork_at(2).pay(2).idle(600);
+    stage.serve(&kept);
+    stage.succeeds("nonce 0 2097152 --save kept.json").await;
+    kept.hand_over(gives_up);
+    (stage, kept.idle(1))
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue lost-side-still-verifies")]
+async fn such_a_receipt_fails_although_no_validator_has_the_digest_of_its_height() {
+    let (stage, kept) = after_an_unnoticed_fork(false).await;
+    kept.prune_below(100);
+    stage.fails("epochs --ancestry-from 3", "not_held").await;
     fs::write(stage.path("epochs"), stage.succeeds("epochs").await.to_string()).unwrap();
     let report = stage.run("verify lost.json --epochs epochs").await;
     assert_ne!(report["anchored"], true, "known issue lost-side-still-verifies");

@@ -371,13 +371,14 @@ impl Chain {
     }
 
     fn with(&self, terms: Arc<Terms>) -> Self {
-        let Self { id, genesis, accelerator, epochs, trusted, terms: _, newest_version } = self;
+        let Self { id, genesis, accelerator, epochs, trusted, newest_version, .. } = self;
         let (genesis, accelerator, epochs) = (genesis.clone(), accelerator.clone(), epochs.clone());
         Self {
             id: *id,
             genesis,
             accelerator,
             epochs,
+            ancestors: self.ancestors.clone(),
             trusted: trusted.clone(),
             terms,
             newest_version: *newest_version,

@@ -78,7 +78,8 @@ impl Chain {
             return self.in_epoch(mark.epoch).map_or(Fate::Unknown, |_| Fate::Stands);
         };
         let base = &ending.plan.base;
-        if mark.may_lead_to(base) {
+        let is_refuted = self.ancestor_of(base, mark.height).is_some_and(|it| it != mark.digest);
+        if mark.may_lead_to(base) && !is_refuted {
             let is_named_by_base = base.height.since(mark.height) <= 1;
             let is_sure = is_named_by_base || !self.needs_anchors(mark.epoch, &ending.plan);
             return if is_sure { Fate::Stands } else { Fate::Unknown };

@@ -1,5 +1,6 @@
 //! A checked genesis, with the id and the thresholds that follow from it.
 
+mod ancestors;
 mod epochs;
 mod fate;
 mod history;
@@ -8,6 +9,8 @@ mod trust;
 
 use std::sync::{Arc, OnceLock};
 
+use ancestors::Ancestors;
+pub use ancestors::Ancestry;
 pub use epochs::Anchor;
 use epochs::{Known, Terms};
 pub use fate::{Fate, Mark};
@@ -89,6 +92,7 @@ pub struct Chain {
     genesis: Arc<Genesis>,
     accelerator: Arc<OnceLock<Box<dyn Accelerator>>>,
     epochs: Arc<Known>,
+    ancestors: Arc<Ancestors>,
     trusted: Arc<OnceLock<Digest>>,
     terms: Arc<Terms>,
     newest_version: u32,
@@ -109,6 +113,7 @@ impl Chain {
             genesis: Arc::new(genesis),
             accelerator,
             epochs,
+            ancestors: Arc::default(),
             trusted,
             terms,
             newest_version: crate::protocol::VERSION,
