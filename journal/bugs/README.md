@@ -36,7 +36,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [With coded parcels, a few hostile venues crowd out the others](mempool/coded-venues-crowd-out.md) | open | none yet |
 |  | [With coded parcels, a cosigner can test any of the drafter's ids](mempool/cosigner-tests-ids.md) | open | none yet |
 |  | [With coded parcels, one venue's false stripes take all of every ordering thread](mempool/false-stripes-cost-nothing.md) | open | none yet |
-|  | [Liars that hold many of a venue's batches can use up its rate limit](mempool/liars-use-up-a-venues-limit.md) | partly mended | all carriers together may send one `venue_window_mb` of a venue's in 64 rounds although it is over its limit; for 1,024 rounds after a lapse a flood gets up to about 20% more in a model, and on a full chain it can have twice as much under way |
+|  | [Liars that hold many of a venue's batches can use up its rate limit](mempool/liars-use-up-a-venues-limit.md) | partly mended | all carriers together may send one `venue_window_mb` of a venue's in 64 rounds although it is over its limit; for 1,024 rounds after a parcel was overdue a flood gets up to about 20% more in a model, and on a full chain it can have twice as much under way |
 |  | [A venue can put honest carriers in debt by handing the same batch to all of them](mempool/one-batch-indebts-every-carrier.md) | open | none yet |
 |  | [With coded parcels, nine hostile venues fill a carrier's queue](mempool/stuck-pieces-fill-the-queue.md) | open | none yet |
 |  | [With coded parcels, one venue's unfinished stripes push out the others' pieces](mempool/unfinished-stripes-flush-the-rings.md) | open | none yet |
@@ -49,7 +49,6 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [On the next core, one far validator among abstainers stops heights until the timeout has grown](ordering/core-far-validator.md) | open | none yet |
 |  | [On the next core, memory grows with each term that commits nothing](ordering/core-terms-grow-memory.md) | open | none yet |
 |  | [Liars with a retired key can feed false heights to a validator that replays an old epoch](ordering/retired-key-feeds-replay.md) | open | none yet |
-|  | [One vertex can cite more twins than an answer's sure part holds](ordering/twins-outgrow-the-sure-part.md) | partly mended | none was seen |
 |  | [On the next core, a payment can run at the time of a minority that was paused](time/core-stale-time.md) | open | none yet |
 |  | [A draft that came in time stays undecided through a stall](time/draft-undecided-in-a-stall.md) | open | none yet |
 |  | [Fast clocks make a quick restart wait as after a long outage](time/fast-clocks-fake-an-outage.md) | open | none |
@@ -453,6 +452,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [An honest holder of parcels that had once been down was never asked again](mempool/slow-holders-in-one-order.md) | mended | none |
 |  | [No batch is ordered if every parcel takes seconds longer than a vertex](mempool/slow-parcels-lapse.md) | mended | after five lapses in a row, every second try of a carrier names a far round, and is wasted if the cause was another |
 |  | [A cycle that the clocks kept out slowed every other venue a hundredfold](mempool/stuck-deadline-throttles-everyone.md) | mended | none was seen |
+|  | [One venue's stuck cycle kept out every other deadline](mempool/stuck-deadlines-block-the-others.md) | mended | a batch with under 4 s left travels in a parcel apart from other batches with deadlines |
 |  | [While an honest validator was a suspect, a liar could keep parcels from being ordered](mempool/suspects-leave-a-parcel-short.md) | mended | speed: at `n = 3f + 1`, `f` liars that are suspects can have themselves cited, by showing a parcel to just `f + 1` honest validators. That was not measured. At 150 that takes a parcel with a draft. |
 |  | [A suspended key still used its venue's share of the chain](mempool/suspended-uses-share.md) | mended | none |
 |  | [On the next core, parcels that are never ordered delay the rest](mempool/unorderable-parcels-delay-the-rest.md) | mended | none |
@@ -564,6 +564,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Liars kept a validator that had come back from ever serving reads](ordering/shunned-serves-no-reads.md) | mended | none |
 |  | [Slow validators made the waits grow to 11 s, and a lying leader then used them up](ordering/slow-leaders-earn-a-liar-long-waits.md) | mended | on a network that needs waits of over 1.4 s, 1.2 to 2.3 times as many anchors are skipped, while batches wait about as long |
 |  | [A stall of weeks in which rounds go on ended the chain](ordering/stall-uses-up-the-graph.md) | mended | memory: a stall of eight hours adds about 130 rounds to the graph, and none adds more than 688 |
+|  | [One vertex can cite more twins than an answer's sure part holds](ordering/twins-outgrow-the-sure-part.md) | mended | a sure part for a request that lists digests has one more vertex |
 |  | [Liars kept a returning validator from asking for vertices, and so halted the heights](ordering/unread-relays-stop-the-asking.md) | mended | an answer holds back further requests for 64 steps at most, so a validator that reads one for longer may fetch some vertices twice |
 
 ## Closed: time

@@ -22,7 +22,7 @@ A parcel's life is counted in rounds, and no round waits for a parcel. So each c
 ## The fix
 A lapse can mean too late or too early, and the trial below only ever moved one way. A carrier now tries the leads 32, 56, 80 and so on, by turns with 8, and keeps one that works.
 The search starts again after 8 steps, then 16, up to 64, which covers delays of about 1,500 rounds. A parcel that was widely acknowledged in time starts no search, so neither overload nor a deadline sets one off.
-Only the carrier's own choice of round changes. That [was not enough](lapsed-copies-fill-the-link.md) on a real link, and the leads now double.
+Only the carrier's own choice of round changes. That [was not enough](lapsed-copies-fill-the-link.md) on a real link, and the leads now double. The search has no end either: it once stopped at 4,096 rounds, which `a_carrier_whose_parcels_all_lapse_tries_ever_longer_leads` showed.
 
 ## What was tried before
 Slower rounds get past it: with `min_round_ms = 200` at every validator, a parcel of 4.2 s is ordered. By reading so does a larger `collection_depth`, which is fixed at genesis.

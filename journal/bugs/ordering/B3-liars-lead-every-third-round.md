@@ -55,4 +55,6 @@ In protocol 11, [later rounds are led by lot](../../decisions/175-leaders-by-lot
 Liars that are both primaries still get the first twelve rounds, which take about 8 s under attack. They then get a further turn with a chance of one in three, again and again, which is [C5](C5-waits-over-six-seconds.md).
 They know their own lots, and can choose when to strike. By calculation, at 150 the best moment in an hour gives 3.9 such turns on average, where a known order gave 8.7.
 
+Two leads were read, and are no bugs. `Pacemaker::overtime` ignores lots, but it is used only outside lockstep, where no round is led by lot. A withdrawn parcel takes no enclosed message with it, since only the round lane encloses.
+
 `liars_that_are_chosen_after_the_draw_keep_no_cycle_waiting_for_long` allows 6 s, takes 8.1, and is expected to fail.

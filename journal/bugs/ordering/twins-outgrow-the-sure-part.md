@@ -1,7 +1,7 @@
 # One vertex can cite more twins than an answer's sure part holds
 
-**State:** partly mended
-**Cost:** none was seen
+**State:** mended
+**Cost:** a sure part for a request that lists digests has one more vertex
 
 ## How it showed
 In memory at 150 validators, with no delays. The scene is that of [the convicts that filled every answer](convicts-fill-every-answer.md), and the returning validator is also shown another twin in each of the 49 liars' slots of one round.
@@ -26,6 +26,8 @@ With only one peer to ask, 7 of 49 twins were still in no sure part. Now, if the
 `twins_that_do_not_fit_one_sure_part_come_in_another_peers` and `twins_that_are_held_in_a_lower_listed_round…`, in `crates/validator/tests/validator/resending.rs`, each fail without their change.
 They write the request themselves, and read only first parts. So does `…come_in_the_same_peers_next`, which failed before the third change.
 
-## What is left
-Among 320 validators one vertex's twins can fill a whole message, so some are in no sure part of one peer. The asker then depends on later parts, as before. No wait was measured for this.
-The request would have to say which twins have come, which changes its format. `one_peer_sends_every_cited_twin_in_the_largest_committee` is expected to fail.
+## The last fix
+Among 320 validators one vertex's twins can fill a whole message, so some were in no sure part of one peer. Now the sure part begins with the vertex that was asked about, whose hints name the twins that it cites.
+The next request lists those that have come, in place of their slots' first vertices. So each answer brings others, and no format changes.
+
+`one_peer_sends_every_cited_twin_in_the_largest_committee` fails without that. It used to send one written request twice. It now has a real asker, which must accept the vertex after two first parts.

@@ -8,12 +8,14 @@ A review of the changed tests found it admitted in the design. In memory, two va
 
 Working out the fix showed a second way, in a written graph of 31. Five paused validators had lagged, and signed three rounds without seeing any later stamp. With ten liars they had a parcel ordered at a time 60 s before it came.
 
+An independent test of the core found a third on real processes, in 3 pauses of 27. A peer's answer came before its stamp, which then did not seem to leap.
+
 ## The cause
 A leap in any one peer's stamp stopped all signing until the clocks had been read. A liar could have done that in every round, so each peer got one alarm in ten minutes.
 And a parent's stamp was trusted because it came after an acknowledgement, although its author need not have heard from anyone since its pause.
 
 ## The fix
-A leap puts only that peer's vertex in doubt. A validator signs once a majority of all validators are among its parents and free of doubt. The honest suffice for that, so no limit on alarms is needed.
+A leap in a stamp or an answer puts only that peer's vertex in doubt. A validator signs once a majority of all validators are among its parents and free of doubt. The honest suffice for that, so no limit on alarms is needed.
 
 So every honest stamp has been checked against a right one of the round before, or against the clocks. Unless a majority are timely parents, an acknowledgement must therefore precede the parents' parents.
 

@@ -4,11 +4,13 @@
 //! [rate limits](rate_limiter). The [`Window`] and the [`Uplink`] say how large that parcel may be.
 
 mod copies;
+mod kinds;
 pub(crate) mod queue;
 pub(crate) mod rate_limiter;
 mod uplink;
 mod window;
 
+pub(crate) use kinds::Kind;
 pub(crate) use queue::{Capacity, Elsewhere, Queue};
 pub(crate) use uplink::Uplink;
 pub(crate) use window::{MAX_LEAD, NARROWEST, Window};

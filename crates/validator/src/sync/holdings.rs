@@ -4,13 +4,13 @@
 //! Asking for parents level by level costs a round trip for each, and a liar can withhold a chain of
 //! its vertices that reaches down to the collection round.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_types::protocol::{MAX_LAYERS, MAX_VALIDATORS};
 use tidewater_types::{DecodeError, Digest, Protocol, Reader, Round, ValidatorSet, Wire};
 
 use super::intake::{MAX_UNCERTIFIED_ROUNDS, ROUNDS_FOR_A_LONG_STALL, rounds_for_liars};
-use tidewater_consensus::{Citation, Graph, Slot};
+use tidewater_consensus::{Citation, Graph, Hint, Slot};
 
 /// Every uncollected round that a graph can hold.
 const MAX_ROUNDS: u64 = Protocol::MAX_COLLECTION_DEPTH
@@ -44,6 +44,20 @@ impl Holdings {
             .map(|round| Firsts(*round, graph.first_digests(*round)))
             .collect();
         Self { floor, rounds, firsts }
+    }
+
+    /// Lists those of the `cited` twins that `graph` holds in place of their slots' first vertices,
+    /// so that they are not sent again.
+    pub(crate) fn with_twins(mut self, graph: &Graph, cited: &[Hint]) -> Self {
+        for Firsts(round, digests) in &mut self.firsts {
+            let held =
+                cited.iter().filter(|it| it.slot.round == *round && graph.get(**it).is_some());
+            let held = BTreeMap::from_iter(held.map(|it| (it.slot.author, it.digest)));
+            for (author, digest) in graph.authors(*round).iter().zip(digests) {
+                *digest = held.get(&author).copied().unwrap_or(*digest);
+            }
+        }
+        self
     }
 
     /// The holder's highest round that has a quorum.

@@ -230,9 +230,38 @@ fn twins_that_do_not_fit_one_sure_part_come_in_the_same_peers_next() {
     assert_eq!(twins_in_no_sure_part(250, &[0, 0], &[5]), 0);
 }
 
+/// They do not fit one message, so the asker's second request must show which have come.
 #[test]
-#[should_panic(expected = "known issue twins-outgrow-the-sure-part")]
 fn one_peer_sends_every_cited_twin_in_the_largest_committee() {
-    let lacking = twins_in_no_sure_part(320, &[0, 0], &[5]);
-    assert_eq!(lacking, 0, "known issue twins-outgrow-the-sure-part");
+    const ASKER: u16 = 2;
+    let (mut network, liars) = (Network::of(320), 214..320);
+    let rounds = rounds(&network, (6, 20..320), |_, id| liars.contains(&id));
+    let twins = |round: usize| {
+        let twin = |id| network.vertex(round as u64, id, 1, &rounds[round - 2]);
+        Vec::from_iter(liars.clone().map(twin))
+    };
+    let honest = rounds[4].iter().filter(|it| !liars.contains(&it.author().0)).cloned().collect();
+    let held = [rounds[..4].concat(), twins(4), honest, twins(5)].concat();
+    network.start_holding(ASKER, &held);
+    let (root, peer) = (&rounds[5][0], rounds[5][0].author().0);
+    network.publish(&rounds[5][..1], ASKER..ASKER + 1);
+    let about_the_root = |(_, _, message)| match message {
+        Message::Fetch(fetch) if fetch.wanted == [root.citation()] => Some(fetch),
+        _ => None,
+    };
+    for _ in 0..2 {
+        let request = (0..1000).find_map(|_| {
+            network.run_ms(10);
+            network.overhear().into_iter().find_map(about_the_root)
+        });
+        // Meanwhile the asker earns back its budget for checking that peer's twins.
+        network.freeze_ms(30_000);
+        // A new start stands for a network that lets only first parts be read.
+        network.start_holding(0, &rounds.concat());
+        network.cut(0, ASKER);
+        let answer = answer(&mut network, 0, root, &request.unwrap().held);
+        network.say(peer, ASKER, Message::Fetched(answer));
+    }
+    network.run_ms(100);
+    assert!(network.has_accepted(ASKER, root));
 }

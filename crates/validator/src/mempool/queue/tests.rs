@@ -10,7 +10,7 @@ const AMPLE: Capacity = Capacity {
     weight: usize::MAX >> 8,
     takes_any: true,
     bytes: usize::MAX,
-    with_deadlines: usize::MAX,
+    by_kind: [usize::MAX; 3],
 };
 
 fn sized(venue: u16, nonce: u64, noops: usize) -> Batch {

@@ -233,13 +233,12 @@ fn a_batch_that_is_heavier_than_a_carriers_part_is_not_held_back_by_liars() {
 }
 
 #[test]
-#[should_panic(expected = "known issue liars-use-up-a-venues-limit")]
 fn liars_hold_back_no_batch_before_their_first_parcel_lapses() {
     let mut model = Model::new(150, 40_000 * 40, |_| {});
     let slot = Slot { round: Round(model.round), author: ValidatorId(149) };
     model.limiters.iter_mut().for_each(|limiter| limiter.charge(slot, VenueId(0), 100 * MB));
     model.hand(0, 10, FULL);
-    assert!(model.run(32).iter().sum::<usize>() > 0, "known issue liars-use-up-a-venues-limit");
+    assert!(model.run(32).iter().sum::<usize>() > 0);
 }
 
 #[test]
@@ -334,4 +333,15 @@ fn nothing_is_kept_of_a_venue_that_has_gone_quiet() {
     model.rounds_for(0, 7, 4 * MB);
     model.run(450);
     assert!(model.limiters.iter().all(|limiter| !limiter.venues.contains_key(&VenueId(0))));
+}
+
+#[test]
+#[should_panic(expected = "known issue liars-use-up-a-venues-limit")]
+fn liars_hold_back_no_carriers_heaviest_batch() {
+    let mut model = Model::new(150, 40_000 * 40, |_| {});
+    model.batch = MB;
+    model.hoard(0, 100 * MB);
+    model.hand(0, 5, MB);
+    let carried: usize = model.run(32).iter().sum();
+    assert!(carried == 5 * MB, "known issue liars-use-up-a-venues-limit");
 }
