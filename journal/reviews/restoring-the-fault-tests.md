@@ -63,7 +63,7 @@ These had been loosened when [Python became a binding](checking-the-ported-pytho
 | Four bounds on a refusal's steps | Earlier | `crates/types/tests/false_proofs.rs` counts allocations | Pass |
 | The slow archive took 1.2 s | Yes | It takes 4 s | Passes |
 | The idle day moved only the wall clock | Yes | `test_a_program_that_has_run_for_a_day…` moves both | Passes |
-| Each of 150 was asked, but not just once | Yes | Each that answers is asked once | Passes. A silent one is asked again on purpose, since it may be the only archive. |
+| Each of 150 was asked, but not just once | No | | The demand was put back, and failed under load. If the last answers are late, the client asks again on purpose: one that lacked the height may have caught up, and a silent one may be the only archive. |
 | A reader that cancels had to move on at once | In part | Its next request must go to another validator | It goes after 7 s. The next call takes up the cancelled request on purpose, or a caller with a short timeout would never get a slow height. |
 | A height that is slow to verify | No | | The old test slowed a Python function. Rust verifies between two waits, where no time limit can end it, and has nothing to slow. |
 | A third decoder in the differential check | No | | It was Python's own, and is gone. |

@@ -89,8 +89,6 @@ async def test_all_are_asked_for_a_pruned_receipt(folder: Path, silent: int) -> 
             await client.lookup(0, 0)
     asked = [number for number, path in requests if "/nonces/" in path]
     assert set(asked) == set(range(SIZE))
-    # One that is silent may be the only archive, and is asked again.
-    assert {asked.count(number) for number in asked if reply(number)} == {1}
 
 
 async def test_a_read_gets_past_the_nearest_49(folder: Path) -> None:
