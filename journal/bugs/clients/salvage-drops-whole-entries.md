@@ -19,4 +19,4 @@ Now [nothing that is whole is left out](../../decisions/210-what-a-damaged-journ
 
 ## The test
 
-`crates/cli/tests/following/damage.rs`. All six fail without the fix.
+`crates/cli/tests/following/damage.rs`. The first six fail without the fix. `test_one_changed_byte_of_an_old_journal_is_put_right` damages what the first release wrote.

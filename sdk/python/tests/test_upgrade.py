@@ -3,6 +3,7 @@
 `a7e4c72/write.py` says how the files were made.
 """
 
+import re
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
@@ -76,6 +77,18 @@ async def test_a_journal_keeps_its_receipts(network: Network, tmp_path: Path) ->
         saved = Receipt.verify(client.genesis, (FILES / "1.receipt").read_bytes())
         with Venue(client, network.keys[0], shutil.copy(FILES / "paid.journal", tmp_path)) as north:
             assert await north.settle(1, [PAYMENT]) == await north.withdraw(1) == [saved]
+
+
+async def test_one_changed_byte_of_an_old_journal_is_put_right(network: Network, tmp_path: Path) -> None:
+    async with Client(network.genesis) as client:
+        for name, venue in ("paid.journal", 0), ("0.journal", 0), ("1.journal", 1):
+            whole = (FILES / name).read_bytes()
+            for at in range(0, len(whole), len(whole) // 100):
+                (tmp_path / name).write_bytes(whole[:at] + bytes([whole[at] ^ 0x41]) + whole[at + 1 :])
+                with pytest.raises(TidewaterError, match="now in the journal") as refusal:
+                    Venue(client, network.keys[venue], tmp_path / name)
+                [copy] = re.findall(r"/\S*saved-\w{8}", str(refusal.value))
+                assert await anyio.Path(copy).read_bytes() == whole, (name, at)
 
 
 async def test_a_receipt_halts_a_chain_that_has_lost_that_history(tmp_path: Path) -> None:
