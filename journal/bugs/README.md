@@ -15,7 +15,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | D4 | [Liars could take a validator past 800 MB through its links](ordering/D4-link-memory.md) | partly mended | version 5 of the links; a message of over 218 KiB may wait for another lane's; an answer may be dropped when peers leave 32 MiB unread; the advice is 8 GiB for everything, and no longer 2 GB |
 | D6 | [Overload alone took validators past their bound on memory](mempool/D6-overload-memory.md) | partly mended | the heap grows by small pages after the start, which an earlier trial put at 3% of the processor time, and 14% under `pests`; beyond 8 MiB, batches that wait are decoded again, which by an earlier measure is about 20 ns a transaction |
 | H13 | [Beyond its capacity, a chain that is short of CPU commits less](mempool/H13-overload-collapses.md) | partly mended | while 4 MiB are under way, liars can add 16 rounds to the wait of a batch that they sit on, or 32 with a hostile venue; at 200,000 tx/s among 13, `smother` took p99 from 2.1 to 3.2 s, and at 40,000 nothing changed |
-| S5 | [A flood from many addresses can keep a venue's new connections out](api/S5-floods-from-many-addresses.md) | partly mended | while over 256 addresses hold strangers' connections, one from an address that has had a turn and proved nothing waits in line, about 2 ms for each address ahead of it |
+| S5 | [A flood from many addresses can keep a venue's new connections out](api/S5-floods-from-many-addresses.md) | partly mended | strangers may hold twice as many connections; while over 256 new addresses hold strangers' connections, one from an address that has had a turn and proved nothing waits in line, about 2 ms for each address ahead of it |
 |  | [On a private chain with coded parcels, a venue can time which ids another has used](api/answers-time-another-venues-ids.md) | open | none yet |
 |  | [A `--give-up` could revive a revoked read key](api/give-up-revives-a-read-key.md) | partly mended | after a plan that may undo a receipt, every venue delegates new read keys. `delegate` asks the validators for hand-overs |
 |  | [A private chain shows a venue some facts about the others](api/lesser-leaks.md) | open | none yet |

@@ -1,7 +1,7 @@
 # S5: A flood from many addresses can keep a venue's new connections out
 
 **State:** partly mended
-**Cost:** while over 256 addresses hold strangers' connections, one from an address that has had a turn and proved nothing waits in line, about 2 ms for each address ahead of it
+**Cost:** strangers may hold twice as many connections; while over 256 new addresses hold strangers' connections, one from an address that has had a turn and proved nothing waits in line, about 2 ms for each address ahead of it
 
 ## How it showed
 Under `pests` on real machines, 10 of 160 newcomers with a key got no height in 3 s. An independent check could not reproduce that on one machine. By reading, two things were wrong:
@@ -29,13 +29,16 @@ The line was first come, first served, and beyond about 1,500 addresses it was l
 So the line now remembers the last 50,000 addresses that it served, and others go first, the newest foremost. Beside 3,000 addresses on a real validator, eight new addresses of eight then got in, and none before.
 Beside 6,000, all got in with either program, probably because the limit on silent connections then shortens the line.
 
+A hostile venue's remembered address skipped the line, and each of its arrivals evicted another's handshake. The line now fills at most half of the places with addresses that are within their 0.5 s, so there is always
+another to evict. The places are now 512, so that the line is as fast as it was.
+
 ## The test
 `a_stranger_shakes_hands_where_the_api_is_reached_by_tls`, in `crates/lab/tests/pests.rs`. In `crates/api/src/server/tests.rs`: `a_venues_handshake_outlasts_a_flood_from_hundreds_of_addresses`
-and `a_venue_gets_in_from_where_it_has_called_before_beside_a_flood_from_thousands`, `a_venue_at_a_new_address_gets_in…` and `new_addresses_get_in_however_long…`.
+and `a_venue_gets_in_from_where_it_has_called_before_beside_a_flood_from_thousands`, `a_venue_at_a_new_address_gets_in…` `new_addresses_get_in_however_long…` and `a_venue_gets_in_beside_a_flood_that_a_hostile_venue_helps`.
 
 ## What is left
-A flood that has more addresses than are remembered competes with a venue at an address that the validator has not seen since it started. Hostile venues can do it with fewer,
-since their remembered addresses skip the line: by arithmetic, one venue beside 256 other addresses. [Eight could do it alone](remembered-addresses-fill-every-place.md), and no longer can. So can a flood from the venue's own address.
+A flood whose fresh addresses come faster than the line moves competes with a venue at an address that the validator has not seen since it started. It lasts until each has had a turn, or for good if it has more
+than are remembered. Serving the oldest first would be no better: the line would then be longer than a dial. A flood from the venue's own address competes too.
 
 A flood can do all that a new venue does before its credential, so more places would only raise the number. Connections that have shown a credential are not touched, and a firewall that lets only venues reach
-`api_listen` prevents it. `a_venue_gets_in_beside_a_flood_that_a_hostile_venue_helps` is expected to fail.
+`api_listen` prevents it. `a_venue_at_a_new_address_gets_in_beside_a_flood_that_never_repeats_one` is expected to fail.

@@ -4,6 +4,7 @@
 //! Until its handshake ends, only its address tells a venue's connection from a flood's. So the first few from an
 //! address at which a member has lately proved itself are not counted against it, while such connections have
 //! no more than half of the places. Other addresses wait in a [`Line`] rather than evict each other in mid-handshake.
+//! Those that it has just admitted have at most the other half, so no arrival need cut one of them short.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
@@ -72,7 +73,7 @@ impl Taken {
         let spared: usize = self.by_party.values().map(|it| it.spared.min(it.open.len())).sum();
         let parties =
             self.by_party.iter().filter(|(_, it)| 2 * spared <= self.count || it.spared > 0);
-        parties.max_by_key(|(_, slots)| (slots.counted(), Reverse(slots.since.1)))
+        parties.max_by_key(|(_, slots)| (slots.counted(), slots.open.len(), Reverse(slots.since.1)))
     }
 
     fn evict_from_the_greediest(&mut self) -> Option<()> {
@@ -127,10 +128,10 @@ impl ConnectionLimit {
     }
 
     fn full_until(&self) -> Option<Instant> {
-        let taken = self.lock();
-        let (_, slots) = (taken.count >= self.most).then(|| taken.greediest())??;
-        let until = slots.since.0 + TENURE;
-        (slots.spared == 0 && slots.open.len() == 1 && until > Instant::now()).then_some(until)
+        let (taken, now) = (self.lock(), Instant::now());
+        let unspared = taken.by_party.values().filter(|slots| slots.spared == 0);
+        let ends = unspared.map(|slots| slots.since.0 + TENURE).filter(|&end| end > now);
+        ends.clone().min().filter(|_| 2 * (ends.count() + 1) > self.most)
     }
 
     /// Notes that `member` has proved itself at `address`.

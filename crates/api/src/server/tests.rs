@@ -503,9 +503,8 @@ async fn a_venue_at_a_new_address_gets_in_beside_a_flood_from_thousands() {
     assert!(gets_in(&server, REMOTE).await);
 }
 
-/// Its remembered address skips the line, so each of its arrivals evicts another's handshake.
+/// Its remembered address skips the line, but evicts no other's handshake.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue S5")]
 async fn a_venue_gets_in_beside_a_flood_that_a_hostile_venue_helps() {
     let server = roomy_server();
     identify_venue(&*arrive(&server, LOCAL).await);
@@ -513,6 +512,25 @@ async fn a_venue_gets_in_beside_a_flood_that_a_hostile_venue_helps() {
     flood.spawn(async move {
         loop {
             drop(futures_util::future::join_all([LOCAL; 4].map(|it| arrive(&hostile, it))).await);
+            sleep(Duration::from_millis(1)).await;
+        }
+    });
+    for nth in 0..20 {
+        assert!(gets_in(&server, Ipv4Addr::new(198, 51, 100, nth)).await, "{nth}");
+    }
+}
+
+/// Each of its addresses calls once, as a new venue does, and they come faster than the line moves.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue S5")]
+async fn a_venue_at_a_new_address_gets_in_beside_a_flood_that_never_repeats_one() {
+    let server = roomy_server();
+    let (mut flood, flooded) = (flood(&server, 300, 1).await, server.clone());
+    flood.spawn(async move {
+        let mut callers = JoinSet::new();
+        for address in (0x0b00_0000..).map(Ipv4Addr::from_bits) {
+            let server = flooded.clone();
+            callers.spawn(async move { arrive(&server, address).await.evicted().await });
             sleep(Duration::from_millis(1)).await;
         }
     });
