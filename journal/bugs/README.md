@@ -69,6 +69,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [On a private chain, a lapsed pledge still showed the balance](api/a-lapsed-pledge-shows-the-balance.md) | mended | none |
 |  | [A long wait for the other API thread could make a spent credential good again](api/a-wait-for-a-lock-revives-a-credential.md) | mended | none |
 |  | [On a private chain, one liar could make a statement omit lines](api/a-whole-height-in-place-of-a-view.md) | mended | none |
+|  | [A height that had just been certified was called pruned](api/new-height-is-called-pruned.md) | mended | a lookup of a pruned nonce may wait for the store's next write |
 |  | [Behind the documented proxy, one stranger kept venues out](api/one-stranger-behind-the-proxy.md) | mended | an operator with a proxy changes one line of each config; one more dependency |
 |  | [Some ordinary ids revoked read keys](api/ordinary-ids-revoke-read-keys.md) | mended | a revocation needs protocol 11 |
 |  | [A binary read of a page went back after a restart](api/page-read-goes-back.md) | mended | none |
@@ -83,7 +84,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A stranger wrote 1,000 warnings a second into the log](api/stranger-floods-the-log.md) | mended | none |
 |  | [After a freeing under protocol 10, a suspended venue could not ask about its ids](api/suspended-key-cannot-ask-paid.md) | mended | none |
 |  | [A suspended key still reads everything](api/suspended-key-reads.md) | mended | a suspended venue's statements and books stop; a validator that is catching up serves a venue a height only once it has executed it |
-|  | [A suspended venue could neither withdraw an id nor revoke a read key](api/suspended-venue-cannot-revoke.md) | mended | a new field in the venue's leaf; validators carry up to 4,096 small batches for a suspended key |
+|  | [A suspended venue could neither withdraw an id nor revoke a read key](api/suspended-venue-cannot-revoke.md) | mended | a new field in the venue's leaf; a validator carries 1,024 small batches for a suspended key, and then one in 16 heights |
 |  | [Sixty venues took 2.5 GB by leaving large heights unread](api/unread-heights-outweigh-the-pool.md) | mended | speed: while the memory for unread responses is short, a height of over 2 MiB is read again for each piece, so 10.6 MB of JSON took 0.8 s for 0.2; the sum of memory counts 800 MB more |
 |  | [HTTP/2 streams that nobody read took a gigabyte, which no limit counted](api/unread-refusals-fill-memory.md) | mended | a party with about 3,000 HTTP/2 streams open, or 256 once others have filled the pool, has further ones reset where it got 429; a stranger is assured only one for each connection |
 |  | [Twelve venues that asked for large heights made another's cycles wait over four times as long](api/venues-crowd-the-workers.md) | mended | while the API's workers are all busy, a party that has lately used them much, such as a reader of old heights, goes last, three times in four |
@@ -423,6 +424,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [On a busy chain, an abandoned net stayed for thousands of heights](ledger/abandoned-net-outstays.md) | mended | none |
 |  | [An account and a parsed batch took more memory than their first bounds](ledger/accounts-and-batches-grew.md) | mended | the costliest change to a page of profiles takes 0.7 µs, where it took 0.2 |
 |  | [Large nets on fast links kept out one on a slow link](ledger/fast-nets-keep-a-slow-net-out.md) | mended | up to 16 MiB more of waiting slices, in memory and in each checkpoint's height |
+|  | [Bars let a suspended key flood, and some parts did not know of them](ledger/holes-in-the-bars.md) | mended | a successor has a barred id as used, unless the export is told that the key was stolen |
 |  | [Other venues' ordinary nets kept the largest out](ledger/large-net-is-crowded-out.md) | mended | while over 24 MiB of slices wait, the slowest net is delayed |
 |  | [A net drew on the funder of a member with no net shortfall](ledger/net-draws-beyond-the-shortfall.md) | mended | protocol 11 |
 |  | [A large net failed trades that it covered](ledger/net-in-slices.md) | mended | protocol 11, and that of slices that wait. A net of over 20 MiB of weight needs `--in-parts` |

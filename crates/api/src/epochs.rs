@@ -95,8 +95,7 @@ pub(super) async fn ancestors(
     let count = limit.unwrap_or(MAX_ANCESTORS).min(top.0).clamp(1, MAX_ANCESTORS);
     let mut headers = Vec::new();
     for height in (0..count).map(|below| top - below) {
-        let found = api.header(height).await;
-        headers.push(found.ok_or_else(|| api.lacks(height))?.header);
+        headers.push(api.held(height, api.header(height)).await?.header);
     }
     Ok(format.respond(&api.quota, headers).await)
 }

@@ -66,8 +66,7 @@ pub(super) async fn header(
     Path(height): Path<Height>,
     format: Format,
 ) -> Result<Response, Refusal> {
-    let found = api.header(height).await;
-    let found = found.ok_or_else(|| api.lacks(height))?;
+    let found = api.held(height, api.header(height)).await?;
     Ok(format.respond(&api.quota, found).await)
 }
 
@@ -179,8 +178,7 @@ impl Cursor {
         if next <= api.last_height() {
             let caller = api.clone();
             let check = move |it: Arc<Certified>| (check_key(&caller, &it), 0);
-            let verdict = api.with_height(next, |_| 0, check).await;
-            verdict.ok_or_else(|| Refusal::not_held(format_args!("height {next}")))??;
+            api.held(next, api.with_height(next, |_| 0, check)).await??;
         } else if api.check_key(|_| false).is_err() {
             // It may be one of the key's own, which this validator has yet to reach.
             return Err(Refusal::behind(next));

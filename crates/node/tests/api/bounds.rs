@@ -202,6 +202,21 @@ async fn a_large_height_comes_in_pieces_that_add_up_to_it() {
     assert!(height.batches.into_iter().map(|it| Batch::try_from(it).unwrap()).eq(record.batches));
 }
 
+#[tokio::test]
+async fn a_height_that_has_left_memory_before_it_is_stored_is_not_called_pruned() {
+    let mut network = Network::start().await;
+    let (handle, mut record) = with_a_large_height(&mut network).await;
+    let height = record.height();
+    std::sync::Arc::make_mut(&mut record.certified).header.height = height + 1;
+    handle.recent().push(tidewater_api::Certified::new(record.into(), Vec::new()));
+    let api = TowerToHyperService::new(tidewater_api::router(handle));
+    for path in [format!("/v1/headers/{height}"), format!("/v1/log?from_height={height}")] {
+        let response = api.call(Request::get(&path).body(Body::empty()).unwrap()).await.unwrap();
+        let body = axum::body::to_bytes(response.into_body(), 1 << 10).await.unwrap();
+        assert!(serde_json::from_slice::<api::ApiError>(&body).unwrap().behind, "{path}");
+    }
+}
+
 /// A response that ends well inside a frame is a lie, and its reader would shun the validator.
 #[tokio::test]
 async fn a_response_fails_if_its_height_is_gone_between_two_pieces() {
