@@ -22,6 +22,6 @@ Only the last was built.
 A bar is no final answer, since a new key lifts it. So `withdraw` still fails as `suspended`, but only once a leaf proves the bar. A client that meets a bar on its own id finishes the withdrawal.
 It takes no leaf from before its key, or a liar could show it a thief's bar.
 
-Ranges are never joined, so that each batch which validators carry for a suspended key takes one of 4,096 places. With joined ranges a thief could bar one more id for ever.
+Ranges are never joined, or a thief could bar one more id for ever. I took that to bound what validators carry for it, but [it did not](../bugs/ledger/holes-in-the-bars.md).
 
 A withdrawal bars only if its `cycle` is zeros. Otherwise a cycle whose last batch is one `noop` would bar its own id.

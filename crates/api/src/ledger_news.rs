@@ -9,6 +9,11 @@ use tidewater_types::{Batch, Height, Keepers, Question, Told, VenueId};
 use tidewater_validator::Execution;
 use tokio::sync::{oneshot, watch};
 
+/// A validator carries so many batches for a suspended key at once, and then one in so many heights.
+/// The leaf alone is no limit, since it does not show those that are under way.
+const BARS_AT_ONCE: u64 = 1024;
+const HEIGHTS_FOR_A_BAR: u64 = 16;
+
 /// A question's answer, and the height that ordered it.
 type Answer = (Height, Told);
 
@@ -18,6 +23,8 @@ pub struct LedgerNews {
     latest: watch::Sender<Latest>,
     /// The questions that this validator's callers are waiting for.
     awaited: Arc<Mutex<HashMap<Question, oneshot::Sender<Answer>>>>,
+    /// A token bucket for each suspended venue, as the height at which it is full again.
+    bars_earned_at: Arc<Mutex<HashMap<VenueId, Height>>>,
 }
 
 #[derive(Default)]
@@ -57,12 +64,19 @@ impl LedgerNews {
         latest.barred.get(venue.index()).is_some_and(|barred| barred.overlaps(id..=id))
     }
 
-    /// Whether a suspended key's `batch` would bar anything more, if it were ordered.
-    pub(crate) fn would_bar(&self, batch: &Batch) -> bool {
-        let latest = self.latest.borrow();
-        let barred = latest.barred.get(batch.terms().venue.index());
-        latest.council.as_ref().is_some_and(|council| council.charter.version >= 11)
-            && barred.zip(batch.bars(true)).is_some_and(|(barred, ids)| barred.would_grow(ids))
+    /// Whether to carry a suspended key's `batch`: it must bar something more, and takes a token.
+    pub(crate) fn admits_bar(&self, batch: &Batch) -> bool {
+        let (latest, venue) = (self.latest.borrow(), batch.terms().venue);
+        let asked = latest.barred.get(venue.index()).zip(batch.bars(true));
+        let mut buckets = self.bars_earned_at.lock().expect("no panic under the lock");
+        let earned_at = buckets.entry(venue).or_default();
+        let is_admitted = latest.council.as_ref().is_some_and(|it| it.charter.version >= 11)
+            && asked.is_some_and(|(barred, ids)| barred.would_grow(ids))
+            && earned_at.since(latest.height) < BARS_AT_ONCE * HEIGHTS_FOR_A_BAR;
+        if is_admitted {
+            *earned_at = latest.height.max(*earned_at) + HEIGHTS_FOR_A_BAR;
+        }
+        is_admitted
     }
 
     /// Returns once the news are of `height` or a later one.

@@ -16,14 +16,17 @@ use crate::values::{Object, ToPython, json, make_receipt};
 
 /// An id is a number. As text it is digits, which single underscores may group.
 #[pyfunction]
-pub fn parse_id(given: Id) -> u64 {
-    given.0
+pub fn parse_id(given: Id) -> PyResult<u64> {
+    match Nonce::is_number(given.0) {
+        true => Ok(given.0),
+        false => Err(Problem::from(tidewater_client::Error::BadId(given.0.to_string())).into()),
+    }
 }
 
 /// The nonces that an id owns. Transaction `i` of its cycle has the `i`th.
 #[pyfunction]
 pub fn nonces_of(py: Python<'_>, number: Id) -> Object<'_> {
-    Nonce::all_of(number.0).to_python(py)
+    Nonce::all_of(parse_id(number)?).to_python(py)
 }
 
 /// A batch's signing, its first nonce, its deadline's setbacks and time, and its `after`.

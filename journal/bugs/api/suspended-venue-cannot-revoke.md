@@ -1,7 +1,7 @@
 # A suspended venue could neither withdraw an id nor revoke a read key
 
 **State:** mended
-**Cost:** a new field in the venue's leaf; validators carry up to 4,096 small batches for a suspended key
+**Cost:** a new field in the venue's leaf; a validator carries 1,024 small batches for a suspended key, and then one in 16 heights
 
 ## How it showed
 A review of [revocation](read-key-for-good.md) noted it, and a real chain showed it. After `resume` a stolen read key read everything again.

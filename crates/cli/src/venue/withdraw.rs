@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use serde::Serialize;
 use tidewater_client::parse_id;
 use tidewater_types::VenueId;
+use tidewater_types::api::Delegation;
 
 use super::desk::Desk;
 use super::submit::Fate;
@@ -72,6 +73,12 @@ impl fmt::Display for Report {
             return write!(
                 f,
                 "nothing more can be paid under the ids {id} to {last} (verified){anchored}"
+            );
+        }
+        if id.parse().is_ok_and(|id| Delegation::REVOKING_IDS.contains(&id)) {
+            return write!(
+                f,
+                "any read key with the revoking id {id} is revoked (verified){anchored}"
             );
         }
         let paid = self.paid.as_deref().unwrap_or_default();

@@ -356,8 +356,10 @@ impl Venue {
                 0 => client.latest_nonce_read(*venue).await,
                 _ => client.nonce_read(*venue).await,
             };
+            let id = nonces.start().cycle();
             match read {
                 Ok(read) if read.proof.leaf.used.overlaps(nonces.clone()) => break,
+                Ok(read) if read.proof.leaf.barred.covers(id..=id) => break,
                 Ok(read) if terms.has_expired_at(read.certified.header.time()) => {
                     if *venue == terms.venue || !is_shown(terms.venue) {
                         return Ok(Fate::Expired(read));

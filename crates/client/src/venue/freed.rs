@@ -77,9 +77,17 @@ impl Venue {
                 takers.extend(Box::pin(self.search(id, place, epochs)).await?);
                 takers = self.in_order(takers);
             }
+            takers.retain(|it| !self.is_thiefs_range(&it.receipt));
             earlier.extend((!takers.is_empty()).then_some(takers));
         }
         Ok(earlier)
+    }
+
+    /// No cycle spans ids. A range is how a thief uses them up, and what freeing undoes.
+    fn is_thiefs_range(&self, receipt: &Receipt) -> bool {
+        let (spent, thefts) = (spent_of(receipt, self.id()), self.0.sender.thefts());
+        spent.start().cycle() < spent.end().cycle()
+            && self.client().chain().is_after_theft(self.id(), &receipt.certified.header, thefts)
     }
 
     /// The epochs of each, with the place of the freeing that ended it.
@@ -92,7 +100,7 @@ impl Venue {
         series.filter(|(_, epochs)| !epochs.is_empty()).collect()
     }
 
-    /// Every taker that `id` had in one series, but for a withdrawal of many ids.
+    /// Every taker that `id` had in one series, but for a thief's range.
     async fn search(
         &self,
         id: u64,
@@ -126,14 +134,10 @@ impl Venue {
                 let receipt = self.client().earlier_use(self.id(), epochs, nonce).await?;
                 self.note_fetched(id);
                 let spent = spent_of(&receipt, self.id());
-                let (header, thefts) = (&receipt.certified.header, self.0.sender.thefts());
-                if spent.start().cycle() == spent.end().cycle()
-                    || !self.client().chain().is_after_theft(self.id(), header, thefts)
-                {
-                    receipts.push(receipt);
-                } else {
-                    // No cycle spans ids. This is how a thief uses them up, and what freeing undoes.
+                if self.is_thiefs_range(&receipt) {
                     burnt().push((epochs.clone(), spent.clone()));
+                } else {
+                    receipts.push(receipt);
                 }
                 spent
             };

@@ -164,6 +164,9 @@ impl Venue {
     /// Fails as [`Error::Barred`] once a proved leaf bars every hole in `ids`. It returns only if
     /// there are no holes, or the key is no longer suspended.
     async fn bar(&self, ids: &RangeInclusive<u64>) -> Result<(), Error> {
+        // A bar has no receipt, and a hand-over may lift it.
+        let closed = ids.clone();
+        self.on_disk(move |journal| journal.close(closed)).await?;
         loop {
             let read = self.latest_leaf().await?;
             let (holes, barred) = (holes(&read.proof.leaf, ids), &read.proof.leaf.barred);

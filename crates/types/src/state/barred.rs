@@ -31,6 +31,11 @@ impl Barred {
         self.0.is_empty()
     }
 
+    /// The ranges of cycles' ids, without the revoked read keys.
+    pub fn ids(&self) -> impl Iterator<Item = RangeInclusive<u64>> {
+        self.0.iter().filter(|(_, last)| Nonce::is_number(*last)).map(|&(first, last)| first..=last)
+    }
+
     /// Whether any of `ids` is barred.
     pub fn overlaps(&self, ids: RangeInclusive<u64>) -> bool {
         !self.places_of(&ids).is_empty()

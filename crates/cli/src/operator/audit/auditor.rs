@@ -76,6 +76,9 @@ impl<'a> Auditor<'a> {
     /// Uses those ids up again, since a successor lacks the history by which clients keep them from
     /// being paid twice. It fails with a venue that has no room for that. No height may follow.
     pub fn end_freed_ids(&mut self, thefts: &[(VenueId, Height)]) -> Result<(), VenueId> {
+        if let Some(last) = self.last {
+            self.freed.note_bars(&self.state, last);
+        }
         std::mem::take(&mut self.freed).end_in(&mut self.state, self.chain, thefts)
     }
 

@@ -51,6 +51,14 @@ impl Freed {
         }
     }
 
+    /// Adds the ids that are barred at `header`, since a genesis has no bars.
+    pub fn note_bars(&mut self, state: &State, header: Header) {
+        let header = Rc::new(header);
+        for (venue, leaf) in (0..=u16::MAX).map(VenueId).zip(state.venues()) {
+            self.ranges.extend(leaf.barred.ids().map(|ids| (venue, ids, header.clone())));
+        }
+    }
+
     /// Uses them up in `state`, but for the ranges that followed `thefts`. It fails with a venue that
     /// has no room for that.
     pub fn end_in(

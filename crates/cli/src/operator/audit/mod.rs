@@ -186,6 +186,12 @@ fn audit(
         let start = options.from.unwrap_or(usual);
         runtime.block_on(audit_validator(&chain, id, start, export_to.is_some(), options))?
     };
+    if let Some((venue, _)) = thefts.iter().find(|it| auditor.state().used_nonces(it.0).is_none()) {
+        return Err(Failure::new(
+            "unknown_venue",
+            format!("--stolen-after: there is no venue {venue}"),
+        ));
+    }
     if let Some(Err(venue)) = export_to.map(|_| auditor.end_freed_ids(thefts)) {
         let message = format!(
             "venue {venue} has too many gaps to carry its freed ids over. If every `--free-from` \

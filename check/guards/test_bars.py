@@ -1,0 +1,93 @@
+"""What venue 1 withdraws while it is suspended, and what a thief withdraws in its name."""
+
+import shutil
+
+from tidewater import Genesis, Key
+from tidewater.batch import Batch, Part
+
+from consortium import EVERYONE
+from harbour import Harbour
+from test_stolen_keys import connect, pay
+from test_successors import successor_of
+
+PAYMENT = {"settle": [[100, -7], [200, 7]]}
+
+
+def bar(chain: Harbour, number: int) -> None:
+    chain.decree([{"suspend": 1}])
+    assert chain.refusal("withdraw", *chain.desk(1, number)) == "suspended"
+
+
+def answer(chain: Harbour, number: int, *flags: object) -> str:
+    report = chain.attempt("submit", chain.write_lines("own", [PAYMENT]), *chain.desk(1, number), *flags)
+    return str(report["batches"][0]["answer"])
+
+
+def uint(value: int) -> bytes:
+    return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + uint(value >> 7)
+
+
+def test_a_suspended_key_cannot_flood_with_withdrawals_of_one_id(chain: Harbour) -> None:
+    chain.decree([{"suspend": 1}])
+    height = pay(chain, 0, 50, "before")
+    genesis, key = Genesis.load(chain.home / "genesis.toml"), Key.load(chain.home / "w1/venue.key")
+    part = Part(bytes(32), 0, ())
+    with connect(chain, "w1/venue.key") as link:
+        for number in range(4):
+            nonces = range(number << 20, (number << 20) + 2000)
+            batches = [Batch.sign(genesis, key, [{"noop": {}}], first_nonce=it, part=part) for it in nonces]
+            body = uint(len(batches)) + b"".join(uint(len(it.encoded)) + it.encoded for it in batches)
+            link.request("POST", "/v1/batches", body, {"Content-Type": "application/octet-stream"})
+            assert b"suspended" in link.getresponse().read()
+    last, ordered = pay(chain, 0, 51, "after"), 0
+    while height <= last:
+        for record in chain.get(0, f"/v1/log?from_height={height}")["heights"]:
+            ordered += sum(batch["venue"] == 1 for batch in record["batches"])
+            height += 1
+    assert 0 < ordered < 2000
+
+
+def test_a_successor_does_not_pay_a_barred_id(chain: Harbour) -> None:
+    bar(chain, 50)
+    with successor_of(chain) as successor:
+        successor.decree([{"resume": 1}])
+        cycle = successor.write_lines("own", [PAYMENT])
+        assert successor.refusal("submit", cycle, *successor.desk(1, 50)) == "used_before"
+
+
+def test_a_journal_keeps_a_bar_that_was_given_up(chain: Harbour) -> None:
+    folders = [chain.home / f"v{v}/data" for v in EVERYONE]
+    chain.drain()
+    for data in folders:
+        shutil.copytree(data, data.with_name("backup"))
+    chain.start()
+    bar(chain, 50)
+    chain.kill()
+    for data in folders:
+        shutil.rmtree(data)
+        data.with_name("backup").rename(data)
+    chain.migrate("--give-up", "--key", "chair/councillor.key")
+    chain.start()
+    assert answer(chain, 50) == "superseded"
+
+
+def test_a_bar_ends_a_trade_for_both_signers(chain: Harbour) -> None:
+    trade = chain.write_lines("trade", [PAYMENT])
+    terms = ["--cosigner", "1:50", "--valid-for", "600", "--out", "draft"]
+    digest = chain.run("cosign", "draft", trade, *terms, *chain.desk(0, 50))["digest"]
+    consent = ["--agree", digest, "--max-valid-for", "700", "--out", "signed"]
+    chain.run("cosign", "sign", "draft", *consent, *chain.desk(1, 50))
+    bar(chain, 50)
+    chain.decree([{"resume": 1}])
+    for venue in 0, 1:
+        report = chain.attempt("cosign", "settle", "signed", *chain.desk(venue, 50), "--timeout", 30)
+        assert report.get("answer") == "superseded", report
+
+
+def test_a_thiefs_range_is_given_back_though_the_venue_ran_into_it(chain: Harbour) -> None:
+    chain.run("withdraw", "--key", "w1/venue.key", "--journal", "thief", "--id", 2, "--through", 1000)
+    assert answer(chain, 50) == "superseded"
+    (chain.home / "w1").rename(chain.home / "stolen")
+    chain.run("keygen", "venue", "w1", "--free-from", 2)
+    chain.hand_over("--orders", chain.write_lines("rekey", [{"rekey": 1, "files": ["w1/venue.toml"]}]))
+    assert answer(chain, 50, "--stolen-after", 0) == "committed"
