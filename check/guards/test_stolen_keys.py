@@ -192,7 +192,8 @@ def test_what_a_suspended_venue_withdraws_is_not_paid_after_resume(chain: Harbou
 def test_a_suspended_thiefs_withdrawals_use_no_id_and_show_it_no_height(chain: Harbour) -> None:
     chain.decree([{"suspend": 1}])
     first = pay(chain, 0, 50, "a secret")
-    assert chain.refusal("withdraw", *chain.desk(1, 1), "--through", 1000) == "suspended"
+    thief = ["--key", "w1/venue.key", "--journal", "thief"]
+    assert chain.refusal("withdraw", *thief, "--id", 1, "--through", 1000) == "suspended"
     last = pay(chain, 0, 51, "another")
     leaf = chain.get(0, "/v1/venues/1/nonces")
     assert (leaf["used"], leaf["barred"]) == ([], [[1, 1000]])
