@@ -3,7 +3,7 @@
 **State:** in force
 **Area:** ledger
 **Decision:** Each venue has one waiting net in a line. The head of the line loses no slice, and the rest of the room goes to the nets that should end soonest.
-**Cost:** The room is 40 MiB, and not 24.
+**Cost:** The room is 40 MiB, and not 24. So a client accepts a height of 244 MiB, and not 200.
 
 ## The problem
 [Shortest remaining time first](179-the-net-that-ends-soonest-goes-first.md) [starved a slow net](../bugs/ledger/fast-nets-keep-a-slow-net-out.md). First come, first served makes fast nets wait for slow ones.
