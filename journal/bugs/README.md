@@ -29,7 +29,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [On the next core, liars that sign and do not answer keep a validator that lost its disk out](disks/core-wiped-kept-out.md) | open | none |
 |  | [A migration from the first release could lose its newest receipts](disks/migration-reads-no-graph.md) | partly mended | About 300 lines that only a migration runs. |
 |  | [A key that is replaced on a running chain brings no new quota](ledger/core-renews-no-quota.md) | open | none yet |
-|  | [A `settle` can cost far more than its weight](ledger/cpu-beyond-weight.md) | open | none yet |
+|  | [A `settle` can cost far more than its weight](ledger/cpu-beyond-weight.md) | partly mended | a venue whose batches reach many different meters and funders has a smaller rate limit; one batch of each height is decoded again |
 |  | [On a private chain, a mandate shows the balance of the account's funder](ledger/mandate-shows-funder.md) | open | none yet |
 |  | [With coded parcels, liars and a hostile venue take a validator past its bound on memory](mempool/a-hostile-venue-fills-coded-memory.md) | open | none yet |
 |  | [With coded parcels, a small cycle can wait behind its venue's large ones](mempool/a-small-cycle-waits-for-the-window.md) | open | none yet |

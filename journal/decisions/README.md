@@ -98,6 +98,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 179 | [The net that should end soonest has the room](179-the-net-that-ends-soonest-goes-first.md) | Waiting slices count by their bytes, and nothing is reserved. Over 24 MiB, the nets with the longest time left lose slices. | partly superseded by [201](201-nets-also-take-turns.md) |
 | 200 | [A key can bar what it cannot commit](200-a-key-can-bar-what-it-cannot-commit.md) | A suspended key's withdrawal is still dropped, but bars its ids in the venue's leaf until the key is replaced. A read key is revoked by a bar too. | in force |
 | 201 | [Nets also take turns](201-nets-also-take-turns.md) | Each venue has one waiting net in a line. The head of the line loses no slice, and the rest of the room goes to the nets that should end soonest. | in force |
+| 202 | [Dear batches count for more, afterwards](202-dear-batches-count-for-more.md) | Weights stay. Execution estimates what one batch of each height really cost, and carriers multiply that venue's weight by the ratio. | in force |
 
 ## Links
 

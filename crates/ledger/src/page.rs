@@ -137,6 +137,11 @@ impl Page {
         self.len
     }
 
+    /// How many of its profiles have no [`Common`] encoding, plus the meters that those list.
+    pub fn own_entries(&self) -> usize {
+        self.own.iter().map(|profile| 1 + profile.meters().len()).sum()
+    }
+
     pub fn runs(&self, common: &Common) -> Vec<ProfileRun> {
         let run = |(start, count)| ProfileRun { count, profile: self.get(start, common).clone() };
         self.spans().map(run).collect()

@@ -219,10 +219,9 @@ fn joined_nets_may_draw_for_more_accounts_than_one_receipt_can_list() {
     assert_eq!(draws, [MAX_NET_TRADES; 5]);
 }
 
-/// Reading, writing and hashing balances is most of what a transfer costs.
-#[test]
-#[should_panic(expected = "known issue cpu-beyond-weight")]
-fn a_settle_weighs_at_least_a_posting_for_each_balance_that_it_changes() {
+/// A `settle` whose every debit changes four balances: its weight, its surcharge, and the weight of a
+/// posting for each balance. Reading, writing and hashing those is most of what a transfer costs.
+fn costs_of_a_settle_on_credit_lines() -> [usize; 3] {
     const MEMBERS: u32 = 200;
     let members = (0..MEMBERS).map(|n| open_to_all(funded(1, 1, MEMBERS + n)));
     let accounts = members.chain([open_to_all(range(MEMBERS + 1, 0, 2, 9))]).collect();
@@ -243,5 +242,21 @@ fn a_settle_weighs_at_least_a_posting_for_each_balance_that_it_changes() {
     reference::execute(state, block(&settle));
     let changed = before.iter().zip(balances(state)).filter(|(was, is)| **was != *is).count();
     let due = changed * protocol::POSTING_WEIGHT as usize;
-    assert!(weight_of(&settle[0]) >= due, "known issue cpu-beyond-weight");
+    let plain = [(2 * MEMBERS, -1), (MEMBERS, 1)]
+        .map(|(n, delta)| Posting { account: AccountId(n), delta });
+    assert_eq!(state.surcharge(&batch(terms(2, 0), &[Transaction::Settle(plain.into())])), 0);
+    [weight_of(&settle[0]), state.surcharge(&settle[0]), due]
+}
+
+#[test]
+fn a_settle_is_charged_afterwards_for_each_balance_that_it_changes() {
+    let [weight, surcharge, due] = costs_of_a_settle_on_credit_lines();
+    assert!(weight + surcharge >= due);
+}
+
+#[test]
+#[should_panic(expected = "known issue cpu-beyond-weight")]
+fn a_settle_weighs_at_least_a_posting_for_each_balance_that_it_changes() {
+    let [weight, _, due] = costs_of_a_settle_on_credit_lines();
+    assert!(weight >= due, "known issue cpu-beyond-weight");
 }
