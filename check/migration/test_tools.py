@@ -1,7 +1,9 @@
 """What the operator's commands say and write around a hand-over."""
 
+import json
 import os
 import shutil
+from http.client import HTTPConnection
 
 import pytest
 
@@ -120,3 +122,54 @@ def test_an_emptied_validator_does_not_take_the_drafters_word_that_a_holder_is_a
     os.utime(today.home / "report-0", (0, 0))
     assert today.refusal(*sign) == "reports_missing"
     today.run(*sign, "--absent", 0)
+
+
+def split_beside_a_liar(chain: Consortium) -> str:
+    """Ends a split and starts. Gives an epochs file of the plan that was left, which a liar has completed."""
+    chain.drain()
+    plans, copies = [draft(chain, name) for name in "ab"], [f"signed-{v}" for v in EVERYONE]
+    for v in EVERYONE:
+        chain.run("migrate", "sign", *plans[v % 2], *config(v), "--out", copies[v])
+    other = [["migrate", "sign", *plans[1 - v % 2], *config(v), "--out", f"again-{v}"] for v in EVERYONE]
+    moved = [v for v in EVERYONE if "error" not in chain.attempt(*other[v], "--split", *copies)]
+    liar = 1 - moved[0]
+    [seal] = (chain.home / f"v{liar}/data").glob("sealed*")
+    aside = seal.rename(chain.home / "aside")
+    chain.run(*other[liar])
+    aside.rename(seal)
+    names = [*(copies[v] for v in moved), f"again-{liar}"]
+    parts = [json.loads((chain.home / name).read_text())["hand_over"] for name in names]
+    rival = parts[0] | {"validators": sorted(part["validators"][0] for part in parts)}
+    signed = [f"again-{v}" if v in moved else copies[v] for v in EVERYONE]
+    for v in EVERYONE:
+        chain.run("migrate", "apply", *signed, *config(v))
+    chain.start()
+    return json.dumps({"hand_overs": [rival]})
+
+
+def test_a_liar_that_signed_both_plans_of_a_split_halts_no_validator(today: Consortium) -> None:
+    rival = split_beside_a_liar(today)
+    for v in EVERYONE:
+        connection = HTTPConnection("127.0.0.1", today.first_port + 3 * v + 2, 30)
+        connection.request("POST", "/v1/epochs", rival, {"Content-Type": "application/json"})
+        error = json.loads(connection.getresponse().read())
+        assert error["code"] != "forked"
+        assert "two different hand-overs" in error["message"]
+    today.pay(0)
+    today.kill()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue left-plan-is-a-rival")
+def test_a_client_that_is_first_shown_the_plan_that_was_left_goes_on(today: Consortium) -> None:
+    (today.home / "rival.json").write_text(split_beside_a_liar(today))
+    answer = today.attempt("status", *READER, "--epochs", "rival.json")
+    assert "error" not in answer, "known issue left-plan-is-a-rival"
+
+
+def test_a_folder_is_converted_only_once_it_is_noted_as_forgotten(today: Consortium) -> None:
+    today.drain()
+    today.migrate(validators=(0, 1, 2))
+    shutil.rmtree(today.home / "v3/data")
+    (today.home / "v3/epochs.json.forgot-in-1").symlink_to("nowhere/note")
+    today.refusal("migrate", "apply", "v0/epochs.json", *config(3))
+    assert not list((today.home / "v3/data").glob("log-*"))

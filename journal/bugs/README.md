@@ -41,6 +41,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [With coded parcels, nine hostile venues fill a carrier's queue](mempool/stuck-pieces-fill-the-queue.md) | open | none yet |
 |  | [With coded parcels, one venue's unfinished stripes push out the others' pieces](mempool/unfinished-stripes-flush-the-rings.md) | open | none yet |
 |  | [A private chain's genesis confirms a guess at the opening balances](operations/genesis-shows-balances.md) | open | none yet |
+|  | [After a split, a liar could halt the chain with the plan that was left](operations/left-plan-is-a-rival.md) | partly mended | A file beside `epochs.json`. A liar's copy can name any plan as left, and so keep validators from halting at a second migration of old images. Clients still report that. |
 |  | [Lost councillors' keys end every later recovery](operations/lost-council-ends-recovery.md) | open | none |
 |  | [After an offline hand-over, a new validator of the next core stops](operations/newcomer-epoch-ended.md) | open | none yet |
 |  | [Signers who split between two plans had no safe way on](operations/split-signers-stay-sealed.md) | partly mended | A flag, `sign --split`. After it is used, a liar that signed both plans in secret can show a rival hand-over. |
@@ -374,7 +375,9 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A liar that alone holds certified heights can stretch a start by 30 s for each](disks/dripped-heights.md) | no bug | none |
 |  | [A liar that shows lost rounds one by one delays the override by five minutes for each](disks/dripped-rounds.md) | mended | none |
 |  | [One false report made a fork's repair erase the shared history from archives](disks/false-landmarks-erase-the-archives.md) | mended | A report has some hundreds of certificates more. If the kept side's only reporter lies, an archive needs a peer or `--shared-to`. |
+|  | [A liar's landmarks had an archive keep a fork's lost side](disks/false-landmarks-keep-the-lost-side.md) | mended | With fewer than `f + 1` reports of the kept side that reach back to the fork, an archive of the lost side needs a running peer or `--shared-to`, and a pruning validator drops that epoch's heights. |
 |  | [One false report had a net's height rebuilt without the net](disks/false-slices-rebuild-another-height.md) | mended | While a net is on its way, a report holds the heights since it began. A drafter keeps one state for each run of heights that joins no other. |
+|  | [An interrupted `apply` left no note that its folder had forgotten](disks/forgotten-is-noted-too-late.md) | mended | none |
 |  | [The repair of a fork erased the archives' earlier history](disks/fork-repair-erases-the-archives.md) | mended | An archive whose fork nothing places needs `--shared-to`. |
 |  | [`--give-up` discarded receipts that intact disks could rebuild](disks/give-up-loses-receipts.md) | mended | An undrained folder's report holds its whole state, and so does the plan if some folder has none. Batches that were in flight may be paid. |
 |  | [After a `--give-up`, a repeated id could pay another venue's account](disks/give-up-renumbers-accounts.md) | mended | After every `--give-up`, even one that lost nothing, numbers jump by all venues' quotas. Each takes about 11 bytes, and a line in an export. A repeated payment to a discarded or disputed account fails, and so does a repeated `open` of a listed asset. |
@@ -508,6 +511,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [`keygen` and `setup` succeeded where the validator could never start](operations/set-up-where-no-start-can-be.md) | mended | a real validator's key cannot be made on a file system with no times of birth, even to be moved later |
 |  | [`setup --archive` succeeded, and left a validator that prunes](operations/setup-ignores-archive.md) | mended | none |
 |  | [Running `setup` again put back the addresses that a validator had left](operations/setup-undoes-a-move.md) | mended | none |
+|  | [A split could end at the plan that lacked a suspension, or the council's consent](operations/split-ignores-orders.md) | mended | Councillors must sign before anyone moves. |
 |  | [A plain `migrate all` carried out a cancelled `--give-up`](operations/stale-give-up-plan-undoes-receipts.md) | mended | none |
 |  | [`status` called the validators of a rival epoch healthy](operations/status-passes-a-rival-epoch.md) | mended | none |
 |  | [A hand-over admitted a replaced key as a new venue](operations/stolen-key-readmitted.md) | mended | none |

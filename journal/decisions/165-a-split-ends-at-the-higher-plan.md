@@ -2,8 +2,8 @@
 
 **State:** in force
 **Area:** operations
-**Decision:** Plans are ranked by their base's position, then `gives_up`, height, number of reports and digest. A signer may leave its plan for a higher one, once `n - quorum + 1` validators that have not signed its own have signed higher ones.
-**Cost:** A liar that signs both plans in secret can then complete both, which halts the chain until another hand-over.
+**Decision:** Plans are ranked by their base's position, then `gives_up`, height, number of suspensions, number of reports and digest. A signer may leave its plan for a higher one, once `n - quorum + 1` validators that have not signed its own have signed higher ones.
+**Cost:** A liar that signs both plans in secret can then complete both, and [clients then need `--trust`](../bugs/operations/left-plan-is-a-rival.md).
 
 ## The problem
 [Two and two of four stayed sealed for good](../bugs/operations/split-signers-stay-sealed.md), or removed their seals by hand and trusted everyone to destroy every copy.

@@ -144,7 +144,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 129 | [A real chain changes its venues in an offline hand-over](129-venues-change-in-a-hand-over.md) | An offline hand-over that the council signs may admit, re-key and remove venues, and replace the council. | in force |
 | 141 | [A signer consents to a named height](141-consent-to-a-named-height.md) | Before it seals, a signer refuses any loss that another plan might avoid, until its operator names the height with `--discard-to`. | in force |
 | 142 | [A plan carries its orders, and its signers check them as a decree](142-a-plan-carries-its-orders.md) | A proposal holds its orders and signed contributions. The drafter, `review` and every signer derive the charter from them, by the code that checks a decree. | in force |
-| 165 | [Signers who have split move up to the higher plan](165-a-split-ends-at-the-higher-plan.md) | Plans are ranked by their base's position, then `gives_up`, height, number of reports and digest. A signer may leave its plan for a higher one, once `n - quorum + 1` validators that have not signed its own have signed higher ones. | in force |
+| 165 | [Signers who have split move up to the higher plan](165-a-split-ends-at-the-higher-plan.md) | Plans are ranked by their base's position, then `gives_up`, height, number of suspensions, number of reports and digest. A signer may leave its plan for a higher one, once `n - quorum + 1` validators that have not signed its own have signed higher ones. | in force |
 | 195 | [A give-up begins a history, and a repeat follows its lost receipts](195-a-give-up-begins-a-history.md) | A batch names the last `--give-up` in place of the chain id, so every earlier one lapses. A client that signs an id again strikes out each line that had failed, or whose numbers may have changed their meaning. | in force |
 
 ## Ordering

@@ -46,6 +46,10 @@ impl Landmarks {
         self.0.iter().map(|it| &it.header)
     }
 
+    pub(crate) fn filtered(&self, keeps: impl Fn(&Header) -> bool) -> Self {
+        Self(self.0.iter().filter(|it| keeps(&it.header)).cloned().collect())
+    }
+
     pub(crate) fn digests(&self) -> impl Iterator<Item = (Height, Digest)> {
         self.0.iter().map(|it| (it.header.height, it.header.digest()))
     }

@@ -1,13 +1,13 @@
 //! A plan on its way round the signers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::state::CouncilState;
 use tidewater_types::{
-    CertifiedHeader, Chain, Claim, HandOver, Height, Kind, Plan, ProofError, PublicKey, SecretKey,
-    Signature, ValidatorId,
+    CertifiedHeader, Chain, Claim, Digest, HandOver, Height, Kind, Plan, ProofError, PublicKey,
+    SecretKey, Signature, ValidatorId,
 };
 use tidewater_validator::{Remains, Unlogged};
 
@@ -43,6 +43,9 @@ pub struct Proposal {
     /// If it gives heights up, what the reporters signed.
     #[serde(default, skip_serializing_if = "Testimony::is_empty")]
     pub testimony: Testimony,
+    /// The other plans of a [`Split`](crate::Split) that has ended at this one.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub left: BTreeSet<Digest>,
 }
 
 impl Proposal {
@@ -57,6 +60,7 @@ impl Proposal {
             leaves_out: None,
             receipts: Vec::new(),
             testimony: Testimony::default(),
+            left: BTreeSet::new(),
         }
     }
 
@@ -186,6 +190,7 @@ impl Proposal {
         }
         merge(&mut self.hand_over.validators, &copy.hand_over.validators);
         merge(&mut self.hand_over.councillors, &copy.hand_over.councillors);
+        self.left.append(&mut copy.left);
         self.landmarks.merge(&copy.landmarks, chain);
         self.heights = self.heights.joined_with(&copy.heights, chain);
         let count = |it: &Self| it.rebuilt.as_ref().map(|it| it.heights.all().len());

@@ -281,7 +281,7 @@ impl Seat<'_> {
         proposal: &mut Proposal,
         discard_to: Option<Height>,
     ) -> Result<Option<Height>, Refusal> {
-        self.seal_and_sign(self.judge(proposal, discard_to, split, None)?, proposal)
+        self.seal_and_sign(self.judge(proposal, discard_to, split, None)?, split, proposal)
     }
 
     /// The same, for a plan that anyone may have drafted.
@@ -292,12 +292,13 @@ impl Seat<'_> {
         proposal: &mut Proposal,
         discard_to: Option<Height>,
     ) -> Result<Option<Height>, Refusal> {
-        self.seal_and_sign(self.judge(proposal, discard_to, split, Some(reports))?, proposal)
+        self.seal_and_sign(self.judge(proposal, discard_to, split, Some(reports))?, split, proposal)
     }
 
     fn seal_and_sign(
         &self,
         (mut folder, gives_up, is_own): (Stopped, Option<Height>, bool),
+        split: &Split,
         proposal: &mut Proposal,
     ) -> Result<Option<Height>, Refusal> {
         // It has been sealed for another plan, and so has not run in the epoch of this one.
@@ -308,6 +309,7 @@ impl Seat<'_> {
         let signature = proposal.plan().sign(&self.chain(), &self.key);
         let seat = self.options.chain.seat_of(self.options.validator).expect("it is a validator");
         merge(&mut proposal.hand_over.validators, &[(seat, signature)]);
+        proposal.left.extend(split.others_than(proposal.plan().digest()));
         if let Some(rebuilt) = &mut proposal.rebuilt {
             let last = proposal.heights.all().last().expect("the proposal has been checked");
             // The plan's own state may hide slices, so what follows from it must not outlive the plan.
@@ -337,14 +339,15 @@ impl Seat<'_> {
     /// `leads_to_base` is asked about its last. Without an answer the folder is refused.
     ///
     /// `before_changing` is called once nothing more can be refused. The caller keeps the hand-over
-    /// there, since a converted folder cannot be opened without it.
+    /// there, since a converted folder cannot be opened without it. It is told whether the folder
+    /// is about to become one that has forgotten what it signed.
     pub fn apply<E: From<Refusal>>(
         &self,
         proposal: Option<&Proposal>,
         consent: Consent,
         random: [u8; 32],
         mut leads_to_base: impl FnMut(&Header) -> Option<bool>,
-        before_changing: impl FnOnce() -> Result<(), E>,
+        before_changing: impl FnOnce(bool) -> Result<(), E>,
     ) -> Result<Option<Applied>, E> {
         let folder = self.open()?;
         let lacks_base = folder.highest().is_none_or(|it| it.height() < self.chain().base_height());
@@ -354,7 +357,7 @@ impl Seat<'_> {
             && folder.sealed_for().is_none()
             && folder.witness().map_err(Refusal::from)?.is_none();
         if !folder.needs_converting() && !may_gain_base {
-            return before_changing().map(|()| None);
+            return before_changing(false).map(|()| None);
         }
         // A converted folder has been placed already.
         let ask = |last: &Header| {
@@ -364,7 +367,7 @@ impl Seat<'_> {
         if !folder.needs_converting() {
             conversion.is_unsigned = folder.has_never_signed();
         }
-        before_changing()?;
+        before_changing(!conversion.is_unsigned && folder.was_keeping().is_none())?;
         if !folder.needs_converting() && !applied.has_base {
             return Ok(None);
         }
@@ -389,7 +392,7 @@ impl Seat<'_> {
         let signing = chain.in_epoch(chain.epoch() - 1).expect("every earlier epoch is known");
         let heights = &proposal.map(|it| it.certified_heights(&signing)).unwrap_or_default();
 
-        let landmarks = &proposal.map(|it| it.landmarks.clone()).unwrap_or_default();
+        let landmarks = &proposal.map(|it| it.vouched_landmarks(&signing)).unwrap_or_default();
         let kept = Kept { ending: &ending, plan: first, heights, landmarks };
         let state = proposal.and_then(|it| it.state.as_ref());
         let is_true = |it: &Snapshot| it.advance(&chain, heights).is_some();

@@ -8,6 +8,7 @@
 //! - Once all have signed something, a quorum may come to one plan.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use tidewater_types::{Chain, Digest, HandOver, Plan, ValidatorSet};
 
@@ -18,24 +19,28 @@ pub struct Split {
     chain: Chain,
     /// The highest first.
     plans: Vec<(Plan, ValidatorSet)>,
+    /// Each councillor, with each plan that it has signed.
+    approvals: BTreeSet<(Digest, u8)>,
 }
 
 /// A plan that keeps more is higher, so that no signer is led to a loss.
 fn rank(plan: &Plan) -> impl Ord + use<> {
     let Plan { base, gives_up, tokens, .. } = plan;
-    (base.next_position(), *gives_up, base.height, tokens.len(), plan.digest())
+    let guards = plan.suspends.iter().chain(plan.suspends_accounts.iter()).count();
+    (base.next_position(), *gives_up, base.height, guards, tokens.len(), plan.digest())
 }
 
 impl Split {
     /// Of the latest epoch, with no copy yet.
     pub fn new(chain: &Chain) -> Self {
-        Self { chain: chain.latest(), plans: Vec::new() }
+        Self { chain: chain.latest(), plans: Vec::new(), approvals: BTreeSet::new() }
     }
 
     /// Counts the true signatures of one copy.
     pub fn add(&mut self, copy: Proposal) -> Result<(), Refusal> {
-        let HandOver { plan, validators, .. } = copy.sifted(&self.chain)?.hand_over;
+        let HandOver { plan, validators, councillors } = copy.sifted(&self.chain)?.hand_over;
         plan.check(&self.chain)?;
+        self.approvals.extend(councillors.iter().map(|(at, _)| (plan.digest(), *at)));
         let signers: ValidatorSet = validators.iter().map(|(seat, _)| *seat).collect();
         match self.plans.iter_mut().find(|(known, _)| *known == plan) {
             Some((_, known)) => *known |= signers,
@@ -43,6 +48,20 @@ impl Split {
         }
         self.plans.sort_by_cached_key(|(plan, _)| Reverse(rank(plan)));
         Ok(())
+    }
+
+    /// The other plans that have no quorum. One that has may have been run.
+    pub(crate) fn others_than(&self, kept: Digest) -> impl Iterator<Item = Digest> {
+        let failed =
+            self.plans.iter().filter(|(_, signers)| !self.chain.committee().is_quorum(*signers));
+        failed.map(|(plan, _)| plan.digest()).filter(move |it| *it != kept)
+    }
+
+    /// Nobody comes down again, so nobody moves to a plan that the council may yet refuse.
+    fn count_approvals(&self, plan: Digest) -> Result<(), Refusal> {
+        let found = self.approvals.iter().filter(|(of, _)| *of == plan).count();
+        let (what, needed) = ("councillors' signatures", self.chain.charter().threshold.into());
+        (found >= needed).then_some(()).ok_or(Refusal::TooFew { what, found, needed })
     }
 
     /// Refuses unless a signer of the plan `from` may sign `to` as well.
@@ -58,7 +77,11 @@ impl Split {
             higher |= *signers - self.plans[own].1;
             if size - higher.len() < quorum {
                 let way_on = plan.digest();
-                return (way_on == to).then_some(()).ok_or(Refusal::OtherWayOn(way_on));
+                return if way_on == to {
+                    self.count_approvals(to)
+                } else {
+                    Err(Refusal::OtherWayOn(way_on))
+                };
             }
         }
         Err(Refusal::StillOpen(from))

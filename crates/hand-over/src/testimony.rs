@@ -230,6 +230,21 @@ impl Proposal {
         Ok(dropped.max(whole.filter(|it| it.may_pay()).map(|it| it.height).max()))
     }
 
+    /// Those of its landmarks that `f + 1` reporters of the kept side have signed. Any other may be
+    /// of a fork's lost side, whose certificates are as true.
+    pub(crate) fn vouched_landmarks(&self, ending: &Chain) -> Landmarks {
+        let open = |&(id, token): &(_, _)| Some(self.testimony.open(ending, id, token)?.0);
+        let is_kept =
+            |own: Header| self.heights.get(own.height).is_some_and(|it| *it.header() == own);
+        let mut all = Vec::from_iter(self.plan().tokens.iter().filter_map(open));
+        all.retain(|said| said.last.is_some_and(is_kept));
+        self.landmarks.filtered(|header| {
+            let mark = (header.height, header.digest());
+            all.iter().filter(|said| said.trail.contains(&mark)).count()
+                >= ending.committee().one_honest()
+        })
+    }
+
     /// Whether a certified header of the plan contradicts one of `trail`.
     fn has_forked_from(&self, trail: &[(Height, Digest)], ending: &Chain) -> bool {
         let mut landmarks = Landmarks::default();

@@ -1,12 +1,13 @@
 //! The file of a chain's hand-overs, which holds the same JSON as `GET /v1/epochs` answers.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tidewater_types::api::Epochs;
 use tidewater_types::{
-    Ancestry, Chain, Epoch, HandOver, MAX_VALIDATORS, ProofError, PublicKey, ValidatorId,
+    Ancestry, Chain, Digest, Epoch, HandOver, MAX_VALIDATORS, ProofError, PublicKey, ValidatorId,
 };
 
 use crate::{FileError, FileKind, NodeConfig, load_chain, publish, sync_name};
@@ -44,8 +45,8 @@ fn read(path: &Path) -> Result<EpochsFile, FileError> {
         .map_err(|why| EPOCHS.error(path, format!("it is not what /v1/epochs answers ({why})")))
 }
 
-fn write(path: &Path, epochs: &Epochs) -> Result<(), FileError> {
-    let json = serde_json::to_vec(epochs).expect("it holds only text, numbers and lists");
+fn write(path: &Path, value: &impl serde::Serialize) -> Result<(), FileError> {
+    let json = serde_json::to_vec(value).expect("it holds only text, numbers and lists");
     let draft = path.with_added_extension("draft");
     let written = fs::write(&draft, json).and_then(|()| publish(&draft, path));
     written.map_err(|error| EPOCHS.error(path, error))
@@ -61,7 +62,27 @@ impl NodeConfig {
         if path.try_exists().map_err(|error| EPOCHS.error(path, error))? {
             load_epochs(path, &chain)?;
         }
-        Ok(chain.latest())
+        Ok(chain.having_left(self.load_left()?).latest())
+    }
+
+    /// Durably adds to the plans that signers [have left](Chain::having_left).
+    pub fn note_left(&self, plans: impl Iterator<Item = Digest>) -> Result<(), FileError> {
+        let known = self.load_left()?;
+        let all = BTreeSet::from_iter(plans.chain(known.iter().copied()));
+        if all == known { Ok(()) } else { write(&self.left_file(), &all) }
+    }
+
+    fn load_left(&self) -> Result<BTreeSet<Digest>, FileError> {
+        let path = self.left_file();
+        if !path.try_exists().map_err(|error| EPOCHS.error(&path, error))? {
+            return Ok(BTreeSet::new());
+        }
+        serde_json::from_str(&EPOCHS.read(&path)?)
+            .map_err(|why| EPOCHS.error(&path, format!("it is not a list of digests ({why})")))
+    }
+
+    fn left_file(&self) -> PathBuf {
+        self.epochs_file.with_added_extension("left")
     }
 
     /// Durably keeps a hand-over that [forks](Chain::is_forked_by) the chain, beside the epochs file.

@@ -113,7 +113,11 @@ pub fn convert(
 ) -> Result<Converted, Failure> {
     let chain = home.chain().latest();
     let consent = Consent { was_replaced: home.file.config.was_replaced_in(&chain)?, ..consent };
-    let applied = home.seat.apply(proposal, consent, rand::random(), leads_to_base, || {
+    let applied = home.seat.apply(proposal, consent, rand::random(), leads_to_base, |forgets| {
+        if forgets || consent.never_ran {
+            home.file.config.note_replaced_in(&chain)?;
+        }
+        home.file.config.note_left(proposal.iter().flat_map(|it| it.left.iter().copied()))?;
         save_epochs(&home.file.config.epochs_file, &chain)?;
         home.file.comment_out().map_err(Failure::from)
     })?;

@@ -67,7 +67,8 @@ pub fn run(options: &Options) -> Result<Signed, Failure> {
         if let Some(config) = &options.config {
             let home = Home::open(config, &Expected { genesis: options.known.genesis.clone() })?;
             let mut split = Split::new(home.chain());
-            for path in &options.split {
+            let own = (!options.split.is_empty()).then_some(&options.plan);
+            for path in options.split.iter().chain(own) {
                 let added = split.add(PLAN.load(path)?);
                 added.map_err(|why| {
                     Failure::new(why.code(), format!("{}: {why}", path.display()))

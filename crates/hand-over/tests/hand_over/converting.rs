@@ -123,7 +123,7 @@ fn one_that_slept_through_two_hand_overs_or_lost_its_disk_joins_later() {
         if is_wiped {
             network.wipe(3);
         } else {
-            let done = || Ok::<_, tidewater_hand_over::Refusal>(());
+            let done = |_| Ok::<_, tidewater_hand_over::Refusal>(());
             let applied = network.seat(3).apply(None, Consent::default(), [0; 32], |_| None, done);
             assert!(!applied.unwrap().unwrap().has_base);
         }
@@ -220,7 +220,7 @@ fn a_liars_copy_of_the_plan_keeps_no_folder_from_the_base() {
 #[test]
 fn a_folder_that_was_converted_without_the_base_takes_it_from_the_plan_later() {
     let (mut network, proposal) = signed_with_a_laggard();
-    let done = || Ok::<_, tidewater_hand_over::Refusal>(());
+    let done = |_| Ok::<_, tidewater_hand_over::Refusal>(());
     let applied = network.seat(1).apply(None, Consent::default(), [0; 32], |_| None, done);
     assert!(!applied.unwrap().unwrap().has_base);
     let again = network.apply(1, &proposal).unwrap().unwrap();

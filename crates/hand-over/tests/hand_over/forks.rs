@@ -59,7 +59,7 @@ fn an_archive_on_the_lost_side_keeps_the_history_that_both_sides_share() {
         let consent = Consent { shared_to, ..Consent::default() };
         let ask = |header: &_| network.seat(1).joins(header, &base).filter(|_| asks_a_peer);
         let applied =
-            network.seat(0).apply(proposal, consent, [0; 32], ask, || Ok::<_, Refusal>(()));
+            network.seat(0).apply(proposal, consent, [0; 32], ask, |_| Ok::<_, Refusal>(()));
         applied.map(|_| {
             let reader = network.open(0).unwrap().reader;
             assert_eq!(reader.height(shared.height()).unwrap().header(), shared.header());
@@ -218,7 +218,7 @@ fn an_archive_drops_no_shared_history_on_landmarks_that_a_liar_has_thinned() {
     let mut landmarks = serde_json::to_value(&proposal.landmarks).unwrap();
     landmarks.as_array_mut().unwrap().truncate(1);
     proposal.landmarks = serde_json::from_value(landmarks).unwrap();
-    let (consent, done) = (Consent::default(), || Ok::<_, Refusal>(()));
+    let (consent, done) = (Consent::default(), |_| Ok::<_, Refusal>(()));
     let applied = network.seat(0).apply(Some(&proposal), consent, [0; 32], |_| None, done);
     assert_eq!(code(applied), "side_unknown");
 }
@@ -242,7 +242,7 @@ fn a_bare_quorum_starts_although_one_signer_had_long_been_down() {
             true => consent.shared_to = last,
             false => seat.options.retention = Retention::Bytes(u64::MAX),
         }
-        seat.apply(Some(&proposal), consent, [0; 32], |_| None, || Ok::<_, Refusal>(())).unwrap();
+        seat.apply(Some(&proposal), consent, [0; 32], |_| None, |_| Ok::<_, Refusal>(())).unwrap();
         (1..4).for_each(|id| network.join(id, &proposal));
         assert!(!is_archive || network.logged(3, last.unwrap()).is_some());
         assert!(network.goes_on());
@@ -271,4 +271,21 @@ fn a_plan_from_old_images_ends_the_read_keys() {
     let proposal = images.draft(&[0, 1, 2, 3], true).unwrap();
     assert!(proposal.plan().base.next_position() < lost.header().next_position());
     assert!(proposal.plan().ends_read_keys, "known issue give-up-revives-a-read-key");
+}
+
+/// The plan's digest does not cover its landmarks, and those of both sides are truly certified.
+#[test]
+fn a_liars_landmarks_have_no_archive_keep_the_lost_side() {
+    let Fork { mut network, kept, .. } = long_fork();
+    let lost = serde_json::to_value(network.report(0).unwrap().landmarks).unwrap();
+    let mut proposal = network.draft(&[1, 2, 3], true).unwrap();
+    network.enact(&mut proposal, &[1, 2, 3]);
+    let (archive, mut lost) = (network.disk(0).copy(), lost.as_array().unwrap().clone());
+    for _ in 0..10 {
+        lost.pop();
+        proposal.landmarks = serde_json::from_value(lost.clone().into()).unwrap();
+        network.disks[0] = archive.copy();
+        network.apply(0, &proposal).unwrap();
+        assert!(network.open(0).unwrap().reader.height(kept.height()).is_none());
+    }
 }

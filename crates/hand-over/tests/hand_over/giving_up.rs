@@ -196,7 +196,7 @@ fn after_a_fork_no_folder_keeps_a_height_of_the_other_side() {
         let before = network.files(0);
         assert_eq!(code(network.apply(0, &proposal)), "would_give_up");
         assert!(network.files(0) == before);
-        let done = || Ok::<_, tidewater_hand_over::Refusal>(());
+        let done = |_| Ok::<_, tidewater_hand_over::Refusal>(());
         network.seat(0).apply(Some(&proposal), GIVE_UP, [0; 32], |_| None, done).unwrap();
         network.start(0);
         assert!(network.goes_on());
@@ -310,7 +310,7 @@ fn a_folder_below_the_plans_heights_keeps_its_own_only_if_they_lead_to_the_base(
     let fork = Network::drained(4, Preview::CORE);
     for (disk, is_kept) in [(network.disk(0).clone(), true), (fork.disk(0).clone(), false)] {
         network.disks[0] = disk;
-        let (before, done) = (network.files(0), || Ok::<_, tidewater_hand_over::Refusal>(()));
+        let (before, done) = (network.files(0), |_| Ok::<_, tidewater_hand_over::Refusal>(()));
         let alone = network.seat(0).apply(Some(&proposal), GIVE_UP, [0; 32], |_| None, done);
         assert_eq!(code(alone), "side_unknown");
         assert!(network.files(0) == before);

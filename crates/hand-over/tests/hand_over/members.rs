@@ -218,3 +218,23 @@ fn a_venue_that_a_plan_suspended_and_a_decree_resumed_can_carry_the_next_decree(
     let removing = draft(&mut network, None, orders(&[Order::Remove(VenueId(0))], &[])).unwrap();
     carry_out(&mut network, removing);
 }
+
+#[test]
+fn split_signers_come_to_the_plan_that_suspends_and_only_once_the_council_has_signed_it() {
+    let mut network = two_venues();
+    drain(&mut network);
+    let given = [orders(&[], &[]), orders(&[Order::Suspend(VenueId(1))], &[])];
+    let pair = || given.clone().map(|it| draft(&mut network, None, it).unwrap());
+    let has_higher_digest =
+        |[one, other]: &[Proposal; 2]| one.plan().digest() > other.plan().digest();
+    let mut plans = std::iter::repeat_with(pair).find(has_higher_digest).unwrap();
+    ALL.into_iter()
+        .for_each(|id| _ = network.seat(id).sign(&mut plans[usize::from(id / 2)]).unwrap());
+    let mut split = tidewater_hand_over::Split::new(&network.chain);
+    plans.iter().for_each(|copy| split.add(copy.clone()).unwrap());
+    assert_eq!(code(network.seat(2).sign_after(&split, &mut plans[0], None)), "already_signed");
+    assert_eq!(code(network.seat(0).sign_after(&split, &mut plans[1], None)), "too_few");
+    plans[1].approve(&network.chain, &key(CHAIR)).unwrap();
+    split.add(plans[1].clone()).unwrap();
+    assert_eq!(code(network.seat(0).sign_after(&split, &mut plans[1], None)), "ok");
+}

@@ -398,7 +398,7 @@ impl Network {
         let (random, base) = (self.rng.random(), proposal.heights.last().unwrap());
         let peers = (0..self.disks.len() as u16).filter(|peer| *peer != id);
         let ask_peers = |last: &_| peers.clone().find_map(|peer| self.seat(peer).joins(last, base));
-        self.seat(id).apply(Some(proposal), Consent::default(), random, ask_peers, || Ok(()))
+        self.seat(id).apply(Some(proposal), Consent::default(), random, ask_peers, |_| Ok(()))
     }
 
     /// Takes these stopped validators through every step, and starts them.

@@ -371,7 +371,7 @@ impl Chain {
     }
 
     fn with(&self, terms: Arc<Terms>) -> Self {
-        let Self { id, genesis, accelerator, epochs, trusted, newest_version, .. } = self;
+        let Self { id, genesis, accelerator, epochs, trusted, newest_version, left, .. } = self;
         let (genesis, accelerator, epochs) = (genesis.clone(), accelerator.clone(), epochs.clone());
         Self {
             id: *id,
@@ -382,6 +382,7 @@ impl Chain {
             trusted: trusted.clone(),
             terms,
             newest_version: *newest_version,
+            left: left.clone(),
         }
     }
 }

@@ -96,6 +96,7 @@ pub struct Chain {
     trusted: Arc<OnceLock<Digest>>,
     terms: Arc<Terms>,
     newest_version: u32,
+    left: Arc<[Digest]>,
 }
 
 impl Chain {
@@ -117,6 +118,7 @@ impl Chain {
             trusted,
             terms,
             newest_version: crate::protocol::VERSION,
+            left: Arc::default(),
         })
     }
 
