@@ -390,6 +390,8 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Validators went on after a hand-over of old images was refuted](disks/images-migrate.md) | mended | Whoever holds such a receipt, or a rival hand-over, can halt the chain until the next hand-over. |
 |  | [Images that were taken during a hand-over skipped the wait, and forked](disks/images-of-a-hand-over-skip-the-wait.md) | mended | After a hand-over that took over a minute, the first start waits up to ten minutes for each of its signers. |
 |  | [A validator with an intact disk waited for ever for a receipt that it had helped to commit](disks/intact-disk-awaits-its-receipt.md) | mended | a validator that serves no reads yet may take up to a second to answer `POST /v1/witness` |
+|  | [`sign` told an intact folder that it had lost data](disks/intact-folder-is-called-lost.md) | mended | none |
+|  | [A liar's signed copy took the base from signers that had reached it](disks/liars-copy-takes-the-base-away.md) | mended | none |
 |  | [Liars that echoed a lone peer's height cut the wait for it to 2 s](disks/liars-echo-a-lone-peer.md) | mended | availability: any validator that starts over 16 heights behind is cleared to sign only once it has the heights that it was shown, or none has come for 30 s |
 |  | [Liars could still use up the override's wait for the only disk](disks/liars-use-up-the-wait-for-the-only-disk.md) | mended | none, since a later fix has replaced this one |
 |  | [One liar's report made all sign a base that no folder could reach](disks/lone-height-strands-a-recovery.md) | mended | The drafter keeps one copy of every reported height, and not only the best report's. |
@@ -399,11 +401,13 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A lying drafter gave up a receipt by leaving out its only holder's report](disks/lying-drafter-outvotes-the-holder.md) | mended | Each operator sends its report to every other, and each signer reads them all. One that has lost its data must name the absent. |
 |  | [A liar could keep a start from ending, by showing each new certificate](disks/new-certificates-stretch-a-start.md) | mended | none |
 |  | [The next epoch's signatures counted on any header of an ended epoch](disks/next-epoch-signs-any-header.md) | mended | A plan has one more field. |
+|  | [A leftover report made `sign` refuse an honest plan](disks/older-report-blocks-an-honest-plan.md) | mended | none |
 |  | [A small `retention_mb` left only one checkpoint](disks/only-one-checkpoint-kept.md) | mended | none |
 |  | [An overdue parcel was ordered from one honest disk](disks/overdue-parcel-on-one-disk.md) | mended | beside `f` silent liars and `f` far validators, payments wait for the far ones |
 |  | [A power cut could hide damage that had been found](disks/power-cut-hides-found-damage.md) | mended | Two syncs whenever the list of damaged heights changes. |
 |  | [A recovery by a bare quorum never started, if one signer had long been down](disks/recovery-strands-a-signer.md) | mended | A pruning validator may drop heights that were of the kept side, and say that it gave them up. |
 |  | [A plan that repeated a suspension blocked the venue's new key](disks/repeated-suspension-blocks-a-new-key.md) | mended | A plan has one more field. |
+|  | [Signers overlooked payments that a report showed beyond its heights](disks/report-height-hides-payments.md) | mended | With a `--height` that undoes payments, every signer that has a holder's report needs `--discard-to`. |
 |  | [After a restart, an archive with lost heights passed `/health`](disks/restart-hides-an-archives-loss.md) | mended | One small file in the folder. |
 |  | [`history restore` takes another history if it has nothing to hold it against](disks/restore-across-a-gap.md) | mended | files that do not join an archive's heights need `--across-gap`, so after a checkpoint a restore must wait until the export has reached it. A validator stops if a height that it logs does not join its neighbours, and may read two heights to see that |
 |  | [`history restore` took the files of another history for the archive's own](disks/restore-takes-another-history.md) | mended | a restore reads and verifies its files twice |

@@ -26,6 +26,8 @@ pub struct FirstHand {
     excused: Vec<ValidatorId>,
     heard: ValidatorSet,
     said: Vec<(Statement, Remains)>,
+    /// Headers that a folder holds beyond its reported heights, with its place among those.
+    beyond: Vec<(usize, Header)>,
     shared: BTreeSet<Bytes>,
     pool: Pool,
     councils: Vec<(Header, Arc<CouncilState>)>,
@@ -39,6 +41,7 @@ impl FirstHand {
             excused,
             heard: ValidatorSet::EMPTY,
             said: Vec::new(),
+            beyond: Vec::new(),
             shared: BTreeSet::new(),
             pool: Pool::default(),
             councils: Vec::new(),
@@ -55,12 +58,17 @@ impl FirstHand {
             return Err(Refusal::BadReport { validator, problem: "is not signed by it".into() });
         }
         self.pool.add_reported(validator, [&report.heights, &report.stranded], &self.chain)?;
+        let place = self.said.len();
+        self.beyond.extend(report.stranded.last().map(|it| (place, *it)));
         if let Some((certified, proof)) = &report.council
             && let Ok(state) =
                 certified.verify_unanchored(&self.chain).and(proof.verify(certified.header.state))
         {
             self.councils.push((certified.header, state.clone()));
         }
+        let highest =
+            report.passes_to.iter().filter(|it| it.verify_unanchored(&self.chain).is_ok());
+        self.beyond.extend(highest.map(|it| (place, it.header)));
         share(&mut report.remains, &mut self.shared);
         self.said.push((statement, report.remains));
         self.heard.insert(validator);
@@ -96,6 +104,11 @@ impl FirstHand {
 
         // No statement covers the heights beyond damage in a log, which another's may lead to.
         let last = proposal.heights.last().expect("the proposal has been checked");
+        for (place, header) in self.beyond.iter().filter(|(_, it)| it.height > last.height) {
+            if is_left_out(header) && !self.said[*place].0.has_parted_from(proposal, chain) {
+                dropped = dropped.max(Some(header.height));
+            }
+        }
         if let Some(top) = self.pool.after(last).last() {
             let graphs = Vec::from_iter(self.said.iter().map(|(_, remains)| remains));
             let mut later = Remains::close(chain, Some(&top), &graphs).heights;

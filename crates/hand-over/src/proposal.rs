@@ -115,6 +115,10 @@ impl Proposal {
         &ordered[kept.count()..]
     }
 
+    pub(crate) fn rebuilt_count(&self) -> u64 {
+        self.rebuilt.as_ref().map_or(0, |it| it.heights.all().len() as u64)
+    }
+
     /// The validators that gave no report.
     pub fn absent(&self, ending: &Chain) -> Vec<ValidatorId> {
         let has_reported = |id: &ValidatorId| self.plan().tokens.iter().any(|(of, _)| of == id);
@@ -188,17 +192,20 @@ impl Proposal {
         if copy.plan() != self.plan() {
             return Err(Refusal::OtherPlan(self.plan().digest(), copy.plan().digest()));
         }
+        if self.rebuilt_count() < copy.rebuilt_count() {
+            std::mem::swap(self, &mut copy);
+        }
         merge(&mut self.hand_over.validators, &copy.hand_over.validators);
         merge(&mut self.hand_over.councillors, &copy.hand_over.councillors);
         self.left.append(&mut copy.left);
         self.landmarks.merge(&copy.landmarks, chain);
-        self.heights = self.heights.joined_with(&copy.heights, chain);
-        let count = |it: &Self| it.rebuilt.as_ref().map(|it| it.heights.all().len());
-        if count(&copy) < count(self) {
-            std::mem::swap(&mut self.rebuilt, &mut copy.rebuilt);
+        // An honest signer's copy makes as many heights again as the plan says, and no copy makes more.
+        if copy.rebuilt_count() < self.rebuilt_count() {
+            return Ok(());
         }
+        self.heights = self.heights.joined_with(&copy.heights, chain);
         if let Some((own, other)) = self.rebuilt.as_mut().zip(copy.rebuilt) {
-            own.merge(other);
+            merge(&mut own.signatures, &other.signatures);
         }
         let is_true = |state: &Snapshot| state.advance(chain, &self.heights).is_some();
         if self.state != copy.state && !self.state.as_ref().is_some_and(is_true) {

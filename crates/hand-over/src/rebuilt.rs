@@ -98,13 +98,6 @@ impl Rebuilt {
         merge(&mut self.signatures, &[]);
     }
 
-    /// Adds the signatures of another copy, which ends with the same base and is no shorter.
-    pub(crate) fn merge(&mut self, copy: Self) {
-        let surplus = copy.heights.all().len() - self.heights.all().len();
-        let last = |(seat, mut all): (_, Vec<_>)| (seat, all.split_off(surplus));
-        merge(&mut self.signatures, &Vec::from_iter(copy.signatures.into_iter().map(last)));
-    }
-
     /// The heights, each with the first `f + 1` signatures.
     pub(crate) fn certified(&self, ending: &Chain) -> impl Iterator<Item = Arc<HeightRecord>> {
         let needed = ending.committee().one_honest();

@@ -33,6 +33,9 @@ pub struct Report {
     /// If its log is damaged, the heights that it holds beyond that. Others may fill the gaps.
     #[serde(default)]
     pub stranded: Heights,
+    /// If those end where it was asked to, the highest height in its log.
+    #[serde(default)]
+    pub passes_to: Option<Arc<CertifiedHeader>>,
     /// Some earlier headers, from the lowest that it holds.
     #[serde(default)]
     pub landmarks: Landmarks,

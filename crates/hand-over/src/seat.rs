@@ -141,6 +141,7 @@ impl Seat<'_> {
             }
         }
         let highest = folder.highest().map(|it| it.certified.clone());
+        let passes_to = highest.clone().filter(|_| lower.is_some());
         let reached = end_record.map_or(0, |it| it.height().0);
         let top = highest.as_ref().filter(|_| lower.is_none()).map_or(0, |it| it.header.height.0);
         let stranded = (reached + 1..=top.min(end.0)).filter_map(|at| folder.height(Height(at)));
@@ -163,6 +164,7 @@ impl Seat<'_> {
             ),
             heights,
             stranded: Heights::first_of(stranded),
+            passes_to,
             remains,
             unlogged,
             state,

@@ -69,6 +69,12 @@ impl Statement {
         }
     }
 
+    /// Whether it is of a fork's other side than the plan.
+    pub(crate) fn has_parted_from(&self, proposal: &Proposal, chain: &Chain) -> bool {
+        self.last.is_some_and(|own| proposal.heights.contradict(&own))
+            || proposal.has_forked_from(&self.trail, chain)
+    }
+
     pub(crate) fn is_signed(&self, chain: &Chain, token: Digest, remains: &Remains) -> bool {
         let key = chain.seat_of(self.validator).and_then(|seat| chain.validator_key(seat));
         key.zip(self.signature.as_ref()).is_some_and(|(key, signature)| {
@@ -213,13 +219,18 @@ impl Proposal {
         let state_at = place.map(|at| self.heights.all()[at].height());
         let (mut dropped, below) = (None, self.heights.all()[0].height() - 1);
         for (said, own) in all.iter().filter_map(|(said, _)| Some((said, said.last?))) {
+            // Its folder has gone on since, or has been lost with all that led to the plan's state.
+            let is_outdated = more.iter().any(|(other, _)| {
+                other.validator == said.validator
+                    && other.last.map_or(said.orders_to < state_at, |it| it.height > own.height)
+            });
             if own.height > last.height() {
                 let logged = kept.leave_out_payments_of(&own).then_some(own.height);
                 dropped = dropped.max(logged).max(said.pays_to);
             } else if own.height < below {
                 // The heights between may then be in no log.
                 dropped = dropped.max(said.leads_to(below, ending, &graphs).then_some(below));
-            } else if said.state_at.is_some_and(|own| Some(own) < state_at) {
+            } else if !is_outdated && said.state_at.is_some_and(|own| Some(own) < state_at) {
                 let problem = "has a state below the plan's, which may hide part of a net";
                 return Err(bad(said.validator, problem));
             }

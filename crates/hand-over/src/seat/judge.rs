@@ -45,8 +45,7 @@ impl Seat<'_> {
         if plan.retires_below != plan.due_to_retire(&chain) && !has_signed {
             return Err(ProofError::BadHandOver("could give an account's number out again").into());
         }
-        let rebuilt = proposal.rebuilt.as_ref().map_or(0, |it| it.heights.all().len());
-        if plan.rebuilt != rebuilt as u64 {
+        if plan.rebuilt != proposal.rebuilt_count() {
             return Err(ProofError::BadHandOver("makes fewer heights again than it says").into());
         }
         let heights = proposal.heights.followed_by(proposal.rebuilt.as_ref());
@@ -124,12 +123,21 @@ impl Seat<'_> {
         }
         if let Some(reports) = reports {
             reports.check_suspensions(proposal)?;
+            // Two states may not fit in memory.
+            drop(at);
             // A quorum has an honest signer that held each receipt, or would have but for its loss.
-            if !matches!(folder.undrained(&at)?, None | Some(Undrained::Batch(..))) {
-                reports.count(validator)?;
+            if let Err(missing) = reports.count(validator)
+                && !self.is_intact(&folder)?
+            {
+                return Err(missing);
             }
         }
         Ok((folder, held.max(known), is_own))
+    }
+
+    fn is_intact(&self, folder: &Stopped) -> Result<bool, Refusal> {
+        let (at, ..) = self.replay(folder, Height(u64::MAX), &Default::default(), None)?;
+        Ok(matches!(folder.undrained(&at)?, None | Some(Undrained::Batch(..))))
     }
 
     /// Why the folder cannot vouch that nothing was paid above the height of `at`, if it cannot.

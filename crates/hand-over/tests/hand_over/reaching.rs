@@ -145,3 +145,78 @@ fn a_liars_lone_height_that_nobody_can_reach_is_refused_by_its_name() {
     network.hand_over(&[0, 1, 2], true);
     assert!(network.goes_on());
 }
+
+/// Validator 0 alone holds the receipt: above the height that it reports, or beyond damage.
+#[test]
+fn a_payment_that_a_report_shows_beyond_its_heights_needs_consent() {
+    let mut network = Network::of(4, Preview::NONE, 0);
+    network.run_ms(1000);
+    network.stop(1);
+    network.run_ms(1000);
+    let receipt = network.pay(0, 0);
+    network.run_ms(1000);
+    network.stop_all();
+    [2, 3].into_iter().for_each(|id| network.wipe(id));
+    let others = [1, 2, 3].map(|id| network.report(id).unwrap());
+    let height = others[0].heights.last().map(|it| it.height);
+    let stranded = [receipt].into_iter().collect();
+    let damaged = Report { validator: ValidatorId(0), stranded, ..others[0].clone() };
+    for own in [network.seat(0).report_up_to(height, [0; 32]).unwrap(), signed(&network, damaged)] {
+        let reports = [&[own][..], &others].concat();
+        let mut draft = Draft::new(&network.chain, height, true);
+        reports.iter().for_each(|it| draft.add(it.clone()).unwrap());
+        let answer = network.sign_against((&reports, &[]), 2, &mut draft.finish().unwrap(), None);
+        assert_eq!(code(answer), "would_give_up");
+    }
+}
+
+#[test]
+fn an_intact_folder_needs_no_reports_for_a_base_below_its_last_height() {
+    let mut network = Network::drained(4, Preview::NONE);
+    let mut proposal = network.draft_at(Some(network.highest() - 6), &ALL, true).unwrap();
+    assert_eq!(code(network.sign_against((&[], &[]), 0, &mut proposal, None)), "ok");
+}
+
+#[test]
+fn the_reports_of_an_earlier_attempt_stop_no_honest_plan() {
+    let mut network = Network::drained(4, Preview::NONE);
+    let mut reports = Vec::from(ALL.map(|id| network.report(id).unwrap()));
+    ALL.into_iter().for_each(|id| network.start(id));
+    assert!(network.goes_on());
+    cut_under_load(&mut network, 1, true);
+    [2, 3].into_iter().for_each(|id| network.wipe(id));
+    reports.extend(ALL.map(|id| network.report(id).unwrap()));
+    let highest = reports.iter().filter_map(|it| it.heights.last()).map(|it| it.height).max();
+    let mut draft = Draft::new(&network.chain, highest, true);
+    reports[4..].iter().for_each(|it| draft.add(it.clone()).unwrap());
+    let mut proposal = draft.finish().unwrap();
+    assert_eq!(code(network.sign_against((&reports, &[]), 0, &mut proposal, None)), "ok");
+}
+
+/// Validator 3 lies, and has a certificate for the base. Its copy has that height alone.
+#[test]
+fn a_liars_copy_takes_no_rebuilt_height_from_the_others() {
+    let cut = |seed| {
+        let mut network = Network::of(4, Preview::NONE, seed);
+        network.stall_percent = 80;
+        network.run_ms(2000);
+        cut_under_load(&mut network, 0, true);
+        network.wipe(3);
+        let proposal = network.draft(&[0, 1, 3], true).unwrap();
+        let base =
+            network.certified.iter().find(|it| *it.header() == proposal.plan().base).cloned()?;
+        (proposal.plan().rebuilt > 1).then_some((network, proposal, base))
+    };
+    let (mut network, mut honest, base) = (0..200).find_map(cut).unwrap();
+    network.enact(&mut honest, &[0, 1, 3]);
+    let lie = Proposal {
+        heights: [base].into_iter().collect(),
+        rebuilt: None,
+        state: None,
+        ..honest.clone()
+    };
+    for (id, mut merged, copy) in [(0, honest.clone(), lie.clone()), (1, lie, honest)] {
+        merged.merge(copy, &network.chain).unwrap();
+        assert!(network.apply(id, &merged).unwrap().unwrap().has_base);
+    }
+}

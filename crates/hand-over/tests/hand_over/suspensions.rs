@@ -145,10 +145,9 @@ fn a_drafter_can_leave_out_neither_a_suspension_nor_the_heights_beyond_damage() 
     let mut draft = Draft::new(&network.chain, None, true);
     reports.iter().for_each(|it| draft.add(it.clone()).unwrap());
     let mut proposal = draft.finish().unwrap();
-    for (stranded, answer) in
-        [(whole, "would_give_up"), ([decree].into_iter().collect(), "bad_orders")]
-    {
+    for stranded in [whole, [decree].into_iter().collect()] {
         reports[0].stranded = stranded;
-        assert_eq!(code(network.sign_against((&reports, &[]), 3, &mut proposal, None)), answer);
+        let sign = |to| code(network.sign_against((&reports, &[]), 3, &mut proposal, to));
+        assert_eq!([None, Some(Height(u64::MAX))].map(sign), ["would_give_up", "bad_orders"]);
     }
 }
