@@ -85,7 +85,9 @@ func ReadHandOvers(r *Reader) []*HandOver {
 		h := &HandOver{Previous: r.digest(), Base: readHeader(r), Charter: readCharter(r), Preview: list(r, (*Reader).text)}
 		manner := r.byte()
 		if manner == 3 {
-			h.Suspends, manner = readVenues(r), r.byte()
+			if h.Suspends, manner = readVenues(r), r.byte(); len(h.Suspends) == 0 {
+				r.fail("an empty field that must be left out")
+			}
 		}
 		if manner == 4 {
 			h.Retires, manner = Option{Set: true, Value: r.u32()}, r.byte()
@@ -97,10 +99,14 @@ func ReadHandOvers(r *Reader) []*HandOver {
 			h.EndsKeys, manner = true, r.byte()
 		}
 		if manner == 8 {
-			h.Rebuilt, manner = r.u64(), r.byte()
+			if h.Rebuilt, manner = r.u64(), r.byte(); h.Rebuilt == 0 {
+				r.fail("an empty field that must be left out")
+			}
 		}
 		if manner == 9 {
-			h.SuspendsAccounts, manner = readVenues(r), r.byte()
+			if h.SuspendsAccounts, manner = readVenues(r), r.byte(); len(h.SuspendsAccounts) == 0 {
+				r.fail("an empty field that must be left out")
+			}
 		}
 		switch manner {
 		case 0, 1:

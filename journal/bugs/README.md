@@ -22,6 +22,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Hostile venues make an honest venue's reads take many times as long](api/reads-wait-beside-hostile-venues.md) | partly mended | one more thread, which took 2 to 7 MB; the API can now take about 1.4 cores and not one, beside its workers; speed: forty venues that read as fast as they could got a third fewer answers on an overloaded machine |
 |  | [Cursors and `verify` believed a hand-over that had lost payments](books/lost-side-still-verifies.md) | partly mended | `epochs --json` takes up to 20 s longer, and grows by 64 bytes a height, or about 400 where no archive has the height or it is of protocol 9. |
 |  | [A journal that lacks a given-up receipt repeats the whole cycle](clients/repeat-without-the-lost-receipt.md) | open | none |
+|  | [A report that a signer has kept from an earlier attempt passes for the new one](disks/an-older-report-stands-in.md) | open | none |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](disks/convicts-beside-a-lost-disk.md) | partly mended | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
 |  | [On the next core, old images that are shown a receipt halt as forked](disks/core-images-halt.md) | open | none |
 |  | [On the next core, an overdue parcel can be ordered from one honest disk](disks/core-overdue-parcel.md) | open | none yet |

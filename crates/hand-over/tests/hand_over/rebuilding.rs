@@ -656,3 +656,31 @@ fn a_lying_drafter_has_no_plain_hand_over_use_a_heights_number_again() {
     }
     assert!(endangered > 0);
 }
+
+#[test]
+fn no_signer_lets_a_plan_name_more_or_fewer_rebuilt_heights_than_it_has() {
+    let (mut network, _) = with_an_unlogged_receipt(10);
+    let mut proposal = network.draft(&ALL, true).unwrap();
+    let count = proposal.plan().rebuilt;
+    for (said, answer) in [(count - 1, "bad_plan"), (count + 1, "bad_plan"), (count, "ok")] {
+        proposal.hand_over.plan.rebuilt = said;
+        assert_eq!(code(network.seat(0).sign(&mut proposal)), answer);
+    }
+}
+
+/// The signer has kept the holder's report of an earlier attempt, and lacks its new one.
+#[test]
+#[should_panic(expected = "known issue an-older-report-stands-in")]
+fn a_holders_older_report_does_not_stand_in_for_its_new_one() {
+    let mut network = Network::drained(4, Preview::NONE);
+    let mut reports = vec![network.report(0).unwrap()];
+    [0, 2, 3].into_iter().for_each(|id| network.start(id));
+    assert!(network.goes_on());
+    network.pay(0, 1);
+    network.stop_all();
+    [2, 3].into_iter().for_each(|id| network.wipe(id));
+    reports.extend([1, 2, 3].map(|id| network.report(id).unwrap()));
+    let mut proposal = give_up_with(&network, &reports);
+    let answer = network.sign_against((&reports, &[]), 2, &mut proposal, None);
+    assert!(answer.is_err(), "known issue an-older-report-stands-in");
+}
