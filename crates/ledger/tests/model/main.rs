@@ -9,12 +9,12 @@ mod root;
 
 use std::collections::BTreeSet;
 
-use common::council::{Politics, with_council};
+use common::council::{FIRST_SPARE, Politics, key, with_council};
 use common::{World, block};
 use model::Model;
 use rand::RngExt;
 use tidewater_ledger::{Hasher, OneThread, Partitioning, State, reference};
-use tidewater_types::{AccountId, Digest, DropReason, Outcome, Wire};
+use tidewater_types::*;
 
 #[test]
 fn the_reference_follows_the_rules_and_its_root_equals_a_rebuild_with_any_simd() {
@@ -228,4 +228,47 @@ fn bars_follow_the_rules_through_suspensions_and_new_keys_and_a_snapshot_keeps_t
         }
     }
     assert!(kept_out > 20, "only {kept_out} batches met a bar");
+}
+
+#[test]
+fn a_new_key_in_an_offline_hand_over_renews_its_venues_quota_and_no_other() {
+    let mut renewed = 0;
+    for seed in 0..20 {
+        let mut world = World::new(seed, 10);
+        let mut genesis = with_council(world.genesis.clone());
+        let mut keys = (FIRST_SPARE..).map(|number| key(number).public());
+        genesis.venues.iter_mut().for_each(|venue| *venue = keys.next().unwrap());
+        let (mut state, mut model) = (State::genesis(&genesis), Model::new(&genesis));
+        let chain = Chain::new(genesis).unwrap();
+        let extension = chain.extension_after(None, &Frontier::default());
+        let none = Digest::default();
+        let base = Header {
+            height: Height(1),
+            previous: chain.id(),
+            timestamp: common::NOW,
+            first_position: Position(0),
+            transactions: 0,
+            order: none,
+            results: none,
+            state: none,
+            resume: none,
+            extension,
+        };
+        for venue in [0, 1, 0, 2].map(VenueId) {
+            let mut plan = Plan::after(&chain, base);
+            plan.charter.venues[venue.index()].key = keys.next().unwrap();
+            renewed += model.opened[venue.index()];
+            model.rekey_offline(venue, &plan);
+            let sign = |number: u8| plan.sign(&chain, key(number.into()));
+            let validators = (0..4).map(|id| (ValidatorId(id.into()), sign(id))).collect();
+            let councillors = (0..2).map(|at| (at, sign(4 + at))).collect();
+            chain.follow(HandOver { plan, validators, councillors }.into()).unwrap();
+            state.enter_epoch(&chain.latest());
+
+            let batches = [world.batches(1000), world.numbered_and_ended(1 << 30, 6)].concat();
+            assert_eq!(reference::execute(&mut state, block(&batches)), model.execute(&batches));
+            assert_eq!(state.root(), model.root(), "seed {seed}");
+        }
+    }
+    assert!(renewed > 100, "only {renewed} accounts were given back");
 }
