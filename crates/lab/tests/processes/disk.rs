@@ -1,6 +1,7 @@
 //! A run fits the disk that it has, or says so before it starts.
 
 use std::fs;
+use std::io::Read;
 use std::path::Path;
 use std::process::Output;
 use std::time::Duration;
@@ -34,13 +35,15 @@ const LIMIT_MB: u64 = 90;
 /// Runs a workload whose history is too large. Gives its output, and the most bytes that it took.
 fn run_within_the_limit(flags: &[&str]) -> (Output, u64) {
     let (bench, limit) = (Bench::of_rate("standard", 40, 8000), format!("--disk-mb={LIMIT_MB}"));
-    let (mut run, _progress) = bench.playing(&[&[&limit, "--export"], flags].concat());
+    let (mut run, mut progress) = bench.playing(&[&[&limit, "--export"], flags].concat());
     let mut most = 0;
     while !bench.out().join("report.html").exists() && run.try_wait().unwrap().is_none() {
         most = most.max(bytes_in(&bench.out()));
         std::thread::sleep(Duration::from_millis(100));
     }
-    (run.wait_with_output().unwrap(), most)
+    let mut output = run.wait_with_output().unwrap();
+    progress.read_to_end(&mut output.stderr).unwrap();
+    (output, most)
 }
 
 #[test]
@@ -53,6 +56,8 @@ fn a_run_whose_history_is_too_large_prunes_it_and_fits_with_its_export() {
 
 #[test]
 fn a_run_fits_its_disk_although_its_rounds_are_slow() {
-    let (_, most) = run_within_the_limit(&["--node-set=timers.min_round_ms=700"]);
+    let (output, most) = run_within_the_limit(&["--node-set=timers.min_round_ms=700"]);
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() || said.contains("stopped before it outgrew"), "{said}");
     assert!(most <= LIMIT_MB << 20, "it took {most} bytes");
 }
