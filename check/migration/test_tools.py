@@ -104,6 +104,7 @@ def test_status_fails_among_validators_of_a_rival_epoch(today: Consortium) -> No
 def test_an_emptied_validator_does_not_take_the_drafters_word_that_a_holder_is_absent(
     today: Consortium,
 ) -> None:
+    today.await_rounds(20)  # The drafter needs some height in the log of validator 1.
     today.kill([1])
     today.pay(0)
     today.kill()
