@@ -2,6 +2,7 @@
 
 import os
 import sqlite3
+import subprocess
 from contextlib import closing
 from pathlib import Path
 
@@ -40,6 +41,27 @@ def test_the_second_releases_books_and_cursor_go_on(programs: Consortium) -> Non
     for earlier in chain.released, SECOND_RELEASE:
         chain.program = earlier
         assert chain.refusal("books", "statement", 0) == "other_books"
+
+
+def test_a_camt_statement_keeps_the_id_that_the_second_release_gave_it(programs: Consortium) -> None:
+    chain = programs
+    chain.program = SECOND_RELEASE
+    chain.found()
+    chain.start()
+    [(height, _)] = chain.pay(0)
+    chain.run(*INDEX, "--until", height)
+
+    def message_id() -> str:
+        command = [str(chain.program), "books", "statement", "0", "--to", str(height), "--camt053"]
+        xml = subprocess.check_output(command, cwd=chain.home, text=True)
+        return xml.split("<MsgId>")[1].split("<")[0]
+
+    given = message_id()
+    chain.pay(1)
+    chain.program = chain.today
+    assert message_id() == given
+    chain.run(*INDEX, "--until", "now")
+    assert message_id() == given
 
 
 def test_books_that_the_second_release_half_migrated_are_mended(chain: Consortium) -> None:

@@ -21,7 +21,9 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A private chain shows a venue some facts about the others](api/lesser-leaks.md) | open | none yet |
 |  | [Hostile venues make an honest venue's reads take many times as long](api/reads-wait-beside-hostile-venues.md) | partly mended | one more thread, which took 2 to 7 MB; the API can now take about 1.4 cores and not one, beside its workers; speed: forty venues that read as fast as they could got a third fewer answers on an overloaded machine |
 |  | [Cursors and `verify` believed a hand-over that had lost payments](books/lost-side-still-verifies.md) | partly mended | `epochs --json` takes up to 20 s longer, and grows by 64 bytes a height, or about 400 where no archive has the height or it is of protocol 9. |
+|  | [On a busy thin uplink, a silent validator holds up a net](clients/busy-uplink-hides-a-silent-carrier.md) | open | none |
 |  | [A journal that lacks a given-up receipt repeats the whole cycle](clients/repeat-without-the-lost-receipt.md) | open | none |
+|  | [On the least uplink, a cycle is uploaded many times over](clients/thin-uplink-carries-many-copies.md) | open | none |
 |  | [A report that a signer has kept from an earlier attempt passes for the new one](disks/an-older-report-stands-in.md) | open | none |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](disks/convicts-beside-a-lost-disk.md) | partly mended | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
 |  | [On the next core, old images that are shown a receipt halt as forked](disks/core-images-halt.md) | open | none |
@@ -301,7 +303,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Saving a receipt could destroy an earlier one](clients/saving-spoils-a-receipt.md) | mended | none |
 |  | [Shares called `ALL` were written as a currency](clients/shares-were-written-as-a-currency.md) | mended | a currency outside the 18 that CLS settles must be named with `--currencies` |
 |  | [A cycle that was told `id_reused` was paid after a give-up or a freeing](clients/signed-id-reused-pays-twice.md) | mended | such a cycle needs a new id, even if nothing else has taken its own |
-|  | [On a thin uplink, one silent validator holds up a net](clients/silent-validator-holds-a-net.md) | mended | an uplink that suddenly falls to under half its pace may carry two copies at once. Behind a proxy that buffers, one slice in five minutes is uploaded twice |
+|  | [On a thin uplink that is otherwise idle, one silent validator holds up a net](clients/silent-validator-holds-a-net.md) | mended | an uplink that suddenly falls to under half its pace may carry two copies at once. Behind a proxy that buffers, one slice in five minutes is uploaded twice |
 |  | [`used_before` was said though an archive had the receipt, if it was slow or busy](clients/slow-archive-is-passed-over.md) | mended | a read of a pruned height takes up to 5 s longer if some validator is down, busy or silent |
 |  | [The gateway never settled a cycle whose upload outlasted `--timeout`](clients/slow-body-is-never-settled.md) | mended | none |
 |  | [With a slow HSM, a burst of cycles was signed and hardly any was paid](clients/slow-hsm-starves-the-client.md) | mended | none |

@@ -40,7 +40,7 @@ Independent tests left leads that they had no time for: [these](testing-the-fixe
 
 ## Not tried
 
-A hand-over in the last minute of a leap of the chain's time. An unordered cycle that is uploaded five to eight times over at 0.55 Mbit/s, which only delays it.
+A hand-over in the last minute of a leap of the chain's time. An unordered cycle that is [uploaded five to eight times over](../bugs/clients/thin-uplink-carries-many-copies.md) at 0.55 Mbit/s, which only delays it.
 
 ## The books' scripts
 

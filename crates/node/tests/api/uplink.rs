@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::{FutureExt, StreamExt, stream};
 use tidewater_client::*;
 use tidewater_types::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::sync::{Mutex, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::network::*;
 
@@ -184,6 +185,13 @@ async fn a_height_that_comes_slowly_counts_as_progress_while_it_comes() {
 /// Nets a full batch, and then another, whose first recipient falls silent. It gives how long after
 /// that a copy began to leave, and how long the net took.
 async fn net_beside_a_silent_carrier(bytes_per_s: f64) -> (Duration, Duration) {
+    net_beside_a_silent_carrier_and(async |_| std::future::pending().await, bytes_per_s).await
+}
+
+async fn net_beside_a_silent_carrier_and(
+    other_work: impl AsyncFn(&Venue),
+    bytes_per_s: f64,
+) -> (Duration, Duration) {
     let (network, copies) = (Network::start().await, Arc::new(Mutex::new(Vec::new())));
     let begun = copies.clone();
     let thin = behind(&network, move |near, far, free_at| {
@@ -198,8 +206,11 @@ async fn net_beside_a_silent_carrier(bytes_per_s: f64) -> (Duration, Duration) {
         Vec::from_iter((0..3400).map(trade))
     };
     timeout(PATIENCE, venue.net(1, &trades(""))).await.unwrap().unwrap();
-    let started = Instant::now();
-    timeout(PATIENCE, venue.net(2, &trades(SILENCER))).await.unwrap().unwrap();
+    let (started, trades) = (Instant::now(), trades(SILENCER));
+    tokio::select! {
+        netted = timeout(PATIENCE, venue.net(2, &trades)) => drop(netted.unwrap().unwrap()),
+        () = other_work(&venue) => unreachable!("it goes on for ever"),
+    }
     let copies = copies.lock().await;
     (copies[1] - copies[0], started.elapsed())
 }
@@ -237,6 +248,69 @@ async fn a_first_net_leaves_a_carrier_that_falls_silent_in_the_middle() {
     assert!(copies[1] - copies[0] < Duration::from_secs(6), "{:?}", copies[1] - copies[0]);
 }
 
+/// Each takes about 66 bytes.
+fn fillers(count: usize) -> Cycle {
+    let reference = Reference::new(&"r".repeat(64)).unwrap();
+    Cycle::new(vec![Transaction::Noop {}.with_reference(reference); count])
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue busy-uplink-hides-a-silent-carrier")]
+async fn a_net_leaves_a_silent_carrier_although_small_cycles_keep_the_uplink_busy() {
+    let small_cycles = async |venue: &Venue| {
+        let ids = stream::iter(2..).then(|id| sleep(Duration::from_millis(250)).map(move |()| id));
+        let settle = |id| venue.settle(id, fillers(30)).map(|paid| _ = paid.unwrap());
+        ids.for_each_concurrent(None, settle).await;
+    };
+    // A pause of the whole process makes the sockets idle, so one net may be lucky.
+    for _ in 0..5 {
+        let (held, _) = net_beside_a_silent_carrier_and(small_cycles, 100_000.0).await;
+        let is_in_time = held < Duration::from_secs(6);
+        assert!(is_in_time, "known issue busy-uplink-hides-a-silent-carrier: {held:?}");
+    }
+}
+
+/// The cycle has 1 MB, and the uplink 0.55 Mbit/s.
+#[tokio::test]
+#[should_panic(expected = "known issue thin-uplink-carries-many-copies")]
+async fn an_unordered_cycle_crosses_the_least_uplink_less_than_three_times() {
+    const RATE: f64 = 68_750.0;
+    // How many copies are sent depends on the order in which the first ones arrive.
+    for _ in 0..3 {
+        let (network, (carried, mut total)) = (Network::start().await, watch::channel(0));
+        let thin = behind(&network, move |mut near, mut far, turns| {
+            let carried = carried.clone();
+            async move {
+                let ((mut from_near, mut to_near), (mut from_far, mut to_far)) =
+                    (near.split(), far.split());
+                let up = async {
+                    let mut bytes = vec![0; 8 << 10];
+                    while let Ok(length @ 1..) = from_near.read(&mut bytes).await {
+                        let _turn = turns.lock().await;
+                        sleep(Duration::from_secs_f64(length as f64 / RATE)).await;
+                        carried.send_modify(|total| *total += length);
+                        _ = to_far.write_all(&bytes[..length]).await;
+                    }
+                };
+                tokio::select! {
+                    () = up => {}
+                    _ = tokio::io::copy(&mut from_far, &mut to_near) => {}
+                }
+            }
+        });
+        let client = Client::connect(thin, Options::default()).await.unwrap();
+        let journal = network.folder().join("journal");
+        let venue = Venue::open(client, VenueId(0), venue_key(0), &journal).unwrap();
+        let cycle = Cycle { ordered: false, ..fillers(15_000) };
+        tokio::select! {
+            paid = timeout(4 * PATIENCE, venue.settle(1, cycle)) => drop(paid.unwrap().unwrap()),
+            Ok(_) = total.wait_for(|&bytes| bytes >= 3_000_000) => {
+                panic!("known issue thin-uplink-carries-many-copies");
+            }
+        }
+    }
+}
+
 /// The client's sockets fall idle at once, although each slice then takes over 4 s.
 #[tokio::test]
 async fn a_net_gets_through_the_least_uplink_behind_a_proxy_that_takes_all_it_is_given() {
@@ -249,7 +323,7 @@ async fn a_net_gets_through_the_least_uplink_behind_a_proxy_that_takes_all_it_is
             let mut bytes = vec![0; 8 << 10];
             while let Ok(length @ 1..) = buffered.read(&mut bytes).await {
                 let _turn = free_at.lock().await;
-                tokio::time::sleep(Duration::from_secs_f64(length as f64 / 62_500.0)).await;
+                sleep(Duration::from_secs_f64(length as f64 / 62_500.0)).await;
                 _ = to_far.write_all(&bytes[..length]).await;
             }
         };
