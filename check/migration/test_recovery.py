@@ -160,6 +160,11 @@ def test_the_numbers_that_a_discarded_height_gave_out_are_retired(programs: Cons
         "next-genesis.toml",
     ]
     chain.run("genesis", "assemble", *successor, *members)
+    own = ["--contribution", "w0/venue.toml", "--accounts", "accounts.csv", "--list", "own.csv"]
+    chain.run("genesis", "confirm", "next-genesis.toml", *own)
+    assert len((chain.home / "own.csv").read_text().splitlines()) < 2000
+    chain.run("export-accounts", "base.csv", "--validator", ARCHIVE, *reader, "--to-height", before)
+    assert len((chain.home / "base.csv").read_text().splitlines()) > end
 
 
 def test_a_number_that_no_disk_remembers_goes_to_no_other_venue(programs: Consortium) -> None:

@@ -394,6 +394,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Images that were taken during a hand-over skipped the wait, and forked](disks/images-of-a-hand-over-skip-the-wait.md) | mended | After a hand-over that took over a minute, the first start waits up to ten minutes for each of its signers. |
 |  | [A validator with an intact disk waited for ever for a receipt that it had helped to commit](disks/intact-disk-awaits-its-receipt.md) | mended | a validator that serves no reads yet may take up to a second to answer `POST /v1/witness` |
 |  | [`sign` told an intact folder that it had lost data](disks/intact-folder-is-called-lost.md) | mended | none |
+|  | [A fork's kept side said that it had given a certificate up](disks/kept-side-warns-of-a-loss.md) | mended | none |
 |  | [A liar's signed copy took the base from signers that had reached it](disks/liars-copy-takes-the-base-away.md) | mended | none |
 |  | [Liars that echoed a lone peer's height cut the wait for it to 2 s](disks/liars-echo-a-lone-peer.md) | mended | availability: any validator that starts over 16 heights behind is cleared to sign only once it has the heights that it was shown, or none has come for 30 s |
 |  | [Liars could still use up the override's wait for the only disk](disks/liars-use-up-the-wait-for-the-only-disk.md) | mended | none, since a later fix has replaced this one |
@@ -525,6 +526,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A running successor forgot its predecessor's stolen keys](operations/stolen-key-returns-on-a-successor.md) | mended | A field in such a genesis. |
 |  | [A successor paid a freed id again](operations/successor-repays-freed-ids.md) | mended | such an export needs an archive |
 |  | [On a successor, too low a `--free-from` paid the predecessor's ids again](operations/successor-repays-its-predecessors-ids.md) | mended | on a chain founded from a file of accounts, ids freed under protocol 10 need `--trust-free-from` |
+|  | [An export at a give-up's base lacked its retired numbers](operations/successor-reuses-retired-numbers.md) | mended | none |
 |  | [A removed venue's key worked again on a successor](operations/successor-revives-a-removed-key.md) | mended | none |
 |  | [A replaced key worked again on a successor](operations/successor-revives-a-stolen-key.md) | mended | none |
 |  | [A successor chain undid the council's decisions](operations/successor-undoes-the-council.md) | mended | an export with decisions has one more column, which earlier releases refuse; a successor with a suspended venue needs a council |

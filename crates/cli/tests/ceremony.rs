@@ -99,15 +99,26 @@ fn a_key_is_not_new_again_when_its_folder_is_restored() {
 #[test]
 #[cfg(target_os = "linux")]
 fn a_key_is_still_new_after_a_set_up_that_met_a_full_disk() {
-    let ceremony = Ceremony::new();
-    let setup = ceremony.assemble();
-    ceremony.write("full.c", "#include <errno.h>\nlong pwrite64() { errno = ENOSPC; return -1; }");
-    let words = ["-shared", "-fPIC", "-o", "full.so", "full.c"];
-    assert!(Command::new("cc").args(words).current_dir(&ceremony.0).status().unwrap().success());
-    let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
-    command.env("LD_PRELOAD", ceremony.path("full.so")).current_dir(&ceremony.0);
-    assert!(!command.args(setup.split(' ')).output().unwrap().status.success());
-    assert_eq!(ceremony.run(&setup)["data"], "never_signed");
+    const FULL: &str = "#include <errno.h>\n#include <sys/syscall.h>\nlong syscall(long, ...);\n\
+        long pwrite64(int file, const void *bytes, long count, long at) {\n\
+            static int writes;\n\
+            if (writes++ < ROOM) return syscall(SYS_pwrite64, file, bytes, count, at);\n\
+            errno = ENOSPC;\n\
+            return -1;\n\
+        }";
+    for room in 0..3 {
+        let ceremony = Ceremony::new();
+        let setup = ceremony.assemble();
+        ceremony.write("full.c", FULL);
+        let words = ["-shared", "-fPIC", &format!("-DROOM={room}"), "-o", "full.so", "full.c"];
+        assert!(
+            Command::new("cc").args(words).current_dir(&ceremony.0).status().unwrap().success()
+        );
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+        command.env("LD_PRELOAD", ceremony.path("full.so")).current_dir(&ceremony.0);
+        assert!(!command.args(setup.split(' ')).output().unwrap().status.success());
+        assert_eq!(ceremony.run(&setup)["data"], "never_signed", "after {room} writes");
+    }
 }
 
 /// Otherwise a later set-up would call the key new, if the log's files were deleted.

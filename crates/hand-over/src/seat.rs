@@ -436,6 +436,9 @@ impl Seat<'_> {
         let is_old_image =
             last_signed.is_some_and(|it| folder.sealed_for() != Some(it.plan.digest()));
         let is_unsigned = is_current && !is_old_image;
+        // The header at which it halted as forked is of another history than its own.
+        let has_forked = folder.witness()?.is_some_and(|it| it.ours.is_some());
+        let gave_up = if has_forked { logged } else { gave_up };
         let applied = Applied { has_base: at_base.is_some(), has_forgotten: !is_unsigned, gave_up };
         // After a loss reads go back in any case, and the wait could be as long as the fork was.
         let reads_from = folder.highest().filter(|_| logged.is_none());

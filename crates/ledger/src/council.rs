@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use tidewater_types::state::{Barred, CouncilProof, CouncilState, Profile, UsedNonces};
 use tidewater_types::{
-    AccountId, AssetId, Chain, Decree, Digest, Failure, Note, Outcome, Time, Timestamp,
+    AccountId, AssetId, Chain, Decree, Digest, Failure, Note, Outcome, Plan, Time, Timestamp,
     ValidatorId, VenueId,
 };
 
@@ -116,17 +116,23 @@ impl State {
             None => CouncilState::first(chain.genesis(), &self.supplies()),
         };
         let plan = &chain.hand_overs()[chain.epoch().0 as usize - 1].plan;
-        if let Some(end) = plan.retires_below.filter(|end| end.0 > self.account_count()) {
-            let count = end.0 - self.account_count();
-            ended.claim_numbers(count.into()).expect("a plan leaves room for every quota");
-            self.profiles.extend(count as usize, &Profile::retired());
-            self.balances.extend(count as usize, 0);
-        }
+        ended.claim_numbers(self.retire_numbers(plan)).expect("a plan leaves room for every quota");
         for venue in ended.renewed_under(&plan.charter) {
             self.venues.get_mut(venue).expect("only a present venue is re-keyed").opened = 0;
         }
         let next = ended.after_hand_over(plan);
         self.take_charter(next.expect("a plan admits only venues whose accounts can be numbered"));
+    }
+
+    /// Retires the numbers that `plan` names and that are not given out, and says how many those are.
+    /// Called alone, it serves only a state that is to be exported.
+    pub fn retire_numbers(&mut self, plan: &Plan) -> u64 {
+        let count = plan.retires_below.map_or(0, |end| end.0.saturating_sub(self.account_count()));
+        if count > 0 {
+            self.profiles.extend(count as usize, &Profile::retired());
+            self.balances.extend(count as usize, 0);
+        }
+        count.into()
     }
 
     /// Passes `decree` at a height with the time `now`, or changes nothing and says why not.

@@ -116,7 +116,10 @@ pub(crate) fn write_nonces(
 
 /// The same for only the accounts that one venue keeps, and their meters.
 pub fn save_accounts_of(path: &Path, state: &State, keeper: VenueId) -> Result<(), FileError> {
-    let is_kept = |&id: &AccountId| state.profiles().get(id).is_some_and(|one| one.venue == keeper);
+    let retired = Profile::retired();
+    let is_kept = |&id: &AccountId| {
+        state.profiles().get(id).is_some_and(|one| one.venue == keeper && *one != retired)
+    };
     save(path, &COLUMNS[..ACCOUNT_COLUMNS], |out| {
         let mut ids = (0..state.account_count()).map(AccountId).filter(is_kept);
         ids.try_for_each(|id| write_account(state, id, out).and_then(|()| writeln!(out)))

@@ -45,4 +45,12 @@ A, B and C have the same bytes on their disks, read the same clocks and get the 
 the receipt. Waiting longer only asks D to be away for longer, and waiting for ever lets one dead validator stop the first run. It takes something that
 an image does not roll back, such as a counter in hardware.
 
+Three kinds of image get only 2 s, and not the long wait. Each looks just like a start that is promised to be quick:
+
+| Images | Look like |
+| --- | --- |
+| Under a minute old, or all with their old clocks | A restart of all, beside a dead validator. |
+| `f + 1` with their old clocks, beside validators with right ones | The same, in which those others' clocks have jumped. Letting them go on waiting would have one wrong clock [stop the chain](../time/fast-clocks-fake-an-outage.md). |
+| From before the first start | A new chain, which begins when a quorum is up. |
+
 `old_images_that_nobody_corrects_contradict_no_receipt` is the second run, and is expected to fail.

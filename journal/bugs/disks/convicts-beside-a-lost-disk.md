@@ -41,12 +41,13 @@ and `convicts_that_may_be_cited…` in `proposer/tests.rs` to its allowance.
 ## What is left
 A convict that signs still counts as silent in three cases.
 
-1. **Some of the `f` liars are silent and unconvicted.** To the others that looks like `f` liars, one of which says that it has forgotten, and honest validators that are slow. So rule 7 would then apply within `f` faults. That was not tried.
+1. **Some of the `f` liars are silent and unconvicted.** To the others that looks like `f` liars, one of which says that it has forgotten, and honest validators that are slow. So rule 7 would then apply within `f` faults.
+   That was tried, by asking only for a convict and a lost disk. This case then went on, but `no_convict_is_cited_unless…` failed: one liar's claim and a partition got convicts cited within `f` faults. So it was undone.
    `…beside_a_convict_and_a_silent_liar` is expected to fail.
 2. **The convicts' history outweighs the allowance.** Two chains by each of ten liars, at 31 validators, had not let the chain go on after 200 s. Liars can always make it so, and a rule that cited any amount would be no bound.
    `it_goes_on_beside_ten_convicts…` is expected to fail.
 3. **Those that can sign do not hold the convict's vertex.** If nobody does, that is B6. In the run above only the validator that had forgotten held it, and the others had a twin whose parent they lacked.
-   They could fetch what that validator has echoed. That was not tried, since by reading liars could then fill its stock at the others, and the override alone would no longer end the stall.
+   Fetching what that validator has echoed was tried. In the test they heard no echo of a vertex that they lacked, even when it was made to echo all that it may, and the stall stayed. By reading, liars could also fill its stock at the others that way.
    `it_goes_on_if_only_the_one_that_has_forgotten…` is expected to fail.
 
 [The override](../../../docs/operators/running.md), on the one validator, ended the first in memory, and the second in 12 s. See `the_override_ends_a_stall_beside_convicts`. It was not tried on real processes.

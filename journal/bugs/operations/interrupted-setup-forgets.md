@@ -17,6 +17,8 @@ It now does so afterwards. A proof that a kill leaves beside a log could call a 
 
 An interrupted `keygen` is unchanged. Its repeat names the file to move away, since no command replaces a key.
 
+An independent test then interrupted it between the segment and the watermark, which left a folder that counted as set up and as a copy. So the segment is written last.
+
 ## The test
 
 `a_key_is_still_new_after_a_set_up_that_met_a_full_disk` and `a_start_uses_up_a_ticket_that_is_left`, in `crates/cli/tests/ceremony.rs`.

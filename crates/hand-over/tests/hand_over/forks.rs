@@ -289,3 +289,25 @@ fn a_liars_landmarks_have_no_archive_keep_the_lost_side() {
         assert!(network.open(0).unwrap().reader.height(kept.height()).is_none());
     }
 }
+
+#[test]
+fn a_validator_of_a_forks_kept_side_does_not_say_that_it_gave_a_certificate_up() {
+    let [(_, rival), (mut network, _)] = [1, 2].map(|nonce| {
+        let mut network = Network::of(4, Preview::NONE, 0);
+        let paid = network.pay(0, nonce);
+        network.run_ms(2000);
+        (network, paid)
+    });
+    let ours = network.logged(0, rival.height()).map(|it| it.certified.clone());
+    let witness = Witness::check(&rival.certified, ours, &network.chain).unwrap().unwrap();
+    network.validator(0).witness(witness);
+    network.forked = Some([].into());
+    network.run_ms(3000);
+    network.stop_all();
+    let mut proposal = network.draft(&[0, 1, 2, 3], true).unwrap();
+    for id in 0..4 {
+        network.seat(id).sign_discarding(&mut proposal, Some(Height(u64::MAX))).unwrap();
+    }
+    network.chain.follow(proposal.hand_over.clone().into()).unwrap();
+    assert_eq!(network.apply(0, &proposal).unwrap().unwrap().gave_up, None);
+}

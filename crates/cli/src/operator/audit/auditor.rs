@@ -82,6 +82,15 @@ impl<'a> Auditor<'a> {
         std::mem::take(&mut self.freed).end_in(&mut self.state, self.chain, thefts)
     }
 
+    /// Retires what the hand-overs from the last height do, so that a successor gives none of those
+    /// numbers out. No height may follow.
+    pub fn retire_numbers(&mut self) {
+        for hand_over in self.chain.hand_overs().iter().filter(|it| Some(it.plan.base) == self.last)
+        {
+            self.state.retire_numbers(&hand_over.plan);
+        }
+    }
+
     fn check_link(&mut self, header: &Header) -> Result<(), String> {
         let previous = self.last.map_or(self.chain.id(), |last| last.digest());
         let position = self.last.map(|last| last.next_position()).unwrap_or_default();

@@ -199,6 +199,9 @@ fn audit(
         );
         return Err(Failure::new("too_many_runs", message));
     }
+    if export_to.is_some() {
+        auditor.retire_numbers();
+    }
     let council = Decided::of(&chain, auditor.state(), auditor.last());
     let export = |path| {
         let decisions = council.as_ref().map_or(&[][..], |decided| &decided.in_force);
