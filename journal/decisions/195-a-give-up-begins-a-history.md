@@ -28,3 +28,11 @@ A client cannot tell a lost height above the base from one of a fork, so the pla
 
 ## Read keys
 At first every `--give-up` ended them. But the recovery in the manual of `402024df` reads with its old key afterwards, and loses nothing. So a plan ends them unless it is within the promise to keep every receipt.
+
+## What an independent test found
+The first three are mended, with tests at the end of `crates/cli/tests/following/repeats.rs`.
+
+- After a give-up of protocol 10, no number was in doubt.
+- A new client called a saved batch invalid, before it had learnt of that batch's history.
+- Lines that were struck out took a net over its weight, so it was never answered.
+- `delegate --json` with no network wrote a dead key in silence. It cannot know better, and now says `"current": false`.

@@ -34,6 +34,7 @@ Two other fixes were weighed by reading:
 | --- | --- |
 | From the plan's `disputes_from` on | The reports show a fork, and its kept side has given that number out since. If they do not show where it began, it is the epoch's first. |
 | Any opened account, if the lost receipt is below the base and the plan knows of no fork | That receipt shows one. |
+| Any opened account, after a give-up of protocol 10 | That retired no number. |
 | One that the journal saw opened in a lost height | It may be of a fork that nothing else shows. |
 | From `retires_below` on | A plan retires at most 2^24 numbers, and none once the quotas fill 32 bits. |
 | An asset that a decree listed | Lost decrees may pass again in another order. |

@@ -70,7 +70,7 @@ struct Delegated {
     revoking_id: u64,
     #[serde(skip)]
     days: u64,
-    #[serde(skip)]
+    /// False if no quorum confirmed the epoch, so that an unknown hand-over may have ended the key.
     current: bool,
 }
 

@@ -176,3 +176,42 @@ async fn a_given_up_failure_is_not_paid_by_a_journal_that_never_saw_it() {
         "known issue repeat-without-the-lost-receipt"
     );
 }
+
+#[tokio::test]
+async fn a_repeat_pays_no_opened_account_after_a_give_up_of_protocol_10() {
+    let (stage, lost) = Stage::of_protocol("released", 10).await;
+    let (venue, lines) = (stage.venue().await, [pay(0, 3, 5), pay(0, 1, 7)]);
+    lost.commit(9, &[transaction(open())]);
+    assert_eq!(settle(&venue, 1, &lines).await, ["ok"; 2]);
+
+    let kept = lost.fork_at(2);
+    kept.hand_over_by(|mut plan| {
+        plan.charter.version = 10;
+        Plan { gives_up: true, ..plan }
+    });
+    stage.serve(&kept.commit(8, &[transaction(open())]));
+    venue.client().ask_for_hand_overs().await.unwrap();
+    assert_eq!(settle(&venue, 1, &lines).await, ["unknown_account", "ok"]);
+}
+
+#[tokio::test]
+async fn a_saved_batch_gets_its_receipt_from_a_client_that_has_not_heard_of_its_history() {
+    let (stage, old) = Stage::start().await;
+    let client = stage.client().await;
+    client.follow_epochs().await.unwrap();
+    let new = old.hand_over_at(2, true).pay(1);
+    stage.serve(&new);
+    assert_eq!(codes(in_time(client.submit(&[new.batch()])).await), ["ok"]);
+}
+
+#[tokio::test]
+async fn a_net_that_striking_out_would_make_too_heavy_is_refused() {
+    let (stage, lost) = Stage::start().await;
+    let trade = |amount| Instruction::from(transaction(pay(0, 1, amount)));
+    let cycle = Cycle::netting(&vec![trade(1); 385_000]).unwrap();
+    // The stand-ins commit each batch in a height of its own.
+    let venue = stage.venue().await;
+    venue.settle(1, Cycle { in_parts: true, ..cycle.clone() }).await.unwrap();
+    give_up(&stage, &lost.fork_at(2), &venue, 7).await;
+    assert_eq!(in_time(venue.settle(1, cycle)).await.unwrap_err().code(), "given_up");
+}

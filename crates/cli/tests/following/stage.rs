@@ -453,6 +453,10 @@ impl Stage {
 
     /// The same on a chain of this name.
     pub async fn named(name: &str) -> (Self, Branch) {
+        Self::of_protocol(name, protocol::VERSION).await
+    }
+
+    pub async fn of_protocol(name: &str, protocol_version: u32) -> (Self, Branch) {
         let (roles, mut validators) = (Arc::new(Mutex::new(vec![Role::Silent; 4])), Vec::new());
         for id in 0..4 {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -469,6 +473,7 @@ impl Stage {
         let ledger = tidewater_node::load_ledger(&folder.path().join("ledger.toml")).unwrap();
         let genesis =
             ledger.test_genesis(name, vec![venue_key().public(), key(101).public()], validators);
+        let genesis = Genesis { protocol_version, ..genesis };
         save_genesis(&folder.path().join("genesis.toml"), &genesis).unwrap();
         let (branch, stage) = (Branch::new(&genesis).idle(2), Self { genesis, roles, folder });
         stage.serve(&branch);

@@ -63,6 +63,10 @@ impl Client {
     /// A batch with no deadline waits for its `after` for ever, unless another of these batches was
     /// to use that nonce and no longer can. That is [`Error::Stranded`].
     pub async fn submit(&self, batches: &[Batch]) -> Result<Vec<Settled>, Error> {
+        if !batches.iter().all(|batch| self.chain().has_had(batch.terms().chain)) {
+            // It may name a hand-over that this client has yet to learn of.
+            self.ask_for_hand_overs().await?;
+        }
         // A validator's refusal proves nothing, so a bad batch would be sent for ever.
         Batch::verify_in_any_history(batches, &self.chain().latest()).map_err(|(_, why)| why)?;
         self.deliver_unless_blocked(batches, &Course::default()).await

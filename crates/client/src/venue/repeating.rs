@@ -16,8 +16,8 @@ use tidewater_types::{
 
 use super::Venue;
 use super::paid::{items, outcomes};
-use crate::Error;
 use crate::journal::{Recorded, Taker};
+use crate::{Cycle, Error};
 
 /// The numbers that may not mean what they did when a cycle was paid.
 struct Doubts {
@@ -45,11 +45,18 @@ impl Venue {
         mut batches: Vec<Batch>,
         recorded: &Recorded,
     ) -> Result<Vec<Batch>, Error> {
-        for (place, lines) in self.strike_out(id, &batches, recorded).await? {
+        let altered = self.strike_out(id, &batches, recorded).await?;
+        let alters_a_slice = altered.iter().any(|(place, _)| batches[*place].slice().is_some());
+        for (place, lines) in altered {
             batches[place] = match self.0.sender.with_lines(&batches[place], &lines) {
                 Err(Error::BadBatch(BatchError::Oversized(_))) => Err(Error::Unrepeatable(id)),
                 signed => signed,
             }?;
+        }
+        // A line that is struck out may be longer than it was.
+        if alters_a_slice {
+            let cycle = Cycle::new(Vec::from_iter(batches.iter().flat_map(Batch::instructions)));
+            cycle.check_size().or(Err(Error::Unrepeatable(id)))?;
         }
         Ok(batches)
     }

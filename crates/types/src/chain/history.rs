@@ -51,12 +51,15 @@ impl Chain {
         let mut shared = u64::MAX;
         for hand_over in self.hand_overs().iter().skip(lost.epoch().0 as usize) {
             let plan = &hand_over.plan;
-            if let Some(next) = self.in_epoch(plan.epoch()).filter(|_| plan.begins_history()) {
+            if let Some(next) = self.in_epoch(plan.epoch()).filter(|_| plan.gives_up) {
                 let is_of_a_fork =
                     lost.height <= plan.base.height && plan.base.epoch() == lost.epoch();
                 shared = shared.min(match plan.disputes_from {
                     Some(first) => next.fewest_accounts().min(first.0.into()),
-                    None if is_of_a_fork => self.genesis().account_count(),
+                    // Protocol 10 retired no number.
+                    None if is_of_a_fork || !plan.begins_history() => {
+                        self.genesis().account_count()
+                    }
                     None => next.fewest_accounts(),
                 });
             }
