@@ -9,11 +9,13 @@ It is what [the fix of repeats](../../decisions/195-a-give-up-begins-a-history.m
 
 ## The cause
 
-Only a journal has the lost receipt, and it has none until the id has ended.
+Only a journal has the lost receipt, and it has none until the id has ended. `renew` has no journal.
+
+Two more gaps have no fix built, and no test. No signer checks `disputes_from`, so a drafter can leave it out. And a give-up of protocol 10 began no history, so a lying validator can replay its lost batches.
 
 ## What is left
 
-Where no validator's disk has the lost height, no fix exists.
+Where no validator's disk has the lost height, no fix exists unless the venue tells the client more. The same goes for a number that a fork gave out twice: the repeat has the very bytes of a new payment to the kept account.
 
 1. In one run the id was paid in that height, with a failure. In another it was never sent.
 2. The validators and the new journal have the same bytes in both, and are given the same cycle.
@@ -23,4 +25,4 @@ Where a report does have that height, as after `--height` or a fork, the plan co
 
 ## The test
 
-`a_given_up_failure_is_not_paid_by_a_journal_that_never_saw_it`, in `crates/cli/tests/following/repeats.rs`, is expected to fail.
+`a_given_up_failure_is_not_paid_by_a_journal_that_never_saw_it` and `a_disputed_number_is_not_paid_by_a_new_journal`, in `crates/cli/tests/following/repeats.rs`, are expected to fail.

@@ -215,3 +215,16 @@ async fn a_net_that_striking_out_would_make_too_heavy_is_refused() {
     give_up(&stage, &lost.fork_at(2), &venue, 7).await;
     assert_eq!(in_time(venue.settle(1, cycle)).await.unwrap_err().code(), "given_up");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue repeat-without-the-lost-receipt")]
+async fn a_disputed_number_is_not_paid_by_a_new_journal() {
+    let (stage, lost) = Stage::start().await;
+    let (kept, lines) = (lost.fork_at(2).commit(8, &[transaction(open())]), [pay(0, 3, 5)]);
+    lost.commit(9, &[transaction(open())]);
+    assert_eq!(settle(&stage.venue().await, 1, &lines).await, ["ok"]);
+    kept.hand_over_by(|plan| Plan { gives_up: true, disputes_from: Some(AccountId(3)), ..plan });
+    stage.serve(&kept.idle(1));
+    settle(&with_another_journal(&stage).await, 1, &lines).await;
+    assert_eq!(balance(&kept, 3), 0, "known issue repeat-without-the-lost-receipt");
+}
