@@ -49,6 +49,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [After an offline hand-over, a new validator of the next core stops](operations/newcomer-epoch-ended.md) | open | none yet |
 |  | [Signers who split between two plans had no safe way on](operations/split-signers-stay-sealed.md) | partly mended | A flag, `sign --split`. After it is used, a liar that signed both plans in secret can show a rival hand-over. |
 |  | [A validator's key cannot be replaced](operations/validator-key-for-good.md) | open | none |
+|  | [A link whose round trip takes seconds counts as cut](ordering/a-long-round-trip-cuts-a-link.md) | open | none yet |
 |  | [On the next core, one lying leader can outlast the simulator's bound on a quick network](ordering/a-lying-leader-outlasts-the-bound.md) | open | none yet |
 |  | [On the next core, one far validator among abstainers stops heights until the timeout has grown](ordering/core-far-validator.md) | open | none yet |
 |  | [On the next core, memory grows with each term that commits nothing](ordering/core-terms-grow-memory.md) | open | none yet |
@@ -57,7 +58,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A draft that came in time stays undecided through a stall](time/draft-undecided-in-a-stall.md) | open | none yet |
 |  | [Fast clocks make a quick restart wait as after a long outage](time/fast-clocks-fake-an-outage.md) | open | none |
 |  | [One fast clock beside one dead validator of four keeps out every batch with a deadline](time/one-fast-clock-stops-deadlines.md) | partly mended | protocol 11. Such a batch waits until its parcel is 16 rounds old |
-|  | [Slow clocks that no majority corrected let a lapsed pledge or decree act](time/unheard-majority-revives-a-pledge.md) | partly mended | protocol 11. A decree waits for a majority's clocks, like any batch with a deadline. The simulated waits did not change |
+|  | [Slow clocks that no majority corrected let a lapsed pledge or decree act](time/unheard-majority-revives-a-pledge.md) | partly mended | protocol 11. A decree waits for a majority's clocks, like any batch with a deadline. If clocks leap just as validators are lost, the rounds can wait 12 s. The simulated waits did not change |
 
 ## Closed: api
 
@@ -591,6 +592,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A boot made the only witness forget a loss that it had already seen](time/a-boot-forgets-a-known-loss.md) | mended | 32 more bytes in the note; a boot no longer ends the reports of a validator whose loss was never recorded; speed: two more syncs whenever the running time is over 3 s ahead of the stamps and has gained a second on them, as after any such stall, and once a second while the time stands still; the file then takes a second page |
 |  | [Beside f liars, a draft can expire while a booted validator holds it back](time/a-boot-holds-drafts-back.md) | mended | that of a time that heals |
 |  | [A stopped chain waits 30 s more after the slow clock that held it up is put right](time/a-clock-put-right-is-on-trial.md) | mended | that of a time that heals |
+|  | [A steadily corrected stamp counted as a new leap each second](time/a-corrected-stamp-leaps-for-ever.md) | mended | none |
 |  | [After one false alarm, a peer's stamps revealed no pause for ten minutes](time/a-false-alarm-hides-a-pause.md) | mended | protocol 11. A parcel with too few timely acknowledgements waits one more round, if the timely parents are no majority either. While peers' clocks leap, the time is asked for up to ten times a second |
 |  | [At a first start, validators warned that right clocks were 57 years off](time/a-false-warning-of-the-clock.md) | mended | none |
 |  | [A liar and a clock that was 1.6 s fast could end every draft](time/a-fast-clock-ends-drafts.md) | mended | a loss of up to about 2 s is not recorded, where it was 1 s, so validators that start forget that much |

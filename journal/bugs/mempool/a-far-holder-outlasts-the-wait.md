@@ -21,7 +21,7 @@ It also ends once any absent validator has caught up. Otherwise a liar that pass
 | 60 s | 7 | 409 to 546 |
 | 200 s | 4 | 1,541 to 2,954 |
 
-These are in memory. A real link that acknowledges nothing for 4 s counts as cut, so such distances also need longer `handshake_ms` and `link_silence_ms`.
+These are in memory. A real link that acknowledges nothing for 4 s [counts as cut](../ordering/a-long-round-trip-cuts-a-link.md), so such distances also need longer `handshake_ms` and `link_silence_ms`.
 
 ## The test
 Both tests in `crates/validator/tests/validator/far_holders.rs` failed before.

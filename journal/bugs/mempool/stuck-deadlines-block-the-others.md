@@ -4,7 +4,7 @@
 **Cost:** a batch with under 4 s left travels in a parcel apart from other batches with deadlines
 
 ## How it showed
-An independent test of the core stopped one validator of four, and set another's clock two minutes ahead. A cycle that was valid for 100 s was [kept out](../time/one-fast-clock-stops-deadlines.md). Another venue's payment, valid for an hour, then had no answer in 20 s.
+An independent test of the core stopped one validator of four, and set another's clock two minutes ahead. A cycle that was valid for 100 s was [kept out](../time/one-fast-clock-stops-deadlines.md). Another venue's payment, valid for an hour, then had no answer in 20 s. A later test showed the same of the decree that would have suspended the first venue.
 
 ## The cause
 [An earlier fix](stuck-deadline-throttles-everyone.md) gave all batches with deadlines one part of a carrier's window, and the stuck ones filled it. A good batch that did get in shared their parcel, which nobody could confirm.

@@ -24,7 +24,7 @@ If the guesses leave less than 448 KiB of an answer about whole rounds to what i
 To attack it, the liars also sent another twin for each round that the validator came to. With answers every 2 s the chain stood still for 17 s before the fix and 9 s after, and with no delays for 1 s.
 An independent check then ran 22 such scenes with and without the fix. One liar or all 21 put twins where the validator stood, or in up to 16 rounds ahead of it, and answers came every 0.05 to 5 s.
 None was slower with the fix, and the chain went on in each. With prompt answers, twins in the next 16 rounds held it for 7 s, with or without the fix.
-None of this was run at 150 validators or on real processes. A stall still lasts for as many round trips as the missing rounds take answers. [Twins that come only in later parts](twins-outgrow-the-sure-part.md#the-last-fix) are another bug.
+None of this was run at 150 validators or on real processes. A stall still lasts for as many round trips as the missing rounds take answers. [Twins that come only in later parts](twins-outgrow-the-sure-part.md#the-last-fix) were another bug.
 
 ## The test
 `resending::delayed_answers_cost_hardly_more_round_trips_for_being_about_convicts`, in `crates/validator/tests`, is the second row. It fails without the fix.

@@ -1,11 +1,13 @@
 # Slow clocks that no majority corrected let a lapsed pledge or decree act
 
 **State:** partly mended
-**Cost:** protocol 11. A decree waits for a majority's clocks, like any batch with a deadline. The simulated waits did not change
+**Cost:** protocol 11. A decree waits for a majority's clocks, like any batch with a deadline. If clocks leap just as validators are lost, the rounds can wait 12 s. The simulated waits did not change
 
 ## How it showed
 A review of the changed tests found it admitted in the design, with no page. In memory, at 5, 7, 9, 10 and 13 validators, a bare majority had right clocks. The others lied or were a day slow,
 and each had lost its link to one right validator. Every payment ran at a time a day before it was sent. So did a lapsed decree, among seven of whom two right ones were down.
+
+An independent test then showed it on real processes. Three of seven were paused for 3 s, again and again, while two right ones were 800 ms away. Each pause seems to have cut those links.
 
 ## The cause
 A slow validator corrects its stamps only by a majority that it hears itself. Over `f` slow stamps are most of a bare quorum of parents, and so make the time. A parcel with no deadline is ordered whatever the time.
@@ -13,6 +15,7 @@ A slow validator corrects its stamps only by a majority that it hears itself. Ov
 ## The fix
 1. A height's time is no earlier than what a majority of all validators have stamped in the last four rounds of its history.
 2. A decree travels in a parcel with a deadline. No minority of clocks can then have it pass late, whoever is down.
+3. A validator that sees clocks leap waits up to 12 s, and not 2, for the peers that it had heard just before. A slow link can take longer than that to come back.
 
 [The decision](../../decisions/205-no-minority-holds-the-time-back.md) has the options.
 
@@ -28,5 +31,5 @@ The five see the same messages and readings in both, so they do the same. In the
 To hold it back or fail it would let two fast clocks take a good pledge from its pledgee, and a minority's clocks would again have decided.
 
 ## The test
-In `crates/validator/tests/validator/backdating.rs`, `liars_and_slow_clocks_that_nobody_corrects…` fails without the first rule, and `a_lapsed_decree_never_runs…` without the second.
+In `crates/validator/tests/validator/backdating.rs`, `liars_and_slow_clocks_that_nobody_corrects…` fails without the first rule, `a_lapsed_decree_never_runs…` without the second, and `a_paused_minority_waits…` without the third.
 `three_slow_clocks_of_seven_backdate_nothing_while_two_right_ones_are_down` is the second run, and is expected to fail.

@@ -121,3 +121,39 @@ fn one_fast_clock_beside_f_dead_stops_no_decree_on_which_the_clocks_agree() {
         assert!(it.settles(0, &decree, 4000), "{life} ms");
     }
 }
+
+/// The pause outlasts the links to the two far ones, which take seconds to come back.
+#[test]
+fn a_paused_minority_waits_for_the_right_clocks_whose_links_the_pause_has_cut() {
+    let mut it = Scene::new(Chain::Released, 7);
+    it.start(0..7);
+    it.run(3000);
+    it.stall(20_000);
+    it.slept(4..7, 20_000);
+    it.set(4..7, -20_000);
+    it.link(2..4, false);
+    let (payment, sent) = (it.payment(), it.truth());
+    it.submit(0, &payment);
+    it.run(7000);
+    it.link(2..4, true);
+    it.run(3000);
+    let height = it.network.records(it.id(0)).find(|height| height.batches.contains(&payment));
+    assert!(sent.since(height.unwrap().header().time().ms) <= 2000);
+}
+
+/// The one that boots hears no majority, so it stays slow and all the others' stamps are ahead of it.
+#[test]
+fn a_stamp_that_is_steadily_ahead_of_its_authors_clock_is_no_leap() {
+    for error in [-1500, -10_000] {
+        let mut it = Scene::new(Chain::Released, 7);
+        it.set(2..5, error);
+        it.start(0..7);
+        it.run(3000);
+        it.link(5..7, false);
+        it.run(3000);
+        it.boot([4]);
+        it.link(5..7, false);
+        it.run(8000);
+        (0..10).for_each(|_| it.pays_within(1000));
+    }
+}
