@@ -31,3 +31,5 @@ Among 320 validators one vertex's twins can fill a whole message, so some were i
 The next request lists those that have come, in place of their slots' first vertices. So each answer brings others, and no format changes.
 
 `one_peer_sends_every_cited_twin_in_the_largest_committee` fails without that. It used to send one written request twice. It now has a real asker, which must accept the vertex after two first parts.
+The test lets 30 s pass before each answer, so that the asker's budget for checking that peer's twins is full. At 320 validators that is 1 MiB, and then 51 KiB a second.
+So by calculation, a single peer needs about 20 s to bring all the largest twins. That limit is deliberate, and the wait was not measured.

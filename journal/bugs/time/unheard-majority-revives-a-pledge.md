@@ -30,6 +30,8 @@ A pledge, while part of the right majority is in no recent history. Those valida
 The five see the same messages and readings in both, so they do the same. In the first only `f` clocks are wrong and a quorum is up. There the pledgee's plain debit must be ordered, at the right time, and so must be paid. Then it is paid in the second too.
 To hold it back or fail it would let two fast clocks take a good pledge from its pledgee, and a minority's clocks would again have decided.
 
+The test of repeated pauses beside validators 800 ms away still shows it: in a run after the third rule, the fourth pause let a debit run 2.7 s before it was sent. That run was not traced.
+
 ## The test
 In `crates/validator/tests/validator/backdating.rs`, `liars_and_slow_clocks_that_nobody_corrects…` fails without the first rule, `a_lapsed_decree_never_runs…` without the second, and `a_paused_minority_waits…` without the third.
 `three_slow_clocks_of_seven_backdate_nothing_while_two_right_ones_are_down` is the second run, and is expected to fail.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_types::{Batch, Decree, Order, Time, Timestamp, Transaction, VenueId};
 
-use crate::scene::{Chain, DAY, EARLIEST, Scene};
+use crate::scene::{Chain, DAY, EARLIEST, Scene, YEAR};
 
 /// How long before it was sent a payment runs, by its height's time.
 fn backdating_ms(it: &mut Scene, carrier: u16) -> u64 {
@@ -156,4 +156,15 @@ fn a_stamp_that_is_steadily_ahead_of_its_authors_clock_is_no_leap() {
         it.run(8000);
         (0..10).for_each(|_| it.pays_within(1000));
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue one-fast-clock-stops-deadlines")]
+fn a_clock_that_is_a_year_fast_beside_f_dead_stops_no_decree() {
+    let mut it = Scene::new(Chain::Released, 4);
+    it.set([2], YEAR);
+    it.start(0..3);
+    it.run(5000);
+    let decree = decree(&it, 0, DAY);
+    assert!(it.settles(0, &decree, 8000), "known issue one-fast-clock-stops-deadlines");
 }
