@@ -294,6 +294,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [The libraries said "never paid" on one stale validator's word](clients/python-withdraw-says-never.md) | mended | these calls fail while no quorum is in reach |
 |  | [Without a quorum, a read passed for the chain's](clients/reads-had-no-mark.md) | mended | none |
 |  | [What was told `id_reused` could be paid twice once a hand-over gave its id back](clients/refusals-leave-no-trace.md) | mended | one more entry in the journal for each refusal |
+|  | [A journal whose head was refused could stay locked for a moment](clients/refused-head-keeps-the-lock.md) | mended | none |
 |  | [A receipt that refuted a plain hand-over was dropped, and paid again](clients/refuted-hand-over-pays-again.md) | mended | the id is `forked` until a hand-over admits the loss |
 |  | [A repeat replaced an anchored saved receipt with one that was not](clients/repeat-spoils-a-saved-receipt.md) | mended | none |
 |  | [After a restart of all validators, clients said that history was pruned](clients/restart-is-called-pruned.md) | mended | a read of a height that never comes waits out its timeout |

@@ -251,3 +251,18 @@ fn an_id_is_later_than_another_once_it_is_begun_anew_but_not_by_a_renewal() {
     journal.sign(7, &[batch(7 << 20, 9)]).unwrap();
     assert_eq!(journal.begun_since(3), [1, 2, 7]);
 }
+
+/// A child has a copy of each descriptor until it has started its program.
+#[test]
+fn a_refused_head_leaves_no_lock_with_a_child_that_is_starting() {
+    let (_folder, path) = written();
+    let stranger = Owner { venue: VenueId(2), ..OWNER };
+    let start_child = |_| assert!(std::process::Command::new("true").status().unwrap().success());
+    std::thread::scope(|scope| {
+        let children = scope.spawn(|| (0..200).for_each(start_child));
+        while !children.is_finished() {
+            let refused = file::JournalFile::open(&path, stranger, |_, _| Ok(())).map(drop);
+            assert!(!matches!(refused.unwrap_err(), JournalError::Busy));
+        }
+    });
+}
