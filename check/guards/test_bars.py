@@ -90,4 +90,4 @@ def test_a_thiefs_range_is_given_back_though_the_venue_ran_into_it(chain: Harbou
     (chain.home / "w1").rename(chain.home / "stolen")
     chain.run("keygen", "venue", "w1", "--free-from", 2)
     chain.hand_over("--orders", chain.write_lines("rekey", [{"rekey": 1, "files": ["w1/venue.toml"]}]))
-    assert answer(chain, 50, "--stolen-after", 0) == "committed"
+    assert answer(chain, 50) == "committed"

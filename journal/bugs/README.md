@@ -21,6 +21,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A private chain shows a venue some facts about the others](api/lesser-leaks.md) | open | none yet |
 |  | [Hostile venues make an honest venue's reads take many times as long](api/reads-wait-beside-hostile-venues.md) | partly mended | one more thread, which took 2 to 7 MB; the API can now take about 1.4 cores and not one, beside its workers; speed: forty venues that read as fast as they could got a third fewer answers on an overloaded machine |
 |  | [Cursors and `verify` believed a hand-over that had lost payments](books/lost-side-still-verifies.md) | partly mended | `epochs --json` takes up to 20 s longer, and grows by 64 bytes a height, or about 400 where no archive has the height or it is of protocol 9. |
+|  | [Too low a `--free-from` reopens a range that the venue had ended itself](clients/a-freed-range-forgets-its-withdrawal.md) | partly mended | a journal that has ended a range is of version 5 |
 |  | [On a busy thin uplink, a silent validator holds up a net](clients/busy-uplink-hides-a-silent-carrier.md) | open | none |
 |  | [A journal that lacks a given-up receipt repeats the whole cycle](clients/repeat-without-the-lost-receipt.md) | open | none |
 |  | [On the least uplink, a cycle is uploaded many times over](clients/thin-uplink-carries-many-copies.md) | open | none |
@@ -204,7 +205,6 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A cycle of several batches did not run in its order](clients/a-cycle-ran-out-of-order.md) | mended | a very large cycle is slower, unless it is `--unordered` |
 |  | [`--at 20270108` was taken for a height](clients/a-date-was-taken-for-a-height.md) | mended | about 365 heights for each year since 2020 must be written as `height:N` |
 |  | [A good draft that was given again was refused as postdated](clients/a-draft-given-again-is-postdated.md) | mended | none |
-|  | [Too low a `--free-from` reopened a range that the venue had ended itself](clients/a-freed-range-forgets-its-withdrawal.md) | mended | a journal that has ended a range is of version 5; a venue whose thief ended ranges must pass `--stolen-after` |
 |  | [A withdrawal that was given up was forgotten](clients/a-given-up-withdrawal-was-forgotten.md) | mended | none |
 |  | [An HSM that did not answer hung the call, and any fork or exit](clients/a-hung-hsm-hangs-the-program.md) | mended | a thread for each signature by an HSM. One that takes over 30 s fails |
 |  | [One near liar had the command's withdrawal of a large cycle time out at every try](clients/a-large-id-meets-the-timeout.md) | mended | `--timeout` no longer bounds a whole run, but the wait for each receipt, height or account that it fetches. The liar can still make the run slow |

@@ -12,7 +12,7 @@ It read the changes to tests, checks and documents, and the product's code only 
 | The Go reader of hand-overs | **Looser than Rust's.** It takes a `rebuilt` of 0, and an empty `suspends_accounts`. |
 | `a_plain_plan_certifies_no_height…` | It follows a new rule, and checks the certificates. No test was found of a plan that miscounts `rebuilt`. |
 | `a_suspended_venue_pays_nothing…` | It lets a withdrawal be ordered, as bars need, and now checks that it does not commit. |
-| Two tests of freed ids pass `--stolen-after` | Fair. The old default could pay twice, and the changelog tells. |
+| Two tests of freed ids pass `--stolen-after` | Fair. The old default could pay twice, and the changelog tells. That default has since been put back, with both tests. |
 | Two tests of given-up repeats | Replaced by stricter ones, which check balances. |
 | `of_a_venues_nets_that_do_not_all_fit…` | The same, with a third net for the larger room. |
 | `no_quorum_signs_away…`, `a_chain_whose_base_is_lost…` | The same. Each is changed so that a new rule cannot hide its case. |

@@ -77,8 +77,8 @@ pub struct Options {
     /// Pass it only if that was above every id that you had used yourself.
     #[arg(long)]
     trust_free_from: bool,
-    /// A height after which you ended no range of ids with a key that was stolen. Later ranges are
-    /// then the thief's, and ids in them that `keygen --free-from` gave back can be used.
+    /// A height after which you ended no range of ids with a key that was stolen. Your other ranges
+    /// then stay ended, even if `keygen --free-from` was low enough to give them back.
     #[arg(long, value_name = "HEIGHT")]
     stolen_after: Vec<u64>,
 }

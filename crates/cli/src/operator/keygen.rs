@@ -28,7 +28,6 @@ pub enum Role {
     Venue {
         /// For replacing a stolen key: frees this id and every higher one from whatever the thief
         /// did. It must be above every id that the venue itself has paid, or those can be paid twice.
-        /// To use ids of a range that the thief ended, also give your clients `--stolen-after`.
         #[arg(long, value_name = "ID")]
         free_from: Option<String>,
         #[command(flatten)]

@@ -4,8 +4,8 @@
 //! before a freed id is used, each nonce that it used in an earlier series must have its receipt.
 //!
 //! A thief signs with the venue's key, so only contents tell the two apart. An earlier use counts
-//! as the venue's own if it shares a payment with the caller's, or is a withdrawal. Only the
-//! venue can say that a withdrawn range was a thief's, by naming a height.
+//! as the venue's own if it shares a payment with the caller's, or is a withdrawal of that one id.
+//! By freeing a range the venue has called it a thief's, unless it names the height of the theft.
 //! See `journal/decisions/169-the-leaf-keeps-what-was-freed.md`.
 
 use std::ops::RangeInclusive;
@@ -86,8 +86,10 @@ impl Venue {
     /// No cycle spans ids. A range is how a thief uses them up, and what freeing undoes.
     fn is_thiefs_range(&self, receipt: &Receipt) -> bool {
         let (spent, thefts) = (spent_of(receipt, self.id()), self.0.sender.thefts());
+        let header = &receipt.certified.header;
         spent.start().cycle() < spent.end().cycle()
-            && self.client().chain().is_after_theft(self.id(), &receipt.certified.header, thefts)
+            && (thefts.is_empty()
+                || self.client().chain().is_after_theft(self.id(), header, thefts))
     }
 
     /// The epochs of each, with the place of the freeing that ended it.

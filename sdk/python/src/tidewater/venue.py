@@ -36,8 +36,8 @@ class Venue:
     A cycle stays payable until its id is withdrawn, unless `lifetime_s` gives each call a deadline. Pass
     `trust_chain_time` only if this machine's clock is known to be slow, and so refuses good drafts. Pass
     `trust_free_from` only if a new key's `--free-from` was above every id that you had used yourself: freed
-    ids are then used without asking an archive what they paid before. A range that was ended before it was
-    freed stays ended, unless `stolen_after` has a height after which only a thief ended any with that key.
+    ids are then used without asking an archive what they paid before. If it was too low, `stolen_after`
+    keeps your own ranges ended: give a height after which only a thief ended any with that key.
     """
 
     def __init__(

@@ -24,6 +24,8 @@ pub struct Freed {
     ids: BTreeMap<VenueId, Vec<RangeInclusive<u64>>>,
     /// The withdrawals of many ids, which may be a thief's, and the headers that have them.
     ranges: Vec<(VenueId, RangeInclusive<u64>, Rc<Header>)>,
+    /// The ids that are barred, which nobody has freed.
+    bars: Vec<(VenueId, RangeInclusive<u64>, Rc<Header>)>,
 }
 
 impl Freed {
@@ -55,19 +57,20 @@ impl Freed {
     pub fn note_bars(&mut self, state: &State, header: Header) {
         let header = Rc::new(header);
         for (venue, leaf) in (0..=u16::MAX).map(VenueId).zip(state.venues()) {
-            self.ranges.extend(leaf.barred.ids().map(|ids| (venue, ids, header.clone())));
+            self.bars.extend(leaf.barred.ids().map(|ids| (venue, ids, header.clone())));
         }
     }
 
-    /// Uses them up in `state`, but for the ranges that followed `thefts`. It fails with a venue that
-    /// has no room for that.
+    /// Uses them up in `state`, but for what followed `thefts`. Every freed range of a venue that
+    /// names no theft is a thief's. It fails with a venue that has no room for the rest.
     pub fn end_in(
         mut self,
         state: &mut State,
         chain: &Chain,
         thefts: &[(VenueId, Height)],
     ) -> Result<(), VenueId> {
-        for (venue, ids, header) in self.ranges {
+        self.ranges.retain(|range| thefts.iter().any(|theft| theft.0 == range.0));
+        for (venue, ids, header) in self.ranges.into_iter().chain(self.bars) {
             let mut own = thefts.iter().filter(|theft| theft.0 == venue);
             if !own.any(|theft| chain.is_after_theft(venue, &header, &[theft.1])) {
                 self.ids.entry(venue).or_default().push(ids);

@@ -89,7 +89,7 @@ enum Start {
 pub struct Export {
     /// The file to write, in the form that `genesis assemble --accounts` takes.
     out: PathBuf,
-    /// Leaves unused the freed ranges of ids that this venue's stolen key ended after this height.
+    /// Leaves unused only the freed ranges that this venue's stolen key ended after this height.
     /// The venue must say which height. Any other range stays ended on the successor.
     #[arg(long, value_name = "VENUE:HEIGHT", value_parser = theft)]
     stolen_after: Vec<(VenueId, Height)>,
