@@ -2,6 +2,7 @@
 
 import shutil
 
+import pytest
 from tidewater import Genesis, Key
 from tidewater.batch import Batch, Part
 
@@ -91,3 +92,29 @@ def test_a_thiefs_range_is_given_back_though_the_venue_ran_into_it(chain: Harbou
     chain.run("keygen", "venue", "w1", "--free-from", 2)
     chain.hand_over("--orders", chain.write_lines("rekey", [{"rekey": 1, "files": ["w1/venue.toml"]}]))
     assert answer(chain, 50) == "committed"
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="known issue paid-ignores-a-bar")
+def test_paid_does_not_say_that_a_barred_id_may_yet_commit(chain: Harbour) -> None:
+    bar(chain, 50)
+    chain.decree([{"resume": 1}])
+    if chain.attempt("paid", *chain.desk(1, 50))["state"] == "unfinished":
+        pytest.fail("it calls the id unfinished")
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="known issue a-noop-passes-a-bar")
+def test_a_cycle_of_one_noop_does_not_commit_under_a_barred_id(chain: Harbour) -> None:
+    bar(chain, 50)
+    assert chain.refusal("withdraw", *chain.desk(1, 51)) == "suspended"
+    chain.decree([{"resume": 1}])
+
+    def commits(number: int, line: object) -> bool:
+        desk = ["--key", "w1/venue.key", "--journal", "standby", "--id", number]
+        report = chain.attempt("submit", chain.write_lines("own", [line]), *desk)
+        told = report["error"]["code"] if "error" in report else report["batches"][0]["answer"]
+        assert told in ("committed", "superseded"), report
+        return bool(told == "committed")
+
+    assert not commits(50, PAYMENT)
+    if commits(51, {"noop": {}}):
+        pytest.fail("the cycle has committed")

@@ -23,6 +23,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Cursors and `verify` believed a hand-over that had lost payments](books/lost-side-still-verifies.md) | partly mended | `epochs --json` takes up to 20 s longer, and grows by 64 bytes a height, or about 400 where no archive has the height or it is of protocol 9. |
 |  | [Too low a `--free-from` reopens a range that the venue had ended itself](clients/a-freed-range-forgets-its-withdrawal.md) | partly mended | a journal that has ended a range is of version 5 |
 |  | [On a busy thin uplink, a silent validator holds up a net](clients/busy-uplink-hides-a-silent-carrier.md) | open | none |
+|  | [`paid` says that a barred id may yet commit](clients/paid-ignores-a-bar.md) | open | none |
 |  | [A journal that lacks a given-up receipt repeats the whole cycle](clients/repeat-without-the-lost-receipt.md) | open | none |
 |  | [On the least uplink, a cycle is uploaded many times over](clients/thin-uplink-carries-many-copies.md) | open | none |
 |  | [A report that a signer has kept from an earlier attempt passes for the new one](disks/an-older-report-stands-in.md) | open | none |
@@ -32,6 +33,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [On the next core, liars and two lost disks can halt the chain](disks/core-two-lost-disks.md) | open | none yet |
 |  | [On the next core, liars that sign and do not answer keep a validator that lost its disk out](disks/core-wiped-kept-out.md) | open | none |
 |  | [A migration from the first release could lose its newest receipts](disks/migration-reads-no-graph.md) | partly mended | About 300 lines that only a migration runs. |
+|  | [A cycle of one `noop` commits under a barred id](ledger/a-noop-passes-a-bar.md) | open | none |
 |  | [A key that is replaced on a running chain brings no new quota](ledger/core-renews-no-quota.md) | open | none yet |
 |  | [A `settle` can cost far more than its weight](ledger/cpu-beyond-weight.md) | partly mended | a venue whose batches reach many different meters and funders has a smaller rate limit; one batch of each height is decoded again |
 |  | [On a private chain, a mandate shows the balance of the account's funder](ledger/mandate-shows-funder.md) | open | none yet |
@@ -44,6 +46,8 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A venue can put honest carriers in debt by handing the same batch to all of them](mempool/one-batch-indebts-every-carrier.md) | open | none yet |
 |  | [With coded parcels, nine hostile venues fill a carrier's queue](mempool/stuck-pieces-fill-the-queue.md) | open | none yet |
 |  | [With coded parcels, one venue's unfinished stripes push out the others' pieces](mempool/unfinished-stripes-flush-the-rings.md) | open | none yet |
+|  | [A liar's report can bloat a plan without bound](operations/a-report-bloats-a-plan.md) | open | none |
+|  | [No signer checks a plan's `disputes_from` or `ends_read_keys`](operations/drafter-drops-a-plans-guards.md) | open | none |
 |  | [A private chain's genesis confirms a guess at the opening balances](operations/genesis-shows-balances.md) | open | none yet |
 |  | [After a split, a liar could halt the chain with the plan that was left](operations/left-plan-is-a-rival.md) | partly mended | A file beside `epochs.json`. A liar's copy can name any plan as left, and so keep validators from halting at a second migration of old images. Clients still report that. |
 |  | [Lost councillors' keys end every later recovery](operations/lost-council-ends-recovery.md) | open | none |

@@ -7,7 +7,7 @@ It read the changes to tests, checks and documents, and the product's code only 
 
 | Test | As strict? If not, was the old one wrong? |
 | --- | --- |
-| Gathering has room for 40 MiB, not 24 | **Weaker.** The old tests were right. `a_slow_net_ends_beside…`, `a_large_net_on_a_fast_link…` and `abandoned_nets_give_way…` no longer fill the room. New tests do, but none with a fast net beside slow ones. |
+| Gathering has room for 40 MiB, not 24 | **Weaker.** The old tests were right. `a_slow_net_ends_beside…`, `a_large_net_on_a_fast_link…` and `abandoned_nets_give_way…` no longer fill the room. New tests do, but none with a fast net beside slow ones. Mended since: each has more venues, and asserts that the room overflows. |
 | The camt files have new ids | **Weaker.** The old ids are still right for protocol 10, and nothing pins them now. |
 | The Go reader of hand-overs | **Looser than Rust's.** It takes a `rebuilt` of 0, and an empty `suspends_accounts`. |
 | `a_plain_plan_certifies_no_height…` | It follows a new rule, and checks the certificates. No test was found of a plan that miscounts `rebuilt`. |

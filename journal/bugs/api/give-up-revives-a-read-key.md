@@ -13,7 +13,7 @@ A revocation is lost with the height that holds it. Where no disk has the height
 A delegation names [its history](../../decisions/195-a-give-up-begins-a-history.md), and a plan can end all earlier ones. It does so if it undoes a known receipt, has a chosen height, goes back to an earlier epoch, or lacks over `f + 1` intact folders.
 
 ## What is left
-A plan that seems to lose nothing keeps the keys, so that indexers outlast an ordinary recovery. Old images, or liars beside lost disks, can make a loss seem so. A lying drafter can also keep the keys, which `review` shows. Ending them at every `--give-up` was built first, and broke the recovery in the last release's manual.
+A plan that seems to lose nothing keeps the keys, so that indexers outlast an ordinary recovery. Old images, or liars beside lost disks, can make a loss seem so. A lying drafter can also [keep the keys](../operations/drafter-drops-a-plans-guards.md), which `review` shows. Ending them at every `--give-up` was built first, and broke the recovery in the last release's manual.
 
 ## The test
 `test_a_revocation_outlasts_a_give_up` in `check/guards/test_stolen_keys.py`, and the last test of `check/migration/test_repeats.py`.

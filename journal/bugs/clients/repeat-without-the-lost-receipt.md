@@ -11,7 +11,7 @@ It is what [the fix of repeats](../../decisions/195-a-give-up-begins-a-history.m
 
 Only a journal has the lost receipt, and it has none until the id has ended. `renew` has no journal.
 
-Two more gaps have no fix built, and no test. No signer checks `disputes_from`, so a drafter can leave it out. And a give-up of protocol 10 began no history, so a lying validator can replay its lost batches.
+A drafter can also [leave `disputes_from` out](../operations/drafter-drops-a-plans-guards.md). One more gap has no fix built, and no test: a give-up of protocol 10 began no history, so a lying validator can replay its lost batches.
 
 ## What is left
 

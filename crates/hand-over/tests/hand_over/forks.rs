@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_hand_over::{Consent, Proposal, Refusal};
+use tidewater_hand_over::{Consent, Draft, Proposal, Refusal};
 use tidewater_store::Retention;
 use tidewater_types::{
-    AccountId, Height, HeightRecord, Preview, Transaction, ValidatorId, Verified, Wire,
+    AccountId, Height, HeightRecord, Plan, Preview, Transaction, ValidatorId, Verified, Wire,
 };
 use tidewater_validator::{Message, Witness};
 
@@ -310,4 +310,41 @@ fn a_validator_of_a_forks_kept_side_does_not_say_that_it_gave_a_certificate_up()
     }
     network.chain.follow(proposal.hand_over.clone().into()).unwrap();
     assert_eq!(network.apply(0, &proposal).unwrap().unwrap().gave_up, None);
+}
+
+/// Has validator 1 sign the repair of a fork, once its drafter has made this `change`.
+fn sign_a_forks_repair_after(change: impl Fn(&mut Plan)) -> Result<(), Refusal> {
+    let open: Transaction = serde_json::from_str(r#"{"open": {"asset": 0}}"#).unwrap();
+    let [lost, mut network] = [(0, 30), (1, 40)].map(|(venue, last)| {
+        let mut network = Network::with_a_ledger();
+        let opened_at = network.commit(venue, 0, open.clone()).height();
+        assert!(network.runs_until(60_000, |it| it.highest() > opened_at + last));
+        network.stop_all();
+        network
+    });
+    network.disks[0] = lost.disk(0).clone();
+    let reports = [1, 2, 3, 0].map(|id| network.report(id).unwrap());
+    let mut draft = Draft::new(&network.chain, reports[0].heights.last().map(|it| it.height), true);
+    reports.iter().for_each(|it| draft.add(it.clone()).unwrap());
+    let mut proposal = draft.finish().unwrap();
+    assert!(proposal.plan().ends_read_keys);
+    assert!(proposal.plan().disputes_from.is_some_and(|first| first.0 < u32::MAX));
+    change(&mut proposal.hand_over.plan);
+    network.sign_against((&reports, &[]), 1, &mut proposal, Some(Height(u64::MAX))).map(drop)
+}
+
+#[test]
+#[should_panic(expected = "known issue drafter-drops-a-plans-guards")]
+fn nobody_signs_a_forks_repair_that_disputes_no_number() {
+    sign_a_forks_repair_after(|_| ()).unwrap();
+    let signed = sign_a_forks_repair_after(|plan| plan.disputes_from = None);
+    assert!(signed.is_err(), "known issue drafter-drops-a-plans-guards");
+}
+
+#[test]
+#[should_panic(expected = "known issue drafter-drops-a-plans-guards")]
+fn nobody_signs_a_forks_repair_that_keeps_the_read_keys() {
+    sign_a_forks_repair_after(|_| ()).unwrap();
+    let signed = sign_a_forks_repair_after(|plan| plan.ends_read_keys = false);
+    assert!(signed.is_err(), "known issue drafter-drops-a-plans-guards");
 }

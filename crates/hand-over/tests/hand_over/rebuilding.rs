@@ -684,3 +684,18 @@ fn a_holders_older_report_does_not_stand_in_for_its_new_one() {
     let answer = network.sign_against((&reports, &[]), 2, &mut proposal, None);
     assert!(answer.is_err(), "known issue an-older-report-stands-in");
 }
+
+#[test]
+#[should_panic(expected = "known issue a-report-bloats-a-plan")]
+fn a_plan_does_not_grow_by_whatever_a_liar_reports() {
+    const JUNK_BYTES: usize = 16 << 20;
+    let mut network = Network::drained(4, Preview::NONE);
+    let mut draft = Draft::new(&network.chain, None, true);
+    (0..3).for_each(|id| draft.add(network.report(id).unwrap()).unwrap());
+    let mut lie = network.report(3).unwrap();
+    lie.remains.parcels.extend((0..16).map(|byte| vec![byte; JUNK_BYTES / 16].into()));
+    // Refusing the report would do as well as leaving the junk out.
+    _ = draft.add(signed(&network, lie));
+    let size = serde_json::to_vec(&draft.finish().unwrap()).unwrap().len();
+    assert!(size < JUNK_BYTES, "known issue a-report-bloats-a-plan: {size} bytes");
+}

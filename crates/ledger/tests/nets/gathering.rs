@@ -12,12 +12,17 @@ use tidewater_types::*;
 use crate::common::{NOW, batch, block, genesis, range, sliced, terms};
 use crate::open_to_all;
 
-struct Heights(State, Gathering);
+/// The ledger, the slices that wait, and how many of its uploads' slices a full room has let go.
+struct Heights(State, Gathering, usize);
 
 impl Heights {
     fn new() -> Self {
         let genesis = genesis(12, 1, 0, vec![open_to_all(range(64, 0, 0, 0))]);
-        Self(State::genesis(&genesis), Gathering::default())
+        Self(State::genesis(&genesis), Gathering::default(), 0)
+    }
+
+    fn has_overflowed(&self) -> bool {
+        self.2 > 0
     }
 
     fn order(&mut self, ordered: &[Batch]) -> Executed {
@@ -150,13 +155,17 @@ impl Heights {
         for height in 0..count {
             let due = uploads.iter_mut().enumerate().filter(|(at, it)| (height + at) % it.gap == 0);
             let ordered = Vec::from_iter(due.filter_map(|(_, it)| it.unsent.pop_front()));
-            for (digest, _) in self.order(&ordered).dropped {
+            let dropped = self.order(&ordered).dropped;
+            for &(digest, _) in &dropped {
                 for Upload { slices, unsent, .. } in &mut *uploads {
                     unsent.extend(slices.iter().find(|it| it.digest() == digest).cloned());
                 }
             }
             let held: usize = self.1.slices().iter().map(|it| it.bytes().len()).sum();
             assert!(held <= WAITING_BYTES);
+            if ordered.iter().any(|it| held + it.bytes().len() > WAITING_BYTES) {
+                self.2 += dropped.len();
+            }
         }
         let is_used =
             |it: &Batch| self.0.used_nonces(it.terms().venue).unwrap().overlaps(it.nonces());
@@ -168,20 +177,22 @@ impl Heights {
 fn abandoned_nets_give_way_to_the_next_of_any_venue() {
     for (sent, venue) in [(1, 0), (1, 1), (48, 0), (48, 1), (53, 0), (53, 1)] {
         let mut heights = Heights::new();
-        heights.run(sent, &mut [Upload::new(1, 0, 54, 1), Upload::new(2, 0, 54, 1)]);
+        heights.run(sent, &mut [1, 2, 3, 4].map(|venue| Upload::new(venue, 0, 54, 1)));
         heights.run(20, &mut []);
         assert_eq!(heights.run(90, &mut [Upload::new(venue, 64, 54, 1)]), [true], "{sent} {venue}");
+        assert_eq!(heights.has_overflowed(), sent > 1);
     }
 }
 
 #[test]
 fn a_large_net_on_a_fast_link_does_not_wait_for_smaller_ones_on_slow_links() {
     let mut heights = Heights::new();
-    let mut uploads = vec![Upload::new(1, 0, 40, 10), Upload::new(2, 0, 40, 10)];
+    let mut uploads = Vec::from_iter((1..6).map(|venue| Upload::new(venue, 0, 40, 10)));
     heights.run(300, &mut uploads);
     uploads.push(Upload::new(0, 0, 54, 1));
-    assert!(heights.run(54, &mut uploads)[2]);
-    assert_eq!(heights.run(400, &mut uploads), [true; 3]);
+    assert!(heights.run(54, &mut uploads)[5]);
+    assert!(heights.has_overflowed());
+    assert_eq!(heights.run(400, &mut uploads), [true; 6]);
 }
 
 #[test]
@@ -200,12 +211,13 @@ fn a_slow_net_ends_beside_a_venue_that_sends_one_large_net_after_another() {
     heights.run(50 * 85, &mut uploads);
     let mut has_ended = false;
     for nth in 0..20 {
-        uploads.push(Upload::new(1, 64 * nth, 54, 1));
+        uploads.extend((1..4).map(|venue| Upload::new(venue, 64 * nth, 54, 1)));
         has_ended = heights.run(54, &mut uploads)[0];
-        uploads.pop();
+        uploads.truncate(1);
     }
-    assert_eq!(heights.run(1080, &mut uploads), [true], "it ends once the other stops");
+    assert_eq!(heights.run(1080, &mut uploads), [true], "it ends once the others stop");
     assert!(has_ended);
+    assert!(heights.has_overflowed());
 }
 
 #[test]
