@@ -13,4 +13,4 @@ The handler looked for the height, and only then asked whether the validator had
 A height is gone only if the store had passed it before the lookup. Otherwise the answer has `behind`. A nonce's lookup waits for the store, and looks again.
 
 ## The test
-`a_height_that_has_left_memory_before_it_is_stored_is_not_called_pruned`, in `crates/node/tests/api/bounds.rs`.
+`a_height_that_has_left_memory_before_it_is_stored_is_not_called_pruned`, in `crates/node/tests/api/bounds.rs`. It fails without the fix. No test covers the race, or the lookup of a nonce.

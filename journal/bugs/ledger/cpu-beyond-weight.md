@@ -20,5 +20,5 @@ One smaller step was built, and undone. A venue was charged 16 for each posting 
 But by the benchmark's figures the worst `settle` would still cost 8 times its weight on an idle machine, and narrow ones 6 times, as now. A carrier's window also held three honest wide batches where it had held four.
 
 ## The test
-`a_settle_is_charged_afterwards_for_each_balance_that_it_changes` and `a_flood_of_dear_batches_gets_about_as_much_work_as_any_flood_until_it_is_forgiven`.
+`a_settle_is_charged_afterwards_for_each_balance_that_it_changes` and `a_flood_of_dear_batches_gets_about_as_much_work_as_any_flood_until_it_is_forgiven`. The first fails without the surcharge, and the second without the multiplier. No test covers the path from execution to the limiter.
 `a_settle_weighs_at_least_a_posting_for_each_balance_that_it_changes`, in `crates/ledger/tests/nets.rs`, is expected to fail. It counts balances, since a test may not depend on speed.
