@@ -23,8 +23,10 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Cursors and `verify` believed a hand-over that had lost payments](books/lost-side-still-verifies.md) | partly mended | `epochs --json` takes up to 20 s longer, and grows by 64 bytes a height, or about 400 where no archive has the height or it is of protocol 9. |
 |  | [Too low a `--free-from` reopens a range that the venue had ended itself](clients/a-freed-range-forgets-its-withdrawal.md) | partly mended | a journal that has ended a range is of version 5 |
 |  | [On a busy thin uplink, a silent validator holds up a net](clients/busy-uplink-hides-a-silent-carrier.md) | open | none |
+|  | [A freed id pays a line that was sent again where its journal cannot see](clients/freed-id-pays-a-resent-line.md) | open | none |
 |  | [`paid` says that a barred id may yet commit](clients/paid-ignores-a-bar.md) | open | none |
 |  | [A journal that lacks a given-up receipt repeats the whole cycle](clients/repeat-without-the-lost-receipt.md) | open | none |
+|  | [A stray batch on a middle slice lets the later slices commit alone](clients/stray-batch-splits-a-net.md) | open | none |
 |  | [On the least uplink, a cycle is uploaded many times over](clients/thin-uplink-carries-many-copies.md) | open | none |
 |  | [A report that a signer has kept from an earlier attempt passes for the new one](disks/an-older-report-stands-in.md) | open | none |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](disks/convicts-beside-a-lost-disk.md) | partly mended | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |

@@ -264,3 +264,17 @@ async fn what_was_told_id_reused_and_sent_again_is_refused_however_it_was_told()
     let code = |(id, command)| desk.with_new_key(command, "0.journal", id)["error"]["code"].clone();
     assert_eq!(Vec::from_iter((4..).zip(commands).map(code)), ["id_reused"; 3]);
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue freed-id-pays-a-resent-line")]
+async fn what_was_told_id_reused_and_sent_again_with_another_journal_is_refused() {
+    let desk = Desk::before_a_theft(NodeConfig::default()).await;
+    desk.write("loot", r#"{"settle": [[1, -7], [3, 7]]}"#);
+    desk.write("own", r#"{"settle": [[0, -4], [2, 4]], "ref": "T"}"#);
+    desk.json("submit loot --key venues/venue-0.key --journal thief --id 4");
+    assert_eq!(desk.code(&format!("submit own {}", signer(0, 4))), "id_reused");
+    desk.json("submit own --key venues/venue-0.key --journal standby --id 14");
+    desk.free_every_id();
+    let repeat = desk.with_new_key("submit own", "0.journal", 4);
+    assert!(repeat.get("error").is_some(), "known issue freed-id-pays-a-resent-line: {repeat}");
+}

@@ -831,3 +831,19 @@ async fn a_stray_batch_does_not_untie_the_net_of_a_cycle_that_has_begun() {
     assert_eq!(machine.settle(1, cycle).await.err().map(|it| it.code()), Some("stranded"));
     assert_eq!(machine.paid().await, 0);
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue stray-batch-splits-a-net")]
+async fn no_slice_commits_after_a_stray_batch_in_the_middle_of_its_net() {
+    let network = Network::start().await;
+    let machine = Machine::start(&network, "a").await;
+    let mut cycle = Cycle::netting(&vec![pay(0, 1, 1).into(); 20_000]).unwrap();
+    cycle.transactions.insert(0, Transaction::Noop {}.into());
+    let kept = machine.begin(1, cycle).await;
+    let terms = BatchTerms { after: None, ..*kept[2].terms() };
+    let noops = vec![Transaction::Noop {}; kept[2].transactions().count()];
+    let stray = Batch::sign(&network.chain, &venue_key(0), terms, &noops).unwrap();
+    assert!(release(&network, &[kept[0].clone(), stray]).await);
+    release(&network, &kept[3..]).await;
+    assert_eq!(machine.paid().await, 0, "known issue stray-batch-splits-a-net");
+}
