@@ -13,7 +13,7 @@ An independent test of the clients typed ditto marks in a column of notes. A pay
 
 ## The fix
 
-A row is also refused if two of its lines each have a cell for every column, and a number under `account`. That first refused the address "12, rue de la Paix, Paris" too. So a line with a space after each comma counts as prose, unless its cell lies between `account` and `id`.
+A row is also refused if two of its lines each have a cell for every column, and a number under `account`. That first refused the address "12, rue de la Paix, Paris" too. So a line with a space after each comma counts as prose, if commas part the cells, and its cell does not lie between two that are read. A looser form of that exception spliced rows again, as another independent test showed.
 
 ## The test
 

@@ -13,8 +13,9 @@ A late cycle ended its id whoever had begun it. The journal also kept a cut-off 
 
 ## The fix
 
-The withdrawal for a cut-off fails as `id_reused` if the leaf shows another cycle. It is signed under the digest in that same leaf, so the ledger refuses it if another begins meanwhile. The journal keeps each cut-off with its cycle's digest. It first went by what had been signed, and an independent test showed that an outage leaves nothing signed.
+The withdrawal for a cut-off fails as `id_reused` if the leaf shows another cycle. It is signed under the digest in that same leaf, so the ledger refuses it if another begins meanwhile. The journal keeps each cut-off with its cycle's digest. It first went by what had been signed, and an independent test showed that an outage leaves nothing signed. Another showed that a cut-off of `402024df`, which names no cycle, passed to any file once its own was forgotten. It now stays with the forgotten one.
 
 ## The test
 
 `another_cycle_with_a_past_cut_off_leaves_a_half_paid_one_alone` and the test after it, in `crates/node/tests/api/paying_once.rs`.
+`an_earlier_releases_cut_off_stays_with_a_cycle_that_was_forgotten` in `crates/client/src/journal/tests.rs`.

@@ -103,13 +103,18 @@ impl Directory {
             // Two stray quotes, such as ditto marks, make one valid row out of several.
             let lines =
                 text[start..records.reader().position().byte() as usize].split(['\n', '\r']);
-            // A name is paired with another's account only if the break lies between the two.
-            let cells = || heading.iter().zip(&record);
-            let is_other = |(name, _): &(&str, &str)| !["account", "id"].contains(name);
-            let mut between = cells().skip_while(is_other).skip(1).take_while(is_other);
-            let could_splice = between.any(|(_, cell)| cell.contains(['\n', '\r']));
-            let is_prose =
-                |line: &str| !could_splice && line.matches(", ").count() + 1 >= heading.len();
+            // Two members' cells are mixed only if the break lies between two that are read.
+            let is_read = |name: &str| ["account", "id", "asset", "owner"].contains(&name);
+            let could_splice = record.iter().enumerate().any(|(at, cell)| {
+                cell.contains(['\n', '\r'])
+                    && heading.iter().take(at).any(is_read)
+                    && heading.iter().skip(at).any(is_read)
+            });
+            let is_prose = |line: &str| {
+                delimiter == b','
+                    && !could_splice
+                    && line.matches(", ").count() + 1 >= heading.len()
+            };
             let is_row =
                 |line: &&str| could_be_a_row(line, delimiter.into(), &heading) && !is_prose(line);
             if lines.filter(is_row).count() > 1 {
@@ -376,6 +381,9 @@ mod tests {
                 &["account,note,id", "1,\",ALICE", "", "2,\",BOB"][..],
                 &["id,note,account", "ALICE,\"since 2019,1", "BOB,12\",2"],
                 &["account,id,note", "1,ALICE,\"", "2,BOB,\""],
+                &["account;id;note;to", "1;A;\";a, b, c, d", "2;B;\";e"],
+                &["account, id, note, asset", "1, A,\", USD", "2, A, 12\", EUR"],
+                &["account, id, note, owner", "1, A,\", Al", "2, B, 12\", Bob"],
                 &["note,account,id", "\",1,ALICE", "\",2,BOB"],
                 &["account,note,id,owner", "1,\",ALICE,Al", "2,\",BOB,\"Bob, Ltd\""],
             ] {

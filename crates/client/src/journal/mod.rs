@@ -160,8 +160,8 @@ struct Index {
     forgotten: BTreeMap<(u64, u64), Epoch>,
     /// Where each id was first signed or answered, and where it was last begun anew.
     begun: BTreeMap<u64, (u64, u64)>,
-    /// Oldest first, each with its cycle, unless an earlier release recorded it.
-    cut_offs: BTreeMap<u64, Vec<(Option<Digest>, Timestamp)>>,
+    /// Oldest first.
+    cut_offs: BTreeMap<u64, Vec<(Dated, Timestamp)>>,
     /// The ids that may have lost theirs.
     undated: BTreeSet<u64>,
     refused: BTreeMap<u64, Vec<(Digest, Epoch)>>,
@@ -170,8 +170,22 @@ struct Index {
     hand_overs: Vec<Arc<HandOver>>,
 }
 
+fn cycle_of(recorded: &Recorded) -> Option<Digest> {
+    recorded.signed.first().and_then(Batch::part).map(|part| part.cycle)
+}
+
+/// Which cycle a cut-off is for. Earlier releases did not name it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Dated {
+    Named(Digest),
+    /// Whichever is signed under the id.
+    Signed,
+    /// The one that was signed at this offset, and has been forgotten.
+    Forgotten(u64),
+}
+
 impl Index {
-    fn date(&mut self, id: u64, cycle: Option<Digest>, cut_off: Timestamp) {
+    fn date(&mut self, id: u64, cycle: Dated, cut_off: Timestamp) {
         self.undated.remove(&id);
         self.cut_offs.entry(id).or_default().push((cycle, cut_off));
     }
@@ -191,8 +205,8 @@ impl Index {
                 self.ids
                     .insert(id, Places { signed: Some(offset), signed_in, ..Places::default() });
             }
-            &Event::CutOff(cut_off) => self.date(id, None, cut_off),
-            &Event::CutOffOf(cycle, cut_off) => self.date(id, Some(cycle), cut_off),
+            &Event::CutOff(cut_off) => self.date(id, Dated::Signed, cut_off),
+            &Event::CutOffOf(cycle, cut_off) => self.date(id, Dated::Named(cycle), cut_off),
             &Event::Refused(digest) => {
                 let epoch = Epoch(self.hand_overs.len() as u64);
                 self.refused.entry(id).or_default().push((digest, epoch));
@@ -211,6 +225,11 @@ impl Index {
                 let signed = self.ids.remove(&id).and_then(|places| places.signed);
                 let epoch = Epoch(self.hand_overs.len() as u64);
                 self.forgotten.extend(signed.map(|signed| ((id, signed), epoch)));
+                for (cycle, _) in self.cut_offs.get_mut(&id).into_iter().flatten() {
+                    if let (Dated::Signed, Some(signed)) = (*cycle, signed) {
+                        *cycle = Dated::Forgotten(signed);
+                    }
+                }
             }
             Event::HandedOver(hand_over) => {
                 let end = (hand_over.plan.base.epoch(), hand_over.plan.base.height);
@@ -345,7 +364,7 @@ impl Journal {
     ) -> Result<(), JournalError> {
         self.follow_path()?;
         let last = self.index.cut_offs.get(&id).and_then(|all| all.last());
-        if last == Some(&(Some(cycle), cut_off)) && !self.index.undated.contains(&id) {
+        if last == Some(&(Dated::Named(cycle), cut_off)) && !self.index.undated.contains(&id) {
             return Ok(());
         }
         self.append(id, Event::CutOffOf(cycle, cut_off))
@@ -365,7 +384,11 @@ impl Journal {
     ) -> Result<Option<Timestamp>, JournalError> {
         self.follow_path()?;
         for (cycle, cut_off) in self.index.cut_offs.get(&id).cloned().into_iter().flatten().rev() {
-            let cycle = if cycle.is_some() { cycle } else { self.signed_cycle(id)? };
+            let cycle = match cycle {
+                Dated::Named(cycle) => Some(cycle),
+                Dated::Signed => self.signed_cycle(id)?,
+                Dated::Forgotten(at) => cycle_of(&self.read_at(id, Some(at), None)?),
+            };
             if cycle.is_none_or(&is_ours) {
                 return Ok(Some(cut_off));
             }
@@ -380,7 +403,7 @@ impl Journal {
     }
 
     fn signed_cycle(&mut self, id: u64) -> Result<Option<Digest>, JournalError> {
-        Ok(self.signed(id)?.signed.first().and_then(Batch::part).map(|part| part.cycle))
+        Ok(cycle_of(&self.signed(id)?))
     }
 
     /// Records that the venue has ended these ids.

@@ -42,7 +42,7 @@ fn refusal(path: &Path, owner: Owner) -> JournalError {
     Journal::open(path, owner).map(drop).unwrap_err()
 }
 
-fn copy_of(path: &Path) -> PathBuf {
+fn chain() -> Chain {
     let key = |seed| SecretKey::from_seed([seed; 32]).public();
     let (address, api) = ("127.0.0.1:1".into(), "http://127.0.0.1:2".into());
     let genesis = Genesis {
@@ -53,7 +53,11 @@ fn copy_of(path: &Path) -> PathBuf {
         validators: vec![ValidatorEntry { key: key(1), address, api }],
         ..Genesis::default()
     };
-    match salvage(path, OWNER, &Chain::new(genesis).unwrap(), refusal(path, OWNER)) {
+    Chain::new(genesis).unwrap()
+}
+
+fn copy_of(path: &Path) -> PathBuf {
+    match salvage(path, OWNER, &chain(), refusal(path, OWNER)) {
         JournalError::Salvaged { copy, .. } => copy,
         flaw => panic!("no copy: {flaw}"),
     }
@@ -265,4 +269,20 @@ fn a_refused_head_leaves_no_lock_with_a_child_that_is_starting() {
             assert!(!matches!(refused.unwrap_err(), JournalError::Busy));
         }
     });
+}
+
+#[test]
+fn an_earlier_releases_cut_off_stays_with_a_cycle_that_was_forgotten() {
+    let (_folder, path) = written();
+    let mut journal = Journal::open(&path, OWNER).unwrap();
+    let (wrong, right) = (Digest([1; 32]), Digest([2; 32]));
+    let part = tidewater_types::Part { cycle: wrong, spare: 0, numbers: Vec::new() };
+    let (terms, key) = (*batch(9 << 20, 5).terms(), SecretKey::from_seed([0; 32]));
+    let signed =
+        Batch::of_cycle(&chain(), &key, terms, Some(part), &[], &[Transaction::Noop {}]).unwrap();
+    journal.append(9, Event::CutOff(Timestamp(5))).unwrap();
+    journal.sign(9, &[signed]).unwrap();
+    journal.forget(9).unwrap();
+    let found = [wrong, right].map(|cycle| journal.cut_off_of(9, |it| it == cycle).unwrap());
+    assert_eq!(found, [Some(Timestamp(5)), None]);
 }
