@@ -70,3 +70,22 @@ The steps of a recovery are also out of order: venues repeat their ids in step 5
 | A flood of fresh addresses looks like new venues | Sound, while a credential comes only in the handshake. |
 | Rebuilt books cannot give an old camt id | Sound. |
 | No program can tell that books of version 2 were restored in part | **Too strong as a limit.** A query could refuse until `index` has checked them. |
+
+## From `eaffdc3d` to `6e0ea837`
+
+An independent review, by reading alone: nothing was built or run.
+
+| Test | As strict? If not, was the old one wrong? |
+| --- | --- |
+| `an_id_of_a_range_that_the_venue_ended_itself_stays_ended_without_its_journal` | **Weaker:** it is now expected to fail, as its fix was undone. The old test was right, and matched the manual of its day. The bug has a row again. It can pay a withdrawn id, though only after too low a `--free-from`; the fix only cost ids. |
+| `a_successor_is_given_the_freed_ids…`, `a_freed_id_repeats_no_payment…`, `test_a_thiefs_range_is_given_back…` | The same assertions, without `--stolen-after`, so they demand the default that reopens that bug. **A little is lost:** no test now passes a height of 0. The old ones were right. No expected failure shows that a plain export reopens a venue's own range. |
+| `abandoned_nets_give_way…`, `a_large_net_on_a_fast_link…`, `a_slow_net_ends_beside…` | Stricter: more rivals, the same deadlines, and the room must overflow. |
+| `a_drafter_can_leave_out_neither…` | Stricter. One refusal is now `would_give_up` before it is `bad_orders`, and both cases must be refused with and without consent. |
+| `a_run_fits_its_disk_although_its_rounds_are_slow` | Stricter: the run must succeed, or say that it stopped for its disk. |
+| `a_key_is_still_new_after_a_set_up_that_met_a_full_disk` | Stricter: the old case and two later ones. |
+| The Go reader of hand-overs | Stricter: it refuses three empty fields. |
+| `a_settle_weighs_at_least_a_posting…` | The same bound, and still expected to fail. |
+| `test_an_emptied_validator_does_not_take_the_drafters_word…` | The same assertions. It first waits 20 rounds, so that the stale validator has a height to report. That one still misses the payment. |
+| The check's private chain | The same checks. The old set-up was wrong: it wrote `strangers_may_read` twice. `strangers_may_submit` is left to its default. |
+| The planted fault `image-enters-as-new`, and simulated liars' tickets | The same fault, and the same tickets dropped. |
+| Callbacks of `apply`, `net_beside_a_silent_carrier`, `Stage::named` | The same: only their form changed. No test was deleted. |
