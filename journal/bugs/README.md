@@ -20,7 +20,10 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A `--give-up` could revive a revoked read key](api/give-up-revives-a-read-key.md) | partly mended | after a plan that may undo a receipt, every venue delegates new read keys. `delegate` asks the validators for hand-overs |
 |  | [A private chain shows a venue some facts about the others](api/lesser-leaks.md) | open | none yet |
 |  | [Hostile venues make an honest venue's reads take many times as long](api/reads-wait-beside-hostile-venues.md) | partly mended | one more thread, which took 2 to 7 MB; the API can now take about 1.4 cores and not one, beside its workers; speed: forty venues that read as fast as they could got a third fewer answers on an overloaded machine |
+|  | [`index` and `audit` take a history that their `--epochs` refutes](books/books-take-a-refuted-history.md) | open | None, since it is not mended. |
+|  | [`epochs` cannot prove up to 255 heights that every validator holds](books/held-heights-are-not-proved.md) | open | None, since it is not mended. |
 |  | [Cursors and `verify` believed a hand-over that had lost payments](books/lost-side-still-verifies.md) | partly mended | `epochs --json` takes up to 20 s longer, and grows by 64 bytes a height, or about 400 where no archive has the height or it is of protocol 9. |
+|  | [A refreshed epochs file loses the old one's proofs](books/refreshed-epochs-lose-their-proofs.md) | open | None, since it is not mended. |
 |  | [Too low a `--free-from` reopens a range that the venue had ended itself](clients/a-freed-range-forgets-its-withdrawal.md) | partly mended | a journal that has ended a range is of version 5 |
 |  | [On a busy thin uplink, a silent validator holds up a net](clients/busy-uplink-hides-a-silent-carrier.md) | open | none |
 |  | [A freed id pays a line that was sent again where its journal cannot see](clients/freed-id-pays-a-resent-line.md) | open | none |

@@ -202,7 +202,7 @@ async fn a_receipt_from_far_down_the_lost_side_of_an_unnoticed_fork_fails_offlin
 }
 
 /// Each side has paid in height 3, and the hand-over comes 600 heights later.
-async fn after_an_unnoticed_fork(gives_up: bool) -> (Stage, Branch) {
+pub async fn after_an_unnoticed_fork(gives_up: bool) -> (Stage, Branch) {
     let (stage, lost) = Stage::start().await;
     lost.pay(1);
     stage.succeeds("nonce 0 1048576 --save lost.json").await;

@@ -1,5 +1,6 @@
 //! Every verifier follows hand-overs from the genesis alone, and believes nothing that they gave up.
 
+mod ancestry;
 mod books;
 mod client;
 mod commands;
