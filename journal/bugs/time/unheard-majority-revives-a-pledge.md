@@ -33,5 +33,5 @@ To hold it back or fail it would let two fast clocks take a good pledge from its
 The test of repeated pauses beside validators 800 ms away still shows it: in a run after the third rule, the fourth pause let a debit run 2.7 s before it was sent. That run was not traced.
 
 ## The test
-In `crates/validator/tests/validator/backdating.rs`, `liars_and_slow_clocks_that_nobody_corrects…` fails without the first rule, and `a_paused_minority_waits…` without the third. `a_lapsed_decree_never_runs…` is for the second, but has not been run without it.
+In `crates/validator/tests/validator/backdating.rs`, `liars_and_slow_clocks_that_nobody_corrects…` fails without the first rule, and `a_paused_minority_waits…` without the third. `a_lapsed_decree_never_runs…` fails without the second.
 `three_slow_clocks_of_seven_backdate_nothing_while_two_right_ones_are_down` is the second run, and is expected to fail.
