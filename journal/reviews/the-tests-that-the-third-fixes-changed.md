@@ -89,3 +89,10 @@ An independent review, by reading alone: nothing was built or run.
 | The check's private chain | The same checks. The old set-up was wrong: it wrote `strangers_may_read` twice. `strangers_may_submit` is left to its default. |
 | The planted fault `image-enters-as-new`, and simulated liars' tickets | The same fault, and the same tickets dropped. |
 | Callbacks of `apply`, `net_beside_a_silent_carrier`, `Stage::named` | The same: only their form changed. No test was deleted. |
+
+## Changed after failing in CI, and not yet checked by anyone else
+
+| Test | Change, and why |
+| --- | --- |
+| `a_stranger_with_more_connections_than_there_are_seats…` | It opens 600 connections, not 300. The seats had grown from 256 to 512, so it no longer filled them. |
+| `a_venues_job_goes_ahead_of_those_of_thirty…` | It lets every job get in line before it frees a worker. It failed once, as if the venue's job had not yet done so. That cause is by reading only. |

@@ -141,6 +141,8 @@ async fn a_venues_job_goes_ahead_of_those_of_thirty_that_keep_the_workers_busy()
     for _ in 0..MEMBERS.workers {
         running.push(begun.recv().await.unwrap());
     }
+    // The paused clock moves this far only once every other job has got in line.
+    tokio::time::sleep(Duration::from_millis(100)).await;
     running.pop();
     assert_eq!(begun.recv().await.unwrap().0, 0);
 

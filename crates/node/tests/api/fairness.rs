@@ -37,7 +37,7 @@ async fn a_stranger_with_more_connections_than_there_are_seats_loses_only_its_ow
     let mut earlier = connect_from(&network, 1).await;
     earlier.write_all(b"GET /openapi.json HTTP/1.0\r\n").await.unwrap();
     let mut held = Vec::new();
-    for _ in 0..300 {
+    for _ in 0..600 {
         held.push(connect_from(&network, 2).await);
         held.last_mut().unwrap().write_all(b"GET").await.unwrap();
     }
