@@ -540,8 +540,9 @@ impl Stage {
 
 async fn serve(listener: TcpListener, id: usize, roles: Arc<Mutex<Vec<Role>>>) {
     let answer = move |uri: Uri, Query(query): Query<HashMap<String, String>>, body: Bytes| async move {
-        tokio::time::sleep(if id == 0 { Duration::ZERO } else { DISTANCE }).await;
+        // Taken on arrival, so that a spare copy of a paid batch cannot reach the next branch.
         let role = roles.lock().unwrap()[id].clone();
+        tokio::time::sleep(if id == 0 { Duration::ZERO } else { DISTANCE }).await;
         role.answer(id as u8, uri, query, body).await
     };
     let service = TowerToHyperService::new(Router::new().fallback(answer));
