@@ -638,6 +638,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | E4 | [Two fault tests reached their case only by luck](tools/E4-checkpoint-crash-by-luck.md) | mended | none |
 | E5 | [Two checks could fail by chance](tools/E5-tests-that-fail-by-chance.md) | mended | none |
 |  | [A test of the lab failed when its kill came half a second late](tools/a-pest-outruns-the-kill.md) | no bug | none |
+|  | [A test's stand-in gave an old request to the next branch](tools/a-spare-copy-reaches-the-next-branch.md) | mended | none |
 |  | [The lab's `exec` gave no report for a trace that `run` passed](tools/exec-stops-at-a-refused-line.md) | mended | none |
 |  | [The Go verifier followed hand-overs that the product refuses](tools/go-follows-bad-plans.md) | mended | none |
 |  | [The lab reported a duplicate share of `NaN` as a missed target](tools/lab-misses-a-share-of-nothing.md) | mended | none |

@@ -1,7 +1,7 @@
 # A test's stand-in gave an old request to the next branch
 
-**State:** fixed
-**Cost:** None: only tests changed.
+**State:** mended
+**Cost:** none
 
 ## How it showed
 
