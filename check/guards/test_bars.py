@@ -2,7 +2,6 @@
 
 import shutil
 
-import pytest
 from tidewater import Genesis, Key
 from tidewater.batch import Batch, Part
 
@@ -12,6 +11,7 @@ from test_stolen_keys import connect, pay
 from test_successors import successor_of
 
 PAYMENT = {"settle": [[100, -7], [200, 7]]}
+STANDBY = ["--key", "w1/venue.key", "--journal", "standby", "--id"]
 
 
 def bar(chain: Harbour, number: int) -> None:
@@ -94,27 +94,39 @@ def test_a_thiefs_range_is_given_back_though_the_venue_ran_into_it(chain: Harbou
     assert answer(chain, 50) == "committed"
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="known issue paid-ignores-a-bar")
 def test_paid_does_not_say_that_a_barred_id_may_yet_commit(chain: Harbour) -> None:
+    def state(number: int) -> str:
+        return str(chain.run("paid", *STANDBY, number)["state"])
+
     bar(chain, 50)
+    assert (state(50), state(51)) == ("barred", "unfinished")
     chain.decree([{"resume": 1}])
-    if chain.attempt("paid", *chain.desk(1, 50))["state"] == "unfinished":
-        pytest.fail("it calls the id unfinished")
+    assert state(50) == "barred"
+    chain.run("withdraw", *chain.desk(1, 50))
+    assert state(50) == "withdrawn"
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="known issue a-noop-passes-a-bar")
 def test_a_cycle_of_one_noop_does_not_commit_under_a_barred_id(chain: Harbour) -> None:
     bar(chain, 50)
     assert chain.refusal("withdraw", *chain.desk(1, 51)) == "suspended"
     chain.decree([{"resume": 1}])
+    lines: list[object] = [PAYMENT, {"noop": {}}]
+    for number, line in enumerate(lines, 50):
+        report = chain.attempt("submit", chain.write_lines("own", [line]), *STANDBY, number)
+        assert report["batches"][0]["answer"] == "superseded", report
 
-    def commits(number: int, line: object) -> bool:
-        desk = ["--key", "w1/venue.key", "--journal", "standby", "--id", number]
-        report = chain.attempt("submit", chain.write_lines("own", [line]), *desk)
-        told = report["error"]["code"] if "error" in report else report["batches"][0]["answer"]
-        assert told in ("committed", "superseded"), report
-        return bool(told == "committed")
 
-    assert not commits(50, PAYMENT)
-    if commits(51, {"noop": {}}):
-        pytest.fail("the cycle has committed")
+def test_a_partly_paid_id_can_be_barred(chain: Harbour) -> None:
+    genesis, key = Genesis.load(chain.home / "genesis.toml"), Key.load(chain.home / "w1/venue.key")
+    first = Batch.sign(genesis, key, [{"noop": {}}] * 2, first_nonce=50 << 20, part=Part(b"c" * 32, 0, ()))
+    with connect(chain, "w1/venue.key") as link:
+        while not chain.run("paid", *STANDBY, 50)["batches"]:
+            body = uint(1) + uint(len(first.encoded)) + first.encoded
+            link.request("POST", "/v1/batches", body, {"Content-Type": "application/octet-stream"})
+            assert b"replies" in link.getresponse().read()
+    bar(chain, 50)
+    barred = chain.run("paid", *STANDBY, 50)
+    assert (barred["state"], len(barred["batches"])) == ("barred", 1)
+    chain.decree([{"resume": 1}])
+    assert len(chain.attempt("withdraw", *chain.desk(1, 50))["paid"]) == 1
+    assert chain.run("paid", *STANDBY, 50)["state"] == "withdrawn"

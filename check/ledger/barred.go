@@ -25,7 +25,13 @@ func (s *State) meetsBar(b *wire.Batch) bool {
 			return true
 		}
 	}
-	return isBarred(b.Venue, idsOf(b)) && !isLoneNoop(b)
+	return isBarred(b.Venue, idsOf(b)) && !s.withdraws(b)
+}
+
+// withdraws tells a withdrawal from a cycle's batch of one noop.
+func (s *State) withdraws(b *wire.Batch) bool {
+	isOpen := slices.ContainsFunc(s.Venues[b.Venue].Open, func(o wire.OpenCycle) bool { return o.Number == idsOf(b).First })
+	return isLoneNoop(b) && b.Signing == 0 && !b.After.Set && (b.Part == nil || b.Part.Cycle == wire.Digest{} || isOpen)
 }
 
 // bar does what a revocation does, or a withdrawal that was dropped as suspended.

@@ -349,10 +349,10 @@ impl Sender {
         self.sign_slice(terms, (old.part(), old.slice()), &old.signers().cosigners, &transactions)
     }
 
-    /// A slice as a batch that commits by itself, on the same terms.
-    pub(crate) fn untied(&self, slice: &Batch) -> Result<Batch, Error> {
-        let (sender, net) = (Self { signing: new_signing(), ..self.clone() }, slice.instructions());
-        sender.sign_batch(*slice.terms(), slice.part(), &[], &Vec::from_iter(net))
+    /// A slice on the same terms, but at another place in a net. With none, it commits by itself.
+    pub(crate) fn with_slice(&self, old: &Batch, slice: Option<Slice>) -> Result<Batch, Error> {
+        let (sender, net) = (Self { signing: new_signing(), ..self.clone() }, old.instructions());
+        sender.sign_slice(*old.terms(), (old.part(), slice), &[], &Vec::from_iter(net))
     }
 
     /// One of a cycle's batches with other lines, on the same terms.

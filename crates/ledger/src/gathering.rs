@@ -97,7 +97,7 @@ impl Gathering {
     /// that they complete stands whole where the first of them stood.
     pub fn complete(&self, ordered: Vec<Batch>, state: &State, now: Time) -> Vec<Batch> {
         let mut whole = self.extended_by(&ordered, state, now);
-        whole.retain(|name, slices| name.is_whole(slices, state));
+        whole.retain(|name, slices| name.is_whole(slices));
         if whole.is_empty() {
             return ordered;
         }
@@ -123,7 +123,7 @@ impl Gathering {
         let sweeps = is_sweep(height);
         let mut nets = self.extended_by(self.slices().iter().chain(batches), state, now);
         // Only a height that orders something may pay anything.
-        nets.retain(|name, slices| !name.is_whole(slices, state));
+        nets.retain(|name, slices| !name.is_whole(slices));
         if nets.is_empty() {
             return None;
         }
@@ -182,7 +182,7 @@ impl Gathering {
         self.line.retain(|name| self.nets.contains_key(name));
         let ends = BTreeMap::from_iter(listed.iter().enumerate().map(|(at, it)| (it.0, at)));
         for (name, slices) in self.extended_by(block.batches, state, block.time) {
-            if name.is_whole(&slices, state) {
+            if name.is_whole(&slices) {
                 // The ledger has dropped it for some other reason.
                 self.nets.remove(&name);
                 continue;
@@ -298,11 +298,8 @@ impl Name {
         Some((Self { venue: terms.venue, first_nonce, count, cycle }, index))
     }
 
-    /// Whether no slice is missing. The first few may have committed in a signing that allowed parts.
-    fn is_whole(self, slices: &Slices, state: &State) -> bool {
-        let used = state.used_nonces(self.venue).expect("it has a live slice");
-        let is_used = |index: &u8| used.contains(self.first_nonce + u64::from(*index));
-        (0..self.count).skip_while(is_used).all(|index| slices.contains_key(&index))
+    fn is_whole(self, slices: &Slices) -> bool {
+        slices.len() == usize::from(self.count)
     }
 }
 

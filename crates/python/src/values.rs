@@ -327,9 +327,9 @@ impl ToPython for Proved<BTreeMap<AccountId, Account>> {
 
 impl ToPython for Verified<Paid> {
     fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
-        let Self(Paid { batches, is_final, is_withdrawn, is_anchored }, client) = self;
+        let Self(Paid { batches, is_final, is_withdrawn, is_barred, is_anchored }, client) = self;
         let receipts = Verified(batches.clone(), client.clone()).to_python(py)?;
-        make(py, "Paid", (receipts, *is_final, *is_withdrawn, *is_anchored))
+        make(py, "Paid", (receipts, *is_final, *is_withdrawn, *is_anchored, *is_barred))
     }
 }
 

@@ -1,7 +1,7 @@
-# `paid` says that a barred id may yet commit
+# `paid` said that a barred id may yet commit
 
-**State:** open
-**Cost:** none
+**State:** mended
+**Cost:** one more `state`
 
 ## How it showed
 
@@ -11,10 +11,11 @@ It was noted while bars were being mended. A suspended venue withdraws an id, an
 
 `paid` judges an id by its used nonces, and a bar uses none. The gateway's read of a cycle makes the same call.
 
-## What is left
+## The fix
 
-No fix has been tried. `withdrawn` would say too much, since a new key lifts a bar. So the command, the gateway and both libraries need one more state. Repeating `withdraw` after `resume` gives the final answer.
+`paid` takes the bar from the same leaf as the used nonces, so its list of batches is complete. `withdrawn` would say too much, since a new key lifts a bar. The command and the gateway give the `state` as `barred`, and both libraries have a field for it.
+There is still no `unpaid`: with a new key and another journal, those lines could yet be paid under the id.
 
 ## The test
 
-`test_paid_does_not_say_that_a_barred_id_may_yet_commit`, in `check/guards/test_bars.py`, is expected to fail.
+`test_paid_does_not_say_that_a_barred_id_may_yet_commit`, in `check/guards/test_bars.py`.

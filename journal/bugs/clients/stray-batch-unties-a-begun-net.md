@@ -15,7 +15,7 @@ The leaf named this cycle as the id's, so the client took the used nonce for a s
 
 It fetches the batch that took the nonce. If that is no part of a cycle, the answer is `stranded`, and the client unties nothing.
 
-The first test put the stray on a middle slice, and the last slice was still paid. That is [the ledger's rule](../../../docs/reference/ledger.md#slices) for a cycle that has begun: it cannot tell the venue's stray batch from the venue's own signing in parts. The manual's third rule forbids such batches.
+The first test put the stray on a middle slice, and the last slice was still paid. That was [a bug of the ledger's rule](stray-batch-splits-a-net.md).
 
 ## The test
 

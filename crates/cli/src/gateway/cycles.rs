@@ -75,7 +75,7 @@ pub async fn unfinished(gateway: Shared) -> Json<Value> {
 
 async fn paid(open: &Open) -> Result<Paid, Failure> {
     let paid = open.in_time(open.venue.paid(open.id)).await?;
-    let is_unused = paid.batches.is_empty() && !paid.is_withdrawn;
+    let is_unused = paid.batches.is_empty() && !paid.is_withdrawn && !paid.is_barred;
     if is_unused && open.venue.stage(open.id).await == Stage::New {
         let message = format!(
             "nothing has been paid under the id {}, and this gateway has signed nothing for it. \

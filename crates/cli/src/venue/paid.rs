@@ -24,7 +24,7 @@ pub struct Options {
     #[arg(long, value_name = "DIR")]
     receipts: Option<PathBuf>,
     /// A cycle's file. With --json, `unpaid` then has what is left of it to send under a new id:
-    /// the lines that did not commit, or that failed. It is missing while the id is unfinished.
+    /// the lines that did not commit, or that failed. It is missing until the id has ended.
     #[arg(long, value_name = "FILE", requires = "json")]
     cycle: Option<PathBuf>,
     /// The directory whose names that file uses.
@@ -54,6 +54,8 @@ pub struct Standing {
 enum State {
     /// More may commit.
     Unfinished,
+    /// No more can under this key, but the withdrawal has no receipt yet.
+    Barred,
     /// Every batch has committed.
     Committed,
     /// Only the batches that are listed have committed, and no more can.
@@ -88,6 +90,7 @@ impl Standing {
         });
         let failures = failures.flatten().collect();
         let state = match (paid.is_final, paid.is_withdrawn) {
+            (false, _) if paid.is_barred => State::Barred,
             (false, _) => State::Unfinished,
             (true, false) => State::Committed,
             (true, true) => State::Withdrawn,
@@ -126,6 +129,10 @@ impl fmt::Display for Standing {
         let what = if self.batches.is_empty() { "Nothing" } else { "That" };
         let rest = match self.state {
             State::Unfinished => " so far. What has been signed for it MAY YET COMMIT.",
+            State::Barred => {
+                ", which is barred: nothing more that this key signs can. Withdraw it again once \
+                 you are not suspended, to end it for good."
+            }
             State::Committed => ", and is the whole cycle.",
             State::Withdrawn => ", which is withdrawn. Nothing more can.",
         };

@@ -54,7 +54,7 @@ fn obstacle_in(leaf: &VenueState, batches: &[Batch]) -> Option<Error> {
     if leaf.open_cycle(id(first)).zip(cycle(first)).is_some_and(|(open, ours)| open != ours) {
         return Some(Error::IdReused(id(first)));
     }
-    if missing(leaf, batches).any(|it| leaf.barred.overlaps(it.ids()) && !it.is_lone_noop()) {
+    if missing(leaf, batches).any(|it| leaf.bars_out(it)) {
         return Some(Error::Superseded(id(first)));
     }
     let has_room = |batch: &Batch| leaf.clone().take_nonces(batch.nonces(), cycle(batch)).is_ok();

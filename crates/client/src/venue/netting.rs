@@ -2,19 +2,21 @@
 //!
 //! Where the slices are cut is part of the cycle's digest, so it depends on nothing but the trades.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidewater_types::protocol::slices::{MAX_NET_WEIGHT, MAX_SLICES};
 use tidewater_types::protocol::{SIGNATURE_WEIGHT, TRANSACTION_WEIGHT};
 use tidewater_types::{
     Batch, Chain, Draw, Instruction, MAX_BATCH_BYTES, MAX_NET_POSTINGS, MAX_NET_TRADES, Malformed,
-    NET_ITEM_WEIGHT, Net, Netted, Outcome, Slice, Transaction, Wire,
+    NET_ITEM_WEIGHT, Net, Netted, Nonce, Outcome, Slice, Transaction, UsedNonces, Wire,
 };
 use tokio::time::sleep;
 
 use super::Venue;
 use super::cycles::digest_of;
 use crate::cycle::MOST_ENVELOPE_BYTES;
+use crate::sender::missing;
 use crate::{Cycle, Error, Settled};
 
 /// The bytes that a slice's trades may take, whoever signs it. Its tag and their count take five.
@@ -118,46 +120,71 @@ impl Venue {
         self.settle(id, Cycle::netting(trades)?).await.map(|slices| Netting { slices })
     }
 
-    /// Waits until a signing in parts has paid a slice ahead of an earlier one. That net can then
-    /// never commit whole, so this gives `batches` again with its slices untied.
+    /// Waits until a signing in parts has paid some of a net's slices, so that the others can never
+    /// commit as they are. It gives `batches` with those signed again.
     pub(super) async fn once_split(&self, batches: &[Batch]) -> Result<Vec<Batch>, Error> {
-        let net_of = |it: &Batch| Some(it.terms().first_nonce - u64::from(it.slice()?.index));
-        if !batches.iter().any(|batch| batch.slice().is_some()) {
+        let Some(first) = batches.iter().find_map(Batch::slice) else {
             return std::future::pending().await;
-        }
+        };
+        // If the first slices are not here, the journal has their receipts.
+        let mut pause = if first.index > 0 { Duration::ZERO } else { LOOK_FOR_A_SPLIT_EVERY };
         loop {
-            sleep(LOOK_FOR_A_SPLIT_EVERY).await;
+            sleep(std::mem::replace(&mut pause, LOOK_FOR_A_SPLIT_EVERY)).await;
             let Ok(read) = self.latest_leaf().await else { continue };
-            let used = &read.proof.leaf.used;
-            let split_by = |batch: &Batch| {
-                let nonce = batch.terms().first_nonce;
-                net_of(batch)
-                    .filter(|&net| net < nonce && used.contains(nonce) && !used.contains(nonce - 1))
-            };
-            let split = Vec::from_iter(batches.iter().filter_map(split_by));
-            let ahead = batches.iter().filter(|it| split_by(it).is_some()).map(Batch::nonces);
-            let ahead = Vec::from_iter(ahead.map(|nonces| *nonces.start()..=*nonces.start()));
-            let untie = |batch: &Batch| match net_of(batch) {
-                Some(net) if split.contains(&net) => self.0.sender.untied(batch),
-                _ => Ok(batch.clone()),
-            };
-            let Some(&first) = split.first() else { continue };
-            match read.proof.leaf.open_cycle(first.cycle()) {
-                Some(open) if open == digest_of(batches) => {
-                    match self.takers_of(first.cycle(), &ahead, &[], &[]).await {
-                        Ok(takers) if takers.iter().any(|it| it.batch.part().is_none()) => {
-                            return Err(Error::Stranded(first));
-                        }
-                        Ok(_) | Err(Error::NotHeld) => return batches.iter().map(untie).collect(),
-                        Err(_) => {}
-                    }
-                }
+            let (leaf, used) = (&read.proof.leaf, &read.proof.leaf.used);
+            let mut nets = missing(leaf, batches).filter_map(net_of);
+            let Some(net) = nets.find(|net| used.overlaps(net.clone())) else { continue };
+            let (first, id) = (*net.start(), net.start().cycle());
+            match leaf.open_cycle(id) {
+                Some(open) if open == digest_of(batches) => {}
                 // Another cycle or a withdrawal has the id, and sending finds that out.
-                Some(_) => {}
+                Some(_) => continue,
                 None => return Err(Error::Stranded(first)),
+            }
+            let taken = (first.0..=net.end().0).map(Nonce).filter(|&it| used.contains(it));
+            match self.takers_of(id, &Vec::from_iter(taken.map(|it| it..=it)), &[], &[]).await {
+                Ok(takers) if takers.iter().any(|it| !is_part_of_a_net(&it.batch)) => {
+                    return Err(Error::Stranded(first));
+                }
+                Ok(_) | Err(Error::NotHeld) => {
+                    return self.0.sender.in_turn(|| self.with_rest_of(&net, batches, used)).await;
+                }
+                Err(_) => {}
             }
         }
     }
+
+    /// Signs the unpaid slices of `net` again: as one net if they are consecutive, or else apart.
+    fn with_rest_of(
+        &self,
+        net: &RangeInclusive<Nonce>,
+        batches: &[Batch],
+        used: &UsedNonces,
+    ) -> Result<Vec<Batch>, Error> {
+        let nonces = batches.iter().map(|batch| batch.terms().first_nonce);
+        let rest = Vec::from_iter(nonces.filter(|it| net.contains(it) && !used.contains(*it)));
+        let is_one = rest.len() > 1 && rest.is_sorted_by(|&below, &above| below + 1 == above);
+        let sign = |batch: &Batch| match rest.binary_search(&batch.terms().first_nonce) {
+            Ok(index) => {
+                let slice = Slice { index: index as u8, count: rest.len() as u8 };
+                self.0.sender.with_slice(batch, is_one.then_some(slice))
+            }
+            Err(_) => Ok(batch.clone()),
+        };
+        batches.iter().map(sign).collect()
+    }
+}
+
+/// The nonces of the net that `batch` is a slice of.
+fn net_of(batch: &Batch) -> Option<RangeInclusive<Nonce>> {
+    let Slice { index, count } = batch.slice()?;
+    let first = batch.terms().first_nonce - u64::from(index);
+    Some(first..=first + u64::from(count - 1))
+}
+
+/// Whether a signing in parts may have made it.
+fn is_part_of_a_net(batch: &Batch) -> bool {
+    batch.part().is_some() && batch.is_net()
 }
 
 /// What became of a netted cycle.

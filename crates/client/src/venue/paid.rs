@@ -25,6 +25,9 @@ pub struct Paid {
     pub is_final: bool,
     /// Whether a withdrawal took some or all of the id.
     pub is_withdrawn: bool,
+    /// Whether a withdrawal during a suspension has barred the rest of the id. Nothing more that
+    /// this key signs can then be paid. That is not final, since a new key lifts the bar.
+    pub is_barred: bool,
     /// False if any of this may have been given up. See [`Client::is_anchored`](crate::Client::is_anchored).
     pub is_anchored: bool,
 }
@@ -83,8 +86,9 @@ impl Venue {
                 return Box::pin(self.look_up_revocation(id)).await;
             }
             let mut recorded = self.recall(id).await?;
-            self.learn_takers(id, &mut recorded).await?;
-            self.sum_up(id, &recorded).await
+            let is_barred = self.learn_takers(id, &mut recorded).await?;
+            let paid = self.sum_up(id, &recorded).await?;
+            Ok(Paid { is_barred: is_barred && !paid.is_final, ..paid })
         };
         self.client().in_one_history(look_up).await
     }
@@ -111,19 +115,23 @@ impl Venue {
         self.client().in_one_history(look_up).await
     }
 
-    /// Adds the takers that `id` has by now.
-    pub(super) async fn learn_takers(&self, id: u64, recorded: &mut Recorded) -> Result<(), Error> {
+    /// Adds the takers that `id` has by now, and says whether the rest of it is barred.
+    pub(super) async fn learn_takers(
+        &self,
+        id: u64,
+        recorded: &mut Recorded,
+    ) -> Result<bool, Error> {
         if self.have_all_of(id, &recorded.takers) {
-            return Ok(());
+            return Ok(false);
         }
-        let mut used = self.latest_leaf().await?.proof.leaf.used;
-        if !used.contains_all(Nonce::all_of(id)) {
-            used = self.client().used_nonces(self.id()).await?.value;
+        let mut leaf = self.latest_leaf().await?.proof.leaf;
+        if !leaf.used.contains_all(Nonce::all_of(id)) {
+            leaf = self.client().now().await?.nonce_read(self.id()).await?.proof.leaf;
         }
-        let found = self.takers_of(id, &runs_of(&used, id), &recorded.takers, &[]).await;
+        let found = self.takers_of(id, &runs_of(&leaf.used, id), &recorded.takers, &[]).await;
         let known = std::mem::replace(&mut recorded.takers, self.or_used_before(id, found).await?);
         if self.have_all_of(id, &recorded.takers) {
-            return self.record_takers(id, recorded.takers.clone()).await;
+            return self.record_takers(id, recorded.takers.clone()).await.map(|()| false);
         }
         // Another cycle's would keep what was signed here unfinished for ever.
         let is_wanted = |it: &&Taker| {
@@ -133,7 +141,8 @@ impl Venue {
         };
         let new = Vec::from_iter(recorded.takers.iter().filter(is_wanted).cloned());
         self.record_hand_overs().await?;
-        self.on_disk(move |journal| journal.receive(id, &new)).await
+        self.on_disk(move |journal| journal.receive(id, &new)).await?;
+        Ok(leaf.barred.covers(id..=id))
     }
 
     /// What the takers in `recorded`, and any from before `id` was freed, come to.
@@ -157,7 +166,7 @@ impl Venue {
             || is_final && !own.iter().all(|series| self.have_all_of(id, series));
         let is_anchored = client.knows_newest_epoch()
             && takers().all(|it| client.is_anchored(&it.receipt.certified.header));
-        Ok(Paid { batches, is_final, is_withdrawn, is_anchored })
+        Ok(Paid { batches, is_final, is_withdrawn, is_barred: false, is_anchored })
     }
 
     /// Every batch that took nonces in these `runs` of `id`, which this client has seen used. Only

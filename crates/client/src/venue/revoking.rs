@@ -46,7 +46,13 @@ impl Venue {
     async fn revocation_status(&self, is_final: bool) -> Result<Paid, Error> {
         self.client().ask_for_hand_overs().await?;
         let is_anchored = self.client().knows_newest_epoch();
-        Ok(Paid { batches: Vec::new(), is_final, is_withdrawn: is_final, is_anchored })
+        Ok(Paid {
+            batches: Vec::new(),
+            is_final,
+            is_withdrawn: is_final,
+            is_barred: false,
+            is_anchored,
+        })
     }
 
     /// Waits until `id` is barred, or there is no room for that.

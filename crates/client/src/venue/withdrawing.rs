@@ -200,7 +200,15 @@ impl Venue {
             let part = Some(Part { cycle, spare, numbers });
             sender.sign_batch(terms, part, &[], &[Transaction::Noop {}.into()])
         };
-        let fits = |(nonces, cycle): &Hole| has_room(&read.proof.leaf, nonces.clone(), *cycle);
+        let leaf = &read.proof.leaf;
+        // A bar names no cycle, even if one has begun.
+        let fits = |(nonces, cycle): &Hole| {
+            has_room(
+                leaf,
+                nonces.clone(),
+                leaf.open_cycle(nonces.start().cycle()).unwrap_or(*cycle),
+            )
+        };
         let holes = Vec::from_iter(holes.into_iter().filter(fits).take(FILLED_TOGETHER));
         let sign_all = || holes.into_iter().map(sign).collect::<Result<Vec<_>, _>>();
         let batches = sender.in_turn(sign_all).await?;

@@ -833,17 +833,39 @@ async fn a_stray_batch_does_not_untie_the_net_of_a_cycle_that_has_begun() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue stray-batch-splits-a-net")]
-async fn no_slice_commits_after_a_stray_batch_in_the_middle_of_its_net() {
+async fn no_slice_commits_after_a_stray_batch_anywhere_in_its_net() {
     let network = Network::start().await;
     let machine = Machine::start(&network, "a").await;
     let mut cycle = Cycle::netting(&vec![pay(0, 1, 1).into(); 20_000]).unwrap();
     cycle.transactions.insert(0, Transaction::Noop {}.into());
-    let kept = machine.begin(1, cycle).await;
-    let terms = BatchTerms { after: None, ..*kept[2].terms() };
-    let noops = vec![Transaction::Noop {}; kept[2].transactions().count()];
-    let stray = Batch::sign(&network.chain, &venue_key(0), terms, &noops).unwrap();
-    assert!(release(&network, &[kept[0].clone(), stray]).await);
-    release(&network, &kept[3..]).await;
-    assert_eq!(machine.paid().await, 0, "known issue stray-batch-splits-a-net");
+    for (id, place) in [(1, 2), (2, 1)] {
+        let kept = machine.begin(id, cycle.clone()).await;
+        let terms = BatchTerms { after: None, ..*kept[place].terms() };
+        let stray = Batch::sign(&network.chain, &venue_key(0), terms, &[Transaction::Noop {}]);
+        assert!(release(&network, &[kept[0].clone(), stray.unwrap()]).await);
+        network.submit(0, &kept[place + 1..], Duration::ZERO).await;
+        assert_eq!(machine.settle(id, cycle.clone()).await.unwrap_err().code(), "stranded");
+        assert_eq!(machine.paid().await, 0);
+    }
+}
+
+#[tokio::test]
+async fn the_rest_of_a_net_that_was_begun_in_parts_is_netted_as_one() {
+    let network = Network::start().await;
+    let (first, second) =
+        (Machine::start(&network, "a").await, Machine::start(&network, "b").await);
+    // The second slice is short, unless the third is netted with it.
+    let mut trades = Vec::from_iter((0..20_000).map(|n| pay(2 + n % 2, 3 - n % 2, 1).into()));
+    trades[10_000] = pay(0, 1, 3 * BALANCE as i64 + 7).into();
+    trades[19_999] = pay(1, 0, 3 * BALANCE as i64).into();
+    let cycle = Cycle::netting(&trades).unwrap();
+    for (id, has_the_receipt) in [(1, false), (2, true)] {
+        let kept = first.begin(id, Cycle { in_parts: true, ..cycle.clone() }).await;
+        assert!(kept.len() == 3 && release(&network, &kept[..1]).await);
+        if has_the_receipt {
+            assert_eq!(second.venue.paid(id).await.unwrap().batches.len(), 1);
+        }
+        assert_eq!(second.pay(id, cycle.clone()).await, first.pay(id, cycle.clone()).await);
+        assert_eq!(second.paid().await, id * 7);
+    }
 }

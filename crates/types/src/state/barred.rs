@@ -11,6 +11,7 @@ use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
+use super::VenueState;
 use crate::api::Delegation;
 use crate::protocol::barring::MAX_BARRED;
 use crate::{Batch, DecodeError, Digest, Nonce, Reader, Transaction, UsedNonces, Wire};
@@ -105,6 +106,21 @@ impl Wire for Barred {
     }
 }
 
+impl VenueState {
+    /// Whether a bar keeps one of the venue's own batches from committing. Only a withdrawal passes.
+    pub fn bars_out(&self, batch: &Batch) -> bool {
+        // A withdrawal must name the cycle that has begun under its id, and so differs from that
+        // cycle's own `noop` only in its `signing`.
+        let open = || self.open_cycle(*batch.ids().start()).unwrap_or_default();
+        let is_withdrawal = || {
+            (batch.signing(), batch.terms().after) == (0, None)
+                && batch.part().is_none_or(|part| part.cycle == open())
+                && batch.is_lone_noop()
+        };
+        self.barred.overlaps(batch.ids()) && !is_withdrawal()
+    }
+}
+
 impl Batch {
     /// The ids that own its nonces.
     pub fn ids(&self) -> RangeInclusive<u64> {
@@ -112,8 +128,8 @@ impl Batch {
         first.cycle()..=last.cycle()
     }
 
-    /// Whether it is one `noop` with no cosigner. No other batch may use a barred id.
-    pub fn is_lone_noop(&self) -> bool {
+    /// Whether it is one `noop` with no cosigner.
+    fn is_lone_noop(&self) -> bool {
         (self.count(), self.signature_count(), self.posting_count()) == (1, 1, 0)
             && self.transactions().eq([Transaction::Noop {}])
     }
