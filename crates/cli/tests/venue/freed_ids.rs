@@ -22,8 +22,12 @@ impl Desk {
         desk
     }
 
-    /// Each call replaces the key in `new`.
     fn free_every_id(&self) {
+        self.free_from(0);
+    }
+
+    /// Each call replaces the key in `new`.
+    fn free_from(&self, id: u64) {
         let epoch = self.json("epochs")["epoch"].as_u64().unwrap();
         let decree = |orders, id: u64| {
             self.approve("decree", orders);
@@ -32,7 +36,7 @@ impl Desk {
             assert_eq!(passed["outcome"], "ok");
         };
         _ = std::fs::remove_dir_all(self.path("new"));
-        self.says("keygen venue new --test --free-from 0", "");
+        self.says(&format!("keygen venue new --test --free-from {id}"), "");
         decree(r#"{"suspend": 0}"#, 101);
         decree(r#"{"rekey": 0, "files": ["new/venue.toml"]}"#, 102);
         self.until_epoch(epoch as u16 + 1);
@@ -93,7 +97,8 @@ async fn a_freed_id_repeats_no_payment_trade_or_withdrawal_and_the_thiefs_ids_ar
     }
     assert_eq!(desk.json("account 2")["account"]["balance"], "2");
     for id in [4, 5, 1001] {
-        let report = desk.with_new_key("submit pay", "0.journal", id);
+        let word = if id == 5 { format!(" --stolen-after {traded}") } else { String::new() };
+        let report = desk.with_new_key(&format!("submit pay{word}"), "0.journal", id);
         assert_eq!((&report["run"], &report["unfinished"]), (&json!("new"), &json!([])));
     }
     assert_eq!(desk.json("account 2")["account"]["balance"], "5");
@@ -190,14 +195,52 @@ async fn a_journal_keeps_its_own_range_ended_and_its_own_id_from_another_cycle()
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue a-freed-range-forgets-its-withdrawal")]
-async fn an_id_of_a_range_that_the_venue_ended_itself_stays_ended_without_its_journal() {
+async fn an_id_of_a_range_that_the_venue_ended_itself_is_not_paid_without_its_journal() {
     let desk = Desk::before_a_theft(NodeConfig::default()).await;
+    std::fs::copy(desk.path("0.journal"), desk.path("backup")).unwrap();
     desk.json(&format!("withdraw {} --through 9", signer(0, 2)));
     desk.free_every_id();
-    let answer = desk.with_new_key("submit pay", "empty", 2)["batches"][0]["answer"].take();
-    assert!(answer.is_string());
-    assert_eq!(answer, "superseded", "known issue a-freed-range-forgets-its-withdrawal");
+    for journal in ["empty", "backup"] {
+        for _ in 0..2 {
+            assert_eq!(desk.with_new_key("submit pay", journal, 2)["error"]["code"], "freed_range");
+            desk.with_new_key("submit pay", journal, 1);
+        }
+    }
+    assert_eq!(desk.with_new_key("withdraw", "empty", 2)["paid"], json!([]));
+    assert_eq!(desk.with_new_key("submit pay", "backup", 2)["batches"][0]["answer"], "superseded");
+    assert_eq!(desk.json("account 2")["account"]["balance"], "1");
+}
+
+#[tokio::test]
+async fn a_thiefs_range_is_given_back_to_the_kept_journal_and_to_any_other_on_the_callers_word() {
+    let desk = Desk::before_a_theft(NodeConfig::default()).await;
+    desk.json("withdraw --key venues/venue-0.key --journal thief --id 2 --through 1000");
+    desk.free_from(2);
+    assert_eq!(desk.with_new_key("submit pay", "0.journal", 2)["run"], "new");
+    let run = |command, id| desk.with_new_key(command, "empty", id);
+    assert_eq!([1, 2].map(|id| run("submit pay", id)["run"].take()), ["repeated"; 2]);
+    for (id, told) in [(3, "submit pay --trust-free-from"), (4, "submit pay --stolen-after 0")] {
+        assert_eq!(run("submit pay", id)["error"]["code"], "freed_range");
+        assert_eq!(run(told, id)["batches"][0]["answer"], "committed");
+    }
+    assert_eq!(
+        run("cosign draft pay --cosigner 1:5 --out draft", 5)["error"]["code"],
+        "freed_range"
+    );
+    assert_eq!(desk.json("account 2")["account"]["balance"], "4");
+}
+
+/// The chain, the journal and the command are those of the test above.
+#[tokio::test]
+#[should_panic(expected = "known issue a-freed-range-forgets-its-withdrawal")]
+async fn a_backup_from_before_the_venues_own_range_does_not_pay_it_if_nothing_else_was_freed() {
+    let desk = Desk::before_a_theft(NodeConfig::default()).await;
+    std::fs::copy(desk.path("0.journal"), desk.path("backup")).unwrap();
+    desk.json(&format!("withdraw {} --through 1000", signer(0, 2)));
+    desk.free_from(2);
+    let run = desk.with_new_key("submit pay", "backup", 2)["run"].take();
+    let balance = desk.json("account 2")["account"]["balance"].take();
+    assert_eq!(balance, "1", "known issue a-freed-range-forgets-its-withdrawal: {run}");
 }
 
 #[tokio::test]
@@ -208,12 +251,19 @@ async fn only_a_range_that_the_stolen_key_ended_after_the_named_height_is_given_
     desk.json("withdraw --key venues/venue-0.key --journal thief --id 11 --through 1000");
     desk.free_every_id();
     desk.with_new_key("withdraw --through 2009", "0.journal", 2000);
+    desk.write("noop", r#"{"noop": {}}"#);
+    let later = desk.json(&format!("submit noop {}", signer(1, 1)))["batches"][0]["height"].take();
     desk.free_every_id();
 
-    desk.json(&format!("export-accounts accounts.csv --validator 0 --stolen-after 0:{height}"));
+    // One key's height says nothing of another's ranges.
+    let export = format!("export-accounts accounts.csv --validator 0 --stolen-after 0:{height}");
+    assert_eq!(desk.code(&export), "freed_range");
+    desk.json(&format!("{export} --stolen-after 0:{later}"));
     let nonces = |first: u64, last: u64| format!("{}-{}", first << 20, ((last + 1) << 20) - 1);
     assert_eq!(desk.exported_nonces(), [nonces(1, 10), nonces(2000, 2009)]);
     let submit = format!("submit pay --stolen-after {height}");
+    assert_eq!(desk.with_new_key(&submit, "empty", 2000)["error"]["code"], "freed_range");
+    let submit = format!("{submit} --stolen-after {later}");
     let answer = |id| desk.with_new_key(&submit, "empty", id)["batches"][0]["answer"].take();
     assert_eq!([9, 11, 2000].map(answer), ["superseded", "committed", "superseded"]);
 }
@@ -223,7 +273,8 @@ async fn a_successor_is_given_the_freed_ids_that_had_been_paid_and_not_a_thiefs_
     let desk = Desk::before_a_theft(NodeConfig::default()).await;
     desk.json(&format!("withdraw {} --through 1000", signer(0, 2)));
     desk.free_every_id();
-    desk.json("export-accounts accounts.csv --validator 0");
+    assert_eq!(desk.code("export-accounts accounts.csv --validator 0"), "freed_range");
+    desk.json("export-accounts accounts.csv --validator 0 --stolen-after 0:0");
     assert_eq!(desk.exported_nonces(), ["1048576-2097151"]);
 }
 

@@ -5,16 +5,16 @@
 //!
 //! A thief signs with the venue's key, so only contents tell the two apart. An earlier use counts
 //! as the venue's own if it shares a payment with the caller's, or is a withdrawal of that one id.
-//! By freeing a range the venue has called it a thief's, unless it names the height of the theft.
+//! A range is a thief's only on the word of the caller, or of a journal that was in use before it.
 //! See `journal/decisions/169-the-leaf-keeps-what-was-freed.md`.
 
 use std::ops::RangeInclusive;
 
-use tidewater_types::{Batch, Epoch, Instruction, Nonce, Receipt};
+use tidewater_types::{Batch, Epoch, Header, Instruction, Nonce, Receipt};
 
 use super::Venue;
 use super::paid::Payments;
-use super::takers::{NO_CYCLE, spent_of};
+use super::takers::{NO_CYCLE, is_touched, spent_of};
 use crate::Error;
 use crate::journal::{Recorded, Taker};
 
@@ -33,10 +33,17 @@ impl Venue {
         recorded: &mut Recorded,
         ours: Ours<'_>,
     ) -> Result<Vec<Taker>, Error> {
-        let mut was_withdrawn = false;
+        let (mut was_withdrawn, mut in_doubt) = (false, None);
         let mut own = Vec::new();
         for series in self.before_freeing(id, recorded).await? {
-            was_withdrawn |= series.iter().all(Taker::is_withdrawal);
+            if series.iter().all(Taker::is_withdrawal) {
+                for Taker { receipt, .. } in &series {
+                    match self.is_thiefs_range(receipt).await? {
+                        Some(_) => was_withdrawn = true,
+                        None => in_doubt = Some(receipt.certified.header.height),
+                    }
+                }
+            }
             if own.is_empty() && ours.are_among(&series) {
                 own = series;
             }
@@ -44,6 +51,13 @@ impl Venue {
         let must_end = if own.is_empty() { was_withdrawn } else { !self.have_all_of(id, &own) };
         if must_end || recorded.was_withdrawn {
             Box::pin(self.end_id(id, recorded)).await?;
+        } else if let Some(height) = in_doubt
+            && own.is_empty()
+            && !self.have_all_of(id, &recorded.takers)
+            // Another machine may have been told, and have used the id since.
+            && !is_touched(&self.latest_leaf().await?, id)
+        {
+            return Err(Error::FreedRange(height));
         }
         Ok(own)
     }
@@ -77,19 +91,57 @@ impl Venue {
                 takers.extend(Box::pin(self.search(id, place, epochs)).await?);
                 takers = self.in_order(takers);
             }
-            takers.retain(|it| !self.is_thiefs_range(&it.receipt));
-            earlier.extend((!takers.is_empty()).then_some(takers));
+            let mut kept = Vec::new();
+            for taker in takers {
+                if self.is_thiefs_range(&taker.receipt).await? != Some(true) {
+                    kept.push(taker);
+                }
+            }
+            earlier.extend((!kept.is_empty()).then_some(kept));
         }
         Ok(earlier)
     }
 
-    /// No cycle spans ids. A range is how a thief uses them up, and what freeing undoes.
-    fn is_thiefs_range(&self, receipt: &Receipt) -> bool {
-        let (spent, thefts) = (spent_of(receipt, self.id()), self.0.sender.thefts());
-        let header = &receipt.certified.header;
-        spent.start().cycle() < spent.end().cycle()
-            && (thefts.is_empty()
-                || self.client().chain().is_after_theft(self.id(), header, thefts))
+    /// No cycle spans ids. A range is how a thief uses them up, but also how the venue closes a
+    /// gap, so this is `None` if nothing says which.
+    async fn is_thiefs_range(&self, receipt: &Receipt) -> Result<Option<bool>, Error> {
+        let (spent, sender) = (spent_of(receipt, self.id()), &self.0.sender);
+        let header = receipt.certified.header;
+        Ok(if spent.start().cycle() == spent.end().cycle() {
+            Some(false)
+        } else if !sender.thefts().is_empty() {
+            self.client().chain().is_after_theft(self.id(), &header, sender.thefts())
+        } else {
+            (sender.trusts_free_from() || self.journal_vouches_for(header).await?).then_some(true)
+        })
+    }
+
+    /// Whether the journal looks just as it does after the manual's steps: it paid something before
+    /// `range`, and so should list that if it is the venue's, and nothing that it paid was freed.
+    async fn journal_vouches_for(&self, range: Header) -> Result<bool, Error> {
+        let (chain, venue) = (self.client().chain().latest(), self.id());
+        let place = |header: &Header| (header.epoch(), header.height);
+        let range = place(&range);
+        self.on_disk(move |journal| {
+            let mut is_older = false;
+            for (id, epoch) in Vec::from_iter(journal.finished()) {
+                if !chain.charter().honours(venue, id, epoch) {
+                    let Recorded { signed, takers, .. } = journal.read(id)?;
+                    if Ours::Signed(&signed).are_among(&takers) {
+                        return Ok(false);
+                    }
+                } else if !is_older && epoch <= range.0 {
+                    // A new journal can fetch old receipts, but not of its own signing.
+                    let Recorded { signed, takers, .. } = journal.read(id)?;
+                    is_older = takers.iter().any(|it| {
+                        place(&it.receipt.certified.header) < range
+                            && signed.iter().any(|own| own.digest() == it.batch.digest())
+                    });
+                }
+            }
+            Ok(is_older)
+        })
+        .await
     }
 
     /// The epochs of each, with the place of the freeing that ended it.
@@ -136,7 +188,7 @@ impl Venue {
                 let receipt = self.client().earlier_use(self.id(), epochs, nonce).await?;
                 self.note_fetched(id);
                 let spent = spent_of(&receipt, self.id());
-                if self.is_thiefs_range(&receipt) {
+                if self.is_thiefs_range(&receipt).await? == Some(true) {
                     burnt().push((epochs.clone(), spent.clone()));
                 } else {
                     receipts.push(receipt);

@@ -11,6 +11,7 @@ use tidewater_types::{
 };
 
 use super::freed::Freed;
+use crate::output::Failure;
 
 /// The first thing in a log that is not as it should be.
 #[derive(Debug)]
@@ -74,8 +75,8 @@ impl<'a> Auditor<'a> {
     }
 
     /// Uses those ids up again, since a successor lacks the history by which clients keep them from
-    /// being paid twice. It fails with a venue that has no room for that. No height may follow.
-    pub fn end_freed_ids(&mut self, thefts: &[(VenueId, Height)]) -> Result<(), VenueId> {
+    /// being paid twice. No height may follow.
+    pub fn end_freed_ids(&mut self, thefts: &[(VenueId, Height)]) -> Result<(), Failure> {
         if let Some(last) = self.last {
             self.freed.note_bars(&self.state, last);
         }

@@ -15,6 +15,8 @@ use tidewater_types::{
     BatchResult, Chain, Header, Height, HeightRecord, Nonce, UsedNonces, VenueId,
 };
 
+use crate::output::Failure;
+
 /// Freed ids fill a leaf no further than this, so that the venue has room for gaps of its own.
 const MOST_RUNS: usize = MAX_NONCE_RUNS - MAX_OPEN_CYCLES;
 
@@ -61,23 +63,42 @@ impl Freed {
         }
     }
 
-    /// Uses them up in `state`, but for what followed `thefts`. Every freed range of a venue that
-    /// names no theft is a thief's. It fails with a venue that has no room for the rest.
+    /// Uses them up in `state`, but for what followed `thefts`.
     pub fn end_in(
         mut self,
         state: &mut State,
         chain: &Chain,
         thefts: &[(VenueId, Height)],
-    ) -> Result<(), VenueId> {
-        self.ranges.retain(|range| thefts.iter().any(|theft| theft.0 == range.0));
+    ) -> Result<(), Failure> {
+        let is_thiefs = |venue, header: &Header| {
+            let heights = Vec::from_iter(thefts.iter().filter(|it| it.0 == venue).map(|it| it.1));
+            chain.is_after_theft(venue, header, &heights)
+        };
+        if let Some((venue, ids, header)) =
+            self.ranges.iter().rfind(|it| is_thiefs(it.0, &it.2).is_none())
+        {
+            let (first, last, height) = (ids.start(), ids.end(), header.height);
+            let message = format!(
+                "the ids {first} to {last} of venue {venue} were ended at height {height}, and a \
+                 new key has freed them. Ask the venue whether it or a thief ended them. Then pass \
+                 --stolen-after {venue}:HEIGHT, with a height of that key's time after which the \
+                 venue ended no range itself. That is {height} if this one was its own"
+            );
+            return Err(Failure::new("freed_range", message));
+        }
         for (venue, ids, header) in self.ranges.into_iter().chain(self.bars) {
-            let mut own = thefts.iter().filter(|theft| theft.0 == venue);
-            if !own.any(|theft| chain.is_after_theft(venue, &header, &[theft.1])) {
+            if is_thiefs(venue, &header) != Some(true) {
                 self.ids.entry(venue).or_default().push(ids);
             }
         }
         for (venue, ids) in self.ids {
-            let used = widened(&state.venues()[venue.index()].used, ids).ok_or(venue)?;
+            let Some(used) = widened(&state.venues()[venue.index()].used, ids) else {
+                let message = format!(
+                    "venue {venue} has too many gaps to carry its freed ids over. If every \
+                     `--free-from` was above its venue's own ids, pass `--from checkpoint`"
+                );
+                return Err(Failure::new("too_many_runs", message));
+            };
             state.widen_used(venue, used);
         }
         Ok(())

@@ -192,14 +192,8 @@ fn audit(
             format!("--stolen-after: there is no venue {venue}"),
         ));
     }
-    if let Some(Err(venue)) = export_to.map(|_| auditor.end_freed_ids(thefts)) {
-        let message = format!(
-            "venue {venue} has too many gaps to carry its freed ids over. If every `--free-from` \
- was above its venue's own ids, pass `--from checkpoint`"
-        );
-        return Err(Failure::new("too_many_runs", message));
-    }
     if export_to.is_some() {
+        auditor.end_freed_ids(thefts)?;
         auditor.retire_numbers();
     }
     let council = Decided::of(&chain, auditor.state(), auditor.last());
