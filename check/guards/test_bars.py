@@ -86,7 +86,6 @@ def test_a_bar_ends_a_trade_for_both_signers(chain: Harbour) -> None:
 
 
 def test_a_thiefs_range_is_given_back_though_the_venue_ran_into_it(chain: Harbour) -> None:
-    assert answer(chain, 1) == "committed"
     chain.run("withdraw", "--key", "w1/venue.key", "--journal", "thief", "--id", 2, "--through", 1000)
     assert answer(chain, 50) == "superseded"
     (chain.home / "w1").rename(chain.home / "stolen")

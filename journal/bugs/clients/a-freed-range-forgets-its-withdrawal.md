@@ -1,7 +1,7 @@
 # Too low a `--free-from` reopens a range that the venue had ended itself
 
 **State:** partly mended
-**Cost:** a journal that has ended a range is of version 5; after a thief's range, an export and a new journal each need one option
+**Cost:** a journal that has ended a range is of version 5; after too low a `--free-from`, a thief's range needs an option
 
 ## How it showed
 
@@ -26,14 +26,16 @@ each cycle `superseded`, and each id that it tried ended for good.
 
 The height is the client's option, and not in the new key's contribution, so that a venue which leaves it out needs no second hand-over.
 
-So a range now has three verdicts: the venue's, a thief's, or unknown. The last is refused as `freed_range`, which pays nothing and ends nothing. With no option, a range is a thief's only if the journal looks as it does after the manual's steps: its own signing committed before the range, and none of its payments was freed. An export has no journal, and always asks.
+So a range now has three verdicts: the venue's, a thief's, or unknown. The last is refused as `freed_range`, which pays nothing and ends nothing. With no option, a range is unknown if the journal has a payment of its own that was freed, which proves that `--free-from` was too low.
 A height of another key's time used to make every range the venue's, so `--stolen-after 0` after a routine change of key ended the freed ids for good. That is now unknown too.
+
+A wider refusal was built, passed its tests, and was set aside. It refused every export, and every journal whose own signing had not committed before the range. That left only a backup from before the range. But a venue that had followed the manual, and then begun a new journal, was refused too.
 
 ## What is left
 
-A backup or a standby's journal that is older than the venue's range, when `--free-from` was too low for the range but above all that this journal paid. The chain, the journal and the command are then the very same as when a thief ended the range and the venue followed the manual. No program can pay the one and refuse the other. Refusing both would break the promise that `--free-from` gives ids back whatever the thief did with them, for venues that made no mistake.
+A journal with neither the range nor a freed payment of its own, and an export. Take one history in which the venue ends the ids 2 to 9 and frees from 2 by mistake, and another in which a thief ends them and the venue frees from 2 as the manual says. A withdrawal has nothing random in it, so the chain, that journal and the command are the same bytes in both. The second must be paid, and so the first is.
 
 ## The test
 
-In `crates/cli/tests/venue/freed_ids.rs`: `a_journal_keeps_its_own_range_ended…`, `an_id_of_a_range_that_the_venue_ended_itself…`, `a_thiefs_range_is_given_back_to_the_kept_journal…`,
-`only_a_range_that_the_stolen_key_ended…` and `a_successor_is_given_the_freed_ids…`. `a_backup_from_before_the_venues_own_range…` is expected to fail.
+In `crates/cli/tests/venue/freed_ids.rs`: `a_journal_keeps_its_own_range_ended…`, `a_journal_that_shows_too_low…`, `the_manuals_steps_give…` and `only_a_range_that_the_stolen_key_ended…`.
+`an_id_of_a_range_that_the_venue_ended_itself…` and `a_successor_is_given_a_freed_range…` are expected to fail.

@@ -195,16 +195,26 @@ async fn a_journal_keeps_its_own_range_ended_and_its_own_id_from_another_cycle()
 }
 
 #[tokio::test]
-async fn an_id_of_a_range_that_the_venue_ended_itself_is_not_paid_without_its_journal() {
+#[should_panic(expected = "known issue a-freed-range-forgets-its-withdrawal")]
+async fn an_id_of_a_range_that_the_venue_ended_itself_stays_ended_without_its_journal() {
+    let desk = Desk::before_a_theft(NodeConfig::default()).await;
+    desk.json(&format!("withdraw {} --through 9", signer(0, 2)));
+    desk.free_every_id();
+    let answer = desk.with_new_key("submit pay", "empty", 2)["batches"][0]["answer"].take();
+    assert!(answer.is_string());
+    assert_eq!(answer, "superseded", "known issue a-freed-range-forgets-its-withdrawal");
+}
+
+#[tokio::test]
+async fn a_journal_that_shows_too_low_a_free_from_pays_no_id_of_a_freed_range() {
     let desk = Desk::before_a_theft(NodeConfig::default()).await;
     std::fs::copy(desk.path("0.journal"), desk.path("backup")).unwrap();
     desk.json(&format!("withdraw {} --through 9", signer(0, 2)));
     desk.free_every_id();
-    for journal in ["empty", "backup"] {
-        for _ in 0..2 {
-            assert_eq!(desk.with_new_key("submit pay", journal, 2)["error"]["code"], "freed_range");
-            desk.with_new_key("submit pay", journal, 1);
-        }
+    let run = |command, id| desk.with_new_key(command, "backup", id);
+    for (command, id) in [("submit pay", 2), ("cosign draft pay --cosigner 1:5 --out draft", 5)] {
+        assert_eq!(run(command, id)["error"]["code"], "freed_range");
+        assert_eq!(run("submit pay", 1)["run"], "repeated");
     }
     assert_eq!(desk.with_new_key("withdraw", "empty", 2)["paid"], json!([]));
     assert_eq!(desk.with_new_key("submit pay", "backup", 2)["batches"][0]["answer"], "superseded");
@@ -212,35 +222,25 @@ async fn an_id_of_a_range_that_the_venue_ended_itself_is_not_paid_without_its_jo
 }
 
 #[tokio::test]
-async fn a_thiefs_range_is_given_back_to_the_kept_journal_and_to_any_other_on_the_callers_word() {
+async fn the_manuals_steps_give_a_thiefs_range_back_to_any_journal() {
     let desk = Desk::before_a_theft(NodeConfig::default()).await;
     desk.json("withdraw --key venues/venue-0.key --journal thief --id 2 --through 1000");
     desk.free_from(2);
-    assert_eq!(desk.with_new_key("submit pay", "0.journal", 2)["run"], "new");
-    let run = |command, id| desk.with_new_key(command, "empty", id);
-    assert_eq!([1, 2].map(|id| run("submit pay", id)["run"].take()), ["repeated"; 2]);
-    for (id, told) in [(3, "submit pay --trust-free-from"), (4, "submit pay --stolen-after 0")] {
-        assert_eq!(run("submit pay", id)["error"]["code"], "freed_range");
-        assert_eq!(run(told, id)["batches"][0]["answer"], "committed");
+    for (journal, id) in [("0.journal", 2), ("0.journal", 3), ("empty", 4), ("empty", 5)] {
+        assert_eq!(desk.with_new_key("submit pay", journal, id)["run"], "new");
     }
-    assert_eq!(
-        run("cosign draft pay --cosigner 1:5 --out draft", 5)["error"]["code"],
-        "freed_range"
-    );
-    assert_eq!(desk.json("account 2")["account"]["balance"], "4");
+    assert_eq!(desk.json("account 2")["account"]["balance"], "5");
 }
 
-/// The chain, the journal and the command are those of the test above.
 #[tokio::test]
 #[should_panic(expected = "known issue a-freed-range-forgets-its-withdrawal")]
-async fn a_backup_from_before_the_venues_own_range_does_not_pay_it_if_nothing_else_was_freed() {
+async fn a_successor_is_given_a_freed_range_that_the_venue_ended_itself() {
     let desk = Desk::before_a_theft(NodeConfig::default()).await;
-    std::fs::copy(desk.path("0.journal"), desk.path("backup")).unwrap();
-    desk.json(&format!("withdraw {} --through 1000", signer(0, 2)));
-    desk.free_from(2);
-    let run = desk.with_new_key("submit pay", "backup", 2)["run"].take();
-    let balance = desk.json("account 2")["account"]["balance"].take();
-    assert_eq!(balance, "1", "known issue a-freed-range-forgets-its-withdrawal: {run}");
+    desk.json(&format!("withdraw {} --through 9", signer(0, 2)));
+    desk.free_every_id();
+    desk.json("export-accounts accounts.csv --validator 0");
+    let used = desk.exported_nonces();
+    assert_eq!(used, ["1048576-10485759"], "known issue a-freed-range-forgets-its-withdrawal");
 }
 
 #[tokio::test]
@@ -273,8 +273,7 @@ async fn a_successor_is_given_the_freed_ids_that_had_been_paid_and_not_a_thiefs_
     let desk = Desk::before_a_theft(NodeConfig::default()).await;
     desk.json(&format!("withdraw {} --through 1000", signer(0, 2)));
     desk.free_every_id();
-    assert_eq!(desk.code("export-accounts accounts.csv --validator 0"), "freed_range");
-    desk.json("export-accounts accounts.csv --validator 0 --stolen-after 0:0");
+    desk.json("export-accounts accounts.csv --validator 0");
     assert_eq!(desk.exported_nonces(), ["1048576-2097151"]);
 }
 

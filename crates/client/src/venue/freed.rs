@@ -5,12 +5,12 @@
 //!
 //! A thief signs with the venue's key, so only contents tell the two apart. An earlier use counts
 //! as the venue's own if it shares a payment with the caller's, or is a withdrawal of that one id.
-//! A range is a thief's only on the word of the caller, or of a journal that was in use before it.
+//! By freeing a range the venue has called it a thief's, unless it has freed its own payments too.
 //! See `journal/decisions/169-the-leaf-keeps-what-was-freed.md`.
 
 use std::ops::RangeInclusive;
 
-use tidewater_types::{Batch, Epoch, Header, Instruction, Nonce, Receipt};
+use tidewater_types::{Batch, Epoch, Instruction, Nonce, Receipt};
 
 use super::Venue;
 use super::paid::Payments;
@@ -112,34 +112,26 @@ impl Venue {
         } else if !sender.thefts().is_empty() {
             self.client().chain().is_after_theft(self.id(), &header, sender.thefts())
         } else {
-            (sender.trusts_free_from() || self.journal_vouches_for(header).await?).then_some(true)
+            (sender.trusts_free_from() || !self.has_freed_its_own().await?).then_some(true)
         })
     }
 
-    /// Whether the journal looks just as it does after the manual's steps: it paid something before
-    /// `range`, and so should list that if it is the venue's, and nothing that it paid was freed.
-    async fn journal_vouches_for(&self, range: Header) -> Result<bool, Error> {
+    /// Whether the journal shows that a `--free-from` was too low.
+    async fn has_freed_its_own(&self) -> Result<bool, Error> {
         let (chain, venue) = (self.client().chain().latest(), self.id());
-        let place = |header: &Header| (header.epoch(), header.height);
-        let range = place(&range);
         self.on_disk(move |journal| {
-            let mut is_older = false;
-            for (id, epoch) in Vec::from_iter(journal.finished()) {
-                if !chain.charter().honours(venue, id, epoch) {
-                    let Recorded { signed, takers, .. } = journal.read(id)?;
-                    if Ours::Signed(&signed).are_among(&takers) {
-                        return Ok(false);
-                    }
-                } else if !is_older && epoch <= range.0 {
-                    // A new journal can fetch old receipts, but not of its own signing.
-                    let Recorded { signed, takers, .. } = journal.read(id)?;
-                    is_older = takers.iter().any(|it| {
-                        place(&it.receipt.certified.header) < range
-                            && signed.iter().any(|own| own.digest() == it.batch.digest())
-                    });
+            let freed = journal.finished().filter(|it| !chain.charter().honours(venue, it.0, it.1));
+            for (id, _) in Vec::from_iter(freed) {
+                let Recorded { signed, takers, .. } = journal.read(id)?;
+                let is_own = |it: &Taker| {
+                    !it.is_withdrawal()
+                        && signed.iter().any(|own| own.instructions().eq(it.batch.instructions()))
+                };
+                if takers.iter().any(is_own) {
+                    return Ok(true);
                 }
             }
-            Ok(is_older)
+            Ok(false)
         })
         .await
     }

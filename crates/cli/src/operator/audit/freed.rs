@@ -63,13 +63,15 @@ impl Freed {
         }
     }
 
-    /// Uses them up in `state`, but for what followed `thefts`.
+    /// Uses them up in `state`, but for what followed `thefts`. Every freed range of a venue that
+    /// names no theft is a thief's.
     pub fn end_in(
         mut self,
         state: &mut State,
         chain: &Chain,
         thefts: &[(VenueId, Height)],
     ) -> Result<(), Failure> {
+        self.ranges.retain(|range| thefts.iter().any(|theft| theft.0 == range.0));
         let is_thiefs = |venue, header: &Header| {
             let heights = Vec::from_iter(thefts.iter().filter(|it| it.0 == venue).map(|it| it.1));
             chain.is_after_theft(venue, header, &heights)
