@@ -24,12 +24,10 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [`epochs` cannot prove up to 255 heights that every validator holds](books/held-heights-are-not-proved.md) | open | None, since it is not mended. |
 |  | [Cursors and `verify` believed a hand-over that had lost payments](books/lost-side-still-verifies.md) | partly mended | `epochs --json` takes up to 20 s longer, and grows by 64 bytes a height, or about 400 where no archive has the height or it is of protocol 9. |
 |  | [A refreshed epochs file loses the old one's proofs](books/refreshed-epochs-lose-their-proofs.md) | open | None, since it is not mended. |
-|  | [Too low a `--free-from` reopens a range that the venue had ended itself](clients/a-freed-range-forgets-its-withdrawal.md) | partly mended | a journal that has ended a range is of version 5 |
+|  | [Too low a `--free-from` reopens a range that the venue had ended itself](clients/a-freed-range-forgets-its-withdrawal.md) | partly mended | a journal that has ended a range is of version 5; after too low a `--free-from`, a thief's range needs an option |
 |  | [On a busy thin uplink, a silent validator holds up a net](clients/busy-uplink-hides-a-silent-carrier.md) | open | none |
 |  | [A freed id pays a line that was sent again where its journal cannot see](clients/freed-id-pays-a-resent-line.md) | open | none |
-|  | [`paid` says that a barred id may yet commit](clients/paid-ignores-a-bar.md) | open | none |
 |  | [A journal that lacks a given-up receipt repeats the whole cycle](clients/repeat-without-the-lost-receipt.md) | open | none |
-|  | [A stray batch on a middle slice lets the later slices commit alone](clients/stray-batch-splits-a-net.md) | open | none |
 |  | [On the least uplink, a cycle is uploaded many times over](clients/thin-uplink-carries-many-copies.md) | open | none |
 |  | [A report that a signer has kept from an earlier attempt passes for the new one](disks/an-older-report-stands-in.md) | open | none |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](disks/convicts-beside-a-lost-disk.md) | partly mended | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
@@ -38,7 +36,6 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [On the next core, liars and two lost disks can halt the chain](disks/core-two-lost-disks.md) | open | none yet |
 |  | [On the next core, liars that sign and do not answer keep a validator that lost its disk out](disks/core-wiped-kept-out.md) | open | none |
 |  | [A migration from the first release could lose its newest receipts](disks/migration-reads-no-graph.md) | partly mended | About 300 lines that only a migration runs. |
-|  | [A cycle of one `noop` commits under a barred id](ledger/a-noop-passes-a-bar.md) | open | none |
 |  | [A key that is replaced on a running chain brings no new quota](ledger/core-renews-no-quota.md) | open | none yet |
 |  | [A `settle` can cost far more than its weight](ledger/cpu-beyond-weight.md) | partly mended | a venue whose batches reach many different meters and funders has a smaller rate limit; one batch of each height is decoded again |
 |  | [On a private chain, a mandate shows the balance of the account's funder](ledger/mandate-shows-funder.md) | open | none yet |
@@ -262,6 +259,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [After a `--give-up`, a cycle that had got `id_reused` was paid beside its remainder](clients/given-up-id-reused-pays-twice.md) | mended | none |
 |  | [A height that was given up seems pruned](clients/given-up-seems-pruned.md) | mended | A read of pruned history takes one more round trip to a quorum. |
 |  | [After a `--give-up`, a withdrawn id was paid beside its replacement](clients/given-up-withdrawal-pays-twice.md) | mended | none |
+|  | [A suspended venue could not bar a partly paid id](clients/half-paid-id-cannot-be-barred.md) | mended | none |
 |  | [A net that was half paid out of order could not be finished](clients/half-paid-net-never-ends.md) | mended | none |
 |  | [Receipts of a half-paid id were shown, and not kept](clients/half-paid-receipts-are-not-kept.md) | mended | none |
 |  | [A new client could not follow about 200 hand-overs](clients/hand-overs-over-4-mib.md) | mended | a long binary list of hand-overs comes in pages |
@@ -293,6 +291,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [The gateway believed a token's file that anyone could write](clients/open-token-file-is-believed.md) | mended | a token's file of mode 644 must be given 600 or 440 |
 |  | [A mistyped `--out` replaced the venue's key or journal](clients/output-replaces-a-key.md) | mended | a file of another kind at `--out` or `--save` must now be removed first |
 |  | [`paid` called a committed cycle withdrawn](clients/paid-cycle-called-withdrawn.md) | mended | none |
+|  | [`paid` said that a barred id may yet commit](clients/paid-ignores-a-bar.md) | mended | one more `state` |
 |  | [A large net that had been paid was refused as a cycle that cannot be sent](clients/paid-net-is-bad-cycle.md) | mended | such a refusal needs one read of the chain |
 |  | [A gateway called a paid trade unpaid](clients/paid-trade-is-404.md) | mended | concluding with no draft reads the present, and so fails in a stall |
 |  | [In a large committee, a pruned id had no answer in time](clients/pruned-id-in-a-large-committee.md) | mended | each `not_held` has a part sent to two more validators and not one, but to no more than `n` in all |
@@ -323,6 +322,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Python said that its key was refused, when the validators' clocks had only been set back](clients/stale-credential-taken-for-a-bad-key.md) | mended | none |
 |  | [In a stall, "the highest height on offer" was below confirmed receipts](clients/stalled-export-loses-receipts.md) | mended | none |
 |  | [The manual's recipe after `id_reused` paid lines twice](clients/standby-recipe-pays-twice.md) | mended | none |
+|  | [A stray batch on a middle slice let the later slices commit alone](clients/stray-batch-splits-a-net.md) | mended | a rule of protocol 11; a net that was begun in parts and is repeated whole waits up to 3 s, and its rest is signed and sent again |
 |  | [A stray batch had the client untie a whole net, if its cycle had begun](clients/stray-batch-unties-a-begun-net.md) | mended | one more read before a net is untied |
 |  | [A stray quote in a directory hid the rows after it](clients/stray-quote-hides-rows.md) | mended | none |
 |  | [A stuck Python call never gave up while other calls were being paid](clients/stuck-call-keeps-its-patience.md) | mended | none |
@@ -442,6 +442,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 
 |  | What happened | State | What the fix cost |
 | --- | --- | --- | --- |
+|  | [A cycle of one `noop` committed under a barred id](ledger/a-noop-passes-a-bar.md) | mended | a rule of protocol 11, and the first that reads a batch's `signing` |
 |  | [An abandoned net kept the next net out, past its cut-off](ledger/abandoned-net-blocks-others.md) | mended | none |
 |  | [On a busy chain, an abandoned net stayed for thousands of heights](ledger/abandoned-net-outstays.md) | mended | none |
 |  | [An account and a parsed batch took more memory than their first bounds](ledger/accounts-and-batches-grew.md) | mended | the costliest change to a page of profiles takes 0.7 µs, where it took 0.2 |
