@@ -125,6 +125,72 @@ def test_an_emptied_validator_does_not_take_the_drafters_word_that_a_holder_is_a
     today.run(*sign, "--absent", 0)
 
 
+def test_a_report_of_an_earlier_attempt_does_not_stand_in_for_a_holders_new_one(today: Consortium) -> None:
+    today.pay(0)
+    today.drain()
+    (today.home / "sent").mkdir()
+    reports = [f"sent/report-{v}" for v in EVERYONE]
+    today.run("migrate", "report", *config(0), "--out", reports[0], "--attempt", "first")
+    today.start()
+    today.kill([1])
+    today.pay(1)
+    today.kill()
+    for v in (2, 3):
+        shutil.rmtree(today.home / f"v{v}/data")
+
+    def signing(*reporters: int) -> list[str]:
+        for v in reporters:
+            today.run("migrate", "report", *config(v), "--out", reports[v], "--attempt", "second")
+        plan = today.run("migrate", "draft", *reports, "--give-up", "--out", "plan")
+        return ["migrate", "sign", "plan", "--agree", plan["digest"], *config(2), "--out", "signed"]
+
+    sign = [*signing(1, 2, 3), "--reports", "sent"]
+    for attempt in [], ["--attempt", "first"], ["--attempt", "second"]:
+        assert today.refusal(*sign, *attempt) == "reports_missing"
+
+    sign = [*signing(0), "--reports", "sent"]
+    (today.home / "v0").rename(today.home / "on-another-machine")
+    assert today.refusal(*sign) == "reports_missing"
+    today.run(*sign, "--attempt", "second")
+
+
+def test_a_validator_that_has_signed_needs_no_report_of_this_attempt(today: Consortium) -> None:
+    today.pay(0)
+    today.drain()
+    shutil.rmtree(today.home / "v3/data")
+    reports = [f"report-{v}" for v in EVERYONE]
+    for v in EVERYONE:
+        today.run("migrate", "report", *config(v), "--out", reports[v])
+    digest = today.run("migrate", "draft", *reports, "--give-up", "--out", "plan")["digest"]
+    sign = ["migrate", "sign", "plan", "--agree", digest]
+    today.run(*sign, *config(0), "--out", "signed-0")
+    (today.home / "v0").rename(today.home / "on-another-machine")
+    assert today.refusal(*sign, *config(3), "--out", "signed-3") == "reports_missing"
+    today.run(*sign, *config(3), "--out", "signed-3", "--split", "signed-0")
+
+
+def test_no_file_in_a_folder_of_reports_is_passed_over(today: Consortium) -> None:
+    today.await_rounds(20)  # The drafter needs some height in the log of validator 1.
+    today.kill([1])
+    today.pay(0)
+    today.kill()
+    for v in (2, 3):
+        shutil.rmtree(today.home / f"v{v}/data")
+    (today.home / "sent").mkdir()
+    reports = [f"sent/report-{v}" for v in EVERYONE]
+    for v in EVERYONE:
+        today.run("migrate", "report", *config(v), "--out", reports[v])
+    digest = today.run("migrate", "draft", *reports[1:], "--give-up", "--out", "plan")["digest"]
+    sign = ["migrate", "sign", "plan", "--agree", digest, *config(2), "--out", "signed"]
+    sign += ["--reports", "sent", "--absent", "0"]
+    holders = today.home / reports[0]
+    holders.write_text(json.dumps(json.loads(holders.read_text()), indent=2, sort_keys=True))
+    assert today.refusal(*sign) == "would_give_up"
+    holders.unlink()
+    holders.symlink_to("nowhere")
+    assert reports[0] in today.attempt(*sign)["error"]["message"]
+
+
 def split_beside_a_liar(chain: Consortium) -> str:
     """Ends a split and starts. Gives an epochs file of the plan that was left, which a liar has completed."""
     chain.drain()

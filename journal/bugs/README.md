@@ -29,7 +29,6 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A freed id pays a line that was sent again where its journal cannot see](clients/freed-id-pays-a-resent-line.md) | open | none |
 |  | [A journal that lacks a given-up receipt repeats the whole cycle](clients/repeat-without-the-lost-receipt.md) | open | none |
 |  | [On the least uplink, a cycle is uploaded many times over](clients/thin-uplink-carries-many-copies.md) | open | none |
-|  | [A report that a signer has kept from an earlier attempt passes for the new one](disks/an-older-report-stands-in.md) | open | none |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](disks/convicts-beside-a-lost-disk.md) | partly mended | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
 |  | [On the next core, old images that are shown a receipt halt as forked](disks/core-images-halt.md) | open | none |
 |  | [On the next core, an overdue parcel can be ordered from one honest disk](disks/core-overdue-parcel.md) | open | none yet |
@@ -49,7 +48,6 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [With coded parcels, nine hostile venues fill a carrier's queue](mempool/stuck-pieces-fill-the-queue.md) | open | none yet |
 |  | [With coded parcels, one venue's unfinished stripes push out the others' pieces](mempool/unfinished-stripes-flush-the-rings.md) | open | none yet |
 |  | [A liar's report can bloat a plan without bound](operations/a-report-bloats-a-plan.md) | open | none |
-|  | [No signer checks a plan's `disputes_from` or `ends_read_keys`](operations/drafter-drops-a-plans-guards.md) | open | none |
 |  | [A private chain's genesis confirms a guess at the opening balances](operations/genesis-shows-balances.md) | open | none yet |
 |  | [After a split, a liar could halt the chain with the plan that was left](operations/left-plan-is-a-rival.md) | partly mended | A file beside `epochs.json`. A liar's copy can name any plan as left, and so keep validators from halting at a second migration of old images. Clients still report that. |
 |  | [Lost councillors' keys end every later recovery](operations/lost-council-ends-recovery.md) | open | none |
@@ -378,7 +376,9 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [With 150 validators on one disk, a cycle is no longer always final in under a second](disks/a-third-sync-slows-a-shared-disk.md) | mended | none |
 |  | [An abandoned `--give-up` plan left a certificate that the chain could contradict](disks/abandoned-plan-certifies-a-height.md) | mended | See decision 166. |
 |  | [A validator aborted after it had reported a failed disk](disks/abort-after-a-failed-disk.md) | mended | none |
+|  | [An older, empty report let a drafter hide the slices of a net](disks/an-empty-report-outdates-a-holder.md) | mended | none |
 |  | [A peer on an old image, beside f liars, made a returning validator serve old reads](disks/an-old-peer-opens-reads.md) | mended | none |
+|  | [A report that a signer has kept from an earlier attempt passed for the new one](disks/an-older-report-stands-in.md) | mended | operators on several machines agree on a name for each `--give-up`, and pass it to `report` and `sign` |
 |  | [A conversion trusted a folder that it could not place](disks/apply-trusted-an-old-folder.md) | mended | After a hand-over that gives up, a folder that is far behind waits for a peer to run. A validator that gave no report needs a quorum of others to start. |
 |  | [Three kinds of copied folder passed for the validator's own](disks/copies-pass-for-images.md) | mended | speed: each sync also makes a file and syncs the folder, which added 1.4 to 10 ms in a script of those calls, on a busy virtual disk, and 24 to 44 ms to a cycle's p99 at 31 validators, and about 240 ms at 150 on one disk, which takes it past a second; availability: a real chain's validator refuses a file system with no times of birth, and a folder that is moved to another file system before its first start counts as a lost disk |
 |  | [Three more kinds of copied folder passed for the validator's own](disks/copies-without-a-birth-pass.md) | mended | availability: on a real chain, a watermark that is missing, or whose note of its birth is damaged, counts as a lost disk, and so does a crash in the first sync after hard links were made |
@@ -429,6 +429,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [One flipped bit on each validator halted the chain](disks/scattered-damage-halts.md) | mended | a stalled validator looks in its own log every 600 ms |
 |  | [Each start scrubbed from the oldest segment, so most of a large archive was never read](disks/scrubbing-starts-again.md) | mended | one more file in the data folder, of 8 bytes, which may be lost |
 |  | [A sealed folder that was put back claimed never to have signed](disks/sealed-folder-put-back.md) | mended | An empty file beside `epochs.json`, for each epoch that a validator enters with no memory. |
+|  | [`sign` passed over a report that it could not open, or that was reformatted](disks/sign-skips-a-report.md) | mended | a directory that is given as `--reports` may hold no other file |
 |  | [After a disk had hung, its validator worked through stale syncs for minutes](disks/slow-disk-backlog-stalls.md) | mended | none |
 |  | [After a backup was copied over its folder, a validator served one height as another](disks/stale-index-serves-wrong-height.md) | mended | a start opens each segment for its size, and scans again any that was cut short |
 |  | [The override took three heights a second from the only disk](disks/the-only-disk-is-read-slowly.md) | mended | none |
@@ -507,6 +508,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [An archive that knew of lost heights passed `/health`](operations/damaged-archive-passes-health.md) | mended | an archive fails `/health` until a damaged height is back, which usually takes a second or two |
 |  | [`draft --height` reached back only 256 heights](operations/draft-height-out-of-reach.md) | mended | none |
 |  | [After a fork, `draft --height` took the side that was not chosen](operations/draft-takes-the-other-side.md) | mended | none |
+|  | [No signer checked a plan's `disputes_from` or `ends_read_keys`](operations/drafter-drops-a-plans-guards.md) | mended | a liar that shows a fork or a loss to the signers alone costs one more draft |
 |  | [A drafter could free a venue's ids](operations/drafter-frees-ids.md) | mended | A plan that changes the charter must be drafted by this release to be signed by it. |
 |  | [`apply` took from an epochs file what it refused as signed plans](operations/epochs-file-skips-allow-absent.md) | mended | none |
 |  | [An export that wrote nothing said that history was exported](operations/export-claims-what-it-lacks.md) | mended | none |

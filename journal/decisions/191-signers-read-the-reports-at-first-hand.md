@@ -22,7 +22,7 @@ Only the last was built.
 ## Why it is enough
 The signers share an honest validator with the quorum that synced a receipt's certificate. If its folder is intact, it knows of the receipt, and refuses. Otherwise it needs every report, and so has the holder's. That is why an intact folder needs none. Councillors need none either, since they cannot complete a plan.
 
-Reports only add to what must be kept, so one from an earlier attempt does no harm beside the new one. It must not stand in for it. So the operator keeps each attempt's reports apart, and the default takes only files of the last hour. No program can tell who really sent a file, or that an operator who is called absent was asked.
+Reports only add to what must be kept, so one from an earlier attempt does no harm beside the new one. It must not stand in for it. Taking only files of the last hour did not ensure that, so a report now [names its attempt](220-a-report-is-of-one-attempt.md). No program can tell who really sent a file, or that an operator who is called absent was asked.
 
 ## What a liar can still do
 It can send the signers a false report, which is refused by its file's name. Or it can show them true heights that it hid from the drafter, which costs one more draft.

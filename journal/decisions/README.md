@@ -74,6 +74,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 167 | [A plan that gives heights up carries its signed reports](167-a-plan-carries-its-signed-reports.md) | A reporter signs its token with its last header, its vertices and parcels, and its state's height. Every signer holds the plan to those, for each token in it. | in force |
 | 190 | [Every signer of a hand-over has the state at its base](190-every-signer-holds-the-base.md) | A validator signs only if its folder or the plan gives it the base's state. So every report carries a state by default. | in force |
 | 191 | [Signers of a `--give-up` read the reports at first hand](191-signers-read-the-reports-at-first-hand.md) | `sign` holds the plan to the reports that its operator was sent. A folder that has lost data signs only with every validator's, or with its operator's word that one can give none. | in force |
+| 220 | [A report is of one attempt](220-a-report-is-of-one-attempt.md) | `report` signs a name that the operators have given this attempt, and `sign` counts only reports with that name. With no name, it counts a report whose folder is on its own machine and still has that report's token. A folder that has lost data needs one from each validator that has not signed, and is not called absent. | in force |
 
 ## Ledger
 

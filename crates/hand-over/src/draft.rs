@@ -15,7 +15,8 @@ use tidewater_types::{
 };
 use tidewater_validator::{Closing, Remains, Unlogged};
 
-use crate::fork::disputed_from;
+use crate::fork::Sides;
+use crate::guards::Guards;
 use crate::pool::Pool;
 use crate::rebuilt::execute;
 use crate::suspensions::Suspensions;
@@ -33,6 +34,7 @@ pub struct Draft {
     /// The best logged height so far.
     best: Option<Header>,
     pool: Pool,
+    sides: Sides,
     /// Once all have reported, the certified heights that the plan carries.
     heights: Heights,
     /// The lowest true state of each run of heights, and its header, in rising order. A liar's higher
@@ -53,7 +55,6 @@ pub struct Draft {
 /// What is kept of every report.
 struct Reported {
     token: Digest,
-    intact: bool,
     /// Only a plan that gives heights up needs it.
     statement: Option<Statement>,
     last: Option<Header>,
@@ -81,6 +82,7 @@ impl Draft {
             heights: Heights::default(),
             best: None,
             pool: Pool::default(),
+            sides: Sides::default(),
             receipts: Vec::new(),
             lost_before: None,
             states: Vec::new(),
@@ -93,6 +95,9 @@ impl Draft {
     /// Takes one validator's report.
     pub fn add(&mut self, report: Report) -> Result<(), Refusal> {
         let statement = self.gives_up.then(|| Statement::of(&report, &self.chain));
+        if self.gives_up {
+            self.sides.add_reported(&report, &self.chain);
+        }
         let Report { validator, token, heights, landmarks, mut remains, unlogged, .. } = report;
         let bad = |problem: &str| Refusal::BadReport { validator, problem: problem.into() };
         if report.previous != self.chain.epoch_id() || self.chain.seat_of(validator).is_none() {
@@ -156,7 +161,6 @@ impl Draft {
             validator,
             Reported {
                 token,
-                intact: report.intact,
                 statement,
                 last,
                 passes_wanted,
@@ -186,7 +190,9 @@ impl Draft {
         certified.refuse_fork(&self.chain).or_else(|why| self.gives_up.then_some(()).ok_or(why))?;
         let header = &certified.header;
         if !self.chain.has_lost(header) {
-            return self.note(certified).map(|()| self.receipts.push(Arc::new(certified.clone())));
+            let certified = Arc::new(certified.clone());
+            self.sides.add(&certified, &self.chain);
+            return self.note(&certified).map(|()| self.receipts.push(certified));
         }
         // An earlier hand-over has gone on without it, so every base lacks it.
         certified.verify_signatures(&self.chain)?;
@@ -230,11 +236,6 @@ impl Draft {
         {
             landmarks.merge(&on_side.landmarks, &self.chain);
         }
-        let mut of_all = landmarks.clone();
-        self.reported.values().for_each(|it| of_all.merge(&it.landmarks, &self.chain));
-        let certified = self.pool.records().map(|it| it.header()).chain(&self.certified);
-        let disputes_from =
-            disputed_from(&self.chain, (&kept, &landmarks), certified.chain(of_all.headers()));
         let is_of_a_fork = |it: &Header| kept.contradict(it) || landmarks.contradict(it);
         let is_left_out = |header: &Header| {
             kept.leave_out_payments_of(header)
@@ -266,21 +267,19 @@ impl Draft {
         if let Some(held) = heights_held.min().flatten().filter(|_| !self.gives_up) {
             self.heights.drop_batches_up_to(held);
         }
-        let may_lose = leaves_out.is_some() || self.may_lose_unseen(&base);
-        let Self { chain, gives_up, reported, heights, states, receipts, .. } = self;
+        let may_undo = leaves_out.is_some() || self.wanted.is_some();
+        let Self { chain, gives_up, reported, heights, states, receipts, sides, .. } = self;
         let state = states.into_iter().next().map(|(_, it)| it).filter(|_| needs_state);
         let signed = reported.values().filter_map(|it| Some((it.statement.as_ref()?, &it.remains)));
         let testimony = Testimony::of(&Vec::from_iter(signed));
         let tokens = reported.into_iter().map(|(validator, it)| (validator, it.token)).collect();
         let mut plan = Plan { gives_up, tokens, charter, suspends, ..Plan::after(&chain, base) };
         plan.retires_below = plan.due_to_retire(&chain);
-        plan.disputes_from = disputes_from.filter(|_| gives_up);
-        plan.ends_read_keys = gives_up && may_lose;
         plan.rebuilt = rebuilt.as_ref().map_or(0, |it| it.heights.all().len() as u64);
         plan.suspends_accounts =
             undone.accounts.iter().filter(|it| !plan.suspends.contains(*it)).collect();
         plan.check(&chain)?;
-        Ok(Proposal {
+        let mut proposal = Proposal {
             rebuilt,
             state,
             landmarks,
@@ -288,17 +287,16 @@ impl Draft {
             leaves_out,
             receipts,
             testimony,
+            fork: sides.proof(&kept),
             ..Proposal::new(plan, heights)
-        })
-    }
-
-    /// Whether a plan with this `base` could undo a receipt that no report shows.
-    fn may_lose_unseen(&self, base: &Header) -> bool {
-        let (committee, intact) =
-            (self.chain.committee(), self.reported.values().filter(|it| it.intact));
-        committee.size() - intact.count() > committee.one_honest()
-            || self.wanted.is_some()
-            || base.height < self.chain.base_height()
+        };
+        if gives_up {
+            let undoes = may_undo || matches!(proposal.check_reports(&chain), Ok(Some(_)));
+            let due = Guards::of(&proposal, &chain, &sides, &[], undoes);
+            let plan = &mut proposal.hand_over.plan;
+            (plan.disputes_from, plan.ends_read_keys) = (due.disputes_from, due.ends_read_keys);
+        }
+        Ok(proposal)
     }
 
     /// Chooses the certified heights: those up to `best`, and any that damage had cut off from it.

@@ -4,46 +4,82 @@
 //! an older report of that holder, and a folder that has lost its data cannot tell. These do not pass
 //! through the drafter's hands.
 //!
-//! Invariant: a report only adds to what a plan must keep. So an older one beside it does no harm.
+//! Invariants:
+//! - A report only adds to what a plan must keep. So an older one beside it does no harm.
+//! - A validator counts as heard only by a report that is shown to be of this [`Attempt`].
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidewater_store::token_in;
 use tidewater_types::state::CouncilState;
-use tidewater_types::{Chain, Header, Height, ValidatorId, ValidatorSet};
+use tidewater_types::{CertifiedHeader, Chain, Header, Height, ValidatorId, ValidatorSet};
 use tidewater_validator::Remains;
 
+use crate::fork::Sides;
+use crate::guards::Guards;
 use crate::pool::Pool;
 use crate::suspensions::Suspensions;
 use crate::testimony::{Statement, share};
 use crate::{Proposal, Refusal, Report};
 
+/// How a signer tells that a report was made since the chain last ran.
+pub enum Attempt {
+    /// It bears this name, which the operators have given to no earlier attempt.
+    Named(String),
+    /// Its folder is on this machine, and still has its token.
+    OnThisMachine,
+}
+
+impl Attempt {
+    fn has(&self, report: &Report) -> bool {
+        match self {
+            Self::Named(name) => report.attempt.as_ref() == Some(name),
+            Self::OnThisMachine => {
+                report.folder.as_deref().and_then(token_in) == Some(report.token)
+            }
+        }
+    }
+}
+
+/// What is kept of one report.
+pub(crate) struct Heard {
+    pub said: Statement,
+    pub remains: Remains,
+    /// Whether it is of this attempt.
+    pub is_current: bool,
+}
+
 /// What a signer knows of the other folders, without the drafter's word.
 pub struct FirstHand {
     chain: Chain,
+    attempt: Attempt,
     /// The operator has asked these for a report, and has got none.
     excused: Vec<ValidatorId>,
     heard: ValidatorSet,
-    said: Vec<(Statement, Remains)>,
+    reports: Vec<Heard>,
     /// Headers that a folder holds beyond its reported heights, with its place among those.
     beyond: Vec<(usize, Header)>,
     shared: BTreeSet<Bytes>,
     pool: Pool,
+    sides: Sides,
     councils: Vec<(Header, Arc<CouncilState>)>,
 }
 
 impl FirstHand {
     /// For the latest epoch, with no report yet. The operator expects none from the `excused`.
-    pub fn new(chain: &Chain, excused: Vec<ValidatorId>) -> Self {
+    pub fn new(chain: &Chain, attempt: Attempt, excused: Vec<ValidatorId>) -> Self {
         Self {
             chain: chain.latest(),
+            attempt,
             excused,
             heard: ValidatorSet::EMPTY,
-            said: Vec::new(),
+            reports: Vec::new(),
             beyond: Vec::new(),
             shared: BTreeSet::new(),
             pool: Pool::default(),
+            sides: Sides::default(),
             councils: Vec::new(),
         }
     }
@@ -58,7 +94,8 @@ impl FirstHand {
             return Err(Refusal::BadReport { validator, problem: "is not signed by it".into() });
         }
         self.pool.add_reported(validator, [&report.heights, &report.stranded], &self.chain)?;
-        let place = self.said.len();
+        self.sides.add_reported(&report, &self.chain);
+        let place = self.reports.len();
         self.beyond.extend(report.stranded.last().map(|it| (place, *it)));
         if let Some((certified, proof)) = &report.council
             && let Ok(state) =
@@ -70,8 +107,11 @@ impl FirstHand {
             report.passes_to.iter().filter(|it| it.verify_unanchored(&self.chain).is_ok());
         self.beyond.extend(highest.map(|it| (place, it.header)));
         share(&mut report.remains, &mut self.shared);
-        self.said.push((statement, report.remains));
-        self.heard.insert(validator);
+        let is_current = self.attempt.has(&report);
+        if is_current {
+            self.heard.insert(validator);
+        }
+        self.reports.push(Heard { said: statement, remains: report.remains, is_current });
         Ok(())
     }
 
@@ -79,10 +119,10 @@ impl FirstHand {
         self.heard == self.chain.charter().validator_set()
     }
 
-    /// Refuses unless every validator but `own` has reported or is excused, and a quorum has reported.
-    pub(crate) fn count(&self, own: ValidatorId) -> Result<(), Refusal> {
-        let mut heard = self.heard;
-        heard.insert(own);
+    /// Refuses unless every validator is heard or excused, and a quorum is heard. The `judges` hold
+    /// the plan to their own folders, and so need no report that is shown to be of this attempt.
+    pub(crate) fn count(&self, judges: ValidatorSet) -> Result<(), Refusal> {
+        let heard = self.heard | judges;
         let unheard = self.chain.charter().validator_set() - heard;
         let missing = Vec::from_iter(unheard.iter().filter(|it| !self.excused.contains(it)));
         let (found, needed) = (heard.len(), self.chain.committee().quorum());
@@ -100,17 +140,17 @@ impl FirstHand {
         let (plan, chain) = (proposal.plan(), &self.chain);
         let kept = proposal.heights.followed_by(proposal.rebuilt.as_ref());
         let is_left_out = |it: &Header| kept.leave_out_payments_of(it) && !chain.has_lost(it);
-        let mut dropped = proposal.check_reports_and(chain, &self.said)?;
+        let mut dropped = proposal.check_reports_and(chain, &self.reports)?;
 
         // No statement covers the heights beyond damage in a log, which another's may lead to.
         let last = proposal.heights.last().expect("the proposal has been checked");
         for (place, header) in self.beyond.iter().filter(|(_, it)| it.height > last.height) {
-            if is_left_out(header) && !self.said[*place].0.has_parted_from(proposal, chain) {
+            if is_left_out(header) && !self.reports[*place].said.has_parted_from(proposal, chain) {
                 dropped = dropped.max(Some(header.height));
             }
         }
         if let Some(top) = self.pool.after(last).last() {
-            let graphs = Vec::from_iter(self.said.iter().map(|(_, remains)| remains));
+            let graphs = Vec::from_iter(self.reports.iter().map(|it| &it.remains));
             let mut later = Remains::close(chain, Some(&top), &graphs).heights;
             later.truncate(later.iter().take_while(|it| it.batches.is_some()).count());
             let unlogged = later.iter().rfind(|it| it.may_pay() && it.height > plan.base.height);
@@ -118,6 +158,31 @@ impl FirstHand {
             dropped = dropped.max(logged).max(unlogged.map(|it| it.height));
         }
         Ok(dropped)
+    }
+
+    /// Refuses a plan that guards less than one would that was drafted from these reports and the
+    /// signer's `own` certificates. The signer has found whether it `undoes` a payment.
+    pub(crate) fn check_guards(
+        &self,
+        proposal: &Proposal,
+        own: &[Arc<CertifiedHeader>],
+        undoes: bool,
+    ) -> Result<(), Refusal> {
+        let (plan, chain, mut sides) = (proposal.plan(), &self.chain, self.sides.clone());
+        own.iter().chain(&proposal.fork).for_each(|it| sides.add(it, chain));
+        let due = Guards::of(proposal, chain, &sides, &self.reports, undoes);
+        let disputes_enough = match (plan.disputes_from, due.disputes_from) {
+            (Some(said), Some(due)) => said <= due,
+            // A client that knows of a fork doubts every number, unless the plan names the first.
+            (said, due) => said == due,
+        };
+        if !disputes_enough {
+            Err(Refusal::MisstatesFork)
+        } else if due.ends_read_keys && !plan.ends_read_keys {
+            Err(Refusal::KeepsReadKeys)
+        } else {
+            Ok(())
+        }
     }
 
     /// Refuses a plan that lifts a suspension which these reports show.

@@ -42,8 +42,8 @@ impl Landmarks {
         }
     }
 
-    pub(crate) fn headers(&self) -> impl Iterator<Item = &Header> {
-        self.0.iter().map(|it| &it.header)
+    pub(crate) fn all(&self) -> &[Arc<CertifiedHeader>] {
+        &self.0
     }
 
     pub(crate) fn filtered(&self, keeps: impl Fn(&Header) -> bool) -> Self {

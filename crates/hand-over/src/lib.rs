@@ -20,6 +20,7 @@
 mod draft;
 mod first_hand;
 mod fork;
+mod guards;
 mod heights;
 mod in_hex;
 mod landmarks;
@@ -36,7 +37,7 @@ mod suspensions;
 mod testimony;
 
 pub use draft::Draft;
-pub use first_hand::FirstHand;
+pub use first_hand::{Attempt, FirstHand};
 pub use heights::Heights;
 pub use landmarks::Landmarks;
 pub use orders::Orders;

@@ -43,6 +43,9 @@ pub struct Proposal {
     /// If it gives heights up, what the reporters signed.
     #[serde(default, skip_serializing_if = "Testimony::is_empty")]
     pub testimony: Testimony,
+    /// The certificates that showed the drafter a fork, since a signer's reports may lack them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub fork: Vec<Arc<CertifiedHeader>>,
     /// The other plans of a [`Split`](crate::Split) that has ended at this one.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub left: BTreeSet<Digest>,
@@ -60,6 +63,7 @@ impl Proposal {
             leaves_out: None,
             receipts: Vec::new(),
             testimony: Testimony::default(),
+            fork: Vec::new(),
             left: BTreeSet::new(),
         }
     }

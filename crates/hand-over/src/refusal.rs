@@ -106,10 +106,11 @@ pub enum Refusal {
     )]
     StaleToken,
     #[error(
-        "this folder has lost data, so it needs every validator's report, and has none of this epoch \
-         from {ids}. Get those from their own operators, never from the drafter, and give all the \
-         reports as `--reports`. If they cannot report, pass `--absent {ids}`: a receipt that only \
-         they hold is then undone",
+        "this folder has lost data, so it needs every validator's report, and none from {ids} is shown \
+         to be of this attempt. All must give `report` and `sign` the same new `--attempt NAME`. Get \
+         the reports from their own operators, never from the drafter, and give them all as \
+         `--reports`. For one that has signed already, give its signed copy as `--split`. If \
+         they cannot report, pass `--absent {ids}`: a receipt that only they hold is then undone",
         ids = Vec::from_iter(.0.iter().map(ToString::to_string)).join(",")
     )]
     Unheard(Vec<ValidatorId>),
@@ -118,6 +119,16 @@ pub enum Refusal {
          from every report, or with a `suspend` order"
     )]
     LiftsSuspension(VenueId),
+    #[error(
+        "this plan and your reports differ on whether the chain has forked, or on the account numbers \
+         that both sides may have given out. Have someone else draft from every report that you have"
+    )]
+    MisstatesFork,
+    #[error(
+        "this plan keeps the read keys, although this folder or the reports show that it may undo a \
+         revocation. Have someone else draft from every report that you have, this validator's too"
+    )]
+    KeepsReadKeys,
     #[error("validator {validator}'s report {problem}")]
     BadReport { validator: ValidatorId, problem: String },
     #[error("this needs {needed} {what}, and has {found}; give the files of more")]
@@ -177,6 +188,8 @@ impl Refusal {
             Self::OtherPlan(..)
             | Self::FalselyRebuilt(_)
             | Self::LostSide(_)
+            | Self::MisstatesFork
+            | Self::KeepsReadKeys
             | Self::BadPlan(_) => "bad_plan",
             Self::NotACouncillor => "not_a_councillor",
             Self::Store(error) => error.code(),

@@ -1,5 +1,6 @@
 //! What a stopped validator tells the drafter.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,12 @@ pub struct Report {
     pub previous: Digest,
     /// Its new token.
     pub token: Digest,
+    /// The name that the operators have given this attempt at a hand-over.
+    #[serde(default)]
+    pub attempt: Option<String>,
+    /// Where the folder is. A signer on the same machine sees there whether the token still lasts.
+    #[serde(default)]
+    pub folder: Option<PathBuf>,
     /// Whether it shows that nothing was paid above its last height.
     pub drained: bool,
     /// Why not, if not.

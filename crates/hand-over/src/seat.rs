@@ -171,6 +171,8 @@ impl Seat<'_> {
             certificates: highest.into_iter().chain(folder.witness()?.map(|it| it.shown)).collect(),
             council,
             token: folder.new_token(random)?,
+            attempt: None,
+            folder: None,
             signature: None,
         };
         Ok(report.signed(&chain, &self.key))

@@ -50,6 +50,14 @@ impl Split {
         Ok(())
     }
 
+    /// The validators that have signed `plan`.
+    pub(crate) fn signers_of(&self, plan: &Plan) -> ValidatorSet {
+        let seats = self.plans.iter().find(|(known, _)| known == plan).map(|(_, seats)| *seats);
+        let has_signed =
+            |id: &_| seats.zip(self.chain.seat_of(*id)).is_some_and(|(all, it)| all.contains(it));
+        self.chain.charter().validator_set().iter().filter(has_signed).collect()
+    }
+
     /// The other plans that have no quorum. One that has may have been run.
     pub(crate) fn others_than(&self, kept: Digest) -> impl Iterator<Item = Digest> {
         let failed =

@@ -14,6 +14,7 @@ use tidewater_types::{
 };
 use tidewater_validator::Remains;
 
+use crate::first_hand::Heard;
 use crate::{Landmarks, Proposal, Refusal, Report};
 
 const REPORT: Domain = Domain::new("tidewater/report");
@@ -23,6 +24,11 @@ const REPORT: Domain = Domain::new("tidewater/report");
 #[serde(deny_unknown_fields)]
 pub(crate) struct Statement {
     validator: ValidatorId,
+    /// The digest of its attempt's name.
+    attempt: Option<Digest>,
+    intact: bool,
+    /// Whether its folder goes on above the height at which it was asked to end.
+    pub is_cut_short: bool,
     /// The last of its heights.
     last: Option<Header>,
     /// The state of the ordering there.
@@ -45,6 +51,9 @@ impl Statement {
         let place = report.state.as_ref().and_then(|it| it.place_in(&report.heights));
         Self {
             validator: report.validator,
+            attempt: report.attempt.as_ref().map(|name| REPORT.hash(name.as_bytes())),
+            intact: report.intact,
+            is_cut_short: report.passes_to.is_some(),
             last: report.heights.last().copied(),
             resume: heights.last().map(|it| it.resume.to_vec()).unwrap_or_default(),
             trail: report.landmarks.digests().collect(),
@@ -86,7 +95,8 @@ impl Statement {
     /// What the reporter signs. Its domain keeps it from ever being a plan's digest.
     fn digest(&self, chain: &Chain, token: Digest, remains: &Remains) -> Digest {
         let mut bytes = ((chain.epoch_id(), token), (self.validator, self.last)).encode().to_vec();
-        (self.state_at, (self.orders_to, self.pays_to)).put(&mut bytes);
+        ((self.attempt, self.state_at), (self.orders_to, self.pays_to)).put(&mut bytes);
+        (self.intact, self.is_cut_short).put(&mut bytes);
         REPORT.hash(&self.resume).put(&mut bytes);
         self.trail.put(&mut bytes);
         for list in [&remains.vertices, &remains.parcels] {
@@ -183,7 +193,7 @@ impl Proposal {
     pub(crate) fn check_reports_and(
         &self,
         ending: &Chain,
-        more: &[(Statement, Remains)],
+        more: &[Heard],
     ) -> Result<Option<Height>, Refusal> {
         if !self.plan().gives_up {
             return Ok(None);
@@ -200,7 +210,7 @@ impl Proposal {
                 .ok_or_else(|| bad(validator, "is not in the plan as that validator signed it"))
         };
         let carried: Vec<_> = self.plan().tokens.iter().map(open).collect::<Result<_, _>>()?;
-        let mut all = Vec::from_iter(more.iter().map(|(said, remains)| (said, remains)));
+        let mut all = Vec::from_iter(more.iter().map(|it| (&it.said, &it.remains)));
         all.retain(|(said, _)| carried.iter().all(|(other, _)| other.signature != said.signature));
         all.extend(carried.iter().map(|(said, remains)| (*said, remains)));
 
@@ -220,9 +230,12 @@ impl Proposal {
         let (mut dropped, below) = (None, self.heights.all()[0].height() - 1);
         for (said, own) in all.iter().filter_map(|(said, _)| Some((said, said.last?))) {
             // Its folder has gone on since, or has been lost with all that led to the plan's state.
-            let is_outdated = more.iter().any(|(other, _)| {
+            let current = || more.iter().filter(|it| it.is_current).map(|it| &it.said);
+            let is_lost = said.orders_to.max(Some(own.height)) < state_at
+                && current().all(|it| it.signature != said.signature);
+            let is_outdated = current().any(|other| {
                 other.validator == said.validator
-                    && other.last.map_or(said.orders_to < state_at, |it| it.height > own.height)
+                    && other.last.map_or(is_lost, |it| it.height > own.height)
             });
             if own.height > last.height() {
                 let logged = kept.leave_out_payments_of(&own).then_some(own.height);
@@ -241,13 +254,26 @@ impl Proposal {
         Ok(dropped.max(whole.filter(|it| it.may_pay()).map(|it| it.height).max()))
     }
 
+    /// What its reporters have truly signed.
+    pub(crate) fn statements(&self, ending: &Chain) -> impl Iterator<Item = &Statement> {
+        let open = |&(id, token): &(_, _)| Some(self.testimony.open(ending, id, token)?.0);
+        self.plan().tokens.iter().filter_map(open)
+    }
+
+    /// How many of its reporters have intact folders, and have not been `heard` to say otherwise.
+    pub(crate) fn count_intact(&self, ending: &Chain, heard: &[Heard]) -> usize {
+        let lost = || heard.iter().filter(|it| it.is_current && !it.said.intact);
+        let is_intact =
+            |said: &&Statement| said.intact && lost().all(|it| it.said.validator != said.validator);
+        self.statements(ending).filter(is_intact).count()
+    }
+
     /// Those of its landmarks that `f + 1` reporters of the kept side have signed. Any other may be
     /// of a fork's lost side, whose certificates are as true.
     pub(crate) fn vouched_landmarks(&self, ending: &Chain) -> Landmarks {
-        let open = |&(id, token): &(_, _)| Some(self.testimony.open(ending, id, token)?.0);
         let is_kept =
             |own: Header| self.heights.get(own.height).is_some_and(|it| *it.header() == own);
-        let mut all = Vec::from_iter(self.plan().tokens.iter().filter_map(open));
+        let mut all = Vec::from_iter(self.statements(ending));
         all.retain(|said| said.last.is_some_and(is_kept));
         self.landmarks.filtered(|header| {
             let mark = (header.height, header.digest());

@@ -1,7 +1,7 @@
-# A report that a signer has kept from an earlier attempt passes for the new one
+# A report that a signer has kept from an earlier attempt passed for the new one
 
-**State:** open
-**Cost:** none
+**State:** mended
+**Cost:** operators on several machines agree on a name for each `--give-up`, and pass it to `report` and `sign`
 
 ## How it showed
 
@@ -9,12 +9,12 @@ A review of [the fix for lying drafters](lying-drafter-outvotes-the-holder.md) n
 
 ## The cause
 
-Nothing in a report names its attempt. So `sign` counts that validator as heard, if the file is named in `--reports`, or was saved in the current directory in the last hour.
+Nothing in a report named its attempt. So `sign` counted that validator as heard, if the file was named in `--reports`, or was saved in the current directory in the last hour.
 
-## Why it is open
+## The fix
 
-An emptied folder has nothing to compare a report with. A challenge from each signer, or a name for the attempt that all pass to `report` and `sign`, would close it. Both change every documented recovery, and neither was built: see [decision 191](../../decisions/191-signers-read-the-reports-at-first-hand.md).
+A validator counts as heard only by a report that [is shown to be of this attempt](../../decisions/220-a-report-is-of-one-attempt.md). Any other still adds to what the plan must keep.
 
 ## The test
 
-`a_holders_older_report_does_not_stand_in_for_its_new_one` in `crates/hand-over/tests/hand_over/rebuilding.rs`. It is expected to fail.
+`a_holders_older_report_does_not_stand_in_for_its_new_one` in `crates/hand-over/tests/hand_over/rebuilding.rs`. On real processes, `test_a_report_of_an_earlier_attempt_does_not_stand_in_for_a_holders_new_one` in `check/migration/test_tools.py`.

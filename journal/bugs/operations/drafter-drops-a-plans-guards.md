@@ -1,7 +1,7 @@
-# No signer checks a plan's `disputes_from` or `ends_read_keys`
+# No signer checked a plan's `disputes_from` or `ends_read_keys`
 
-**State:** open
-**Cost:** none
+**State:** mended
+**Cost:** a liar that shows a fork or a loss to the signers alone costs one more draft
 
 ## How it showed
 
@@ -11,12 +11,16 @@ Without `disputes_from`, a repeat can pay a number that the fork gave to another
 
 ## The cause
 
-Only the drafter works the two fields out. A signer checks no more than their form.
+Only the drafter worked the two fields out. A signer checked no more than their form.
 
-## What is left
+## The fix
 
-No fix has been tried. A signer could work both out from its own copies of the reports, and refuse a plan that guards less. It must not refuse an honest plan because a liar sent it another report than the drafter's. Until then, `review` shows both fields, and an operator can compare them with a draft of its own.
+A signer works both out by the drafter's function, from its own folder, its own copies of the reports and the statements in the plan. It refuses a plan that guards less. A reporter now signs whether its folder is intact, and whether its report is cut short.
+
+The plan carries the certificates that showed the drafter a fork, so a signer who lacks that report or receipt refuses no honest plan. The function no longer asks which side a landmark is of, since that was the drafter's word, and it checks the outcomes that it reads. A plan that names a number where nothing shows a fork is refused too. It would have switched off a client's own guard.
+
+As with suspensions, a signer of the kept side learns of an unnoticed fork only from the reports, which the manual has it pass. Signers already checked the other derived fields: the base, `rebuilt`, `retires_below` and the suspensions.
 
 ## The test
 
-`nobody_signs_a_forks_repair_that_disputes_no_number` and `nobody_signs_a_forks_repair_that_keeps_the_read_keys`, in `crates/hand-over/tests/hand_over/forks.rs`, are expected to fail.
+The five `nobody_signs_` tests in `crates/hand-over/tests/hand_over/forks.rs`, and `a_forks_repair_is_signed_although_only_its_drafter_was_sent_the_lost_sides_report`.

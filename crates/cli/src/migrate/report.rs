@@ -3,6 +3,7 @@
 use std::fmt;
 use std::path::PathBuf;
 
+use clap::builder::NonEmptyStringValueParser;
 use serde::Serialize;
 use tidewater_hand_over::Report;
 use tidewater_types::{Digest, Height, ValidatorId};
@@ -19,6 +20,10 @@ pub struct Options {
     /// Where to write the report.
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
+    /// For a `draft --give-up`: a name that all operators have agreed on since the chain last ran,
+    /// and have never used before, such as the date and time.
+    #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
+    attempt: Option<String>,
     /// End the report at this height, for a `draft --height`.
     #[arg(long, value_name = "H")]
     height: Option<u64>,
@@ -44,10 +49,15 @@ pub fn run(options: &Options) -> Result<Summary, Failure> {
     let home = Home::open(&options.config, &options.expected)?;
     let Report { validator, token, drained, problem, heights, .. } =
         REPORT.save(&options.out, || {
-            Ok(match options.brief {
+            let report = match options.brief {
                 true => home.seat.report_briefly(rand::random())?,
                 false => home.seat.report_up_to(options.height.map(Height), rand::random())?,
-            })
+            };
+            // JSON cannot hold a path that is not Unicode.
+            let folder = home.file.config.data_dir.canonicalize().ok();
+            let folder = folder.filter(|it| it.to_str().is_some());
+            let named = Report { attempt: options.attempt.clone(), folder, ..report };
+            Ok(named.signed(home.chain(), &home.seat.key))
         })?;
     let height = heights.last().map(|last| last.height).unwrap_or_default();
     Ok(Summary { validator, height, token, drained, problem })

@@ -32,7 +32,8 @@ pub struct Options {
     #[arg(long, value_name = "H", requires = "config")]
     discard_to: Option<u64>,
     /// If the signers have split between plans: every validator's signed copy. This validator then
-    /// leaves its own plan, if they show that it cannot gain a quorum.
+    /// leaves its own plan, if they show that it cannot gain a quorum. No report is needed from a
+    /// validator that they show to have signed this plan.
     #[arg(long, value_name = "FILE", num_args = 1.., requires = "config")]
     split: Vec<PathBuf>,
     #[command(flatten)]

@@ -9,7 +9,7 @@ use tidewater_validator::{Execution, Remains, Unlogged};
 use super::Seat;
 use super::place::{Kept, logged_and_left_out, shown_and_left_out};
 use crate::rebuilt::has_ended;
-use crate::{FirstHand, Proposal, Refusal, Split};
+use crate::{FirstHand, Landmarks, Proposal, Refusal, Split};
 
 /// The highest heights with payments that a plan leaves out, as one folder sees them.
 #[derive(Clone, Copy, Default)]
@@ -123,10 +123,14 @@ impl Seat<'_> {
         }
         if let Some(reports) = reports {
             reports.check_suspensions(proposal)?;
+            reports.check_guards(proposal, &side_of(&folder, plan)?, reported.is_some())?;
             // Two states may not fit in memory.
             drop(at);
+            // Those that are sealed can no longer replace a report which lacks the attempt's name.
+            let mut judges = split.signers_of(plan);
+            judges.insert(validator);
             // A quorum has an honest signer that held each receipt, or would have but for its loss.
-            if let Err(missing) = reports.count(validator)
+            if let Err(missing) = reports.count(judges)
                 && !self.is_intact(&folder)?
             {
                 return Err(missing);
@@ -253,4 +257,13 @@ impl Seat<'_> {
             });
         Ok(Loss { held: highest(&left_out[..whole]).max(skipped), known: highest(left_out) })
     }
+}
+
+/// The certificates by which the folder's own report would show a fork or a loss.
+fn side_of(folder: &Stopped, plan: &Plan) -> Result<Vec<Arc<CertifiedHeader>>, Refusal> {
+    let highest = folder.highest().map(|it| it.certified.clone());
+    let last = highest.as_ref().map(|it| it.header.height).unwrap_or_default();
+    let landmarks = Landmarks::of(folder, last).filtered(|it| it.height <= plan.base.height);
+    let shown = folder.witness()?.map(|it| it.shown);
+    Ok(landmarks.all().iter().cloned().chain(highest).chain(shown).collect())
 }

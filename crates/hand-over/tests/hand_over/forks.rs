@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewater_hand_over::{Consent, Draft, Proposal, Refusal};
 use tidewater_store::Retention;
 use tidewater_types::{
-    AccountId, Height, HeightRecord, Plan, Preview, Transaction, ValidatorId, Verified, Wire,
+    AccountId, Height, HeightRecord, Preview, Transaction, ValidatorId, Verified, Wire,
 };
 use tidewater_validator::{Message, Witness};
 
@@ -313,7 +313,7 @@ fn a_validator_of_a_forks_kept_side_does_not_say_that_it_gave_a_certificate_up()
 }
 
 /// Has validator 1 sign the repair of a fork, once its drafter has made this `change`.
-fn sign_a_forks_repair_after(change: impl Fn(&mut Plan)) -> Result<(), Refusal> {
+fn sign_a_forks_repair_after(change: impl Fn(&mut Proposal)) -> Result<(), Refusal> {
     let open: Transaction = serde_json::from_str(r#"{"open": {"asset": 0}}"#).unwrap();
     let [lost, mut network] = [(0, 30), (1, 40)].map(|(venue, last)| {
         let mut network = Network::with_a_ledger();
@@ -329,22 +329,86 @@ fn sign_a_forks_repair_after(change: impl Fn(&mut Plan)) -> Result<(), Refusal> 
     let mut proposal = draft.finish().unwrap();
     assert!(proposal.plan().ends_read_keys);
     assert!(proposal.plan().disputes_from.is_some_and(|first| first.0 < u32::MAX));
-    change(&mut proposal.hand_over.plan);
+    change(&mut proposal);
     network.sign_against((&reports, &[]), 1, &mut proposal, Some(Height(u64::MAX))).map(drop)
 }
 
 #[test]
-#[should_panic(expected = "known issue drafter-drops-a-plans-guards")]
-fn nobody_signs_a_forks_repair_that_disputes_no_number() {
-    sign_a_forks_repair_after(|_| ()).unwrap();
-    let signed = sign_a_forks_repair_after(|plan| plan.disputes_from = None);
-    assert!(signed.is_err(), "known issue drafter-drops-a-plans-guards");
+fn nobody_signs_a_forks_repair_that_disputes_too_few_numbers() {
+    assert_eq!(code(sign_a_forks_repair_after(|_| ())), "ok");
+    let hidings: [fn(&mut Proposal); 4] = [
+        |_| (),
+        |it| (it.fork, it.landmarks) = Default::default(),
+        |it| {
+            (it.heights, it.state) = (it.heights.all().last().cloned().into_iter().collect(), None)
+        },
+        |it| {
+            let bare =
+                |it: &Arc<_>| HeightRecord { results: Vec::new(), ..HeightRecord::clone(it) };
+            it.heights = it.heights.all().iter().map(bare).map(Arc::new).collect();
+        },
+    ];
+    for hide in hidings {
+        for said in [None, Some(AccountId(u32::MAX))] {
+            let signed = sign_a_forks_repair_after(|proposal| {
+                hide(proposal);
+                proposal.hand_over.plan.disputes_from = said;
+            });
+            assert!(matches!(signed, Err(Refusal::MisstatesFork)), "{signed:?}");
+        }
+    }
+}
+
+/// Clients that hold a receipt of the lost side would then doubt no number.
+#[test]
+fn nobody_signs_a_plan_that_says_it_has_looked_into_a_fork_which_nothing_shows() {
+    let mut network = Network::drained(4, Preview::NONE);
+    let reports = [0, 1, 2, 3].map(|id| network.report(id).unwrap());
+    let mut proposal = network.draft(&[0, 1, 2, 3], true).unwrap();
+    proposal.hand_over.plan.disputes_from = Some(AccountId(u32::MAX));
+    assert_eq!(code(network.sign_against((&reports, &[]), 1, &mut proposal, None)), "bad_plan");
 }
 
 #[test]
-#[should_panic(expected = "known issue drafter-drops-a-plans-guards")]
+fn a_forks_repair_is_signed_although_only_its_drafter_was_sent_the_lost_sides_report() {
+    let Fork { mut network, .. } = long_fork();
+    let reports = [1, 2, 3].map(|id| network.report(id).unwrap());
+    let mut proposal = network.draft(&[1, 2, 3, 0], true).unwrap();
+    assert!(proposal.plan().disputes_from.is_some());
+    assert_eq!(code(network.sign_against((&reports, &[0]), 1, &mut proposal, None)), "ok");
+}
+
+#[test]
 fn nobody_signs_a_forks_repair_that_keeps_the_read_keys() {
     sign_a_forks_repair_after(|_| ()).unwrap();
-    let signed = sign_a_forks_repair_after(|plan| plan.ends_read_keys = false);
-    assert!(signed.is_err(), "known issue drafter-drops-a-plans-guards");
+    let signed = sign_a_forks_repair_after(|it| it.hand_over.plan.ends_read_keys = false);
+    assert_eq!(code(signed), "bad_plan");
+}
+
+#[test]
+fn nobody_signs_a_plan_that_keeps_the_read_keys_after_too_many_lost_disks() {
+    for (lost, answer) in [(2, "ok"), (3, "bad_plan")] {
+        let mut network = Network::drained(4, Preview::NONE);
+        (1..=lost).for_each(|id| network.wipe(id));
+        let mut proposal = network.draft(&[0, 1, 2, 3], true).unwrap();
+        proposal.hand_over.plan.ends_read_keys = false;
+        assert_eq!(code(network.sign_against((&[], &[]), 0, &mut proposal, None)), answer);
+    }
+}
+
+#[test]
+fn nobody_signs_a_plan_that_hides_the_fork_which_its_own_folder_is_of() {
+    let Fork { mut network, .. } = long_fork();
+    let height = network.report(0).unwrap().heights.last().map(|it| it.height);
+    let mut draft = Draft::new(&network.chain, height, true);
+    for id in [1, 2, 3, 0] {
+        draft.add(network.seat(id).report_up_to(height, [0; 32]).unwrap()).unwrap();
+    }
+    let honest = draft.finish().unwrap();
+    let mut hiding = Proposal { fork: Vec::new(), ..honest.clone() };
+    hiding.hand_over.plan.disputes_from = None;
+    for (mut plan, answer) in [(hiding, "bad_plan"), (honest, "ok")] {
+        let signed = network.sign_against((&[], &[]), 0, &mut plan, Some(Height(u64::MAX)));
+        assert_eq!(code(signed), answer);
+    }
 }

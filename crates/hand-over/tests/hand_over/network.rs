@@ -8,7 +8,7 @@ use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_hand_over::{
-    Applied, Consent, Draft, FirstHand, Proposal, Refusal, Report, Seat, Split,
+    Applied, Attempt, Consent, Draft, FirstHand, Proposal, Refusal, Report, Seat, Split,
 };
 use tidewater_ledger::State;
 use tidewater_store::{Disk, Options, Retention, SimulatedDisk, StoreError, initialise};
@@ -328,7 +328,18 @@ impl Network {
     /// It has been through its JSON, as between operators.
     pub fn report(&mut self, id: u16) -> Result<Report, Refusal> {
         let report = self.seat(id).report(self.rng.random())?;
+        let report = self.of_this_attempt(report);
         Ok(serde_json::from_value(serde_json::to_value(report).unwrap()).unwrap())
+    }
+
+    /// The operators name an attempt by the time at which the chain stopped.
+    fn attempt(&self) -> String {
+        self.now_ms.to_string()
+    }
+
+    pub fn of_this_attempt(&self, report: Report) -> Report {
+        let key = key(report.validator.0);
+        Report { attempt: Some(self.attempt()), ..report }.signed(&self.chain, &key)
     }
 
     pub fn draft(&mut self, ids: &[u16], gives_up: bool) -> Result<Proposal, Refusal> {
@@ -357,8 +368,8 @@ impl Network {
         proposal: &mut Proposal,
         discard_to: Option<Height>,
     ) -> Result<Option<Height>, Refusal> {
-        let mut sent =
-            FirstHand::new(&self.chain, absent.iter().copied().map(ValidatorId).collect());
+        let absent = absent.iter().copied().map(ValidatorId).collect();
+        let mut sent = FirstHand::new(&self.chain, Attempt::Named(self.attempt()), absent);
         reports.iter().try_for_each(|it| sent.add(it.clone()))?;
         self.seat(id).sign_against(&sent, &Split::new(&self.chain), proposal, discard_to)
     }

@@ -670,7 +670,6 @@ fn no_signer_lets_a_plan_name_more_or_fewer_rebuilt_heights_than_it_has() {
 
 /// The signer has kept the holder's report of an earlier attempt, and lacks its new one.
 #[test]
-#[should_panic(expected = "known issue an-older-report-stands-in")]
 fn a_holders_older_report_does_not_stand_in_for_its_new_one() {
     let mut network = Network::drained(4, Preview::NONE);
     let mut reports = vec![network.report(0).unwrap()];
@@ -682,7 +681,25 @@ fn a_holders_older_report_does_not_stand_in_for_its_new_one() {
     reports.extend([1, 2, 3].map(|id| network.report(id).unwrap()));
     let mut proposal = give_up_with(&network, &reports);
     let answer = network.sign_against((&reports, &[]), 2, &mut proposal, None);
-    assert!(answer.is_err(), "known issue an-older-report-stands-in");
+    assert_eq!(code(answer), "reports_missing");
+    reports[0].attempt = reports[1].attempt.clone();
+    assert_eq!(code(network.sign_against((&reports, &[]), 2, &mut proposal, None)), "bad_report");
+}
+
+/// The holder's own graph orders nothing, and its folder was empty at an earlier attempt.
+#[test]
+fn a_holders_older_empty_report_lets_no_state_hide_a_slice_that_waits() {
+    let mut network = with_an_unlogged_net();
+    let mut reports = vec![forging::at_its_last_height(&mut network, 3)];
+    reports.extend((0..3).map(|id| network.report(id).unwrap()));
+    reports[1] = signed(&network, Report { remains: Remains::default(), ..reports[1].clone() });
+    let testimony = give_up_with(&network, &reports).testimony;
+    let mut altered = reports.clone();
+    altered[1..].iter_mut().for_each(|it| it.state = None);
+    let mut plan = Proposal { testimony, ..give_up_with(&network, &altered) };
+    let empty = Report { validator: reports[1].validator, attempt: None, ..reports[3].clone() };
+    reports.push(signed(&network, empty));
+    assert_eq!(code(network.sign_against((&reports, &[]), 2, &mut plan, None)), "bad_report");
 }
 
 #[test]

@@ -6,12 +6,13 @@
 //! The **token** shows that no validator has started on the folder since it was drawn. It covers
 //! its own file's time of birth, so a backup that is restored later has another.
 
-use std::io;
+use std::path::Path;
+use std::{fs, io};
 
 use tidewater_types::{Digest, Domain, Epoch, Height, wire_struct};
 
 use crate::name::ending;
-use crate::{Disk, side_file};
+use crate::{Disk, File, side_file};
 
 const TOKEN_FILE: &str = "token";
 /// Holds a token that counts as a plan's, though the plan has an earlier one.
@@ -63,7 +64,20 @@ pub(super) fn new_token(disk: &dyn Disk, random: [u8; 32]) -> io::Result<Digest>
 
 pub(super) fn token(disk: &dyn Disk) -> io::Result<Option<Digest>> {
     let Some(random) = side_file::read::<Digest>(disk, TOKEN_FILE)? else { return Ok(None) };
-    Ok(Some(TOKEN.hash_value(&(random, disk.open(TOKEN_FILE)?.born()?))))
+    token_of(random, &*disk.open(TOKEN_FILE)?).map(Some)
+}
+
+/// The token of the data folder at `path`, if it has one that this user can read. It takes no lock.
+pub fn token_in(path: &Path) -> Option<Digest> {
+    // Opening a pipe would wait for a writer.
+    let path = Some(path.join(TOKEN_FILE)).filter(|it| it.is_file())?;
+    let (file, mut random) = (fs::File::open(path).ok()?, Digest::default());
+    File::read_at(&file, 0, &mut random.0).ok()?;
+    token_of(random, &file).ok()
+}
+
+fn token_of(random: Digest, file: &dyn File) -> io::Result<Digest> {
+    Ok(TOKEN.hash_value(&(random, file.born()?)))
 }
 
 /// Empties the file before it removes the name, since a backup of hard links shares the file.
