@@ -20,10 +20,6 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A `--give-up` could revive a revoked read key](api/give-up-revives-a-read-key.md) | partly mended | after a plan that may undo a receipt, every venue delegates new read keys. `delegate` asks the validators for hand-overs |
 |  | [A private chain shows a venue some facts about the others](api/lesser-leaks.md) | open | none yet |
 |  | [Hostile venues make an honest venue's reads take many times as long](api/reads-wait-beside-hostile-venues.md) | partly mended | one more thread, which took 2 to 7 MB; the API can now take about 1.4 cores and not one, beside its workers; speed: forty venues that read as fast as they could got a third fewer answers on an overloaded machine |
-|  | [`index` and `audit` take a history that their `--epochs` refutes](books/books-take-a-refuted-history.md) | open | None, since it is not mended. |
-|  | [`epochs` cannot prove up to 255 heights that every validator holds](books/held-heights-are-not-proved.md) | open | None, since it is not mended. |
-|  | [Cursors and `verify` believed a hand-over that had lost payments](books/lost-side-still-verifies.md) | partly mended | `epochs --json` takes up to 20 s longer, and grows by 64 bytes a height, or about 400 where no archive has the height or it is of protocol 9. |
-|  | [A refreshed epochs file loses the old one's proofs](books/refreshed-epochs-lose-their-proofs.md) | open | None, since it is not mended. |
 |  | [Too low a `--free-from` reopens a range that the venue had ended itself](clients/a-freed-range-forgets-its-withdrawal.md) | partly mended | a journal that has ended a range is of version 5; after too low a `--free-from`, a thief's range needs an option |
 |  | [On a busy thin uplink, a silent validator holds up a net](clients/busy-uplink-hides-a-silent-carrier.md) | open | none |
 |  | [A freed id pays a line that was sent again where its journal cannot see](clients/freed-id-pays-a-resent-line.md) | open | none |
@@ -112,6 +108,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A clock fault that the indexer shared misdated payments](books/booking-time-changes.md) | mended | Such books must be rebuilt, or restored from before the leap. |
 |  | [Booking times depended on where the indexer stopped](books/booking-time-depends-on-stops.md) | mended | Books that were misdated in this way stay so, until they are rebuilt. |
 |  | [With a wrong clock, `books` called an old balance current](books/books-now-is-stale.md) | mended | While the clocks differ, no answer of `books` is called current. |
+|  | [`index` and `audit` take a history that their `--epochs` refutes](books/books-take-a-refuted-history.md) | mended | An audit or an index that stops below a base reads on in its history, until a height is proved or refuted. |
 |  | [`books verify` passed books that lacked accounts](books/books-verify-skips-pages.md) | mended | It reads every page that can hold an account of the venue. On a private chain each takes one commit. |
 |  | [One camt.053 statement got a second `MsgId` when empty heights were dropped](books/camt-id-changes-at-a-hand-over.md) | mended | the books keep the times of up to 256 dropped heights for each hand-over |
 |  | [The books took certificates that `psql` refuses](books/certificates-that-psql-refuses.md) | mended | `sslrootcert` must include the root. |
@@ -121,11 +118,13 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A failover behind a pooler gave wrong balances and statements](books/failover-misstates-balances.md) | mended | Three more statements for each answer. |
 |  | [Books went on answering after `index` had met a fork](books/forked-books-go-on-answering.md) | mended | the winning side's books answer nothing either, until the chain goes on |
 |  | [The books never got past a frozen first host](books/frozen-primary-never-fails-over.md) | mended | none |
+|  | [`epochs` cannot prove up to 255 heights that every validator holds](books/held-heights-are-not-proved.md) | mended | Up to 72 more small requests to a validator, at the edge of what it holds. |
 |  | [Books made from an export took a false leap for a real one](books/history-hides-a-setback.md) | mended | `index --history` may ask validators for headers. Books that leapt with none in reach can later fail with `books_ahead`. |
 |  | [`index --history` and a finished export said anchored with no validator in reach](books/history-said-anchored-unasked.md) | mended | such a run asks the validators once more, and is `anchored: false` offline unless it has `--trust` |
 |  | [`index` called books anchored with no validator in reach](books/index-said-anchored-unasked.md) | mended | A run with nothing to enter asks the validators once more. |
 |  | [A symbolic link got round the lock on SQLite books](books/lock-by-another-name.md) | mended | None. |
 |  | [A lost machine kept PostgreSQL books locked for two hours](books/lock-outlives-the-machine.md) | mended | An indexer that is paused for 45 s loses its lock, and fails at its next commit. |
+|  | [Cursors and `verify` believed a hand-over that had lost payments](books/lost-side-still-verifies.md) | mended | `epochs --json` takes up to 20 s longer, and grows by 64 bytes a height, or about 400 where no archive has the height or it is of protocol 9. After a plain hand-over, a true receipt that nothing joins to the base says `anchored: false`. |
 |  | [One member id in 97 was written as an IBAN](books/member-id-taken-for-iban.md) | mended | One more dependency. An IBAN of a country that it does not know is written as another id. |
 |  | [Statements `--to now` deadlocked on a pooler](books/now-deadlocks-the-pool.md) | mended | The server plans each statement anew. |
 |  | [Books of version 2 were believed after a partial restore](books/old-books-restored-in-part.md) | mended | Old books whose accounts all opened at zero have one period read at each opening, until they are upgraded. |
@@ -138,6 +137,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A publication for logical replication stopped the indexer](books/publication-stops-the-indexer.md) | mended | None. |
 |  | [Python's statement said "nothing new" after a payment was given up](books/python-until-hides-give-up.md) | mended | A poll with nothing to read may wait for the epoch to be confirmed. |
 |  | [One query with `sqlite3` locked read-only users out](books/read-only-user-locked-out.md) | mended | Such a query fails, and must be repeated, if an indexer starts and changes the file during one of its statements. |
+|  | [A refreshed epochs file loses the old one's proofs](books/refreshed-epochs-lose-their-proofs.md) | mended | A file that is refreshed after each hand-over grows by up to 32,768 digests each time. |
 |  | [Behind a pooler that reads from a replica, books could keep given-up payments](books/replica-hides-given-up-heights.md) | mended | none |
 |  | [A restored backup lost payments in silence](books/restore-beside-old-log.md) | mended | Version 3 of the books. Each commit and each query makes a dozen more lookups, and the indexer counts up to one period's rows as it starts. |
 |  | [A revoked certificate of PostgreSQL was accepted](books/revoked-certificate-accepted.md) | mended | A variable that cannot be obeyed, such as `PGSERVICE`, now stops the command. |

@@ -147,6 +147,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 142 | [A plan carries its orders, and its signers check them as a decree](142-a-plan-carries-its-orders.md) | A proposal holds its orders and signed contributions. The drafter, `review` and every signer derive the charter from them, by the code that checks a decree. | in force |
 | 165 | [Signers who have split move up to the higher plan](165-a-split-ends-at-the-higher-plan.md) | Plans are ranked by their base's position, then `gives_up`, height, number of suspensions, number of reports and digest. A signer may leave its plan for a higher one, once `n - quorum + 1` validators that have not signed its own have signed higher ones. | in force |
 | 195 | [A give-up begins a history, and a repeat follows its lost receipts](195-a-give-up-begins-a-history.md) | A batch names the last `--give-up` in place of the chain id, so every earlier one lapses. A client that signs an id again strikes out each line that had failed, or whose numbers may have changed their meaning. | in force |
+| 225 | [Mark whatever no path joins to its epoch's base](225-marking-what-no-path-joins.md) | After any hand-over, an older header is refuted, proved or marked as unanchored, by one rule. Clients fetch the proof unasked. | in force |
 
 ## Ordering
 

@@ -9,8 +9,8 @@ use std::{io, mem};
 
 use tidewater_types::state::Profile;
 use tidewater_types::{
-    AccountId, CertifiedHeader, Chain, Digest, Header, Height, HeightRecord, Seen, Timestamp,
-    VenueId,
+    AccountId, CertifiedHeader, Chain, Digest, Epoch, Header, Height, HeightRecord, Seen,
+    Timestamp, VenueId,
 };
 
 use crate::balances::{Balances, last_brought_forward};
@@ -222,9 +222,9 @@ impl Bookkeeper {
         Err(Error::Misdated(header.height))
     }
 
-    /// Closes the books, whose last header has been shown not to lead to this base of a hand-over.
-    pub fn give_up(mut self, base: &Header) -> Error {
-        hand_overs::close(&mut *self.database, base)
+    /// Closes the books, whose last header has been shown not to lead to the end of its `epoch`.
+    pub fn give_up(mut self, epoch: Epoch) -> Error {
+        hand_overs::refuse(&mut *self.database, &self.chain, epoch)
     }
 
     fn check_follows(&mut self, record: &Seen) -> Result<(), Error> {
@@ -238,7 +238,7 @@ impl Bookkeeper {
         // The books are on the side of a fork that a hand-over gave up, if this epoch has ended so.
         match self.chain.ending_of(header.epoch()) {
             Some(end) if end.plan.gives_up => {
-                Err(hand_overs::close(&mut *self.database, &end.plan.base))
+                Err(hand_overs::refuse(&mut *self.database, &self.chain, header.epoch()))
             }
             _ => Err(Error::Forked(header.height)),
         }

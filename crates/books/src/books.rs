@@ -457,7 +457,11 @@ impl Summary {
     }
 
     pub fn check_unforked(&self) -> Result<(), Error> {
-        if self.notes.has_met_fork { Err(Error::MetFork(self.height)) } else { Ok(()) }
+        match self.notes.lost_side {
+            Some((_, base)) => Err(Error::LostSide(base)),
+            None if self.notes.has_met_fork => Err(Error::MetFork(self.height)),
+            None => Ok(()),
+        }
     }
 
     pub fn check(&self, chain: &Chain, venue: Option<VenueId>) -> Result<(), Error> {

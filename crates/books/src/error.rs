@@ -48,6 +48,12 @@ pub enum Error {
          after a fork some lower ones"
     )]
     GivenUp(Height),
+    /// They end in history that a hand-over at this base has lost, and claimed not to.
+    #[error(
+        "these books are on the lost side of a fork: the chain went on from another history at \
+         height {0}. Keep them, tell the chain's operators, and index into a new database"
+    )]
+    LostSide(Height),
     /// A hand-over in the books is not the chain's.
     #[error("these books have followed another history: {0}")]
     OtherHistory(ProofError),
@@ -141,7 +147,9 @@ impl Error {
             Self::Missing => "no_books",
             Self::Other(_) | Self::OtherVenue(_) => "other_books",
             Self::Opening(_) => "bad_accounts_file",
-            Self::Forked(_) | Self::MetFork(_) | Self::OtherHistory(_) => "forked",
+            Self::Forked(_) | Self::MetFork(_) | Self::LostSide(_) | Self::OtherHistory(_) => {
+                "forked"
+            }
             Self::GivenUp(_) | Self::HeightGivenUp { .. } => "given_up",
             Self::Ambiguous { .. } => "bad_cursor",
             Self::Misdated(_) => "books_ahead",

@@ -7,11 +7,11 @@
 use std::sync::Arc;
 
 use tidewater_client::MOST_DROPPED;
-use tidewater_types::{Chain, Digest, Fate, HandOver, Header, Height, Timestamp};
+use tidewater_types::{Chain, Digest, Epoch, Fate, HandOver, Header, Height, Timestamp};
 
 use crate::books::Summary;
 use crate::database::{Database, Value, row};
-use crate::notes::Dropped;
+use crate::notes::{Dropped, Notes};
 use crate::{Cut, Error, wholeness};
 
 /// How many of the last headers' digests are kept. That is two hours of an idle chain.
@@ -39,13 +39,26 @@ fn column(database: &mut dyn Database, name: &str) -> Result<Vec<Value>, Error> 
 /// Has `chain` follow the hand-overs in the books, and the books cross those that they lack.
 pub(crate) fn cross_all(database: &mut dyn Database, chain: &Chain) -> Result<Chain, Error> {
     database.begin()?;
-    let recorded = recorded(database)?;
+    let (recorded, summary) = (recorded(database)?, Summary::read(database)?);
     database.run("COMMIT")?;
     chain.follow_all(&recorded).map_err(Error::OtherHistory)?;
+
+    if let Some((epoch, base)) = summary.notes.lost_side {
+        return Err(match chain.end_of(epoch) {
+            Some(_) => refuse(database, chain, epoch),
+            None => Error::LostSide(base),
+        });
+    }
 
     let known = chain.hand_overs();
     for hand_over in known.iter().skip(recorded.len()) {
         cross(database, hand_over, chain)?;
+    }
+    // Books that end below a base may have crossed its hand-over before anything refuted them.
+    if chain.hand_overs().len() == recorded.len()
+        && let Some(last) = summary.notes.certified.filter(|last| chain.has_lost(&last.header))
+    {
+        return Err(refuse(database, chain, last.header.epoch()));
     }
     let crossed = known.last().map(|newest| newest.plan.epoch()).unwrap_or_default();
     Ok(chain.in_epoch(crossed).expect("its hand-over has been followed"))
@@ -56,8 +69,7 @@ fn cross(database: &mut dyn Database, hand_over: &HandOver, chain: &Chain) -> Re
     let (mut summary, plan) = (Summary::read(database)?, &hand_over.plan);
     if !can_go_on(database, &summary, hand_over, chain)? {
         database.run("ROLLBACK")?;
-        // A later hand-over may have gone back further.
-        return Err(close(database, &chain.end_of(plan.epoch() - 1).unwrap_or(plan.base)));
+        return Err(refuse(database, chain, plan.epoch() - 1));
     }
     if summary.height > plan.base.height {
         let Cut { height, time, position, .. } = summary.after(database, summary.height)?;
@@ -131,8 +143,24 @@ fn drop_empty_heights(
     database.all(sql, &row![base.height.0, base.digest().to_string(), period, filled]).map(drop)
 }
 
-/// Marks the books so that they answer no more, and gives the error that says why.
-pub(crate) fn close(database: &mut dyn Database, base: &Header) -> Error {
+/// Marks books that hold lost heights of `epoch`, which has ended, so that they answer no more.
+/// It gives the error that says why.
+pub(crate) fn refuse(database: &mut dyn Database, chain: &Chain, epoch: Epoch) -> Error {
+    let base = chain.end_of(epoch).expect("only an ended epoch loses heights");
+    if chain.fate_of_lost(epoch) == Fate::GivenUp {
+        return close(database, &base);
+    }
+    let mut mark = || {
+        database.begin()?;
+        let mut notes = Notes::read(database)?;
+        notes.lost_side = Some((epoch, base.height));
+        notes.write(database)?;
+        database.run("COMMIT")
+    };
+    mark().err().unwrap_or(Error::LostSide(base.height))
+}
+
+fn close(database: &mut dyn Database, base: &Header) -> Error {
     let mut mark = || {
         database.begin()?;
         database.insert("given_up", &[row![base.height.0]])?;

@@ -26,6 +26,8 @@ pub(crate) struct Notes {
     pub misdated: Option<Height>,
     /// Whether the indexer has met a fork since validators last gave it a height.
     pub has_met_fork: bool,
+    /// The epoch of which they hold a fork's lost side, and its base. They are then closed for good.
+    pub lost_side: Option<(Epoch, Height)>,
     /// It rises whenever the row is written.
     commits: u64,
     /// What that number was in SQLite's main file, without its log, at the last commit.

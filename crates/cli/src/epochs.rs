@@ -126,6 +126,11 @@ pub fn upholds(
     })
 }
 
+/// [`Chain::leads_on`], or else what the validators can show.
+pub fn leads_on(chain: &Arc<Chain>, identity: Option<Identity>, header: &Header) -> Option<bool> {
+    chain.leads_on(header.into()).or_else(|| upholds(chain, identity, header).ok())
+}
+
 /// A client that dials only the validators that it asks.
 pub fn client_of(chain: &Arc<Chain>, identity: Option<Identity>) -> Result<Client, Error> {
     Client::unsurveyed(chain.clone(), tidewater_client::Options { identity, ..Default::default() })
@@ -147,7 +152,7 @@ pub fn explain(file: impl fmt::Display, why: ProofError) -> Option<Failure> {
 #[derive(clap::Args)]
 pub struct Options {
     /// With --json, proves the digest of each ended epoch's height from this one on, or fails. By
-    /// default it proves what it can of the last 32,768. `verify` then knows a fork's lost side.
+    /// default it proves what it can of the last 32,768. It keeps all that --epochs proves.
     #[arg(long, value_name = "HEIGHT")]
     ancestry_from: Option<u64>,
     #[command(flatten)]
@@ -193,12 +198,10 @@ async fn report(options: &Options) -> Result<Report, Failure> {
     if current && chain.has_council() {
         pending.clone_from(&client.at_least(first_height).council().await?.value.pending);
     }
-    let mut ancestry = Vec::new();
-    let keep = |proof| ancestry.push(proof);
     if let Some(lowest) = options.ancestry_from {
-        client.ancestry(Height(lowest), keep).await?;
+        client.fetch_ancestry(Height(lowest)).await?;
     } else if current && options.format.json {
-        let recent = client.ancestry(chain.base_height() - USUAL_ANCESTRY, keep);
+        let recent = client.fetch_ancestry(chain.base_height() - USUAL_ANCESTRY);
         _ = tokio::time::timeout(read_timeout(), recent).await;
     }
     Ok(Report {
@@ -210,7 +213,7 @@ async fn report(options: &Options) -> Result<Report, Failure> {
         pending,
         current,
         hand_overs: chain.hand_overs(),
-        ancestry,
+        ancestry: chain.ancestry(),
     })
 }
 

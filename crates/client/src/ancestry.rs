@@ -1,32 +1,34 @@
 //! Fetching the digests of ended epochs' heights, for a verifier that will have no network.
 
-use tidewater_types::api::MAX_ANCESTORS;
-use tidewater_types::{Ancestry, Epoch, Height, ProofError, Wire};
+use std::ops::Range;
+
+use tidewater_types::api::{Code, MAX_ANCESTORS};
+use tidewater_types::{Ancestry, Epoch, Header, Height, ProofError, Wire};
 
 use crate::link::MAX_SHORT_BYTES;
 use crate::remote::EPOCHS;
 use crate::{Client, Error, Fault, Remote};
 
 impl Client {
-    /// Gives `keep` the proofs of every ended epoch's heights, from the newest down to `lowest`.
-    /// It is [`Error::NotHeld`] once no validator has the next.
-    pub async fn ancestry(
-        &self,
-        lowest: Height,
-        mut keep: impl FnMut(Ancestry),
-    ) -> Result<(), Error> {
-        for ending in self.chain().endings().iter().rev() {
-            let (epoch, mut known) = (ending.plan.base.epoch(), ending.plan.base.height);
-            let first = self.chain().in_epoch(epoch).expect("it has ended").base_height() + 1;
+    /// Has the chain [learn](tidewater_types::Chain::ancestry) the digest of every ended epoch's
+    /// height, from the newest down to `lowest`. It is [`Error::NotHeld`] once no validator has
+    /// the next.
+    pub async fn fetch_ancestry(&self, lowest: Height) -> Result<(), Error> {
+        let chain = self.chain();
+        for base in chain.endings().iter().rev().map(|ending| &ending.plan.base) {
+            let (epoch, mut known) = (base.epoch(), base.height);
+            let lowest = lowest.max(chain.in_epoch(epoch).expect("it has ended").base_height() + 1);
             // Only archives have pages, and protocol 9 has none.
-            let mut by_pages = ending.plan.base.extension.is_some();
-            while known > lowest.max(first) {
-                let below = |it: Remote| async move { it.ancestry(epoch, known, by_pages).await };
+            let mut by_pages = base.extension.is_some();
+            while known > lowest {
+                if chain.ancestor_of(base, known - 1).is_some() {
+                    known = known - 1;
+                    continue;
+                }
+                let below =
+                    |it: Remote| async move { it.ancestry(epoch, lowest..known, by_pages).await };
                 match self.ask(Height(0), below).await {
-                    Ok((proof, reached)) => {
-                        known = reached;
-                        keep(proof);
-                    }
+                    Ok(()) => {}
                     Err(Error::NotHeld) if by_pages => by_pages = false,
                     Err(error) => return Err(error),
                 }
@@ -37,27 +39,35 @@ impl Client {
 }
 
 impl Remote {
-    /// A verified proof of some heights just below `known`, and the lowest of them.
+    /// Has the chain learn the digests of one or more of the highest `wanted` heights.
     async fn ancestry(
         &self,
         epoch: Epoch,
-        known: Height,
+        wanted: Range<Height>,
         by_pages: bool,
-    ) -> Result<(Ancestry, Height), Fault> {
+    ) -> Result<(), Fault> {
+        let (chain, next) = (self.client().chain(), wanted.end - 1);
         let proof = if by_pages {
-            let path = format!("{EPOCHS}/{epoch}/history/{}", known - 1);
-            Ancestry::Page(
-                epoch,
-                known - 1,
-                Wire::decode(&self.get(&path, MAX_SHORT_BYTES).await?)?,
-            )
+            let path = format!("{EPOCHS}/{epoch}/history/{next}");
+            Ancestry::Page(epoch, next, Wire::decode(&self.get(&path, MAX_SHORT_BYTES).await?)?)
         } else {
-            Ancestry::Headers(epoch, self.ancestors(known, (known.0 - 1).min(MAX_ANCESTORS)).await?)
+            let most = wanted.end.since(wanted.start).min(MAX_ANCESTORS);
+            Ancestry::Headers(epoch, self.held_ancestors(wanted.end, most).await?)
         };
-        let reached = self.client().chain().learn_ancestry(&proof)?;
-        if reached >= known {
-            return Err(ProofError::Irrelevant("has other headers than were asked for").into());
+        chain.learn_ancestry(&proof)?;
+        match chain.end_of(epoch).and_then(|base| chain.ancestor_of(&base, next)) {
+            Some(_) => Ok(()),
+            None => Err(ProofError::Irrelevant("has other headers than were asked for").into()),
         }
-        Ok((proof, reached))
+    }
+
+    /// Up to `count` headers from `top` down. A validator refuses them all if it lacks one.
+    async fn held_ancestors(&self, top: Height, mut count: u64) -> Result<Vec<Header>, Fault> {
+        loop {
+            match self.ancestors(top, count).await {
+                Err(fault) if fault.code() == Some(Code::NotHeld) && count > 1 => count /= 2,
+                answer => return answer,
+            }
+        }
     }
 }

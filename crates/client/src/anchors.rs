@@ -7,12 +7,18 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
 
 use tidewater_types::api::MAX_ANCESTORS;
 use tidewater_types::{Anchor, Digest, Epoch, Header, Height, HistoryPage, ProofError};
+use tokio::time::Instant;
 
 /// After this many digests have been added, all but the marks are forgotten.
 const THINNED_AFTER: usize = 1 << 16;
+/// Those this near to the last that was added are kept too, since a reader has yet to ask of them.
+const KEPT_NEARBY: u64 = 1 << 14;
+/// After an anchor that is not required could not be had, nobody is asked for it for this long.
+const SOUGHT_AGAIN_AFTER: Duration = Duration::from_secs(30);
 /// This many headers below each base are kept whole, for saved receipts. They take 0.7 MB as JSON.
 const LONGEST_ANCHOR: u64 = 1024;
 
@@ -34,13 +40,16 @@ struct Ancestors {
     headers: BTreeMap<(Base, Height), Header>,
     /// By their first heights.
     history: BTreeMap<(Base, Height), HistoryPage>,
+    /// The highest height whose anchor could lately not be had, and when.
+    missed: BTreeMap<Base, (Height, Instant)>,
 }
 
 impl Ancestors {
-    fn thin(&mut self) {
+    fn thin(&mut self, around: Height) {
         if self.added > THINNED_AFTER {
-            self.digests.retain(|(_, height), _| height.0.is_multiple_of(MAX_ANCESTORS));
-            self.history.clear();
+            let is_near = |height: &Height| height.0.abs_diff(around.0) < KEPT_NEARBY;
+            self.digests.retain(|(_, it), _| is_near(it) || it.0.is_multiple_of(MAX_ANCESTORS));
+            self.history.retain(|(_, first), _| is_near(first));
             self.added = 0;
         }
     }
@@ -67,7 +76,7 @@ impl Anchors {
     /// Takes a page that is said to be `top` and the headers before it, going down.
     pub fn descend(&self, top: Ancestor, page: &[Header]) -> Result<(), ProofError> {
         let (mut ancestors, mut expected) = (self.lock(), top.digest);
-        ancestors.thin();
+        ancestors.thin(top.height);
         for header in page {
             if header.digest() != expected {
                 return Err(ProofError::Mismatch("chain of headers"));
@@ -86,11 +95,22 @@ impl Anchors {
     /// Takes a verified page of the `history` of `base`, which begins at `first`.
     pub fn add_page(&self, base: &Header, first: Height, page: HistoryPage) {
         let mut ancestors = self.lock();
-        ancestors.thin();
+        ancestors.thin(first);
         let places = (0..).map(|index| (name(base), first + index));
         ancestors.digests.extend(places.zip(page.digests.iter().copied()));
         ancestors.added += page.digests.len();
         ancestors.history.insert((name(base), first), page);
+    }
+
+    /// Notes that no anchor is to be had now for the heights up to this one.
+    pub fn note_missed(&self, base: &Header, height: Height) {
+        self.lock().missed.insert(name(base), (height, Instant::now()));
+    }
+
+    /// Whether that has lately been noted of this height.
+    pub fn is_missed(&self, base: &Header, height: Height) -> bool {
+        let missed = self.lock().missed.get(&name(base)).copied();
+        missed.is_some_and(|(highest, at)| height <= highest && at.elapsed() < SOUGHT_AGAIN_AFTER)
     }
 
     /// How many true pages it has taken.

@@ -2,7 +2,8 @@
 //!
 //! A header counts if its certificate is true in a known epoch, the newest epoch is
 //! [confirmed](crate::epochs), no hand-over has given it up, and it has any
-//! [anchor](crate::anchors) that it needs.
+//! [anchor](crate::anchors) that it needs. Any other header of an ended epoch counts without one if
+//! none can be had, and is then marked as [unanchored](Client::is_anchored).
 
 use std::sync::Arc;
 
@@ -11,17 +12,18 @@ use tidewater_types::{
     CertifiedHeader, Chain, Digest, Epoch, HandOver, Header, Height, HistoryPage, Paging,
     ProofError, Receipt, SavedReceipt, ValidatorId, Wire,
 };
+use tokio::time::timeout;
 
 use crate::anchors::Ancestor;
 use crate::link::MAX_SHORT_BYTES;
-use crate::remote::{EPOCHS, MAX_LONG_BYTES};
-use crate::{Client, Error, Fault, Remote};
+use crate::remote::{EPOCHS, GRACE, MAX_LONG_BYTES};
+use crate::{Client, Error, Fault, Remote, Settled};
 
 impl Client {
     /// Checks that a header is final, by what is known already.
     pub(crate) fn verify(&self, certified: &mut Arc<CertifiedHeader>) -> Result<(), ProofError> {
         self.verify_certificate(certified)?;
-        if self.unwalked(&certified.header)?.is_some() {
+        if self.lacks_needed_anchor(&certified.header)? {
             return Err(ProofError::Irrelevant("is not shown to lead to its epoch's last header"));
         }
         self.note_hand_overs();
@@ -34,10 +36,7 @@ impl Client {
     pub(crate) fn can_judge(&self, certified: &mut Arc<CertifiedHeader>) -> bool {
         match self.verify_certificate(certified) {
             Err(why) => !may_lack_a_hand_over(why, &certified.header),
-            Ok(()) => {
-                let header = &certified.header;
-                !self.following().is_in_doubt() && !matches!(self.unwalked(header), Ok(Some(_)))
-            }
+            Ok(()) => !self.following().is_in_doubt() && !self.awaits_anchor(&certified.header),
         }
     }
 
@@ -47,6 +46,10 @@ impl Client {
         if self.following().is_in_doubt() {
             self.follow_epochs().await?;
         }
+        self.walk_to(header).await
+    }
+
+    async fn walk_to(&self, header: &Header) -> Result<bool, Error> {
         if self.chain().place(header).is_err() {
             return Ok(false);
         }
@@ -61,14 +64,35 @@ impl Client {
         }
     }
 
+    /// Tries for a few seconds to anchor a header that counts without that.
+    pub(crate) async fn seek_anchor(&self, header: &Header) {
+        let base = self.chain().end_of(header.epoch());
+        let Some(base) = base.filter(|_| self.awaits_anchor(header)) else { return };
+        match timeout(GRACE, Box::pin(self.walk_to(header))).await {
+            Ok(Ok(_)) => {}
+            Ok(Err(Error::NotHeld)) => self.anchors().note_missed(&base, header.height),
+            _ => self.anchors().note_missed(&base, base.height),
+        }
+    }
+
+    /// The same for receipts whose epoch may have ended since they came.
+    pub(crate) async fn seek_anchors(&self, settled: &[Settled]) {
+        for one in settled {
+            if let Some(receipt) = one.receipt() {
+                self.seek_anchor(&receipt.certified.header).await;
+            }
+        }
+    }
+
     /// Whether a header that this client has just given is known to be of the chain's history.
     ///
     /// It is false if fewer than a quorum have confirmed its epoch, unless that is the one that the
     /// chain [trusts](Chain::trust). A hand-over may then be hidden from the client.
+    /// It is also false if its epoch has ended, and nobody has shown that it leads to the base.
     pub fn is_anchored(&self, header: &Header) -> bool {
-        let stands =
-            self.chain().place(header).is_ok() && matches!(self.unwalked(header), Ok(None));
-        stands && self.knows_newest_epoch()
+        self.chain().place(header).is_ok()
+            && (self.chain().vouches_for(header) || matches!(self.unwalked(header), Ok(None)))
+            && self.knows_newest_epoch()
     }
 
     /// Whether no hand-over can be hidden from this client now: a quorum has just confirmed its
@@ -80,8 +104,9 @@ impl Client {
     /// A receipt that this client has verified, with all that anyone else needs but the genesis.
     pub fn to_saved(&self, receipt: &Receipt) -> SavedReceipt {
         let (header, chain) = (&receipt.certified.header, self.chain());
-        let anchor =
-            chain.anchor_needed(header).and_then(|base| self.anchors().anchor(header, &base));
+        let anchor = chain.end_of(header.epoch()).and_then(|base| {
+            self.anchors().anchor(header, &base).filter(|anchor| anchor.joins(header, &base))
+        });
         SavedReceipt { receipt: receipt.clone(), hand_overs: chain.hand_overs(), anchor }
     }
 
@@ -95,9 +120,22 @@ impl Client {
         self.certificates().verify(self.chain(), certified)
     }
 
-    /// Where the walk down to `header` has got to, if it needs one that has not reached it.
+    /// Whether `header` cannot count until it is anchored. It fails if it is shown to be lost.
+    pub(crate) fn lacks_needed_anchor(&self, header: &Header) -> Result<bool, ProofError> {
+        Ok(self.unwalked(header)?.is_some() && self.chain().anchor_needed(header).is_some())
+    }
+
+    /// Whether `header` lacks an anchor that it needs, or that is worth asking for.
+    fn awaits_anchor(&self, header: &Header) -> bool {
+        let is_missed = |base| self.anchors().is_missed(&base, header.height);
+        matches!(self.unwalked(header), Ok(Some(_)))
+            && (self.chain().anchor_needed(header).is_some()
+                || !self.chain().end_of(header.epoch()).is_some_and(is_missed))
+    }
+
+    /// Where the walk down from its epoch's base has got to, if it has not reached `header`.
     fn unwalked(&self, header: &Header) -> Result<Option<Ancestor>, ProofError> {
-        let Some(base) = self.chain().anchor_needed(header) else { return Ok(None) };
+        let Some(base) = self.chain().end_of(header.epoch()) else { return Ok(None) };
         let nearest = self.anchors().nearest(&base, header.height);
         if nearest.height > header.height {
             Ok(Some(nearest))
@@ -192,9 +230,18 @@ impl Remote {
             if client.following().is_in_doubt() {
                 client.confirm_epoch().await;
             }
-            while let Ok(Some(_)) = client.unwalked(&header) {
-                self.descend_to(&header).await?;
+            let walk = async {
+                while client.awaits_anchor(&header) {
+                    self.descend_to(&header).await?;
+                }
+                Ok(())
+            };
+            if client.chain().anchor_needed(&header).is_some() {
+                return walk.await;
             }
+            // The others are asked next, so that a liar cannot have a header marked.
+            _ = timeout(GRACE, walk).await;
+            client.seek_anchor(&header).await;
             Ok(())
         })
         .await

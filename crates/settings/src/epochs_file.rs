@@ -20,7 +20,7 @@ pub fn load_epochs(path: &Path, chain: &Chain) -> Result<(), FileError> {
     let EpochsFile { hand_overs, ancestry } = read(path)?;
     // A file that ends before the trusted hand-over is not followed.
     let mut ancestry = ancestry.iter().filter(|_| chain.awaited().is_none());
-    let learn = |()| ancestry.try_for_each(|it| chain.learn_ancestry(it).map(drop));
+    let learn = |()| ancestry.try_for_each(|it| chain.learn_ancestry(it));
     chain.follow_all(&hand_overs).and_then(learn).map_err(|why| match why {
         ProofError::RivalHandOver(_) => RIVAL_EPOCHS.error(path, why),
         _ => EPOCHS.error(path, why),

@@ -19,7 +19,7 @@ pub struct SavedReceipt {
     pub receipt: Receipt,
     /// The chain's hand-overs, from the first.
     pub hand_overs: Vec<Arc<HandOver>>,
-    /// What joins its header to the end of its epoch, if that is [needed](Chain::anchor_needed).
+    /// What joins its header to the end of its epoch, if that had ended.
     pub anchor: Option<Anchor>,
 }
 
@@ -30,7 +30,7 @@ pub struct Placement {
     pub epoch: Epoch,
     /// Whether a known hand-over has ended that epoch.
     pub epoch_ended: bool,
-    /// False if that epoch may have forked, and nothing shows which side the receipt is on.
+    /// False if that epoch has ended, and nothing shows that the chain went on from the receipt.
     pub anchored: bool,
 }
 
@@ -38,26 +38,20 @@ impl SavedReceipt {
     /// Has `chain` follow the hand-overs, and then checks the receipt.
     pub fn verify(&self, chain: &Chain) -> Result<Placement, ProofError> {
         chain.follow_all(&self.hand_overs)?;
-        self.receipt.certified.refuse_fork(chain)?;
-        self.receipt.certified.verify_unanchored(chain)?;
+        self.receipt.certified.verify_unrefuted(chain)?;
         self.receipt.check_formats(chain)?;
         self.receipt.verify_path()?;
         let header = &self.receipt.certified.header;
-        if chain.has_lost(header) {
-            let by = chain.ending_of(header.epoch()).expect("its epoch has ended").plan.epoch();
-            return Err(ProofError::GivenUp { height: header.height, by });
-        }
+        let epoch = header.epoch();
+        let is_proved = chain.vouches_for(header);
         let bases = || self.hand_overs.iter().map(|it| it.plan.base);
-        let anchored = match (chain.anchor_needed(header), &self.anchor) {
-            (needed, None) => needed.is_none(),
+        let anchored = match (chain.end_of(epoch), &self.anchor) {
+            (_, None) => is_proved,
             (Some(base), Some(anchor)) if anchor.joins(header, &base) => true,
             // It was saved before a hand-over went back below the base that it leads to.
-            (needed, Some(anchor)) if bases().any(|base| anchor.joins(header, &base)) => {
-                needed.is_none()
-            }
+            (_, Some(anchor)) if bases().any(|base| anchor.joins(header, &base)) => is_proved,
             _ => return Err(ProofError::Mismatch("anchor")),
         };
-        let epoch = header.epoch();
         Ok(Placement { epoch, epoch_ended: chain.end_of(epoch).is_some(), anchored })
     }
 }

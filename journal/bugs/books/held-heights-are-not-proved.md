@@ -1,7 +1,7 @@
 # `epochs` cannot prove up to 255 heights that every validator holds
 
-**State:** open
-**Cost:** None, since it is not mended.
+**State:** mended
+**Cost:** Up to 72 more small requests to a validator, at the edge of what it holds.
 
 ## How it showed
 
@@ -9,12 +9,12 @@ It was found by an independent test of the books. With no archive, all four vali
 
 ## The cause
 
-`Remote::ancestry` asks for 256 headers, however few are wanted, and `/v1/ancestors` refuses them all if one is pruned.
+`Remote::ancestry` asked for 256 headers, however few are wanted, and `/v1/ancestors` refuses them all if one is pruned.
 
 ## The fix
 
-None has been tried. It should ask only down to the lowest height wanted, and halve the count after `not_held`.
+It asks only down to the lowest height wanted, and halves the count after `not_held`.
 
 ## The tests
 
-In `crates/cli/tests/following/ancestry.rs`, `heights_just_above_the_pruned_ones_are_proved` is expected to fail.
+In `crates/cli/tests/following/ancestry.rs`, `heights_just_above_the_pruned_ones_are_proved`.

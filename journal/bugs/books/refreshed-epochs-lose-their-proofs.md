@@ -1,7 +1,7 @@
 # A refreshed epochs file loses the old one's proofs
 
-**State:** open
-**Cost:** None, since it is not mended.
+**State:** mended
+**Cost:** A file that is refreshed after each hand-over grows by up to 32,768 digests each time.
 
 ## How it showed
 
@@ -9,12 +9,12 @@ It was found by an independent test of the books. In an outage, `epochs --epochs
 
 ## The cause
 
-`report` in `crates/cli/src/epochs.rs` prints only the proofs that it has just fetched.
+`report` in `crates/cli/src/epochs.rs` printed only the proofs that it had just fetched.
 
 ## The fix
 
-None has been tried. It should also keep those that `load_epochs` verified.
+The chain keeps each proof that it has verified, and `epochs` prints them all. It fetches only what those lack. A proof also stays good after a hand-over has gone back below the base for which it was made, if it passes through the new base.
 
 ## The tests
 
-In `crates/cli/tests/following/ancestry.rs`, `an_epochs_file_that_is_refreshed_in_an_outage_keeps_its_proofs` is expected to fail.
+In `crates/cli/tests/following/ancestry.rs`, `an_epochs_file_that_is_refreshed_in_an_outage_keeps_its_proofs` and the next.

@@ -11,7 +11,7 @@ const SETTINGS: Settings = Settings { venue: None, period_rows: 3 };
 
 in_both_databases!(
     books_of_the_first_release_drop_empty_heights_and_gain_the_new_tables,
-    books_with_a_given_up_transaction_keep_it_and_answer_no_more,
+    books_with_a_lost_transaction_keep_it_and_answer_no_more,
     a_users_own_tables_are_left_alone_whatever_their_names,
     a_users_view_is_not_taken_for_a_renamed_table,
     a_column_that_a_user_adds_hides_no_trade,
@@ -104,13 +104,13 @@ fn books_of_the_first_release_drop_empty_heights_and_gain_the_new_tables(locatio
     assert_same_rows(location, &crate::file(&folder, "new.db"));
 }
 
-fn books_with_a_given_up_transaction_keep_it_and_answer_no_more(location: &str) {
+fn books_with_a_lost_transaction_keep_it_and_answer_no_more(location: &str) {
     let history = history();
     history.enter_all(location, SETTINGS);
     let transactions = sql(location, "SELECT * FROM transactions");
     hand_over_at(&history, 1);
-    assert!(matches!(history.keeper(location, SETTINGS), Err(Error::GivenUp(Height(1)))));
-    assert!(matches!(Books::open(&location.parse().unwrap()), Err(Error::GivenUp(Height(1)))));
+    assert!(matches!(history.keeper(location, SETTINGS), Err(Error::LostSide(Height(1)))));
+    assert!(matches!(Books::open(&location.parse().unwrap()), Err(Error::LostSide(Height(1)))));
     assert_eq!(sql(location, "SELECT * FROM transactions"), transactions);
 }
 
@@ -128,5 +128,5 @@ fn postgresql_books_are_not_taken_across_a_hand_over_on_a_replicas_word() {
         WHEN '0' THEN 0 ELSE height END AS height FROM on_primary";
     sql(location, spread);
     hand_over_at(&history, 1);
-    assert!(matches!(history.keeper(location, SETTINGS), Err(Error::GivenUp(Height(1)))));
+    assert!(matches!(history.keeper(location, SETTINGS), Err(Error::LostSide(Height(1)))));
 }

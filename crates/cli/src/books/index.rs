@@ -1,14 +1,14 @@
 //! `tidewater index`: keeps the books up to date. It can be killed at any moment.
 
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io};
 
 use serde::Serialize;
-use tidewater_books::{Bookkeeper, Settings, numbered};
+use tidewater_books::{Bookkeeper, Books, Moment, Settings, numbered};
 use tidewater_node::Accounts;
 use tidewater_settings::Opening;
 use tidewater_types::api::Identity;
@@ -16,9 +16,9 @@ use tidewater_types::{CertifiedHeader, Chain, HandOver, Height, Seen, Timestamp}
 
 use super::Where;
 use crate::booking::Booking;
-use crate::epochs::upholds;
+use crate::epochs::leads_on;
 use crate::feed::{Feed, Sink, across_hand_overs};
-use crate::operator::history::follow_epochs;
+use crate::operator::history::{Reader, follow_epochs};
 use crate::output::{Failure, Format};
 use crate::progress::{self, start_logging};
 use crate::venue::{Caller, Genesis};
@@ -87,12 +87,16 @@ pub fn run(options: &Options) -> ExitCode {
 fn index(options: &Options) -> Result<Ending, Failure> {
     let chain = options.genesis.load()?;
     let ending = index_chain(options, chain.clone());
-    if matches!(ending, Err(Failure { code: "forked", .. }))
+    if matches!(ending, Err(Failure { code: "forked" | "given_up", .. }))
         && let Err(why) = Bookkeeper::note_fork(&options.books.location, &chain)
     {
         tracing::warn!("the books still answer, although the chain has forked, since {why}");
     }
-    ending
+    let ending = ending?;
+    if let Some(When::At(until @ Moment::HeightIn(..))) = options.until {
+        Books::open(&options.books.location)?.cut(until)?;
+    }
+    Ok(ending)
 }
 
 fn index_chain(options: &Options, chain: Arc<Chain>) -> Result<Ending, Failure> {
@@ -150,7 +154,8 @@ fn index_known_epochs(
     };
     keeper.check_unforked()?;
     let height = keeper.height();
-    Ok(Ending { height, anchored: check_anchor(keeper, &chain, identity)? && is_confirmed })
+    let leads_on = check_anchor(keeper, &chain, identity, options.history.as_deref())?;
+    Ok(Ending { height, anchored: leads_on && is_confirmed })
 }
 
 /// Books that stop short of a base have not met the height that would show them to be on the lost
@@ -159,6 +164,7 @@ fn check_anchor(
     keeper: Bookkeeper,
     chain: &Arc<Chain>,
     identity: Option<Identity>,
+    history: Option<&Path>,
 ) -> Result<bool, Failure> {
     let Some(last) = keeper.last_certified().map(|last| last.header) else {
         // Books of the first release kept no header.
@@ -166,10 +172,13 @@ fn check_anchor(
             |it: &Arc<HandOver>| it.plan.gives_up && it.plan.base.height > keeper.height();
         return Ok(!chain.hand_overs().iter().any(is_above));
     };
-    let Some(base) = chain.anchor_needed(&last) else { return Ok(true) };
-    match upholds(chain, identity, &last) {
-        Ok(false) => Err(keeper.give_up(&base).into()),
-        verdict => Ok(verdict.is_ok()),
+    let leads_on = leads_on(chain, identity, &last);
+    match (leads_on, history) {
+        (Some(false), _) => Err(keeper.give_up(last.epoch()).into()),
+        (None, Some(folder)) if chain.anchor_needed(&last).is_none() => {
+            Reader::open(folder, chain.clone(), Some(last.height + 1))?.leads_on(last)
+        }
+        _ => Ok(leads_on.is_some()),
     }
 }
 

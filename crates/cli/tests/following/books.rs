@@ -112,8 +112,8 @@ async fn books_below_a_base_that_lacks_their_payment_answer_no_more() {
     lost.pay(1);
     stage.succeeds("index --until 3").await;
     stage.serve(&lost.fork_at(2).idle(7).hand_over_at(9, false).idle(1));
-    stage.fails("index --until 3", "given_up").await;
-    stage.fails("books statement 0", "given_up").await;
+    stage.fails("index --until 3", "forked").await;
+    stage.fails("books statement 0", "forked").await;
 }
 
 #[tokio::test]

@@ -214,12 +214,11 @@ pub async fn after_an_unnoticed_fork(gives_up: bool) -> (Stage, Branch) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue lost-side-still-verifies")]
-async fn such_a_receipt_fails_although_no_validator_has_the_digest_of_its_height() {
+async fn such_a_receipt_is_not_anchored_if_no_validator_has_the_digest_of_its_height() {
     let (stage, kept) = after_an_unnoticed_fork(false).await;
     kept.prune_below(100);
     stage.fails("epochs --ancestry-from 3", "not_held").await;
     fs::write(stage.path("epochs"), stage.succeeds("epochs").await.to_string()).unwrap();
     let report = stage.run("verify lost.json --epochs epochs").await;
-    assert_ne!(report["anchored"], true, "known issue lost-side-still-verifies");
+    assert_eq!(report["anchored"], false);
 }

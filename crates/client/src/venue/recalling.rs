@@ -68,9 +68,16 @@ impl Venue {
             self.client().follow_epochs().await?;
         }
         let (client, mut headers) = (self.client(), lost.iter().map(|it| &it.receipt.certified));
-        let Some(refuting) = headers.find(|it| it.refuse_fork(client.chain()).is_err()) else {
-            return Ok(());
-        };
+        let chain = client.chain();
+        let refuting = headers.find(|it| match chain.leads_on((&it.header).into()) {
+            // Only this client's walk from the base has shown it to be lost.
+            None => {
+                chain.anchor_needed(&it.header).is_none()
+                    && chain.fate_of_lost(it.header.epoch()) == Fate::Forked
+            }
+            Some(_) => it.refuse_fork(chain).is_err(),
+        });
+        let Some(refuting) = refuting else { return Ok(()) };
         // Any read shows it to the validators that are asked, so that they halt.
         client.witnesses().keep(refuting);
         _ = timeout(GRACE, client.header_of_an_honest_validator()).await;
@@ -97,8 +104,15 @@ impl Venue {
             }
         }
         let header = receipt.certified.header;
-        if matches!(client.chain().fate((&header).into()), Fate::GivenUp | Fate::Forked) {
+        if client.chain().has_lost(&header) {
             return Ok(false);
+        }
+        if client.chain().anchor_needed(&header).is_none() {
+            client.seek_anchor(&header).await;
+            // A hand-over may have been followed meanwhile.
+            if client.lacks_needed_anchor(&header) != Ok(true) {
+                return Ok(client.verify(&mut receipt.certified).is_ok());
+            }
         }
         if let Some(pruned) = pruned.as_ref().filter(|it| it.from.epoch() == header.epoch()) {
             return Ok(self.agrees_with(pruned, id, taker));

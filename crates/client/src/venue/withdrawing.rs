@@ -65,8 +65,9 @@ impl Venue {
         if paid.batches.is_empty() && !paid.is_anchored {
             let client = self.client();
             client.ask_for_hand_overs().await?;
-            let is_anchored = |it: &Taker| client.is_anchored(&it.receipt.certified.header);
-            if client.knows_newest_epoch() && !recorded.takers.iter().all(is_anchored) {
+            let counts =
+                |it: &Taker| client.lacks_needed_anchor(&it.receipt.certified.header) == Ok(false);
+            if client.knows_newest_epoch() && !recorded.takers.iter().all(counts) {
                 return Err(Error::UsedBefore(id));
             }
         }

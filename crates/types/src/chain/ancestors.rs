@@ -13,8 +13,26 @@ use super::Chain;
 use crate::api::MAX_ANCESTORS;
 use crate::{Digest, Epoch, Header, Height, HistoryPage, Paging, ProofError, Wire, wire_enum};
 
-/// Runs of digests, by the digest of their base and their first height.
-pub(super) type Ancestors = RwLock<BTreeMap<(Digest, Height), Vec<Digest>>>;
+pub(super) type Ancestors = RwLock<Proved>;
+
+#[derive(Debug, Default)]
+pub(super) struct Proved {
+    /// In the order in which they were verified, since one may rest on another.
+    proofs: Vec<Ancestry>,
+    /// By the digest of the base that they lead to.
+    lines: BTreeMap<Digest, Line>,
+}
+
+/// Runs of digests of one history, by their first heights.
+#[derive(Debug, Default)]
+struct Line(BTreeMap<Height, Vec<Digest>>);
+
+impl Line {
+    fn at(&self, height: Height) -> Option<Digest> {
+        let mut runs = self.0.range(height - MAX_ANCESTORS..=height);
+        runs.find_map(|(first, run)| run.get(height.since(*first) as usize)).copied()
+    }
+}
 
 const UNPOISONED: &str = "nothing panics while it adds ancestors";
 
@@ -45,35 +63,61 @@ impl<'de> Deserialize<'de> for Ancestry {
 }
 
 impl Chain {
-    /// Verifies `ancestry`, and keeps it for [`Chain::fate`]. It gives the lowest height shown.
-    pub fn learn_ancestry(&self, ancestry: &Ancestry) -> Result<Height, ProofError> {
+    /// Verifies `ancestry`, and keeps it for [`Chain::leads_on`].
+    pub fn learn_ancestry(&self, ancestry: &Ancestry) -> Result<(), ProofError> {
         let (Ancestry::Page(epoch, ..) | Ancestry::Headers(epoch, _)) = *ancestry;
-        let base = self.end_of(epoch).ok_or(ProofError::UnknownEpoch(epoch + 1))?;
-        let mismatch = ProofError::Mismatch("ancestry");
-        let (first, digests) = match ancestry {
-            Ancestry::Page(_, height, page) => {
-                let paging = Paging::of(self, &base).ok_or(mismatch)?;
-                let number = paging.page_of(*height).ok_or(mismatch)?;
-                paging.verify(number, page)?;
-                (Height(paging.heights(number).start), page.digests.clone())
-            }
-            Ancestry::Headers(_, headers) => {
-                let (top, lowest) = headers.first().zip(headers.last()).ok_or(mismatch)?;
-                let is_joined = self.ancestor_of(&base, top.height) == Some(top.digest())
-                    && headers.is_sorted_by(|child, parent| child.previous == parent.digest());
-                is_joined.then_some(()).ok_or(mismatch)?;
-                (lowest.height - 1, headers.iter().rev().map(|it| it.previous).collect())
-            }
-        };
-        self.ancestors.write().expect(UNPOISONED).insert((base.digest(), first), digests);
-        Ok(first)
+        let end = self.end_of(epoch).ok_or(ProofError::UnknownEpoch(epoch + 1))?;
+        // It may have been fetched before a hand-over went back below the epoch's first base.
+        let bases = self.hand_overs().into_iter().map(|it| it.plan.base);
+        let (base, (first, digests)) = std::iter::once(end)
+            .chain(bases.filter(|base| base.epoch() == epoch))
+            .find_map(|base| Some((base, self.shown_by(ancestry, &base)?)))
+            .ok_or(ProofError::Mismatch("ancestry"))?;
+        let mut proved = self.ancestors.write().expect(UNPOISONED);
+        let run = proved.lines.entry(base.digest()).or_default().0.entry(first).or_default();
+        if run.len() < digests.len() {
+            *run = digests;
+            proved.proofs.push(ancestry.clone());
+        }
+        Ok(())
     }
 
-    /// The digest of the header at `height` that leads to `base`, if that is known.
-    pub(super) fn ancestor_of(&self, base: &Header, height: Height) -> Option<Digest> {
-        let (of, ancestors) = (base.digest(), self.ancestors.read().expect(UNPOISONED));
-        let mut runs = ancestors.range((of, height - MAX_ANCESTORS)..=(of, height));
-        let known = runs.find_map(|((_, first), run)| run.get(height.since(*first) as usize));
-        known.copied().or((height == base.height).then_some(of))
+    /// The proofs that it has learnt, in an order in which another verifier can learn them.
+    pub fn ancestry(&self) -> Vec<Ancestry> {
+        self.ancestors.read().expect(UNPOISONED).proofs.clone()
+    }
+
+    /// The first height and the digests that `ancestry` joins to `base`, if it does.
+    fn shown_by(&self, ancestry: &Ancestry, base: &Header) -> Option<(Height, Vec<Digest>)> {
+        match ancestry {
+            Ancestry::Page(_, height, page) => {
+                let paging = Paging::of(self, base)?;
+                let number = paging.page_of(*height)?;
+                paging.verify(number, page).ok()?;
+                Some((Height(paging.heights(number).start), page.digests.clone()))
+            }
+            Ancestry::Headers(_, headers) => {
+                let (top, lowest) = headers.first().zip(headers.last())?;
+                let is_joined = self.ancestor_of(base, top.height) == Some(top.digest())
+                    && headers.is_sorted_by(|child, parent| child.previous == parent.digest());
+                let digests = headers.iter().rev().map(|it| it.previous);
+                is_joined.then(|| (lowest.height - 1, digests.collect()))
+            }
+        }
+    }
+
+    /// The digest of the header at `height` that is `base` or leads to it, if that is known.
+    pub fn ancestor_of(&self, base: &Header, height: Height) -> Option<Digest> {
+        match base.height.0.checked_sub(height.0)? {
+            0 => Some(base.digest()),
+            1 => Some(base.previous),
+            _ => {
+                let (own, proved) = (base.digest(), self.ancestors.read().expect(UNPOISONED));
+                let lines = proved.lines.iter();
+                lines
+                    .filter(|&(&top, line)| top == own || line.at(base.height) == Some(own))
+                    .find_map(|(_, line)| line.at(height))
+            }
+        }
     }
 }

@@ -271,11 +271,20 @@ impl Chain {
         if !chain.holds(header) {
             return Err(ProofError::OutsideEpoch(epoch));
         }
-        match self.ending_of(epoch).as_ref().map(|ending| &ending.plan) {
-            Some(plan) if header.height >= plan.base.height && *header != plan.base => {
-                Err(ProofError::GivenUp { height: header.height, by: plan.epoch() })
+        match self.anchor_needed(header) {
+            // Whether it is lost or not, it does not count before it is anchored.
+            Some(base) if header.height < base.height => Ok(chain),
+            _ => self.refuse_lost(header).map(|()| chain),
+        }
+    }
+
+    /// Fails if the chain is known not to have [gone on](Chain::leads_on) from `header`.
+    pub fn refuse_lost(&self, header: &Header) -> Result<(), ProofError> {
+        match self.ending_of(header.epoch()) {
+            Some(ending) if self.leads_on(header.into()) == Some(false) => {
+                Err(ProofError::GivenUp { height: header.height, by: ending.plan.epoch() })
             }
-            _ => Ok(chain),
+            _ => Ok(()),
         }
     }
 

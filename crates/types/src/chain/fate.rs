@@ -42,16 +42,6 @@ impl Mark {
     pub fn next_position(&self) -> Position {
         Position(self.first_position.0.saturating_add(self.transactions))
     }
-
-    /// Whether it may be `base` or an ancestor of it, by what `base` itself says.
-    fn may_lead_to(&self, base: &Header) -> bool {
-        match base.height.0.checked_sub(self.height.0) {
-            None => false,
-            Some(0) => self.digest == base.digest(),
-            Some(1) => self.digest == base.previous,
-            Some(_) => self.next_position() <= base.first_position,
-        }
-    }
 }
 
 /// What the known hand-overs have made of a [`Mark`].
@@ -72,14 +62,31 @@ pub enum Fate {
 }
 
 impl Chain {
+    /// Whether the chain has gone on from a header, by the known hand-overs and ancestry. It is
+    /// `None` if the header's epoch has ended, and those do not tell.
+    pub fn leads_on(&self, mark: Mark) -> Option<bool> {
+        let Some(base) = self.end_of(mark.epoch) else { return Some(true) };
+        match self.ancestor_of(&base, mark.height) {
+            Some(kept) => Some(kept == mark.digest),
+            None if mark.height < base.height && mark.next_position() <= base.first_position => {
+                None
+            }
+            None => Some(false),
+        }
+    }
+
+    /// Whether a verified header is anchored although it comes with no [anchor](crate::Anchor).
+    pub fn vouches_for(&self, header: &Header) -> bool {
+        self.anchor_needed(header).is_none() && self.leads_on(header.into()) == Some(true)
+    }
+
     /// What has become of a header that was certified. It asks nobody, and checks no signature.
     pub fn fate(&self, mark: Mark) -> Fate {
         let Some(ending) = self.ending_of(mark.epoch) else {
             return self.in_epoch(mark.epoch).map_or(Fate::Unknown, |_| Fate::Stands);
         };
         let base = &ending.plan.base;
-        let is_refuted = self.ancestor_of(base, mark.height).is_some_and(|it| it != mark.digest);
-        if mark.may_lead_to(base) && !is_refuted {
+        if self.leads_on(mark) != Some(false) {
             let is_named_by_base = base.height.since(mark.height) <= 1;
             let is_sure = is_named_by_base || !self.needs_anchors(mark.epoch, &ending.plan);
             return if is_sure { Fate::Stands } else { Fate::Unknown };

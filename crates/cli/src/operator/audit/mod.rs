@@ -165,6 +165,14 @@ pub fn export(options: &Export) -> ExitCode {
     options.audit.format.finish(audit(&options.audit, Some(&options.out), &options.stolen_after))
 }
 
+/// What is known of the last height that was audited.
+struct Standing {
+    /// Its epoch has not ended, or it is shown to lead to the base.
+    leads_on: bool,
+    /// No hand-over can be hidden.
+    is_confirmed: bool,
+}
+
 /// Only a state that has matched its certified root is ever exported.
 fn audit(
     options: &Options,
@@ -174,10 +182,11 @@ fn audit(
     export_to.map_or(Ok(()), refuse_to_replace)?;
     let chain = options.known.tell(load_chain(&options.genesis)?)?;
     let last = options.to_height.map(Height);
-    let (mut auditor, is_confirmed) = if let Some(folder) = &options.history {
+    let (mut auditor, Standing { leads_on, is_confirmed }) = if let Some(folder) = &options.history
+    {
         let mut auditor = from_genesis(&chain, options)?;
-        audit_files(&mut auditor, &chain, folder, last)?;
-        (auditor, true)
+        let leads_on = audit_files(&mut auditor, &chain, folder, last)?;
+        (auditor, Standing { leads_on, is_confirmed: true })
     } else {
         let usual = if export_to.is_some() { Start::Checkpoint } else { Start::Genesis };
         let id = ValidatorId(options.validator.expect("one of the two is required"));
@@ -205,12 +214,11 @@ fn audit(
         })
     };
     let header = auditor.last().expect("at least one height was asked for");
-    let anchored = options.history.is_none() || chain.anchor_needed(header).is_none();
     // The file outlives this report, and could not say so itself.
-    if export_to.is_some() && !anchored {
+    if export_to.is_some() && !leads_on {
         let message = format!(
-            "the history does not show that height {} leads to the end of its epoch, so these \
-             balances may never have been the chain's. Export with --validator",
+            "nothing shows that height {} leads to the end of its epoch, so these \
+             balances may never have been the chain's. Export with an archive as --validator",
             header.height
         );
         return Err(Failure::new("unanchored", message));
@@ -223,7 +231,7 @@ fn audit(
         header: header.digest(),
         state_root: header.state,
         epoch: header.epoch(),
-        anchored: anchored && is_confirmed,
+        anchored: leads_on && is_confirmed,
         exported: export_to.map(export).transpose()?,
         council,
     })
@@ -235,12 +243,13 @@ fn from_genesis<'a>(chain: &'a Chain, options: &Options) -> Result<Auditor<'a>, 
     })
 }
 
+/// Also says whether the last height [leads on](Standing::leads_on).
 fn audit_files(
     auditor: &mut Auditor<'_>,
     chain: &Arc<Chain>,
     folder: &Path,
     last: Option<Height>,
-) -> Result<(), Failure> {
+) -> Result<bool, Failure> {
     let mut reader = Reader::open(folder, chain.clone(), Some(Height(1)))?;
     let (held, last) = (reader.last(), last.unwrap_or(reader.last()));
     if held < last {
@@ -251,17 +260,17 @@ fn audit_files(
         auditor.check(&reader.next()?.expect("it gives every height up to its last"))?;
         progress.inc(1);
     }
-    Ok(())
+    let header = auditor.last().expect("at least one height was asked for");
+    Ok(chain.anchor_needed(header).is_none() && reader.leads_on(*header)?)
 }
 
-/// Also says whether the newest epoch is known.
 async fn audit_validator<'a>(
     chain: &'a Arc<Chain>,
     id: ValidatorId,
     start: Start,
     exports: bool,
     options: &Options,
-) -> Result<(Auditor<'a>, bool), Failure> {
+) -> Result<(Auditor<'a>, Standing), Failure> {
     if chain.last_entry(id).is_none() {
         let last = chain.committee().size() - 1;
         let message = format!(
@@ -310,7 +319,12 @@ async fn audit_validator<'a>(
         }
         tokio::time::sleep(PAUSE).await;
     }
-    Ok((auditor, is_confirmed))
+    let header = auditor.last().expect("at least one height was asked for");
+    let leads_on = match chain.leads_on(header.into()) {
+        Some(leads_on) => leads_on,
+        None => client.upholds(header).await.unwrap_or(false),
+    };
+    Ok((auditor, Standing { leads_on, is_confirmed }))
 }
 
 fn connect(chain: Arc<Chain>, options: &Options) -> Result<Client, Failure> {

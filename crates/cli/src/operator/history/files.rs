@@ -16,7 +16,8 @@ use tidewater_settings::{create_folder, create_private, load_epochs, save_epochs
 use tidewater_types::api::{Frames, put_frame};
 use tidewater_types::protocol::MAX_HEIGHT_WEIGHT;
 use tidewater_types::{
-    CertifiedHeader, Chain, Digest, Epoch, Height, HeightRecord, Seen, Timestamp, VenueId, View,
+    CertifiedHeader, Chain, Digest, Epoch, Header, Height, HeightRecord, Seen, Timestamp, VenueId,
+    View,
 };
 
 use crate::epochs::explain;
@@ -174,7 +175,7 @@ impl Reader {
         let false_height = |why| format!("height {next} is not of this chain, since {why}");
         let verified = record
             .certified()
-            .verify_unanchored(&self.chain)
+            .verify_unrefuted(&self.chain)
             .and_then(|()| record.verify_parts(&self.chain));
         let damaged = |why| file.listed.damaged(false_height(why));
         verified.map_err(|why| {
@@ -182,6 +183,19 @@ impl Reader {
         })?;
         self.next = next + 1;
         Ok(Some(record))
+    }
+
+    /// Whether the rest of the history shows that the chain went on from `last`, the header that it
+    /// gave last. It fails if it meets a height that the chain has lost.
+    pub fn leads_on(mut self, mut last: Header) -> Result<bool, Failure> {
+        while self.chain.leads_on((&last).into()).is_none() {
+            match self.next_seen() {
+                Ok(Some(next)) if next.header().previous == last.digest() => last = *next.header(),
+                Err(lost @ Failure { code: "forked" | "given_up", .. }) => return Err(lost),
+                _ => return Ok(false),
+            }
+        }
+        Ok(!self.chain.has_lost(&last))
     }
 
     fn open_next(&mut self) -> Result<OpenFile, Failure> {

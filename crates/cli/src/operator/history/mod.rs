@@ -22,7 +22,8 @@ use self::files::Writer;
 pub use self::files::{Reader, follow_epochs};
 use super::setup::validator_of;
 use crate::anchored::Anchored;
-use crate::feed::{Feed, across_hand_overs};
+use crate::epochs::leads_on;
+use crate::feed::{Feed, Sink, across_hand_overs};
 use crate::output::{Failure, Format};
 use crate::progress::{self, start_logging};
 use crate::venue::{Caller, Genesis};
@@ -117,18 +118,29 @@ fn export_known_epochs(
         let message = format!("the export would start at height {}, after --until", options.from);
         return Err(Failure::new("bad_span", message));
     }
+    let (first, stored) = (writer.next(), writer.witness());
     let feed = Feed {
-        chain,
+        chain: chain.clone(),
         venue: identity.as_ref().and_then(|identity| identity.signer().venue()),
-        identity,
-        first: writer.next(),
+        identity: identity.clone(),
+        first,
         until: options.until,
         history: None,
         booking: None,
     };
     let anchored = feed.pour(&mut writer, Duration::from_secs(options.file_seconds))?;
     let height = if writer.is_empty() { Height(0) } else { writer.next() - 1 };
-    Ok(Exported { height, anchored: Anchored(anchored.holds() || writer.is_empty()) })
+    // Only a height from the validators would have shown which side the folder is on.
+    let leads_on = match stored.filter(|_| writer.next() == first) {
+        Some(last) => leads_on(&chain, identity, &last.header),
+        None => Some(true),
+    };
+    if leads_on == Some(false) {
+        let problem = "is on the lost side of a fork; export to a new folder";
+        return Err(Failure::new("forked", format!("the exported height {height} {problem}")));
+    }
+    let anchored = anchored.holds() && leads_on.is_some();
+    Ok(Exported { height, anchored: Anchored(anchored || writer.is_empty()) })
 }
 
 fn restore(options: &Restore) -> Result<Restored, Failure> {
