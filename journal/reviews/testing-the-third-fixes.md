@@ -158,7 +158,7 @@ Replicas, private chains, Python, salvage of earlier releases' journals, `cosign
 - A byte-full net with a tenth of its trades failed is refused whole as `given_up`. That is documented, but easy to reach.
 - `paid` shows a half-paid id's failures without journalling them, so the known bug needs no second journal (by reading).
 - Decrees still name the chain id, so a lost one outlives the give-up.
-- In `lead-first-audit-times-out.py` (two give-ups under load), the first `audit --validator 0` failed in 2 of 2 runs with `unanswered: validator 0 gave no height 1`. The validator held it, and the one retry passed. A reduced run with no load in flight never failed, on `0d6ab5c1` or `5d4b23dc`. The cause is unknown.
+- In `lead-first-audit-times-out.py` (two give-ups under load), the first `audit --validator 0` failed in 2 of 2 runs with `unanswered: validator 0 gave no height 1`. The validator held it, and the one retry passed. A reduced run with no load in flight never failed, on `0d6ab5c1` or `5d4b23dc`. Later runs showed that it is not `audit`'s own. For about 5 s after the repeat of the second cycle, `epochs` and `account` wait too under that venue's key, while another venue's are served at once. That fits a debt in the API's rate limit, and `audit` asks for a status only once. Which request would run up the debt is unknown.
 ### No time for
 Forks and `disputes_from`, a base in the middle of a cycle (my kills left whole cycles), give-ups made by a7e4c72, private chains, pruned history, liars.
 
