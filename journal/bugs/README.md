@@ -472,6 +472,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Liars that filled every step kept an honest debtor's parcel unread](mempool/full-steps-leave-debtors-unread.md) | mended | speed: a step that has checked its 512 KiB of parcels now reads debtors' too, and up to as much again of their old ones |
 |  | [Lapsed copies of a slow parcel filled the link, so no copy came in time](mempool/lapsed-copies-fill-the-link.md) | mended | after parcels have been lost for minutes, a carrier's next can wait for up to 4,096 rounds, and not 1,544 |
 |  | [Liars and a hostile venue kept an honest carrier in debt, so that a batch there was never ordered](mempool/liars-indebt-a-carrier.md) | mended | speed: a liar in debt can have 64 KiB of waste read in a round, where its budget is 6 kB, if a batch in that parcel stays unordered for 12 rounds. A hostile venue could always give it more. |
+|  | [One amendment throttled an honest venue](mempool/one-amendment-throttles-a-venue.md) | mended | up to 1 MiB of a venue's surcharge in each height is not held against it |
 |  | [One venue could keep standbys from ever carrying another's batch](mempool/rests-keep-a-batch-out.md) | mended | on a crowded chain a standby may copy a batch that it has held for 32 rounds, even while it rests |
 |  | [Liars kept a batch from ever being ordered, by keeping f honest validators from being cited](mempool/shunning-keeps-a-batch-out.md) | mended | speed: at `n = 3f + 1` with `f` absent, echoes while a parcel has waited six rounds for one of them. Liars can bring that about. |
 |  | [Six hostile venues fill every queue, and shut out all the others](mempool/six-venues-fill-the-queue.md) | mended | memory: each venue can pass the queue's size by 256 KiB and one batch |
