@@ -641,6 +641,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | E3 | [The independent check passed runs that broke promises](tools/E3-the-check-could-not-fail.md) | mended | none |
 | E4 | [Two fault tests reached their case only by luck](tools/E4-checkpoint-crash-by-luck.md) | mended | none |
 | E5 | [Two checks could fail by chance](tools/E5-tests-that-fail-by-chance.md) | mended | none |
+|  | [The lab's newcomer took a restarting validator's `not_ready` for a closed door](tools/a-newcomer-comes-too-early.md) | no bug | none |
 |  | [A test of the lab failed when its kill came half a second late](tools/a-pest-outruns-the-kill.md) | no bug | none |
 |  | [A test's stand-in gave an old request to the next branch](tools/a-spare-copy-reaches-the-next-branch.md) | mended | none |
 |  | [The lab's `exec` gave no report for a trace that `run` passed](tools/exec-stops-at-a-refused-line.md) | mended | none |

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, anyhow};
 use rand::seq::IndexedRandom;
 use tidewater_client::{Client, Fault, LogStart, Options};
 use tidewater_types::ValidatorId;
+use tidewater_types::api::Code;
 use tidewater_workload::to_ms;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -17,6 +18,7 @@ use crate::record::VenuesRecord;
 
 const EVERY_MS: usize = 500;
 const PATIENCE: Duration = Duration::from_secs(3);
+const RETRY: Duration = Duration::from_millis(50);
 
 /// Whether each visitor had a key, and why it did not get in, if it did not.
 pub struct Visits(Vec<(bool, Option<String>)>);
@@ -65,7 +67,16 @@ pub async fn visit(outlook: Arc<Outlook>) -> Visits {
                 // One that takes longer than this turns the visitor away.
                 _ = timeout(PATIENCE, until_it_listens(&outlook, id)).await;
             }
-            let visit = timeout(PATIENCE, get_in(outlook, id, has_key)).await;
+            let visit = async {
+                loop {
+                    match get_in(&outlook, id, has_key).await {
+                        // It listens before it has caught up, and must not answer until it has.
+                        Err(why) if is_restarting && is_not_ready(&why) => sleep(RETRY).await,
+                        ended => return ended,
+                    }
+                }
+            };
+            let visit = timeout(PATIENCE, visit).await;
             let failure = visit.unwrap_or_else(|_| Err(anyhow!("no height in {PATIENCE:?}"))).err();
             (has_key, failure.map(|why| format!("validator {id}: {why:#}")))
         });
@@ -76,12 +87,16 @@ pub async fn visit(outlook: Arc<Outlook>) -> Visits {
 async fn until_it_listens(outlook: &Outlook, id: ValidatorId) -> Result<()> {
     let dial = || Client::unsurveyed(outlook.chain().clone(), Options::default());
     while let Err(Fault::Unreachable(_)) = dial()?.validator(id).health().await {
-        sleep(Duration::from_millis(50)).await;
+        sleep(RETRY).await;
     }
     Ok(())
 }
 
-async fn get_in(outlook: Arc<Outlook>, id: ValidatorId, has_key: bool) -> Result<()> {
+fn is_not_ready(why: &anyhow::Error) -> bool {
+    why.downcast_ref().and_then(Fault::code) == Some(Code::NotReady)
+}
+
+async fn get_in(outlook: &Outlook, id: ValidatorId, has_key: bool) -> Result<()> {
     let identity = has_key.then(|| outlook.identity.clone());
     let options = Options { identity, ..Options::default() };
     let validator = Client::unsurveyed(outlook.chain().clone(), options)?.validator(id);
