@@ -520,6 +520,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A hand-over could leave nobody to submit a decree](operations/last-venue-removed.md) | mended | none |
 |  | [A leftover plan made a later re-key do nothing](operations/leftover-plan-swallows-orders.md) | mended | none |
 |  | [Another member's file could redraw the terminal](operations/members-files-redraw-the-terminal.md) | mended | none |
+|  | [`migrate all` refused only after it had sealed every folder](operations/migrate-all-refuses-after-sealing.md) | mended | none |
 |  | [A chain with the default set-up could never be exported once it had pruned](operations/no-archive-by-default.md) | mended | up to three validators of a new real chain keep all history, unless their operators say no |
 |  | [One liar's copy of the plan left the honest without the base](operations/one-signed-copy-loses-the-base.md) | mended | none |
 |  | [A plan dropped suspensions that its reports showed, in three ways](operations/plan-misses-a-suspension.md) | mended | Going back below the suspension of a venue that has since been re-keyed blocks its new key too. |

@@ -104,6 +104,8 @@ impl Draft {
             return Err(bad("is of another chain or epoch; check the genesis and the epochs file"));
         } else if self.reported.contains_key(&validator) {
             return Err(bad("is given twice; give only its latest"));
+        } else if self.gives_up && report.signature.is_none() {
+            return Err(bad("is not signed; have it made again with the new program"));
         } else if !report.drained && !self.gives_up {
             let problem = report.problem.unwrap_or_default().escape_debug().to_string();
             return Err(Refusal::NotDrained { validator, problem });

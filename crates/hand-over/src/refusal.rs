@@ -38,9 +38,9 @@ pub enum Refusal {
     )]
     Refuted(Height),
     #[error(
-        "this plan would undo payments up to height {height}, which validator {validator} holds or \
-         knows of. Nothing is sealed. To keep them, draft again from new reports of every \
-         validator, with no `--height`. To give them up, pass `--discard-to {height}`"
+        "this plan would undo payments up to height {height}, which validator {validator}'s folder or \
+         one of the reports shows. Nothing is sealed. To keep them, draft again from new reports of \
+         every validator, with no `--height`. To give them up, pass `--discard-to {height}`"
     )]
     NeedsConsent { validator: ValidatorId, height: Height },
     #[error(

@@ -237,8 +237,8 @@ impl Seat<'_> {
     ) -> Result<(), Refusal> {
         let (folder, ..) = self.judge(proposal, discard_to, &Split::new(&self.chain()), None)?;
         let (ending, plan) = (&self.chain(), proposal.plan());
-        let kept =
-            Kept { ending, plan, heights: &proposal.heights, landmarks: &proposal.landmarks };
+        let landmarks = &proposal.vouched_landmarks(ending);
+        let kept = Kept { ending, plan, heights: &proposal.heights, landmarks };
         self.last_to_keep(&folder, &kept, proposal.state.is_some(), shared_to, leads_to_base)
             .map(drop)
     }

@@ -13,7 +13,9 @@ A reporter signs the digests of all its vertices and parcels, and a signer needs
 
 ## What is left
 
-No fix has been tried. A limit on size must not refuse an honest report, whose heights during a net are bounded only by the checkpoint period. The drafter could instead refuse a report with anything that is invalid or uncited. Until then, operators can leave the report out as absent.
+No fix has been tried. A limit on size must not refuse an honest report, whose heights during a net are bounded only by the checkpoint period.
+
+Refusing what is invalid or uncited was weighed, and would not do. An honest folder holds parcels that only others' vertices cite, and a liar can sign any number of valid twins. A report's landmarks, and spare pieces of its state, have no bound either. A whole fix must bound those, have a reporter sign one digest of its graph so that a plan can leave a large one out, and prune the twins that no rebuilt height needs. Until then, operators can leave the report out as absent.
 
 ## The test
 

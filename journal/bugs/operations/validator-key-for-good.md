@@ -15,6 +15,8 @@ Only the preview of epochs changes validators. An offline hand-over keeps them.
 
 Changing validators on a real chain is a feature. It brings retired keys, against which every old receipt would need an anchor.
 
+No tool can do it alone. Every verifier refuses an offline hand-over that changes the validators, so a fix changes the protocol. None was built.
+
 ## The test
 
 `a_hand_over_replaces_a_validators_stolen_key` in `crates/hand-over/tests/hand_over/members.rs`. It is expected to fail.

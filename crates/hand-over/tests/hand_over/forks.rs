@@ -412,3 +412,23 @@ fn nobody_signs_a_plan_that_hides_the_fork_which_its_own_folder_is_of() {
         assert_eq!(code(signed), answer);
     }
 }
+
+/// Only one reporter is of the kept side, so nothing vouches for its landmarks.
+#[test]
+fn an_archive_whose_fork_cannot_be_placed_is_refused_before_anything_is_sealed() {
+    let Fork { mut network, shared, .. } = long_fork();
+    [2, 3].into_iter().for_each(|id| network.wipe(id));
+    let mut proposal = network.draft(&[1, 2, 3, 0], true).unwrap();
+    let consider = |shared_to| {
+        code(network.seat(0).consider(&proposal, Some(Height(u64::MAX)), shared_to, |_| None))
+    };
+    assert_eq!([None, Some(shared.height())].map(consider), ["side_unknown", "ok"]);
+
+    network.enact_discarding(&mut proposal, &[0, 1, 2, 3]);
+    let apply = |shared_to| {
+        let (consent, done) =
+            (Consent { shared_to, ..Consent::default() }, |_| Ok::<_, Refusal>(()));
+        code(network.seat(0).apply(Some(&proposal), consent, [0; 32], |_| None, done))
+    };
+    assert_eq!([None, Some(shared.height())].map(apply), ["side_unknown", "ok"]);
+}

@@ -716,3 +716,11 @@ fn a_plan_does_not_grow_by_whatever_a_liar_reports() {
     let size = serde_json::to_vec(&draft.finish().unwrap()).unwrap().len();
     assert!(size < JUNK_BYTES, "known issue a-report-bloats-a-plan: {size} bytes");
 }
+
+#[test]
+fn nobody_drafts_a_give_up_from_an_earlier_releases_unsigned_report() {
+    let mut network = Network::drained(4, Preview::NONE);
+    let unsigned = Report { signature: None, ..network.report(0).unwrap() };
+    let add = |gives_up| code(Draft::new(&network.chain, None, gives_up).add(unsigned.clone()));
+    assert_eq!([false, true].map(add), ["ok", "bad_report"]);
+}
