@@ -493,6 +493,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A migration by root looked like a failed disk](operations/a-migration-by-root-looked-like-a-failed-disk.md) | mended | one more system call for each new file, if root works in another user's folder |
 |  | [`genesis update` wrote a genesis that no command could read](operations/a-move-spoils-the-genesis.md) | mended | each TOML file that is saved is parsed once more |
 |  | [A path that dropped full packets stopped every payment, and nothing said so](operations/a-narrow-path-stops-payments.md) | mended | two bytes for each piece of a message, and a new version of the links |
+|  | [A new attempt could not count the validators that had signed](operations/a-new-attempt-strands-the-sealed.md) | mended | none |
 |  | [A genesis could name an asset so that its books could not start in PostgreSQL](operations/a-nul-in-an-assets-name.md) | mended | a genesis with a NUL in an asset's name no longer loads |
 |  | [A slow reader of the log never learnt why a validator had panicked](operations/a-panic-is-pushed-out-of-the-log.md) | mended | after a panic, other threads that log wait with it, for up to 4 s |
 |  | [A restore before the migration panicked](operations/a-restore-before-the-migration-panicked.md) | mended | none |

@@ -21,7 +21,7 @@ Only the last two were built.
 
 No program can tell that operators have used a name before, as none can tell that an absent one was asked.
 
-A validator that forgot the name may have sealed its folder, and cannot report again. Its signature shows that its own folder has judged the plan, so its signed copy counts instead.
+A validator that forgot the name may have sealed its folder, and cannot report again. Its signature shows that its own folder has judged the plan, so its signed copy counts instead, [also for a later plan that keeps as much](../bugs/operations/a-new-attempt-strands-the-sealed.md).
 
 ## Set aside
 Having every signer need the reports was built, and passed the tests. It would also protect operators who skip `--reports` from a hidden fork or suspension. But it refused signers with intact folders who follow the manual of `402024df`.

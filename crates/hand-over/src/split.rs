@@ -50,11 +50,12 @@ impl Split {
         Ok(())
     }
 
-    /// The validators that have signed `plan`.
-    pub(crate) fn signers_of(&self, plan: &Plan) -> ValidatorSet {
-        let seats = self.plans.iter().find(|(known, _)| known == plan).map(|(_, seats)| *seats);
-        let has_signed =
-            |id: &_| seats.zip(self.chain.seat_of(*id)).is_some_and(|(all, it)| all.contains(it));
+    /// The validators that have signed `plan`, or another that keeps no more payments than it.
+    pub(crate) fn content_with(&self, plan: &Plan) -> ValidatorSet {
+        let end = plan.base.next_position();
+        let lesser = self.plans.iter().filter(|(it, _)| it.base.next_position() <= end);
+        let seats = lesser.fold(ValidatorSet::EMPTY, |all, (_, seats)| all | *seats);
+        let has_signed = |id: &_| self.chain.seat_of(*id).is_some_and(|it| seats.contains(it));
         self.chain.charter().validator_set().iter().filter(has_signed).collect()
     }
 

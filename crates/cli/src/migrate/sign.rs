@@ -33,7 +33,7 @@ pub struct Options {
     discard_to: Option<u64>,
     /// If the signers have split between plans: every validator's signed copy. This validator then
     /// leaves its own plan, if they show that it cannot gain a quorum. No report is needed from a
-    /// validator that they show to have signed this plan.
+    /// validator that they show to have signed this plan, or one that keeps no more.
     #[arg(long, value_name = "FILE", num_args = 1.., requires = "config")]
     split: Vec<PathBuf>,
     #[command(flatten)]

@@ -127,7 +127,7 @@ impl Seat<'_> {
             // Two states may not fit in memory.
             drop(at);
             // Those that are sealed can no longer replace a report which lacks the attempt's name.
-            let mut judges = split.signers_of(plan);
+            let mut judges = split.content_with(plan);
             judges.insert(validator);
             // A quorum has an honest signer that held each receipt, or would have but for its loss.
             if let Err(missing) = reports.count(judges)

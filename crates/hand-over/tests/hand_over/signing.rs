@@ -322,3 +322,29 @@ fn a_bare_quorum_that_splits_beside_a_lost_validator_comes_to_one_plan() {
         |id| network.seat(id).sign_after(&split, &mut plans[usize::from(id < 2)], None).is_ok();
     assert!((0..3).any(moves), "known issue split-signers-stay-sealed");
 }
+
+#[test]
+fn a_new_attempt_counts_those_who_are_sealed_for_the_last() {
+    use tidewater_hand_over::{Attempt, Draft, FirstHand, Report};
+    let mut network = Network::drained(4, Preview::NONE);
+    [2, 3].into_iter().for_each(|id| network.wipe(id));
+    let draft = |network: &Network, reports: &[Report]| {
+        let mut draft = Draft::new(&network.chain, None, true);
+        reports.iter().for_each(|it| draft.add(it.clone()).unwrap());
+        draft.finish().unwrap()
+    };
+    let mut reports = [0, 1, 2, 3].map(|id| network.report(id).unwrap());
+    let mut first = draft(&network, &reports);
+    (0..2).for_each(|id| _ = network.seat(id).sign(&mut first).unwrap());
+
+    network.run_ms(10);
+    (2..4).for_each(|id| reports[usize::from(id)] = network.report(id).unwrap());
+    let attempt = Attempt::Named(reports[2].attempt.clone().unwrap());
+    let mut sent = FirstHand::new(&network.chain, attempt, Vec::new());
+    reports.iter().for_each(|it| sent.add(it.clone()).unwrap());
+    let (mut second, mut split) = (draft(&network, &reports), Split::new(&network.chain));
+    let mut sign = |split: &_| code(network.seat(2).sign_against(&sent, split, &mut second, None));
+    assert_eq!(sign(&split), "reports_missing");
+    split.add(first).unwrap();
+    assert_eq!(sign(&split), "ok");
+}
