@@ -292,7 +292,7 @@ fn a_wiped_archive_starts_from_the_base_of_a_migration_and_mends_the_heights_bel
     let old = Chain::new(genesis).unwrap();
     let mut past = Past::new(fresh.chain.clone());
     past.fill_resume(3 << 20);
-    let plan = Plan::after(&old, Header { extension: None, ..past.header(3) });
+    let plan = Plan::after(&old, past.old_header(3));
     let validators = (0..3).map(|id| (ValidatorId(id), plan.sign(&old, &key(id)))).collect();
     old.follow(HandOver { plan, validators, councillors: Vec::new() }.into()).unwrap();
     (past.chain, past.pieces) = (old.latest().into(), 3);

@@ -80,13 +80,23 @@ impl Past {
         !part.is_empty() && part.chunks(CHUNK_BYTES).all(|chunk| chunk.last() == Some(&1))
     }
 
-    pub(super) fn header(&self, height: u64) -> Header {
+    fn model_at(&self, height: u64) -> Header {
         let transactions = self.transactions_in_a_height;
         let first_position = Position(height.saturating_sub(1) * transactions);
-        let mut header =
-            Header { height: Height(height), first_position, transactions, ..self.model.0 };
-        let base = self.chain.base_height();
-        header.extension.take_if(|_| header.height <= base);
+        Header { height: Height(height), first_position, transactions, ..self.model.0 }
+    }
+
+    /// One of an ended epoch. It names its parent, or the base would refute that.
+    pub(super) fn old_header(&self, height: u64) -> Header {
+        let parent = (height > 1).then(|| self.old_header(height - 1).digest());
+        Header { extension: None, previous: parent.unwrap_or_default(), ..self.model_at(height) }
+    }
+
+    pub(super) fn header(&self, height: u64) -> Header {
+        let (mut header, base) = (self.model_at(height), self.chain.base_height());
+        if header.height <= base {
+            return self.old_header(height);
+        }
         if let Some(extension) = &mut header.extension {
             let is_due =
                 |below: &u64| height > *below && (height - below).is_multiple_of(self.every);
