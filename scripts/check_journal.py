@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""Holds the journal's pages, its indexes, the known issues and the tests against each other.
+"""Holds the journal's pages, the known issues and the tests against each other.
 
-    scripts/check_journal.py [--write]
+    scripts/check_journal.py [--index]
 
 A bug that is not wholly mended must be among the known issues, and have a test that is expected to
-fail. No other bug may have either. `--write` first makes the indexes of the bugs and the decisions, and
-the README's list of known issues.
+fail. No other bug may have either. `--index` first writes INDEX.md in the folders of the bugs and the
+decisions. Git ignores those two, since every branch would change them.
 """
 
 import re
@@ -34,14 +34,14 @@ DECISION_HEAD = re.compile(
 EXPECTED_FAILURE = r'(should_panic\(expected = |reason=)"known issue [A-Za-z0-9-]+|known\.Issue\(t, "[A-Za-z0-9-]+'
 BUGS_PREFACE = """# Bugs
 
-Every bug that has been found since `34ef07c`, with its state and what its fix cost. `scripts/check_journal.py --write` makes this page from theirs.
+Every bug that has been found since `34ef07c`, with its state and what its fix cost. `scripts/check_journal.py --index` makes this page from theirs.
 
 The numbers come from a review of that commit. **A** is a wrong answer or lost data, **B** a halt or a crash, **C** a long wait, **D** one party exhausting a validator,
 and **E** the rest. Other letters, and no number at all, mark what was found elsewhere.
 """
 DECISIONS_PREFACE = """# Decisions
 
-They are numbered in order of time. `scripts/check_journal.py --write` makes this page from theirs.
+They are numbered in order of time. `scripts/check_journal.py --index` makes this page from theirs.
 """
 
 
@@ -126,23 +126,8 @@ def index_of_decisions(decisions: list[Decision]) -> str:
     )
 
 
-def readme() -> str:
-    """The README, with the first sentence of each row of the known issues as its list of them."""
-    lines = ""
-    for row in (ROOT / "docs/known-issues.md").read_text().split("\n| ")[1:]:
-        who, what = row.split(" | ")[:2]
-        if who not in ("Who", "Preview", "---"):
-            preview = f"Preview {who}: " if who.startswith("`") else ""
-            lines += f"- {preview}{unlinked(what).split('. ')[0].removesuffix('.')}.\n"
-    listed = r"(\n## Known issues\n\n.+\n\n)(?:- .+\n)+"
-    return re.sub(listed, lambda found: found[1] + lines, (ROOT / "README.md").read_text())
-
-
-def problems(bugs: list[Bug], decisions: list[Decision], indexes: dict[Path, str]) -> Iterator[str]:
-    for path, index in indexes.items():
-        if path.read_text() != index:
-            yield f"{path.relative_to(ROOT)} is out of date: run scripts/check_journal.py --write"
-    indexed = {*indexes, ROOT / "journal/README.md", *(DECISIONS / one.page for one in decisions)}
+def problems(bugs: list[Bug], decisions: list[Decision]) -> Iterator[str]:
+    indexed = {BUGS / "INDEX.md", DECISIONS / "INDEX.md", ROOT / "journal/README.md", *(DECISIONS / one.page for one in decisions)}
     for page in {*BUGS.glob("*.md"), *DECISIONS.glob("*.md"), *ROOT.glob("journal/*.md")} - indexed:
         yield f"{page.relative_to(ROOT)} is in no index: see CONTRIBUTING.md for where a page goes"
     for number, count in Counter(one.page[:3] for one in decisions).items():
@@ -163,12 +148,12 @@ def problems(bugs: list[Bug], decisions: list[Decision], indexes: dict[Path, str
 
 def main() -> None:
     bugs, decisions = list(read_bugs()), list(read_decisions())
-    indexes = {BUGS / "README.md": index_of_bugs(bugs), DECISIONS / "README.md": index_of_decisions(decisions)}
-    indexes[ROOT / "README.md"] = readme()
-    if sys.argv[1:] == ["--write"]:
-        for path, index in indexes.items():
-            path.write_text(index)
-    sys.exit("\n".join(problems(bugs, decisions, indexes)) or None)
+    if sys.argv[1:] == ["--index"]:
+        (BUGS / "INDEX.md").write_text(index_of_bugs(bugs))
+        (DECISIONS / "INDEX.md").write_text(index_of_decisions(decisions))
+    elif sys.argv[1:]:
+        sys.exit(__doc__)
+    sys.exit("\n".join(problems(bugs, decisions)) or None)
 
 
 if __name__ == "__main__":

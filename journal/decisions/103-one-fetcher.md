@@ -7,7 +7,7 @@
 
 ## The problem
 The old catching up asked 16 peers at a time, and had to choose them well. Each choice was attacked, and each attack added a rule: offers, sponsors, turns, a lead, suppliers, debts, and nine timeouts.
-[Over a dozen bugs](../bugs/README.md) were of that kind, and two were still open. Liars could [stretch a checkpoint](../bugs/catching-up/H17-stretched-catching-up.md) by offering their own, and [put one off](../bugs/catching-up/dripped-heights-put-off-a-checkpoint.md) by dripping heights.
+[Over a dozen bugs](../bugs) were of that kind, and two were still open. Liars could [stretch a checkpoint](../bugs/catching-up/H17-stretched-catching-up.md) by offering their own, and [put one off](../bugs/catching-up/dripped-heights-put-off-a-checkpoint.md) by dripping heights.
 
 [The design](../designs/flow.md#catching-up) removes the choices: ask everyone, and let the chain say which checkpoint. It had only been modelled.
 

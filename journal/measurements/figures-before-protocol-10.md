@@ -4,7 +4,7 @@ The figure that matters is the **cycle time**: from when a venue's netting cycle
 receipt. Load is open-loop, so a slow chain is not offered less. Unless a table says otherwise there are 150 validators, 60 venues,
 20,000,000 accounts and 40,000 tx/s, and times are in ms. Each validator is its own process, with its own state, log, fsync, TLS and signature checks.
 
-**Every figure but [the high rates](#high-rates-on-test-chains) is from before `34ef07c`, and so from before [the fixes of protocol 9](../bugs/README.md).** Those add a sync to each proposal, and change how rounds are paced
+**Every figure but [the high rates](#high-rates-on-test-chains) is from before `34ef07c`, and so from before [the fixes of protocol 9](../bugs).** Those add a sync to each proposal, and change how rounds are paced
 in a stall and how a validator catches up. These runs have not been repeated since, but [four workloads have been compared on one machine](what-the-fixes-cost.md).
 With all 150 on one machine and one disk, [the last check at that size](../reviews/the-check-at-a7e4c72.md#at-150-validators) had a p99 of **1,152** for `standard` and **1,282** for `crash`, at `22717e7`. The journal has the runs of [the first design](runs-of-the-first-design.md)
 and of [the second](runs-with-parcels.md), which include more kinds of liar, a real loss of power, ten minutes away, and committees of other sizes.

@@ -1,6 +1,6 @@
 # What the fixes cost at full size
 
-[The index of bugs](../bugs/README.md) has each fix's own cost. This page has their sum, against `34ef07c`.
+[The index of bugs](../bugs) has each fix's own cost. This page has their sum, against `34ef07c`.
 
 All 150 validators ran on one otherwise idle machine of 32 cores, with 20 million accounts, 40,000 transactions a second and the delays of `world`. The old and the new code took turns,
 three times each, and these are all the runs, in their order. Times are in ms.

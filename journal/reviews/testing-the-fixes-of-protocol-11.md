@@ -1,6 +1,6 @@
 # Testing the fixes of protocol 11: what held, and leads
 
-These are the records of independent tests, as each ended. Their finds are among [the bugs](../bugs/README.md), and some of their
+These are the records of independent tests, as each ended. Their finds are among [the bugs](../bugs), and some of their
 leads have been mended since. The scripts that they name are not in the repository.
 
 ## The core, at `402024df`

@@ -1,6 +1,6 @@
 # Testing the third fixes: what held, and leads
 
-These are the records of independent tests of `5d4b23dc` and of the fixes after it, as each ended. Their finds are among [the bugs](../bugs/README.md), and some of their leads have been mended since. The scripts that they name are not in the repository.
+These are the records of independent tests of `5d4b23dc` and of the fixes after it, as each ended. Their finds are among [the bugs](../bugs), and some of their leads have been mended since. The scripts that they name are not in the repository.
 
 ## The core
 

@@ -1,7 +1,7 @@
 # What became of the faults that we had admitted
 
 A review of `34ef07c` listed every fault that the documents and this journal then admitted, and every fault test that had been weakened since `68054f5`. This page says how each ended.
-[The index of bugs](../bugs/README.md) has the costs, and the bugs that nobody had known of.
+[The index of bugs](../bugs) has the costs, and the bugs that nobody had known of.
 
 **Open** has a test that is expected to fail. **No bug** is something that nothing promises. **Not yet examined** may well be a bug.
 
