@@ -8,7 +8,7 @@
 #[path = "../../crates/ledger/tests/common/mod.rs"]
 mod common;
 #[allow(dead_code, reason = "the root is not compared")]
-#[path = "../../crates/ledger/tests/model/model.rs"]
+#[path = "../../crates/ledger/tests/ledger/model/mod.rs"]
 mod model;
 
 use common::{World, block, cosigned, terms};

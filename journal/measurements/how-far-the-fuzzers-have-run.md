@@ -69,7 +69,7 @@ If one library accepts bytes that another refuses, a liar can hand a venue a rec
 both must refuse the same bytes, and read the same meaning in the rest. That covers the binary form of everything that a venue
 verifies: batches, headers, receipts, reads, final answers, streams of replies, and heights of the log.
 
-- **Named cases.** [`cases.txt`](../../crates/validator/tests/vectors/hostile/cases.txt) has a line for each, with one thing wrong or at
+- **Named cases.** [`cases.txt`](../../crates/validator/tests/validator/vectors/hostile/cases.txt) has a line for each, with one thing wrong or at
   its limit. They are kept in `vectors/hostile.json`, which the ordinary tests of each language read.
 - **Random cases.** `.ci/differential` makes one to three random edits to a true case, and compares the two readings. An edit is made
   before the hashing and signing around it, so it reaches checks that a false signature would hide. CI runs seed 0.

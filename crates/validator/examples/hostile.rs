@@ -2,7 +2,7 @@
 //!
 //! `.ci/differential` has Go read them. See `docs/testing.md`.
 
-#[path = "../tests/vectors/hostile/mod.rs"]
+#[path = "../tests/validator/vectors/hostile/mod.rs"]
 mod hostile;
 
 use std::collections::BTreeSet;

@@ -1,6 +1,6 @@
 //! `tidewater index` on a chain under load, killed at random, as is its PostgreSQL.
 
-#[path = "../../books/tests/books/databases.rs"]
+#[path = "../../../books/tests/books/databases.rs"]
 mod databases;
 
 use std::io::{BufRead, BufReader};

@@ -186,8 +186,8 @@ fn the_metrics_show_how_it_executes() {
 fn the_alerts_and_the_dashboard_use_metrics_that_exist() {
     let site = Site::new();
     let (_process, api) = site.start();
-    let (metrics, alerts) = (get(api, "/metrics"), include_str!("../../../deploy/alerts.yml"));
-    let both = [alerts, include_str!("../../../deploy/grafana.json")].concat();
+    let (metrics, alerts) = (get(api, "/metrics"), include_str!("../../../../deploy/alerts.yml"));
+    let both = [alerts, include_str!("../../../../deploy/grafana.json")].concat();
     let words = both.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
     for name in words.filter(|word| word.starts_with("tidewater_")) {
         let is_sample = |line: &str| line.split([' ', '{']).next() == Some(name);

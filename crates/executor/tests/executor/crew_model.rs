@@ -1,10 +1,9 @@
 //! The crew's fork and join under loom, which tries every interleaving and every weak-memory
 //! behaviour up to a bound on preemptions.
 
-#[path = "../src/crew.rs"]
-mod crew;
+use crate::crew;
 
-mod sync {
+pub mod sync {
     pub use loom::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64};
     pub use loom::sync::{Arc, Condvar, Mutex};
     pub use loom::thread;

@@ -1,13 +1,10 @@
 //! The executor against the serial reference: the same outcomes, effects, drops and roots.
 //!
-//! `TIDEWATER_BLOCKS=100000 cargo test --release -p tidewater-executor --test differential` runs
+//! `TIDEWATER_BLOCKS=100000 cargo test --release -p tidewater-executor differential::` runs
 //! the full set, of which the default is the first part.
 
-#[path = "../../ledger/tests/common/mod.rs"]
-mod common;
-
-use common::council::{Politics, with_council};
-use common::{World, batch, block, genesis, range, terms};
+use crate::common::council::{Politics, with_council};
+use crate::common::{World, batch, block, genesis, range, terms};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;

@@ -1,13 +1,11 @@
 //! Decrees, one rule at a time. The model tries them at random.
 
-mod common;
-
 use std::sync::Arc;
 
-use common::council::{
+use crate::common::council::{
     FIRST_SPARE, approved, carried, contribution, freeing, key, ready, with_council,
 };
-use common::{NOW, batch, block, cosigned, council, genesis, range, terms, with_part};
+use crate::common::{NOW, batch, block, cosigned, council, genesis, range, terms, with_part};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
@@ -105,7 +103,7 @@ impl Ledger {
 
     /// Goes on from a snapshot of itself.
     fn restore(&mut self) {
-        self.state = common::restored(&self.genesis, &mut self.state);
+        self.state = crate::common::restored(&self.genesis, &mut self.state);
     }
 }
 

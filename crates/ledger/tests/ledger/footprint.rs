@@ -1,11 +1,9 @@
 //! A first execution names all that a second can read. The parallel executor knows only the
 //! balances that a transfer named when it first ran, so one more would stop every validator.
 
-mod common;
-
 use std::collections::{BTreeMap, BTreeSet};
 
-use common::{World, block};
+use crate::common::{World, block};
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use tidewater_ledger::rules::{self, View};

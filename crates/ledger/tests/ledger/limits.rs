@@ -2,9 +2,7 @@
 //!
 //! Every case runs on the serial reference. The executor's own tests hold it to the same results.
 
-mod common;
-
-use common::{block, cosigned, genesis, range, terms};
+use crate::common::{block, cosigned, genesis, range, terms};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;

@@ -1,10 +1,8 @@
 //! Any state that transactions can reach can be listed, and a listing gives no other.
 
-mod common;
-
 use std::sync::Arc;
 
-use common::{World, block, genesis};
+use crate::common::{World, block, genesis};
 use tidewater_ledger::{Listing, Restore, State, Unfit, reference};
 use tidewater_types::state::{Capped, Metering, Profile, Restriction};
 use tidewater_types::{AccountId, AccountsFile, AssetId, Digest, Genesis, VenueId};

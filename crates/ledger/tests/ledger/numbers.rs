@@ -1,8 +1,6 @@
 //! The rules by which a number is paid once, one example each, and their limits.
 
-mod common;
-
-use common::{batch, block, genesis, terms, with_part};
+use crate::common::{batch, block, genesis, terms, with_part};
 use tidewater_ledger::{Restore, State, reference};
 use tidewater_types::DropReason::{NonceUsed, OtherCycle, TooManyRuns};
 use tidewater_types::protocol::{CYCLE_NONCES, SPARE_LIMIT};

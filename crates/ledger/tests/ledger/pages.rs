@@ -1,8 +1,6 @@
 //! Proofs of whole pages of accounts.
 
-mod common;
-
-use common::{genesis, range};
+use crate::common::{genesis, range};
 use tidewater_ledger::State;
 use tidewater_types::AccountId;
 use tidewater_types::state::PagesProof;

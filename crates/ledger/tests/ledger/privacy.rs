@@ -1,12 +1,10 @@
 //! Views, salts and answers, on blocks that are hard on the ledger.
 
-mod common;
-
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use crate::common::{World, batch, block, genesis, range, restored, terms};
 use bytes::Bytes;
-use common::{World, batch, block, genesis, range, restored, terms};
 use tidewater_ledger::{Block, State, reference};
 use tidewater_types::state::layout;
 use tidewater_types::*;

@@ -2,16 +2,11 @@
 //! thought of speed, and the incremental root against one built from nothing by
 //! `docs/reference/formats.md`.
 
-#[path = "../common/mod.rs"]
-mod common;
-mod model;
-mod root;
-
 use std::collections::BTreeSet;
 
-use common::council::{FIRST_SPARE, Politics, key, with_council};
-use common::{World, block};
-use model::Model;
+use crate::common::council::{FIRST_SPARE, Politics, key, with_council};
+use crate::common::{World, block};
+use crate::model::Model;
 use rand::RngExt;
 use tidewater_ledger::{Hasher, OneThread, Partitioning, State, reference};
 use tidewater_types::*;
@@ -113,7 +108,7 @@ fn numbered_batches_follow_the_rules_and_a_snapshot_keeps_their_open_cycles() {
                 executed.dropped.iter().filter(|one| one.1 == DropReason::OtherCycle).count();
             open += state.venues()[0].open.len();
 
-            state = common::restored(&world.genesis, &mut state);
+            state = crate::common::restored(&world.genesis, &mut state);
         }
     }
     assert!(trades.min(other_cycles).min(open) > 100, "{trades}, {other_cycles}, {open}");
@@ -146,7 +141,7 @@ fn decrees_notes_and_epochs_follow_the_rules_and_a_snapshot_keeps_them() {
                 }
             }
             if height % 4 == 0 {
-                state = common::restored(&genesis, &mut state);
+                state = crate::common::restored(&genesis, &mut state);
             }
             assert_eq!(state.closing_decree().is_some(), model.has_ended());
             // Now and then a height is ordered after the last.
@@ -224,7 +219,7 @@ fn bars_follow_the_rules_through_suspensions_and_new_keys_and_a_snapshot_keeps_t
                 model.begin_epoch(Digest([height; 32]));
             }
             assert_eq!(state.root(), model.root(), "seed {seed}");
-            state = common::restored(&genesis, &mut state);
+            state = crate::common::restored(&genesis, &mut state);
         }
     }
     assert!(kept_out > 20, "only {kept_out} batches met a bar");
@@ -245,7 +240,7 @@ fn a_new_key_in_an_offline_hand_over_renews_its_venues_quota_and_no_other() {
         let base = Header {
             height: Height(1),
             previous: chain.id(),
-            timestamp: common::NOW,
+            timestamp: crate::common::NOW,
             first_position: Position(0),
             transactions: 0,
             order: none,

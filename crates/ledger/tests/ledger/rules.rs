@@ -1,9 +1,7 @@
 //! The corners of `docs/reference/ledger.md`, one example each. The model's tests cover the rest
 //! at random.
 
-mod common;
-
-use common::{NOW, batch, block, genesis, range, terms};
+use crate::common::{NOW, batch, block, genesis, range, terms};
 use tidewater_ledger::{State, reference};
 use tidewater_types::{
     AccountId, AccountRange, BatchTerms, Draw, DropReason, Failure, Nonce, Outcome, Posting,

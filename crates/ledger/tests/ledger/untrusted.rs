@@ -1,9 +1,7 @@
 //! Snapshots and proofs: honest ones pass, and nothing else does.
 
-mod common;
-
+use crate::common::{World, batch, block, genesis, range, terms};
 use bytes::Bytes;
-use common::{World, batch, block, genesis, range, terms};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use tidewater_ledger::{Restore, RestoreError, State, reference};

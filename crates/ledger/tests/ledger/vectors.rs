@@ -1,12 +1,10 @@
 //! Pins the state tree to `vectors/state.json`, and the council to `vectors/council.json`.
 //! Both are released, and never change.
 
-mod common;
-
 use std::path::Path;
 
-use common::council::{self, FIRST_SPARE, approved, carried, freeing, ready, with_council};
-use common::{NOW, batch, block, genesis, range, terms};
+use crate::common::council::{self, FIRST_SPARE, approved, carried, freeing, ready, with_council};
+use crate::common::{NOW, batch, block, genesis, range, terms};
 
 use serde_json::{Value, json};
 use tidewater_ledger::{State, reference};

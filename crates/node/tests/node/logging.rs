@@ -57,7 +57,7 @@ fn the_child() {
 /// Returns once the child has logged its lines, of which none has been read.
 fn child(lines: u64, ending: &str) -> Child {
     let mut command = Command::new(env::current_exe().unwrap());
-    command.args(["--exact", "the_child", "--nocapture"]);
+    command.args(["--exact", "logging::the_child", "--nocapture"]);
     command.env("CHILD_SCRIPT", format!("{lines} {ending}")).env("TIDEWATER_LOG_FORMAT", "json");
     command.env_remove("TIDEWATER_LOG").env("RUST_LIB_BACKTRACE", "0");
     let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();

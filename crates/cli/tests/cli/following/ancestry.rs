@@ -4,8 +4,8 @@ use std::fs;
 
 use tidewater_client::Cycle;
 
-use crate::cursors::after_an_unnoticed_fork;
-use crate::stage::{Branch, Role, Stage, payment};
+use super::cursors::after_an_unnoticed_fork;
+use super::stage::{Branch, Role, Stage, payment};
 
 /// Saves what a command prints as the file `epochs`.
 async fn save(stage: &Stage, line: &str) {

@@ -7,8 +7,8 @@ use tidewater_books::{Books, Location, Moment, Time as BookingTime, camt};
 use tidewater_node::wall_clock;
 use tidewater_types::{AccountId, Epoch, Height, Time, Timestamp, VenueId};
 
-use crate::commands::rows;
-use crate::stage::{Branch, Role, Stage};
+use super::commands::rows;
+use super::stage::{Branch, Role, Stage};
 
 const MINUTE_MS: u64 = 60_000;
 
@@ -154,7 +154,7 @@ async fn a_height_of_a_later_epoch_is_not_reached_by_this_ones() {
     let (stage, old) = Stage::start().await;
     old.idle(6);
     let hand_over = async {
-        crate::commands::until(|| old.is_awaited()).await;
+        super::commands::until(|| old.is_awaited()).await;
         stage.serve(&old.hand_over_at(5, false).pay(1).idle(2));
         std::future::pending().await
     };

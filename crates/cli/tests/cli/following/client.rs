@@ -10,8 +10,8 @@ use tidewater_types::{
     VenueId, Wire,
 };
 
-use crate::in_time;
-use crate::stage::{Role, Stage, payment};
+use super::in_time;
+use super::stage::{Role, Stage, payment};
 
 async fn settle(venue: &Venue, id: u64) -> Result<Header, Error> {
     let settled = in_time(venue.settle(id, Cycle::new(vec![payment()]))).await?;

@@ -8,8 +8,8 @@ use tidewater_node::wall_clock;
 use tidewater_types::protocol::VERSION;
 use tidewater_types::{Time, VenueId, Wire};
 
-use crate::in_time;
-use crate::stage::{Role, Stage, venue_key};
+use super::in_time;
+use super::stage::{Role, Stage, venue_key};
 
 /// The first nonces of the ids 1, 2 and 3.
 const NONCES: [u64; 3] = [1 << 20, 2 << 20, 3 << 20];
@@ -254,7 +254,7 @@ async fn a_receipt_that_is_anchored_to_a_lost_base_is_true_and_no_longer_anchore
 async fn a_review_reads_its_accounts_without_waiting_for_the_present() {
     let (stage, _) = Stage::start().await;
     tidewater_settings::KeyFile::test(venue_key()).save(&stage.path("key")).unwrap();
-    let (venue, trade) = (stage.venue().await, vec![crate::stage::payment().into()]);
+    let (venue, trade) = (stage.venue().await, vec![super::stage::payment().into()]);
     let draft = venue.draft(1, trade, &[(VenueId(1), 1)], Duration::from_secs(10)).await.unwrap();
     let undescribed = tidewater_client::Draft::from(draft.batch().clone());
     std::fs::write(stage.path("draft"), undescribed.encode()).unwrap();

@@ -5,10 +5,10 @@ use std::fs;
 use tidewater_client::{Cursor, Error, LogStart, Page};
 use tidewater_types::{Chain, Epoch, Genesis, Height, Mark, Position, VenueId};
 
-use crate::commands::until;
-use crate::in_time;
-use crate::stage::Branch;
-use crate::stage::Stage;
+use super::commands::until;
+use super::in_time;
+use super::stage::Branch;
+use super::stage::Stage;
 
 /// The first page that a new client gives.
 async fn page(stage: &Stage, start: impl Into<LogStart>) -> Result<Page, Error> {

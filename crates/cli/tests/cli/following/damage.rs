@@ -8,8 +8,8 @@ use tidewater_client::{Client, Cycle, Error, JournalError, Settled, Stage as Pro
 use tidewater_node::wall_clock;
 use tidewater_types::{Receipt, SecretKey, Timestamp, VenueId, Wire};
 
-use crate::in_time;
-use crate::stage::{Stage, payment, venue_key};
+use super::in_time;
+use super::stage::{Stage, payment, venue_key};
 
 const HEAD_BYTES: usize = 66;
 

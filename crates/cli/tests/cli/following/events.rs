@@ -11,7 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 
-use crate::stage::{Role, Running, Stage, venue_key};
+use super::stage::{Role, Running, Stage, venue_key};
 
 /// Gives its port, and what keeps it running.
 pub fn start_gateway(stage: &Stage) -> (u16, (Running, Ports)) {

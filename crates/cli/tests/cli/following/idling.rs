@@ -5,8 +5,8 @@ use std::time::Duration;
 use tidewater_client::{Client, Cycle, Options, Venue};
 use tidewater_types::{Time, VenueId};
 
-use crate::in_time;
-use crate::stage::{Stage, payment, venue_key};
+use super::in_time;
+use super::stage::{Stage, payment, venue_key};
 
 /// The program's clocks stand still meanwhile, as in a machine that sleeps.
 #[tokio::test]

@@ -10,8 +10,8 @@ use tidewater_types::{
     AccountId, Epoch, Header, Height, Instruction, RoomChange, Transaction, VenueId,
 };
 
-use crate::in_time;
-use crate::stage::{Role, Stage, payment, venue_key};
+use super::in_time;
+use super::stage::{Role, Stage, payment, venue_key};
 
 #[tokio::test]
 async fn a_cycle_is_paid_with_its_cut_off_whichever_attempt_gave_that() {
@@ -26,7 +26,7 @@ async fn a_cycle_is_paid_with_its_cut_off_whichever_attempt_gave_that() {
         let empty = length();
         tokio::select! {
             _ = settle(first) => panic!("nobody answers"),
-            () = crate::commands::until(|| length() > empty) => {}
+            () = super::commands::until(|| length() > empty) => {}
         }
         // A request that is on its way must meet the silence too.
         tokio::time::sleep(Duration::from_secs(1)).await;
@@ -154,7 +154,7 @@ async fn a_cycle_that_waits_through_a_hand_over_returns_no_receipt_that_was_undo
         old.stall_at(3);
         let venue = stage.venue().await;
         let hand_over = async {
-            crate::commands::until(|| venue.client().verified_height() == Height(3)).await;
+            super::commands::until(|| venue.client().verified_height() == Height(3)).await;
             stage.serve(&old.hand_over_at(2, gives_up));
         };
         let cycle = Cycle { ordered: false, ..payments(1025) };

@@ -4,8 +4,8 @@ use tidewater_client::{Cycle, Venue};
 use tidewater_types::Epoch;
 use tidewater_types::api::CONFIRMED_FOR;
 
-use crate::in_time;
-use crate::stage::{Role, Stage, payment};
+use super::in_time;
+use super::stage::{Role, Stage, payment};
 
 /// The epoch of an id's receipt, and whether it is anchored.
 async fn settle(venue: &Venue, id: u64) -> (Epoch, bool) {

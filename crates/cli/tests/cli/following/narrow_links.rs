@@ -9,8 +9,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 
-use crate::events::{events, start_gateway};
-use crate::stage::Stage;
+use super::events::{events, start_gateway};
+use super::stage::Stage;
 
 /// Relays to a validator, whose answers come at this rate.
 async fn relay(listener: TcpListener, validator: String, bytes_per_s: f64) {

@@ -7,9 +7,9 @@ use std::time::Duration;
 use tidewater_client::{Client, Draft, LogStart, Options};
 use tidewater_types::{Height, Transaction, VenueId};
 
-use crate::client::open;
-use crate::in_time;
-use crate::stage::{Role, Stage};
+use super::client::open;
+use super::in_time;
+use super::stage::{Role, Stage};
 
 /// The liar would serve one height each time. A fair lot fails this once in 2^39 runs.
 #[tokio::test]

@@ -14,8 +14,8 @@ use tidewater_types::*;
 use tokio::net::TcpListener;
 use tokio::time::{self, Instant, timeout};
 
-use crate::in_time;
-use crate::stage::{Role, Stage, payment};
+use super::in_time;
+use super::stage::{Role, Stage, payment};
 
 /// The validators share this thread, and the clock moves only when all have had a turn.
 async fn by_a_stepped_clock<T>(work: impl Future<Output = T>) -> T {

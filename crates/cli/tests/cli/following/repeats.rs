@@ -5,8 +5,8 @@ use tidewater_client::{Cycle, Error, Sender, Settled, Venue};
 use tidewater_types::api::Answer;
 use tidewater_types::{AccountId, Epoch, Instruction, Nonce, Plan, Transaction, VenueId};
 
-use crate::in_time;
-use crate::stage::{Branch, Stage, payment, venue_key};
+use super::in_time;
+use super::stage::{Branch, Stage, payment, venue_key};
 
 fn pay(from: u32, to: u32, amount: i64) -> Value {
     json!({"settle": [[from, -amount], [to, amount]]})

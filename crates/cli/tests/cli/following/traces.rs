@@ -5,8 +5,8 @@ use tidewater_client::{Cycle, Stage as Progress};
 use tidewater_node::wall_clock;
 use tidewater_types::Instruction;
 
-use crate::in_time;
-use crate::stage::{Role, Stage, payment};
+use super::in_time;
+use super::stage::{Role, Stage, payment};
 
 fn payments(count: usize) -> Cycle {
     Cycle::new(vec![payment(); count])
@@ -17,7 +17,7 @@ async fn a_cycle_that_was_refused_beside_an_unfinished_one_stays_refused_after_a
     let ((stage, old), (elsewhere, rival)) = (Stage::start().await, Stage::start().await);
     let venue = stage.venue().await;
     old.stall_at(0);
-    crate::damage::begin(&venue, 8, payments(1)).await;
+    super::damage::begin(&venue, 8, payments(1)).await;
     in_time(elsewhere.venue().await.settle(8, payments(2))).await.unwrap();
     assert!(old.tries(rival.batch()));
     let refusal = async |count| in_time(venue.settle(8, payments(count))).await.unwrap_err().code();
@@ -73,7 +73,7 @@ async fn a_cut_off_that_was_given_in_an_outage_is_not_another_cycles() {
     let (empty, not_after) = (length(), Some(wall_clock() + 3_600_000));
     tokio::select! {
         _ = venue.settle(1, Cycle { not_after, ..payments(2) }) => panic!("nobody answers"),
-        () = crate::commands::until(|| length() > empty) => stage.serve(&branch),
+        () = super::commands::until(|| length() > empty) => stage.serve(&branch),
     }
     in_time(venue.settle(1, payments(1))).await.unwrap();
     assert_eq!(branch.batch().terms().deadline, None);

@@ -1,16 +1,10 @@
 //! A venue's commands, against real validator processes.
 
-#[path = "venue/council.rs"]
 mod council;
-#[path = "venue/freed_ids.rs"]
 mod freed_ids;
-#[path = "venue/privacy.rs"]
 mod privacy;
-#[path = "venue/progress.rs"]
 mod progress;
-#[path = "venue/read_back.rs"]
 mod read_back;
-#[path = "venue/status.rs"]
 mod status;
 
 use std::io::{Read, Write};

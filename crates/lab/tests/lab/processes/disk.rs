@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::Output;
 use std::time::Duration;
 
-use crate::{Bench, count, passed};
+use super::{Bench, count, passed};
 
 pub fn bytes_in(dir: &Path) -> u64 {
     let size = |entry: fs::DirEntry| match entry.metadata() {

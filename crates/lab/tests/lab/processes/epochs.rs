@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::{Bench, count, list};
+use super::{Bench, count, list};
 
 fn column<'a>(rows: &'a Value, key: &str) -> Vec<&'a Value> {
     list(rows).iter().map(|row| &row[key]).collect()

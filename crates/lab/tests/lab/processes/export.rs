@@ -8,7 +8,7 @@ use tidewater_ledger::{Block, State, reference};
 use tidewater_types::*;
 use tidewater_workload::Workload;
 
-use crate::Bench;
+use super::Bench;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -5,7 +5,7 @@ use std::path::Path;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::{Bench, count, list, processes_in, report};
+use super::{Bench, count, list, processes_in, report};
 
 #[track_caller]
 fn assert_all_caught_up(report: &Value, returns: usize) {

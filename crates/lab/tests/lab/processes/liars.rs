@@ -1,6 +1,6 @@
 //! Each behaviour on f validators. A run passes only if they really lied.
 
-use crate::{Bench, count, report};
+use super::{Bench, count, report};
 
 macro_rules! promises_hold_against {
     ($($test:ident: $behaviour:literal,)*) => {$(

@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 use serde_json::Value;
 use tidewater_cli::testnet::Ports;
 
-use crate::{Bench, count, eventually, lab, list, passed, processes_in};
+use super::{Bench, count, eventually, lab, list, passed, processes_in};
 
 /// How far ahead the start is set. A start takes some twenty syncs in a row, so on a busy disk the
 /// network can miss it. It must then show that it was only slow, and is set up anew before anything is judged.
@@ -45,7 +45,7 @@ fn receipts_hold_when_every_machine_with_validators_dies_and_resumes() {
         }
     }
     let merged = lab(["merge", "--out"]).arg(bench.out()).arg(bench.out()).output().unwrap();
-    let partial = crate::report(&merged);
+    let partial = super::report(&merged);
     assert_eq!((merged.status.code(), &partial["result"]), (Some(2), &"could_not_check".into()));
     assert_eq!(partial["cycle_ms"], report["cycle_ms"]);
     let said = partial["unchecked"][0].as_str().unwrap();

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
-use crate::disk::bytes_in;
-use crate::{Bench, count, list, report};
+use super::disk::bytes_in;
+use super::{Bench, count, list, report};
 
 /// Pesters one validator through the second half of a short run.
 ///
@@ -43,7 +43,7 @@ fn strangers_break_no_promise_and_leave_no_process() {
     }
     assert_eq!(count(&report["pests"]["forged"]["receipts"]), 0);
     assert_eq!(count(&report["lines"]["hostile"]), 0);
-    assert_eq!(crate::processes_in(&bench.out()), [] as [i32; 0]);
+    assert_eq!(super::processes_in(&bench.out()), [] as [i32; 0]);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Private chains on real validators.
 
-use crate::{Bench, count, list, report};
+use super::{Bench, count, list, report};
 
 const SNOOPED: &str = r#"
     validators = 4

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::{Bench, list};
+use super::{Bench, list};
 
 #[test]
 fn a_report_names_its_conditions() {

@@ -4,7 +4,7 @@ use std::fs;
 
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::{Bench, eventually, processes_in};
+use super::{Bench, eventually, processes_in};
 
 fn is_tidy(bench: &Bench) -> bool {
     let mut left = fs::read_dir(bench.out()).unwrap().flatten();

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::{Bench, count};
+use super::{Bench, count};
 
 const LEDGER: &str = r#"
     venues = 3

@@ -3,7 +3,7 @@
 //! Which balances it reads depends on what they hold, so it cannot be guessed like a transfer. It
 //! runs once, against true balances. It first copies all that it may need into `cells`, since a
 //! profile can cost seven trips to memory and the rules ask about each several times. So the rules
-//! of a `settle` appear here a second time, and `tests/model` holds both to one model.
+//! of a `settle` appear here a second time, and `tests/ledger/model` holds both to one model.
 //!
 //! Invariant: no trade is taken out twice, so `p` postings take `O(p log p)`.
 

@@ -10,9 +10,7 @@ use tidewater_types::*;
 
 use crate::common::{NOW, block};
 
-#[path = "council.rs"]
 mod council;
-#[path = "net.rs"]
 mod net;
 
 pub struct Model {

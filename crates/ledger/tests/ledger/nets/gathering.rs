@@ -9,8 +9,8 @@ use tidewater_ledger::{Executed, Gathering, State, reference};
 use tidewater_types::protocol::slices::{WAITING_BYTES, WAITING_HEIGHTS};
 use tidewater_types::*;
 
+use super::open_to_all;
 use crate::common::{NOW, batch, block, genesis, range, sliced, terms};
-use crate::open_to_all;
 
 /// The ledger, the slices that wait, and how many of its uploads' slices a full room has let go.
 struct Heights(State, Gathering, usize);

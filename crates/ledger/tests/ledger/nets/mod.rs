@@ -1,11 +1,9 @@
 //! What a `net` promises to those whose money it moves, and that it holds at 131,072 trades, far
 //! more than a batch can carry. `model` covers the rules at random.
 
-mod common;
-#[path = "nets/gathering.rs"]
 mod gathering;
 
-use common::{World, batch, block, genesis, range, terms};
+use crate::common::{World, batch, block, genesis, range, terms};
 use tidewater_ledger::{State, reference, rules};
 use tidewater_types::*;
 

@@ -8,7 +8,7 @@ use tidewater_node::{NodeConfig, wall_clock};
 use tidewater_types::api::{Code, Delegation, Identity};
 use tidewater_types::*;
 
-use crate::network::*;
+use super::network::*;
 
 fn closed(config: &mut NodeConfig) {
     (config.strangers_may_read, config.strangers_may_submit) = (Some(false), Some(false));

@@ -8,7 +8,7 @@ use tidewater_node::wall_clock;
 use tidewater_types::api::*;
 use tidewater_types::*;
 
-use crate::network::*;
+use super::network::*;
 
 #[track_caller]
 fn receipt(reply: &Reply) -> &Receipt {

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use tidewater_types::api::*;
 use tidewater_types::*;
 
-use crate::network::*;
+use super::network::*;
 
 fn list(batches: &[&[u8]]) -> Bytes {
     batches.iter().map(|bytes| Bytes::copy_from_slice(bytes)).collect::<Vec<_>>().encode()

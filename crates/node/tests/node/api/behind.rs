@@ -14,7 +14,7 @@ use tidewater_types::{
 use tidewater_validator::{Execution, QueueFull, Refusal, Status, Witness};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::network::*;
+use super::network::*;
 
 /// It has these news of the ledger, and answers no call.
 struct Stuck(LedgerNews);

@@ -13,7 +13,7 @@ use tidewater_node::{Handle, wall_clock};
 use tidewater_types::api::{Answer, BINARY, MAX_JSON_BATCHES, Progress, Reply, ReplyDecoder};
 use tidewater_types::*;
 
-use crate::network::*;
+use super::network::*;
 
 #[tokio::test]
 async fn small_batches_cannot_each_draw_a_copy_of_a_large_receipt() {

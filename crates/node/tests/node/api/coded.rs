@@ -5,7 +5,7 @@ use tidewater_types::api::{Awaited, BINARY};
 use tidewater_types::*;
 use tokio::time::timeout;
 
-use crate::network::*;
+use super::network::*;
 
 pub async fn start() -> Network {
     Network::start_under(Protocol { preview: Preview::PARCELS, ..Protocol::default() }, |_| {})

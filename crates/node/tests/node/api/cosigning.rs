@@ -8,7 +8,7 @@ use tidewater_types::api::{Answer, Lookup};
 use tidewater_types::*;
 use tokio::time::timeout;
 
-use crate::network::*;
+use super::network::*;
 
 const LONG: Duration = Duration::from_secs(600);
 const ONCE: Consent = Consent { longest: LONG, ..Consent::DEFAULT };

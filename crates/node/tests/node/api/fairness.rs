@@ -9,7 +9,7 @@ use tidewater_types::*;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpSocket, TcpStream};
 
-use crate::network::*;
+use super::network::*;
 
 /// Validator 0, as a venue or a stranger newly reaches it.
 fn newly(network: &Network, venue: Option<u16>) -> Remote {

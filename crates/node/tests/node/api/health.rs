@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use tidewater_client::{Cycle, Options};
 use tidewater_types::ValidatorId;
 
-use crate::network::{Network, eventually, pay};
+use super::network::{Network, eventually, pay};
 
 /// A vertex of four validators fits, and no packet of a parcel does, of any size.
 const ONLY_VERTICES: usize = 380;

@@ -9,7 +9,7 @@ use tidewater_client::*;
 use tidewater_types::*;
 use tokio::time::timeout;
 
-use crate::network::*;
+use super::network::*;
 
 /// Keeps the journal as it is whenever batches leave: what a crash at that moment would leave.
 struct Crashes {

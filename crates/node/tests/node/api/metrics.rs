@@ -2,7 +2,7 @@
 
 use tidewater_client::{Cycle, Options};
 
-use crate::network::*;
+use super::network::*;
 
 async fn metric(network: &Network, series: &str) -> Option<u64> {
     let (_, metrics) = network.get(0, "/metrics").await;

@@ -11,7 +11,7 @@ use tidewater_types::api::{Answer, Reply};
 use tidewater_types::*;
 use tokio::time::timeout;
 
-use crate::network::*;
+use super::network::*;
 
 const BATCHES: usize = 4;
 

@@ -14,7 +14,7 @@ use tidewater_types::api::{Answer, Progress, Reply, ReplyEncoder};
 use tidewater_types::*;
 use tokio::time::timeout;
 
-use crate::network::*;
+use super::network::*;
 
 const HOUR: Duration = Duration::from_secs(3600);
 

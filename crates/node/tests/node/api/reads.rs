@@ -7,7 +7,7 @@ use tidewater_client::{Cause, Cycle, LogStart, Options};
 use tidewater_types::api::AccountRead;
 use tidewater_types::*;
 
-use crate::network::*;
+use super::network::*;
 
 #[tokio::test]
 async fn an_account_is_read_with_or_without_its_proof() {

@@ -6,7 +6,7 @@ use tidewater_client::*;
 use tidewater_types::*;
 use tokio::time::timeout;
 
-use crate::network::*;
+use super::network::*;
 
 fn payment(reference: &str) -> Cycle {
     Cycle::new(vec![pay(0, 10, 5).with_reference(Reference::new(reference).unwrap())])

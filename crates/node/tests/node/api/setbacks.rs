@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidewater_client::*;
 use tidewater_types::*;
 
-use crate::network::*;
+use super::network::*;
 
 const YEAR_MS: u64 = 365 * 24 * 3_600_000;
 

@@ -3,7 +3,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::network::{Network, eventually};
+use super::network::{Network, eventually};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn rounds_are_no_shorter_than_the_operators_have_set() {

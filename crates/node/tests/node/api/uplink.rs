@@ -11,7 +11,7 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::network::*;
+use super::network::*;
 
 const BYTES_PER_S: f64 = 500_000.0;
 const PAYMENTS: usize = 40_000;
@@ -149,7 +149,7 @@ async fn a_net_gets_through_the_least_uplink() {
 
 #[tokio::test]
 async fn coded_parcels_get_through_a_thin_uplink() {
-    a_large_cycle_is_paid_once_and_a_small_one_passes_it(crate::coded::start().await, true).await;
+    a_large_cycle_is_paid_once_and_a_small_one_passes_it(super::coded::start().await, true).await;
 }
 
 #[tokio::test]

@@ -8,7 +8,7 @@ use tidewater_types::api::Answer;
 use tidewater_types::*;
 use tokio::time::timeout;
 
-use crate::network::*;
+use super::network::*;
 
 /// Keeps the name of each observation, and whose it was.
 #[derive(Default)]

@@ -11,8 +11,8 @@ use tidewater_consensus::{ParcelId, Slot};
 use tidewater_types::{Batch, Chain, Round, ValidatorId};
 use tidewater_validator::Parcel;
 
-use crate::history::{ROUNDS, SIZE, TWINNER, roll};
-use crate::{batch, validator_key};
+use super::history::{ROUNDS, SIZE, TWINNER, roll};
+use super::{batch, validator_key};
 
 const HEAVY_ROUNDS: Range<u64> = 121..149;
 

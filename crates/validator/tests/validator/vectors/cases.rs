@@ -6,8 +6,8 @@ use tidewater_consensus::{Commit, Graph, Orderer, ParcelId, Reputation, Slot, Ve
 use tidewater_types::protocol::MAX_HEIGHT_WEIGHT;
 use tidewater_types::{Chain, Genesis, Protocol, Round, ValidatorId, ValidatorSet};
 
-use crate::carriers::Carriers;
-use crate::history::UNHEARD;
+use super::carriers::Carriers;
+use super::history::UNHEARD;
 
 pub struct Cases {
     pub seen: BTreeSet<String>,

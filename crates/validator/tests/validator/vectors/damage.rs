@@ -5,12 +5,12 @@ use serde_json::Value;
 use tidewater_types::api::{AccountRead, NonceRead};
 use tidewater_types::{Chain, Wire};
 
-use crate::protocol_9::{self, cases, parse, unhex};
+use super::protocol_9::{self, cases, parse, unhex};
 
 /// Each protocol's chain, and its published reads.
 fn published() -> [(Chain, Value); 2] {
-    let load = |name| serde_json::from_slice(&std::fs::read(crate::path(name)).unwrap()).unwrap();
-    [(crate::chain(), load("receipts")), (protocol_9::chain(), load("protocol-9/receipts"))]
+    let load = |name| serde_json::from_slice(&std::fs::read(super::path(name)).unwrap()).unwrap();
+    [(super::chain(), load("receipts")), (protocol_9::chain(), load("protocol-9/receipts"))]
 }
 
 fn assert_only_the_whole_verifies<T: Wire>(whole: &Bytes, verifies: impl Fn(T) -> bool) {

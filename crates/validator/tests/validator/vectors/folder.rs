@@ -9,8 +9,8 @@ use tidewater_store::{Disk, Options, Retention, SimulatedDisk, initialise, open}
 use tidewater_types::{Domain, Height, HeightRecord, Round, ValidatorId, Versioned};
 use tidewater_validator::{CheckpointWrite, Memory, Record, Store, TwinCharge, Words};
 
-use crate::history::HISTORY;
-use crate::pin_to_version;
+use super::history::HISTORY;
+use super::pin_to_version;
 
 const FILE: Domain = Domain::new("tidewater/vectors-file");
 const CHECKPOINT: Height = Height(40);

@@ -11,9 +11,9 @@ use tidewater_ledger::State;
 use tidewater_types::*;
 use tidewater_validator::{Execution, Hinted, Record};
 
-use crate::carriers::Carriers;
-use crate::cases::Cases;
-use crate::{genesis, validator_key};
+use super::carriers::Carriers;
+use super::cases::Cases;
+use super::{genesis, validator_key};
 
 pub const SIZE: u16 = 7;
 pub const ROUNDS: u64 = 195;

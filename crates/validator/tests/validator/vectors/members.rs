@@ -5,7 +5,7 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use serde_json::{Value, json};
 use tidewater_types::*;
 
-use crate::{genesis, pin, validator_key, venue_key};
+use super::{genesis, pin, validator_key, venue_key};
 
 fn validator(usage: KeyUse, address: &str, api: &str) -> Contribution {
     let role = Role::Validator { address: address.into(), api: api.into() };

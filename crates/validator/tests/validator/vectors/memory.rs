@@ -13,8 +13,8 @@ use tidewater_ledger::{Block, Restore, State, reference};
 use tidewater_types::api::{BatchJson, ReplyDecoder};
 use tidewater_types::*;
 
-use crate::venues::first_height;
-use crate::{batch, chain};
+use super::venues::first_height;
+use super::{batch, chain};
 
 /// The most memory for each byte of input.
 const GROWTH: usize = 4;

@@ -4,7 +4,7 @@
 //! adds. This rewrites the unreleased ones, and the difference is then reviewed:
 //!
 //! ```sh
-//! WRITE_VECTORS=1 cargo test -p tidewater-validator --test vectors
+//! scripts/write_vectors.sh
 //! ```
 
 mod carriers;
@@ -29,7 +29,7 @@ use std::path::{Path, PathBuf};
 use serde_json::{Value, json};
 use tidewater_types::*;
 
-const REWRITE: &str = "WRITE_VECTORS=1 cargo test -p tidewater-validator --test vectors";
+const REWRITE: &str = "scripts/write_vectors.sh";
 
 /// The newest protocol that has been released. Raise it with each release, which freezes its vectors.
 const RELEASED_PROTOCOL: u32 = 10;

@@ -5,8 +5,8 @@ use tidewater_types::api::BatchJson;
 use tidewater_types::*;
 use tidewater_validator::weight_of;
 
-use crate::venues::{cosigned, first_height_of};
-use crate::{batch, bytes, genesis, pin, venue_key};
+use super::venues::{cosigned, first_height_of};
+use super::{batch, bytes, genesis, pin, venue_key};
 
 const MOST: &str = "9223372036854775807";
 const LEAST: &str = "-9223372036854775807";
@@ -72,7 +72,7 @@ fn malformed(chain: &Chain) -> Vec<(&'static str, Vec<u8>)> {
 
 #[test]
 fn nets_and_their_receipts() {
-    let chain = crate::chain();
+    let chain = super::chain();
     let (whys, batches): (Vec<_>, Vec<_>) = batches(&chain).into_iter().unzip();
     let (record, _) = first_height_of(&chain, batches);
     let tree = HeightRecord::results_tree(&record.results);
@@ -112,12 +112,12 @@ fn any_other_chain_refuses_a_net_as_it_does_an_unknown_kind() {
     let terms = *batches(&old_chain())[0].1.terms();
     let unknown = Batch::parse([&terms.encode()[..], &[1, 99], &[0; 64]].concat().into());
     assert_eq!(refusal(&old_chain()), Some((0, unknown.unwrap_err())));
-    assert_eq!(refusal(&crate::chain()), None);
+    assert_eq!(refusal(&super::chain()), None);
 }
 
 #[test]
 fn the_heaviest_net_fits_a_parcel_at_its_full_weight_and_a_larger_is_malformed() {
-    let chain = crate::chain();
+    let chain = super::chain();
     let terms = *batches(&chain)[0].1.terms();
     let sign = |trades: usize, postings_in_first: u32| {
         let trade = |postings| {

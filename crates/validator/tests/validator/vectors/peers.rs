@@ -9,8 +9,8 @@ use tidewater_validator::{
     Words,
 };
 
-use crate::venues::{cosigned, first_height};
-use crate::{batch, bytes, chain, pin, pin_to_version, validator_key, venue_key};
+use super::venues::{cosigned, first_height};
+use super::{batch, bytes, chain, pin, pin_to_version, validator_key, venue_key};
 
 fn parcel(chain: &Chain, carrier: u16, batches: &[Bytes]) -> Parcel {
     let slot = Slot { round: Round(2), author: ValidatorId(carrier) };

@@ -4,7 +4,7 @@ use serde_json::json;
 use tidewater_parcels::{Ack, Acks, Piece, Source, Stripe, Supply};
 use tidewater_types::{Round, ValidatorId};
 
-use crate::{batch, bytes, chain, pin, venue_key};
+use super::{batch, bytes, chain, pin, venue_key};
 
 #[test]
 fn pieces() {

@@ -4,8 +4,8 @@ use serde_json::json;
 use tidewater_types::api::NonceRead;
 use tidewater_types::*;
 
-use crate::venues::{cosigned, first_height_of};
-use crate::{batch, bytes, genesis, pin, venue_key};
+use super::venues::{cosigned, first_height_of};
+use super::{batch, bytes, genesis, pin, venue_key};
 
 #[test]
 fn views_and_salted_proofs() {

@@ -8,10 +8,10 @@ use tidewater_ledger::{Block, State, reference};
 use tidewater_types::api::{AccountRead, Answer, BatchJson};
 use tidewater_types::*;
 
-use crate::hostile::reading;
+use super::hostile::reading;
 
 fn load(name: &str) -> Value {
-    let path = crate::path(&format!("protocol-9/{name}"));
+    let path = super::path(&format!("protocol-9/{name}"));
     serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
 }
 
@@ -108,7 +108,7 @@ fn none_of_its_batches_commits_after_a_hand_over() {
 fn none_of_its_heights_has_a_batch_of_protocol_10() {
     let (chain, mut record) = (chain(), record());
     let (terms, noop) = (*record.batches[0].terms(), [Transaction::Noop {}]);
-    record.batches.push(Batch::sign(&chain, &crate::venue_key(1), terms, &noop).unwrap());
+    record.batches.push(Batch::sign(&chain, &super::venue_key(1), terms, &noop).unwrap());
     assert!(record.check_formats(&chain).is_err());
 }
 

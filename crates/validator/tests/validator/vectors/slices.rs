@@ -4,7 +4,7 @@ use serde_json::json;
 use tidewater_types::api::BatchJson;
 use tidewater_types::*;
 
-use crate::{genesis, pin, venue_key};
+use super::{genesis, pin, venue_key};
 
 #[test]
 fn slices() {
@@ -19,7 +19,7 @@ fn slices() {
         Batch::of_slice(0, &chain, &venue_key(1), terms, place, &[], &net).unwrap()
     };
     let valid = [0, 1].map(sign).map(|batch| {
-        assert!(batch.check_kinds(&crate::chain()).is_err(), "protocol 10 has no slices");
+        assert!(batch.check_kinds(&super::chain()).is_err(), "protocol 10 has no slices");
         let bytes = hex::encode(batch.bytes());
         json!({"json": BatchJson::from(&batch), "bytes": bytes, "digest": batch.digest()})
     });

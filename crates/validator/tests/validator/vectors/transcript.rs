@@ -6,8 +6,8 @@ use std::sync::Arc;
 use serde_json::json;
 use tidewater_types::{Committee, Genesis, HeightRecord, Protocol, Versioned, protocol};
 
-use crate::history::{HISTORY, History};
-use crate::pin_to_version;
+use super::history::{HISTORY, History};
+use super::pin_to_version;
 
 fn line(record: &Arc<HeightRecord>) -> String {
     let (header, batches) = (record.header(), record.batches.len());

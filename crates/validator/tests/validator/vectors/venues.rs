@@ -8,7 +8,7 @@ use tidewater_ledger::{Block, State, reference};
 use tidewater_types::api::*;
 use tidewater_types::*;
 
-use crate::{batch, bytes, chain, pin, validator_key, venue_key};
+use super::{batch, bytes, chain, pin, validator_key, venue_key};
 
 /// The batches of the first height: three that commit, one that is superseded, one that is late,
 /// a co-signed one that commits, a part that leaves its cycle open, and a numbered trade.

@@ -1,0 +1,21 @@
+//! The `tidewater` program, as operators and venues run it.
+
+mod accounts_file;
+mod books;
+mod ceremony;
+mod cosigning_kills;
+mod files;
+mod following;
+mod history;
+mod hsm;
+mod kills;
+mod local_network;
+mod moving;
+mod netting;
+mod node;
+mod old_images;
+mod pruning;
+mod review;
+mod syncs;
+mod venue;
+mod written_files;

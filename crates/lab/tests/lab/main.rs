@@ -1,0 +1,6 @@
+//! The `tidewater-lab` program.
+
+mod exec;
+mod generate;
+mod pests;
+mod processes;

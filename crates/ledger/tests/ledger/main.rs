@@ -1,0 +1,18 @@
+//! The ledger's rules, from outside the crate.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod council;
+mod footprint;
+mod limits;
+mod listing;
+mod model;
+mod nets;
+mod numbers;
+mod pages;
+mod privacy;
+mod reference;
+mod root;
+mod rules;
+mod untrusted;
+mod vectors;

@@ -1,0 +1,5 @@
+//! Real validators in this process.
+
+mod api;
+mod logging;
+mod versions;
