@@ -517,7 +517,7 @@ def forge(chain, frames, heights, field):
         reader = wire.Reader(frame)
 
         def header():
-            assert reader.take(4) == bytes([0, 11, 0, 0]), "the header is not of protocol 11 and epoch 0, with no setback"
+            assert reader.take(4) == bytes([0, 12, 0, 0]), "the header is not of protocol 12 and epoch 0, with no setback"
             _history, checkpoints, _body = reader.digest(), wire.unsigned(reader.unsigned()) + reader.take(8), reader.digest()
             return checkpoints, [reader.unsigned(), reader.digest(), *(reader.unsigned() for _ in range(3)), *(reader.digest() for _ in range(4))]
 

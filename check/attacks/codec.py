@@ -116,7 +116,7 @@ class Reader:
         return [item() for _ in range(self.unsigned())]
 
     def header(self) -> Stamp:
-        assert (self.tag(), self.unsigned()) == (0, 11), "the header is not of protocol 11"
+        assert (self.tag(), self.unsigned()) == (0, 12), "the header is not of protocol 12"
         _epoch, _setbacks, _history = self.unsigned(), self.unsigned(), self.digest()
         _checkpoint, _ripening, _body = self.unsigned(), self.take(8), self.digest()
         height, _previous, timestamp_ms = self.unsigned(), self.digest(), self.unsigned()

@@ -31,12 +31,12 @@ def test_no_id_that_the_earlier_release_freed_is_paid_again(programs: Consortium
     chain.kill()
     chain.program = chain.today = today
     chain.start()
-    for protocol in 10, 11:
+    for protocol in 10, 12:
         assert chain.run("epochs", "--key", "w0/venue.key")["protocol_version"] == protocol
         for journal in "journal", f"empty-{protocol}":
             assert {number: chain.pay(number, 1100, journal) for number in receipts} == receipts
         if protocol == 10:
-            free_from(8)  # This one begins protocol 11, and the next is made under it.
+            free_from(8)  # This one begins protocol 12, and the next is made under it.
             free_from(7)
     # The journal keeps what the log has shown, so a new id needs no history.
     chain.kill([ARCHIVE])

@@ -63,7 +63,7 @@ def test_a_chain_keeps_its_rules_until_a_hand_over_and_audits_across_it(ten: Con
     standby = [word if word != "journal" else "standby" for word in ring]
     assert chain.run(*standby, 30)["run"] == "repeated"
 
-    assert chain.upgrade()["protocol_version"] == 11
+    assert chain.upgrade()["protocol_version"] == 12
     assert chain.run(*ring, 31, "--receipts", "new")["failures"] == []
     assert chain.run(*ring, 30)["run"] == "repeated"
     assert not needless_draws(chain, 120)

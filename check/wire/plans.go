@@ -87,7 +87,7 @@ func (v *Verifier) allowsParameters(old *Charter, h *HandOver) bool {
 			return false
 		}
 	}
-	return (v.Genesis.Test || next["extra_acks_percent"] > 0) && (next["private"] == 0 || slices.Contains(h.Preview, "core"))
+	return (v.Genesis.Test || next["extra_acks_percent"] > 0) && (next["private"] == 0 || h.Charter.Version >= 12 || slices.Contains(h.Preview, "core"))
 }
 
 // allowsPreview lets a test chain add previews. Each needs those before it.

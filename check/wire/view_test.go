@@ -7,16 +7,25 @@ import (
 )
 
 func TestWhatAVenueOfAPrivateChainVerifies(t *testing.T) {
+	t.Run("12", func(t *testing.T) { testPrivateHeight(t, "protocol-12/") })
+	t.Run("10", func(t *testing.T) { testPrivateHeight(t, "") })
+}
+
+func testPrivateHeight(t *testing.T, folder string) {
 	var file struct {
 		Genesis  Genesis
+		Record   hexBytes
 		Receipts []hexBytes
 		Venues   []struct {
 			View, Nonces hexBytes
 			Lines        []Line
 		}
 	}
-	load(t, "privacy.json", &file)
+	load(t, folder+"privacy.json", &file)
 	v := NewVerifier(&file.Genesis)
+	if entry, err := Decode(file.Record, ReadEntry); err != nil || v.Entry(entry) != nil {
+		t.Errorf("the record was refused: %v", err)
+	}
 	for i, bytes := range file.Receipts {
 		if receipt, err := Decode(bytes, ReadReceipt); err != nil || v.Receipt(receipt) != nil {
 			t.Errorf("receipt %d was refused: %v", i, err)

@@ -27,9 +27,9 @@ wire_enum!(Note { 0 => Ready(decree), 1 => Question(question) });
 
 impl Note {
     /// The most in one vertex.
-    pub const MAX_IN_VERTEX: usize = 16;
+    pub const MAX_IN_VERTEX: usize = crate::protocol::notes::MAX_IN_VERTEX;
     /// The most of one author's that a height takes. It passes over any later ones.
-    pub const MAX_IN_HEIGHT: usize = 4 * Self::MAX_IN_VERTEX;
+    pub const MAX_IN_HEIGHT: usize = crate::protocol::notes::MAX_IN_HEIGHT;
     /// The most that notes add to a payload.
     pub const MAX_PAYLOAD_BYTES: usize = MARK.len() + 1 + Self::MAX_IN_VERTEX * 33;
 

@@ -10,7 +10,7 @@ use serde::Serialize;
 use crate::protocol;
 
 /// The packets of a link, and the messages in them.
-const LINKS: u32 = 6;
+const LINKS: u32 = 7;
 /// The files of a data folder.
 const DATA_FOLDER: u32 = 5;
 

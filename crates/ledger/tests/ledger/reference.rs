@@ -200,7 +200,7 @@ fn bars_follow_the_rules_through_suspensions_and_new_keys_and_a_snapshot_keeps_t
     for seed in 0..80 {
         let (mut world, mut politics) = (World::new(seed, 0), Politics::new(seed));
         let mut genesis = with_council(world.genesis.clone());
-        genesis.protocol_version -= u32::from(seed % 8 == 0);
+        genesis.protocol_version = (10 + seed as u32 % 8).min(protocol::VERSION);
         let (mut state, mut model) = (State::genesis(&genesis), Model::new(&genesis));
         for height in 0..60 {
             let mut batches = world.numbered_and_ended(u64::from(height) / 2, 6);

@@ -84,7 +84,7 @@ fn a_migration_keeps_every_header_up_to_its_base_and_gives_up_the_rest() {
     }
 
     let new = kept.grow(&chain, 2, 0);
-    assert_eq!((new.at(6).version(), new.at(6).epoch()), (11, Epoch(1)));
+    assert_eq!((new.at(6).version(), new.at(6).epoch()), (12, Epoch(1)));
     assert_eq!([6, 7].map(|at| verify(&elsewhere, new.at(at), 1)), [Ok(()), Ok(())]);
     let unaware = chain_of_version(9, "migrated", 4);
     let certified = certify(&chain.latest(), new.at(6), &[1, 2]);
@@ -170,7 +170,7 @@ fn only_a_quorum_can_hand_over_and_a_false_hand_over_changes_nothing() {
         changed(|plan| plan.previous = Digest::default()),
         changed(|plan| plan.charter.epoch = Epoch(0)),
         changed(|plan| plan.charter.epoch = Epoch(2)),
-        changed(|plan| plan.charter.version = 12),
+        changed(|plan| plan.charter.version = 13),
         changed(|plan| plan.charter.validators[0].1.key = key(9).public()),
         changed(|plan| plan.charter.venues[0].key = key(9).public()),
         changed(|plan| plan.charter.threshold = 1),
@@ -310,12 +310,12 @@ fn a_real_chain_can_be_handed_over_to_protocol_10_but_not_to_a_preview() {
     let refusal = chain.follow(signed(&chain, previewing, &[0], &[])).unwrap_err().to_string();
     assert!(refusal.contains("only a test chain"), "{refusal}");
     assert_eq!(chain.follow(signed(&chain, plan, &[0], &[])), Ok(true));
-    assert_eq!([chain.version(), chain.latest().version()], [9, 11]);
+    assert_eq!([chain.version(), chain.latest().version()], [9, 12]);
 }
 
 #[test]
 fn after_a_fork_only_the_ancestors_of_the_base_can_be_anchored() {
-    for version in [9, 10, 11] {
+    for version in [9, 10, 11, 12] {
         let chain = chain_of_version(version, "forked", 4);
         let trunk = Branch::default().grow(&chain, 2, 0);
         let (kept, lost) = (trunk.clone().grow(&chain, 4, 0), trunk.grow(&chain, 2, 1));

@@ -22,7 +22,7 @@ fn five_changes_fail_no_cycle_even_while_f_validators_are_down() {
 fn the_next_program_keeps_the_old_rule_until_the_version_is_raised() {
     let report = Bench::generated("upgrade", 24).passes(&[]);
     assert_eq!(column(&report["decrees"], "outcome"), ["ok", "ok", "bad_orders"]);
-    assert_eq!(column(&report["epochs"], "protocol_version"), [11, 12]);
+    assert_eq!(column(&report["epochs"], "protocol_version"), [12, 13]);
 }
 
 /// The lab warns unless the new key pays the thief's first id, and its replay checks every key.
@@ -48,7 +48,7 @@ fn a_validator_that_keeps_the_old_program_stops_at_the_new_version() {
         validators = 4
         preview = ["core"]
         faults = [{ at_s = 0, action = "upgrade", validators = [0, 1, 2] }]
-        decrees = [{ at_s = 1, orders = [{ version = 12 }] }]
+        decrees = [{ at_s = 1, orders = [{ version = 13 }] }]
     "#;
     let bench = Bench::generated("standard", 4).with("scenario.toml", scenario);
     let output = bench.command(&["--patience-s=10"]).output().unwrap();

@@ -1,7 +1,7 @@
 //! Pins the formats to the files in `/vectors`, which other implementations test against.
 //!
-//! Those at the top are protocol 10's, as it was released. `protocol-11/` has what that version
-//! adds. This rewrites the unreleased ones, and the difference is then reviewed:
+//! Those at the top are protocol 10's, as it was released. `protocol-11/` and `protocol-12/` have
+//! what those versions add. This rewrites the unreleased ones, for review:
 //!
 //! ```sh
 //! scripts/write_vectors.sh
@@ -16,6 +16,7 @@ mod hostile;
 mod members;
 mod memory;
 mod net;
+mod notes;
 mod peers;
 mod pieces;
 mod privacy;
@@ -32,7 +33,7 @@ use tidewater_types::*;
 const REWRITE: &str = "scripts/write_vectors.sh";
 
 /// The newest protocol that has been released. Raise it with each release, which freezes its vectors.
-const RELEASED_PROTOCOL: u32 = 10;
+const RELEASED_PROTOCOL: u32 = 11;
 
 fn path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../vectors/{name}.json"))

@@ -7,11 +7,24 @@ use tidewater_types::*;
 use super::venues::{cosigned, first_height_of};
 use super::{batch, bytes, genesis, pin, venue_key};
 
+fn private(protocol_version: u32) -> Genesis {
+    Genesis { protocol_version, private: true, auditors: vec![venue_key(9).public()], ..genesis(4) }
+}
+
 #[test]
 fn views_and_salted_proofs() {
-    let mut genesis =
-        Genesis { private: true, auditors: vec![venue_key(9).public()], ..genesis(4) };
+    pin_a_height("protocol-12/privacy", private(12));
+}
+
+#[test]
+fn before_protocol_12_only_a_preview_was_private() {
+    let mut genesis = private(10);
+    assert!(Chain::new(genesis.clone()).is_err() && Chain::new(private(11)).is_err());
     genesis.protocol.preview = Preview::CORE;
+    pin_a_height("privacy", genesis);
+}
+
+fn pin_a_height(name: &str, genesis: Genesis) {
     let chain = Chain::new(genesis).unwrap();
     let drawn =
         json!([{"settle": [[1, -1500], [2, 1500]], "ref": "T-1"}, {"settle": [[1, -1], [2, 2]]}]);
@@ -42,7 +55,7 @@ fn views_and_salted_proofs() {
         })
     };
     pin(
-        "privacy",
+        name,
         json!({
             "genesis": chain.genesis(),
             "chain_id": chain.id(),

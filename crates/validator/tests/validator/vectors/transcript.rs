@@ -16,6 +16,16 @@ fn line(record: &Arc<HeightRecord>) -> String {
 }
 
 #[test]
+fn transcript_of_protocol_12() {
+    let constants = [protocol::notes::CONSTANTS];
+    let transcript = json!({
+        "constants": BTreeMap::from_iter(constants.concat()),
+        "headers": History::play(12).heights().map(line).collect::<Vec<_>>(),
+    });
+    pin_to_version("protocol-12/transcript", Versioned::Protocol, transcript);
+}
+
+#[test]
 fn transcript_of_protocol_11() {
     let transcript = json!({
         "constants": BTreeMap::from_iter([protocol::slices::CONSTANTS, protocol::freeing::CONSTANTS, protocol::barring::CONSTANTS, protocol::waits::CONSTANTS].concat()),

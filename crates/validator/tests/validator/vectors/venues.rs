@@ -86,7 +86,7 @@ pub fn first_height_of(chain: &Chain, batches: Vec<Batch>) -> (HeightRecord, Sta
     let results = reference::execute(&mut state, block).results;
     let (resume, secrets) = (Bytes::from_static(b"opaque"), state.secrets(&batches, &results, &[]));
     let resume = secrets.as_ref().map(|secrets| secrets.add_to_resume(&resume)).unwrap_or(resume);
-    let header = Header {
+    let mut header = Header {
         height: Height(1),
         previous: chain.id(),
         timestamp,
@@ -95,9 +95,13 @@ pub fn first_height_of(chain: &Chain, batches: Vec<Batch>) -> (HeightRecord, Sta
         order: Batch::order_digest(&batches),
         results: HeightRecord::tree_of(&results, secrets.as_ref()).root(),
         state: state.root(),
-        resume: Header::resume_digest(&resume),
+        resume: Header::resume_digest(&Header::named_part(&resume, chain.version())),
         extension: chain.extension_after(None, &Default::default()),
     };
+    // The released vectors have zeros there, and nothing but a later height's secrets needs it.
+    if let Some(extension) = header.extension.as_mut().filter(|it| it.version >= 12) {
+        extension.body = Outline::of(&Outline::body(&resume, &batches, &results)).digest();
+    }
     let certificate =
         Certificate { descendants: vec![], signatures: sign(chain, &header, &[0, 2]) };
     let certified = Arc::new(CertifiedHeader { header, certificate });
