@@ -1,4 +1,4 @@
-"""`.ci/migration` names the folders of both programs in the environment."""
+"""`.ci/migration` names the folders of today's program and of the releases in the environment."""
 
 import os
 from collections.abc import Iterator
@@ -6,14 +6,13 @@ from pathlib import Path
 
 import pytest
 
-from consortium import Consortium
+from consortium import Consortium, release
 
 
 @pytest.fixture
 def programs(tmp_path: Path) -> Iterator[Consortium]:
     """Both programs in an empty folder."""
-    released, today = (Path(os.environ[name], "tidewater") for name in ("RELEASED", "PROGRAMS"))
-    consortium = Consortium(tmp_path, released, today)
+    consortium = Consortium(tmp_path, release(9), Path(os.environ["PROGRAMS"], "tidewater"))
     yield consortium
     consortium.close()
 

@@ -7,6 +7,7 @@ its own, so that account's balance says how often the cycle was paid.
 import hashlib
 import http.client
 import json
+import os
 import socket
 import subprocess
 import time
@@ -19,6 +20,11 @@ EVERYONE = (0, 1, 2, 3)
 ARCHIVE = 0
 ACCOUNTS, BALANCE = 1000, 10**9
 PATIENCE_S = 180
+
+
+def release(protocol: int) -> Path:
+    """The released program of that protocol, which `.ci/released` builds."""
+    return Path(os.environ["RELEASES"], str(protocol), "tidewater")
 
 
 def claim_ports() -> tuple[socket.socket, int]:

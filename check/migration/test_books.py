@@ -1,15 +1,13 @@
 """Books and cursors that either earlier release wrote go on, and equal rebuilt ones."""
 
-import os
 import sqlite3
 import subprocess
 from contextlib import closing
-from pathlib import Path
 
-from consortium import Consortium
+from consortium import Consortium, release
 from test_venues import INDEX, READER, TABLES, rows
 
-SECOND_RELEASE = Path(os.environ["RELEASED_10"], "tidewater")
+SECOND_RELEASE = release(10)
 STATEMENT = ["statement", 0, *READER, "--cursor", "cursor"]
 
 

@@ -1,16 +1,14 @@
 """Ids that were freed under protocol 10, whose state keeps nothing of what they had paid."""
 
 import json
-import os
 import shutil
-from pathlib import Path
 
-from consortium import ARCHIVE, Consortium
+from consortium import ARCHIVE, Consortium, release
 
 
 def test_no_id_that_the_earlier_release_freed_is_paid_again(programs: Consortium) -> None:
     chain, today, chair = programs, programs.today, ["--key", "chair/councillor.key"]
-    chain.program = chain.today = Path(os.environ["RELEASED_10"], "tidewater")
+    chain.program = chain.today = release(10)
     chain.run("keygen", "councillor", "chair")
     chain.found("--threshold", 1, "chair/councillor.toml")
     chain.start()

@@ -1,13 +1,11 @@
 """What the release of protocol 10 stored goes on under today's program, and a hand-over raises it."""
 
 import json
-import os
-from pathlib import Path
 from typing import Any
 
 import pytest
 
-from consortium import ARCHIVE, BALANCE, EVERYONE, PATIENCE_S, Consortium
+from consortium import ARCHIVE, BALANCE, EVERYONE, PATIENCE_S, Consortium, release
 
 READER = ["--key", "w0/venue.key"]
 VENUE = [*READER, "--journal", "journal", "--timeout", PATIENCE_S]
@@ -16,13 +14,13 @@ VENUE = [*READER, "--journal", "journal", "--timeout", PATIENCE_S]
 @pytest.fixture(params=["founded", "migrated"])
 def ten(programs: Consortium, request: pytest.FixtureRequest) -> Consortium:
     """A running chain that the release of protocol 10 has founded, or has migrated from protocol 9."""
-    today, release = programs.today, Path(os.environ["RELEASED_10"], "tidewater")
-    programs.program = release if request.param == "founded" else programs.released
+    today = programs.today
+    programs.program = release(10) if request.param == "founded" else programs.released
     programs.found()
     programs.start()
     if request.param == "migrated":
         programs.pay(20)
-        programs.today = release
+        programs.today = release(10)
         programs.upgrade()
     programs.today = today
     return programs

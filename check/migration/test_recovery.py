@@ -1,7 +1,6 @@
 """A hand-over keeps every receipt, and `migrate all` does only what its own arguments say."""
 
 import json
-import os
 import shutil
 import urllib.error
 import urllib.request
@@ -10,7 +9,7 @@ from typing import Any
 
 import pytest
 
-from consortium import ARCHIVE, EVERYONE, PATIENCE_S, Consortium, until
+from consortium import ARCHIVE, EVERYONE, PATIENCE_S, Consortium, release, until
 
 CONFIGS = [f"v{v}/config.toml" for v in EVERYONE]
 OPEN = {"open": {"asset": 0}}
@@ -75,9 +74,11 @@ def lose_two_disks_after_an_unlogged_receipt(chain: Consortium, program: Path) -
     pytest.fail("no kill came before the receipt's height was synced")
 
 
-@pytest.mark.parametrize("release", ["RELEASED", "RELEASED_10"])
-def test_a_receipt_that_a_release_never_logged_outlives_two_disks(programs: Consortium, release: str) -> None:
-    chain, program = programs, Path(os.environ[release], "tidewater")
+@pytest.mark.parametrize("protocol", [9, 10, 11])
+def test_a_receipt_that_a_release_never_logged_outlives_two_disks(
+    programs: Consortium, protocol: int
+) -> None:
+    chain, program = programs, release(protocol)
     number, height, position = lose_two_disks_after_an_unlogged_receipt(chain, program)
     plan = chain.migrate("--give-up")
     assert plan["height"] >= height > plan["height"] - plan["rebuilt"]

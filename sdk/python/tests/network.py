@@ -19,7 +19,7 @@ from tidewater import Genesis, Key
 
 PROGRAM = os.environ.get("TIDEWATER", "tidewater")
 # The program of the first release, which `.ci/released` builds.
-RELEASED = Path(os.environ.get("RELEASED", Path(__file__).parents[3] / "target/released/debug"), "tidewater")
+RELEASED = Path(os.environ.get("RELEASES", Path(__file__).parents[3] / "target/released"), "9/tidewater")
 OPENING_BALANCE = 1_000_000
 
 
