@@ -304,7 +304,7 @@ impl Chain {
     }
 
     /// Whether any validator has left since `epoch`.
-    pub(crate) fn has_retired_keys(&self, epoch: Epoch) -> bool {
+    pub fn has_retired_keys(&self, epoch: Epoch) -> bool {
         epoch < self.latest().terms.last_retirement
     }
 

@@ -129,10 +129,10 @@ impl Download {
         (height != self.height).then(|| Self::of(height, self.search, now))
     }
 
-    pub(super) fn wanted(&mut self) -> Vec<(Chunk, usize)> {
+    pub(super) fn wanted(&mut self, chain: &Chain) -> Vec<(Chunk, usize)> {
         let height = self.height;
         match &mut self.stage {
-            Stage::Record(records) => records.wanted([height].into_iter()),
+            Stage::Record(records) => records.wanted([height].into_iter(), chain),
             Stage::Manifest(_) => vec![(Chunk::Item(Item::Manifest(height)), 0)],
             Stage::Pieces { missing, mean, .. } => (missing.iter().take(MAX_CHUNKS))
                 .map(|index| (Chunk::Item(Item::Piece(height, *index)), mean.get()))
@@ -142,6 +142,9 @@ impl Download {
 
     /// Whether it is what this download is fetching now.
     pub(super) fn needs(&self, item: Item) -> bool {
+        if let (Stage::Record(_), Item::Header(height)) = (&self.stage, item) {
+            return height > self.height;
+        }
         item.height() == self.height
             && match (&self.stage, item) {
                 (Stage::Record(_), Item::Record(_)) | (Stage::Manifest(_), Item::Manifest(_)) => {

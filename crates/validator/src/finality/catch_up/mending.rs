@@ -30,16 +30,18 @@ impl Mending {
     /// Takes up a run, unless one is under way.
     pub(super) fn want(&mut self, run: Range<Height>, now: Duration) {
         if self.missing.is_empty() {
-            let missing = (run.start.0..run.end.0).take(MAX_CHUNKS).map(Height).collect();
-            *self = Self { missing, progress_at: now, ..Self::default() };
+            self.missing = (run.start.0..run.end.0).take(MAX_CHUNKS).map(Height).collect();
+            (self.progress_at, self.lacking) = (now, ValidatorSet::default());
+            self.records.forget_below(run.start);
         }
     }
 
-    pub(super) fn wanted(&mut self, patience: Duration, now: Duration) -> Vec<(Chunk, usize)> {
+    pub(super) fn wanted(&mut self, patience: Duration, chain: &Chain, now: Duration) -> Vec<(Chunk, usize)> {
         if now >= self.progress_at + patience {
-            *self = Self::default();
+            self.missing.clear();
+            self.records.clear();
         }
-        self.records.wanted(self.missing.iter().copied())
+        self.records.wanted(self.missing.iter().copied(), chain)
     }
 
     /// Keeps the run while one of its heights is coming in slices, which has its own limit.
@@ -48,7 +50,11 @@ impl Mending {
     }
 
     pub(super) fn needs(&self, item: Item) -> bool {
-        matches!(item, Item::Record(height) if self.missing.contains(&height))
+        match item {
+            Item::Record(height) => self.missing.contains(&height),
+            Item::Header(height) => self.missing.first().is_some_and(|first| *first < height),
+            Item::Manifest(_) | Item::Piece(..) => false,
+        }
     }
 
     /// Takes a chunk that it [needs](Self::needs), and logs the height again if it is now whole.
@@ -60,9 +66,11 @@ impl Mending {
         cx: &mut Context,
     ) -> Result<(), Falsehood> {
         let height = chunk.item().height();
-        let before = self.records.wanted([height].into_iter());
+        // A header brings the lowest missing height nearer.
+        let served = *self.missing.get(&height).filter(|_| chunk.item() == Item::Record(height)).or(self.missing.first()).expect("it is needed");
+        let before = self.records.wanted([served].into_iter(), chain);
         self.records.receive(chunk, answer, chain)?;
-        if self.records.wanted([height].into_iter()) != before {
+        if self.records.wanted([served].into_iter(), chain) != before {
             self.progress_at = cx.now;
         }
         if let Some(record) = self.records.take(height) {

@@ -52,6 +52,7 @@ impl Oversize {
     ) -> Result<(), Falsehood> {
         let longest = match item {
             Item::Record(height) if height > chain.restarted_at() => 0,
+            Item::Header(_) => 0,
             Item::Record(_) => {
                 let body = HeightRecord::max_body_bytes(chain.genesis().protocol.height_weight);
                 body + MAX_REPLY_BYTES as u64

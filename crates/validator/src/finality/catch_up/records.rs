@@ -7,9 +7,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_types::{CertifiedHeader, Chain, Height, HeightRecord, Outline, Wire};
+use tidewater_types::{CertifiedHeader, Chain, Header, Height, HeightRecord, Outline, Wire};
 
 use super::assembly::Assembly;
+use super::lineage::{Lineage, Proof};
 use super::{Falsehood, MeanBytes, WINDOW_BYTES, ensure};
 use crate::finality::history::{Answer, CHUNK_BYTES, Chunk, Item};
 
@@ -38,15 +39,23 @@ impl Held {
 pub(super) struct Records {
     held: BTreeMap<Height, Held>,
     mean: MeanBytes,
+    lineage: Lineage,
 }
 
 impl Records {
     /// What is missing of the first of these rising `heights`, as far as the window goes.
-    pub(super) fn wanted(&mut self, heights: impl Iterator<Item = Height>) -> Vec<(Chunk, usize)> {
+    pub(super) fn wanted(&mut self, heights: impl Iterator<Item = Height>, chain: &Chain) -> Vec<(Chunk, usize)> {
         let (mut wanted, mut spanned) = (Vec::new(), 0);
         for height in heights.take(WINDOW_HEIGHTS) {
             let held = self.held.get(&height);
             match held {
+                // A request has headers or records, since they differ in the room that they need.
+                None if self.lineage.proof(height, chain) == Proof::Awaited => {
+                    if wanted.is_empty() {
+                        wanted = self.lineage.wanted(height, chain);
+                    }
+                    break;
+                }
                 None => wanted.push((Chunk::Item(Item::Record(height)), self.mean.get())),
                 Some(Held::Outlined { body, .. }) => {
                     wanted.extend(body.missing().map(|(at, len)| (Chunk::Body(height, at), len)));
@@ -75,12 +84,18 @@ impl Records {
         chain: &Chain,
     ) -> Result<(), Falsehood> {
         let height = chunk.item().height();
+        let proof = self.lineage.proof(height, chain);
+        let is_proved = |header: &Header| proof == Proof::Certificate || proof == Proof::Digest(header.digest());
         let held = match (chunk, answer, self.held.get_mut(&height)) {
+            (Chunk::Item(Item::Header(_)), ..) => return self.lineage.receive(height, answer, chain),
+            (_, _, None) if proof == Proof::Awaited => return Ok(()),
             (Chunk::Item(_), Answer::Outlined { certified, outline, first }, None) => {
+                ensure(is_proved(&certified.header))?;
                 outlined(height, certified, outline, first, chain)?
             }
             (Chunk::Item(_), Answer::Whole(bytes), None) => {
                 let record = HeightRecord::decode(bytes).map_err(|_| Falsehood)?;
+                ensure(is_proved(record.header()))?;
                 ensure(record.height() == height && record.verify_unanchored(chain).is_ok())?;
                 Held::Whole(Bytes::copy_from_slice(bytes))
             }
@@ -120,7 +135,13 @@ impl Records {
         self.held.values().map(Held::bytes).sum()
     }
 
+    /// Drops every record. The digests that have been proved stay.
+    pub(super) fn clear(&mut self) {
+        self.held.clear();
+    }
+
     pub(super) fn forget_below(&mut self, height: Height) {
+        self.lineage.forget_below(height);
         while let Some(lowest) = self.held.first_entry().filter(|it| *it.key() < height) {
             lowest.remove();
         }

@@ -133,19 +133,19 @@ impl CatchUp {
             }
         }
         if self.mending.needs(item) {
-            self.mending.receive(chunk, answer, &self.chain, cx)
-        } else if matches!(item, Item::Record(height) if height > tip) {
-            self.heights.receive(chunk, answer, &self.chain)
-        } else {
-            Ok(())
+            self.mending.receive(chunk, answer, &self.chain, cx)?;
         }
+        if matches!(item, Item::Record(height) | Item::Header(height) if height > tip) {
+            self.heights.receive(chunk, answer, &self.chain)?;
+        }
+        Ok(())
     }
 
     fn note_lacking(&mut self, peer: ValidatorId, item: Item) {
         if let Some(download) = self.download().filter(|download| download.needs(item)) {
             download.note_lacking(peer);
             self.turned_to_heights.insert(peer);
-        } else if let Item::Record(height) = item
+        } else if let Item::Record(height) | Item::Header(height) = item
             && height <= self.named
         {
             let highest = self.pruned.entry(peer).or_default();

@@ -23,6 +23,8 @@ pub(super) struct Past {
     piece: Bytes,
     /// What every height has, but for its place in the chain.
     model: (Header, Bytes, Vec<Batch>),
+    /// The first headers, if they name their parents.
+    chained: Vec<Header>,
     made: RefCell<BTreeMap<u64, Arc<HeightRecord>>>,
 }
 
@@ -37,6 +39,7 @@ impl Past {
             pieces: 314,
             piece: Bytes::new(),
             model: (header(1, &resume, &[]), resume, Vec::new()),
+            chained: Vec::new(),
             made: RefCell::default(),
         };
         past.fill_heights(0, 2);
@@ -92,7 +95,18 @@ impl Past {
         Header { extension: None, previous: parent.unwrap_or_default(), ..self.model_at(height) }
     }
 
+    /// Makes each header up to `last` name its parent.
+    pub(super) fn chain_up_to(&mut self, last: u64) {
+        for height in 1..=last {
+            let previous = self.chained.last().map(Header::digest).unwrap_or_default();
+            self.chained.push(Header { previous, ..self.header(height) });
+        }
+    }
+
     pub(super) fn header(&self, height: u64) -> Header {
+        if let Some(header) = self.chained.iter().find(|it| it.height.0 == height) {
+            return *header;
+        }
         let (mut header, base) = (self.model_at(height), self.chain.base_height());
         if header.height <= base {
             return self.old_header(height);

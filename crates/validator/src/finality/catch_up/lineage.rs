@@ -1,0 +1,80 @@
+//! The true digests of heights whose certificates no longer prove them.
+//!
+//! A validator that has left may lose its key, and that key with `f` liars can certify any header of
+//! its epochs. So such a height is believed only if hashes join it to its epoch's last header, which
+//! the hand-over names. Headers are fetched downwards from there, and each names its parent.
+//!
+//! Invariant: every digest here is of the chain's history. Far above the wanted height only one in
+//! [`RUN`] is kept, and the run below it is fetched again when its turn comes.
+
+use std::collections::BTreeMap;
+
+use tidewater_types::{Chain, Digest, Header, Height, Wire};
+
+use super::{Falsehood, ensure};
+use crate::finality::history::{Answer, Chunk, Item, MAX_CHUNKS};
+
+/// The headers in one request.
+const RUN: u64 = MAX_CHUNKS as u64;
+/// Every digest is kept for this many heights above the wanted one.
+const KEPT_WHOLE: u64 = 4 * RUN;
+
+/// What shows that a header is the chain's.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Proof {
+    /// Its certificate, since no key of its epoch is retired.
+    Certificate,
+    /// Its having this digest.
+    Digest(Digest),
+    /// Nothing yet.
+    Awaited,
+}
+
+#[derive(Default)]
+pub(super) struct Lineage(BTreeMap<Height, Digest>);
+
+impl Lineage {
+    pub(super) fn proof(&self, height: Height, chain: &Chain) -> Proof {
+        let Some(base) = retired_base(height, chain) else { return Proof::Certificate };
+        let known = self.0.get(&height).copied().or_else(|| chain.ancestor_of(&base, height));
+        known.map_or(Proof::Awaited, Proof::Digest)
+    }
+
+    /// The next run of headers on the way down to `height`, whose proof is awaited.
+    pub(super) fn wanted(&mut self, height: Height, chain: &Chain) -> Vec<(Chunk, usize)> {
+        let below_base = retired_base(height, chain).expect("its proof is awaited").height - 1;
+        let top = self.0.range(height..below_base).next().map_or(below_base, |(top, _)| *top);
+        if top.0.is_multiple_of(RUN) && top > height + KEPT_WHOLE {
+            (1..RUN).for_each(|above| _ = self.0.remove(&(top + above)));
+        }
+        let lowest = height.0.max((top.0 - 1) / RUN * RUN) + 1;
+        let chunk = |height| (Chunk::Item(Item::Header(Height(height))), size_of::<Header>());
+        (lowest..=top.0).rev().map(chunk).collect()
+    }
+
+    /// Takes the header of `height`. One whose child has not come cannot be checked, and is dropped.
+    pub(super) fn receive(
+        &mut self,
+        height: Height,
+        answer: &Answer,
+        chain: &Chain,
+    ) -> Result<(), Falsehood> {
+        let Answer::Whole(bytes) = answer else { return Err(Falsehood) };
+        if let Proof::Digest(digest) = self.proof(height, chain) {
+            let header = Header::decode(bytes).map_err(|_| Falsehood)?;
+            ensure(header.digest() == digest)?;
+            self.0.insert(height - 1, header.previous);
+        }
+        Ok(())
+    }
+
+    pub(super) fn forget_below(&mut self, height: Height) {
+        self.0 = self.0.split_off(&height);
+    }
+}
+
+/// The last header of the epoch of `height`, if a key of that epoch is retired.
+fn retired_base(height: Height, chain: &Chain) -> Option<Header> {
+    let epoch = chain.epoch_at(height);
+    chain.has_retired_keys(epoch).then(|| chain.end_of(epoch))?
+}
