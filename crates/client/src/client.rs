@@ -95,7 +95,7 @@ impl Client {
         let uplink = options.uplink_mbit.map(crate::thin::ThinUplink::new);
         let (of, Options { urls, delays, outages, packets, .. }) = (chain.clone(), options.clone());
         let outflow = Outflow::default();
-        let of_links = outflow.clone();
+        let (of_links, deputies) = (outflow.clone(), crate::tls::Deputies::default());
         let link = move |id: ValidatorId| {
             let one_way = delays.get(id.index()).copied().unwrap_or_default();
             let outages = outages.get(id.index()).cloned();
@@ -104,7 +104,7 @@ impl Client {
                 Some(url) => Link::to(url, of.clone(), id, distance, outages),
                 None => Link::new(of.clone(), id, distance, outages),
             };
-            link.map(|link| link.behind(of_links.clone(), uplink.clone()))
+            link.map(|link| link.with(deputies.clone()).behind(of_links.clone(), uplink.clone()))
         };
         if let Some((id, bad)) = chain.entries().find(|(id, _)| link(*id).is_none()) {
             return Err(Error::BadUrl(id, options.urls.get(&id).unwrap_or(&bad.api).clone()));

@@ -4,6 +4,8 @@
 //! show only who owns the host now, who may not be the validator. Only privacy rests on this: every
 //! answer is verified whoever gave it.
 
+mod deputies;
+
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,11 +18,13 @@ use rustls::pki_types::{TrustAnchor, UnixTime};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, SignatureScheme};
-use tidewater_types::api::{GENESIS_TLS_NAME, Identity, Signer, issuer_name};
+use tidewater_types::api::{Deputy, GENESIS_TLS_NAME, Identity, Signer, issuer_name};
 use tidewater_types::{Chain, SecretKey, ValidatorId};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
+
+pub(crate) use self::deputies::Deputies;
 
 /// The DER that precedes an Ed25519 key (RFC 8410), without its outer `SEQUENCE`.
 const KEY_PREFIX: &[u8] = b"\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -93,15 +97,17 @@ impl TimeProvider for AnyTime {
     }
 }
 
-/// A self-signed certificate. A validator reads only its key, and a read key's delegation.
+/// A self-signed certificate. A validator reads only its key, and what vouches for that.
 fn certify(chain: &Chain, identity: &Identity) -> io::Result<Certificate> {
     let mut terms = CertificateParams::default();
     terms.distinguished_name = DistinguishedName::new();
     terms.distinguished_name.push(DnType::CommonName, chain.id().to_string());
+    let mut uris = Vec::from_iter(identity.deputy().map(Deputy::to_uri));
     if let Signer::Reader(delegation) = identity.signer() {
-        let uri = delegation.to_uri().try_into().expect("it is ASCII");
-        terms.subject_alt_names = vec![SanType::URI(uri)];
+        uris.push(delegation.to_uri());
     }
+    let name = |uri: String| SanType::URI(uri.try_into().expect("it is ASCII"));
+    terms.subject_alt_names = uris.into_iter().map(name).collect();
     let key = TlsKey::of(identity.key());
     terms.self_signed(&key).map_err(|_| io::Error::other("the key's device did not sign"))
 }

@@ -8,7 +8,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, RootCertStore};
-use tidewater_types::api::{Delegation, GENESIS_TLS_NAME};
+use tidewater_types::api::{Delegation, Deputy, GENESIS_TLS_NAME};
 use tidewater_types::{Contribution, Genesis, KeyUse, Role, Timestamp, VenueId, Wire};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_rustls::TlsConnector;
@@ -36,13 +36,17 @@ fn delegation(chain_name: &str, signer: u8, until: Timestamp) -> Option<Delegati
 
 /// A certificate for a key, which says that it holds in one `year` only.
 fn certificate(seed: u8, delegation: Option<Delegation>, year: i32) -> CertificateDer<'static> {
+    certificate_naming(seed, delegation.map(|it| it.to_uri()), year)
+}
+
+fn certificate_naming(seed: u8, uri: Option<String>, year: i32) -> CertificateDer<'static> {
     let pair =
         KeyPair::from_pkcs8_der_and_sign_algo(&key(seed).expose_pkcs8().into(), &PKCS_ED25519);
     let mut terms = CertificateParams::default();
     (terms.not_before, terms.not_after) = (date_time_ymd(year, 1, 1), date_time_ymd(year, 12, 31));
     terms
         .subject_alt_names
-        .extend(delegation.map(|it| SanType::URI(it.to_uri().try_into().unwrap())));
+        .extend(uri.map(|it| SanType::URI(it.try_into().unwrap())));
     terms.self_signed(&pair.unwrap()).unwrap().into()
 }
 
@@ -101,6 +105,25 @@ async fn a_delegation_that_is_missing_copied_forged_foreign_or_expired_is_refuse
     ] {
         let response = show(certificate(held, delegation.clone(), 2027), held).await;
         assert!(response.contains("bad_credential"), "{delegation:?}: {response}");
+    }
+}
+
+#[tokio::test]
+async fn a_deputy_is_taken_for_its_principal_unless_it_is_copied_forged_foreign_or_expired() {
+    let deputy = |chain_name, signer, until| {
+        let mut deputy = Deputy::sign(&chain(chain_name), &key(signer), key(READ_KEY).public(), until);
+        deputy.principal = key(1).public();
+        Some(deputy.to_uri())
+    };
+    for (held, deputy, taken_for) in [
+        (READ_KEY, deputy("ours", 1, NEVER), "\nvenue 1."),
+        (THIEFS_KEY, deputy("ours", 1, NEVER), "bad_credential"),
+        (READ_KEY, deputy("ours", 0, NEVER), "bad_credential"),
+        (READ_KEY, deputy("another", 1, NEVER), "bad_credential"),
+        (READ_KEY, deputy("ours", 1, Timestamp(1)), "bad_credential"),
+    ] {
+        let response = show(certificate_naming(held, deputy, 2027), held).await;
+        assert!(response.contains(taken_for), "{response}");
     }
 }
 

@@ -2,9 +2,10 @@
 //!
 //! The handshake proves that the caller holds the certificate's key. The chain then says whose key
 //! that is, so nothing else in the certificate is believed: not its issuer, its signature or its
-//! dates. A read key's certificate also carries its venue's [`Delegation`].
+//! dates. A read key's certificate also carries its venue's [`Delegation`], and one that
+//! acts for a key in a device carries a [`Deputy`].
 //!
-//! Invariant: nothing is remembered, and only a delegation's expiry depends on a clock.
+//! Invariant: nothing is remembered, and only their expiry depends on a clock.
 
 use rustls::client::danger::HandshakeSignatureValid;
 use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls13_signature};
@@ -14,7 +15,7 @@ use rustls::{
     DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible, PeerMisbehaved,
     SignatureScheme,
 };
-use tidewater_types::api::{Code, Delegation, issuer_name};
+use tidewater_types::api::{Code, Delegation, Deputy, issuer_name};
 use tidewater_types::{Chain, Epoch, PublicKey, Timestamp, VenueId};
 use webpki::EndEntityCert;
 
@@ -54,7 +55,17 @@ impl Member {
     fn find(chain: &Chain, certificate: &CertificateDer<'_>) -> Option<Result<Self, Refusal>> {
         let certificate = EndEntityCert::try_from(certificate).ok()?;
         let key = certificate.subject_public_key_info();
-        let key = PublicKey::from_bytes(key.strip_prefix(KEY_PREFIX)?.try_into().ok()?);
+        let mut key = PublicKey::from_bytes(key.strip_prefix(KEY_PREFIX)?.try_into().ok()?);
+        if let Some(deputy) = certificate.valid_uri_names().find_map(Deputy::from_uri) {
+            if deputy.key != key || !deputy.is_signed(chain) {
+                return None;
+            }
+            if deputy.valid_until < crate::wall_clock() {
+                let advice = "the key that your device certified has expired; correct your clock";
+                return Some(Err(Refusal::new(Code::BadCredential, advice)));
+            }
+            key = deputy.principal;
+        }
         if let Some(venue) = chain.charter().venue_of(&key) {
             return Some(Ok(Party::Venue(venue).into()));
         }

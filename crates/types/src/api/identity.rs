@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
+use super::Deputy;
+use crate::{SigningError, 
     Chain, Claim, DecodeError, Digest, Domain, Kind, PublicKey, Reader, SecretKey, Signature,
     Timestamp, VenueId, Wire,
 };
@@ -134,32 +135,44 @@ impl Signer {
 pub struct Identity {
     signer: Signer,
     key: SecretKey,
+    deputy: Option<Arc<Deputy>>,
 }
 
 impl Identity {
     /// The venue whose key this is, if the chain has one.
     pub fn venue(chain: &Chain, key: SecretKey) -> Option<Self> {
         let venue = chain.latest().charter().venue_of(&key.public())?;
-        Some(Self { signer: Signer::Venue(venue), key })
+        Some(Self { signer: Signer::Venue(venue), key, deputy: None })
     }
 
     /// A reader, if the delegation is of this key and for this chain.
     pub fn reader(chain: &Chain, key: SecretKey, delegation: Delegation) -> Option<Self> {
         let holds = delegation.key == key.public() && delegation.is_signed(chain);
-        holds.then_some(Self { signer: Signer::Reader(delegation.into()), key })
+        holds.then_some(Self { signer: Signer::Reader(delegation.into()), key, deputy: None })
     }
 
     /// A key that may have come in with a hand-over that is not known here. Validators know it by
     /// the key alone, so it serves to ask them for hand-overs, and for nothing else.
     pub fn unplaced(key: SecretKey, delegation: Option<Delegation>) -> Self {
         let unknown = Signer::Venue(VenueId(u16::MAX));
-        Self { signer: delegation.map_or(unknown, |it| Signer::Reader(it.into())), key }
+        Self { signer: delegation.map_or(unknown, |it| Signer::Reader(it.into())), key, deputy: None }
     }
 
     /// An auditor, if the latest known charter has this key for one.
     pub fn auditor(chain: &Chain, key: SecretKey) -> Option<Self> {
         let is_auditor = chain.latest().charter().has_auditor(&key.public());
-        is_auditor.then_some(Self { signer: Signer::Auditor, key })
+        is_auditor.then_some(Self { signer: Signer::Auditor, key, deputy: None })
+    }
+
+    /// The same caller, with `key` as its [`Deputy`]. It blocks while a device signs.
+    pub fn by_deputy(&self, chain: &Chain, key: SecretKey, valid_until: Timestamp) -> Result<Self, SigningError> {
+        let deputy = self.key.signing(|own| Deputy::sign(chain, own, key.public(), valid_until))?;
+        Ok(Self { signer: self.signer.clone(), key, deputy: Some(deputy.into()) })
+    }
+
+    /// What its principal has signed, if the key is a deputy.
+    pub fn deputy(&self) -> Option<&Deputy> {
+        self.deputy.as_deref()
     }
 
     /// Whose key it is.

@@ -7,6 +7,7 @@
 mod answer;
 mod awaited;
 mod batch_json;
+mod deputy;
 mod epochs;
 mod error;
 mod identity;
@@ -21,6 +22,7 @@ pub use epochs::{
     CONFIRMED_FOR, Confirmation, Epochs, MAX_ANCESTORS, MAX_HAND_OVERS, first_page, is_full_page,
 };
 pub use error::{ApiError, Code};
+pub use deputy::Deputy;
 pub use identity::{Delegation, Identity, Signer, issuer_name};
 pub use read::{AccountRead, CouncilRead, Lookup, NonceRead};
 pub use stream::{Frames, ReplyDecoder, ReplyEncoder, put_frame};
