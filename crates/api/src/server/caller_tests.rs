@@ -44,9 +44,7 @@ fn certificate_naming(seed: u8, uri: Option<String>, year: i32) -> CertificateDe
         KeyPair::from_pkcs8_der_and_sign_algo(&key(seed).expose_pkcs8().into(), &PKCS_ED25519);
     let mut terms = CertificateParams::default();
     (terms.not_before, terms.not_after) = (date_time_ymd(year, 1, 1), date_time_ymd(year, 12, 31));
-    terms
-        .subject_alt_names
-        .extend(uri.map(|it| SanType::URI(it.try_into().unwrap())));
+    terms.subject_alt_names.extend(uri.map(|it| SanType::URI(it.try_into().unwrap())));
     terms.self_signed(&pair.unwrap()).unwrap().into()
 }
 
@@ -111,7 +109,8 @@ async fn a_delegation_that_is_missing_copied_forged_foreign_or_expired_is_refuse
 #[tokio::test]
 async fn a_deputy_is_taken_for_its_principal_unless_it_is_copied_forged_foreign_or_expired() {
     let deputy = |chain_name, signer, until| {
-        let mut deputy = Deputy::sign(&chain(chain_name), &key(signer), key(READ_KEY).public(), until);
+        let mut deputy =
+            Deputy::sign(&chain(chain_name), &key(signer), key(READ_KEY).public(), until);
         deputy.principal = key(1).public();
         Some(deputy.to_uri())
     };

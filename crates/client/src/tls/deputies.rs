@@ -24,7 +24,11 @@ pub(crate) struct Deputies(Arc<Mutex<Option<(Timestamp, Naming)>>>);
 
 impl Deputies {
     /// What shakes hands for `identity`, which must be the same in every call.
-    pub async fn acting_for(&self, identity: &Identity, chain: &Arc<Chain>) -> io::Result<Identity> {
+    pub async fn acting_for(
+        &self,
+        identity: &Identity,
+        chain: &Arc<Chain>,
+    ) -> io::Result<Identity> {
         if identity.key().is_in_memory() {
             return Ok(identity.clone());
         }
@@ -40,7 +44,9 @@ impl Deputies {
             let (identity, chain) = (identity.clone(), chain.clone());
             let (key, until) = (SecretKey::from_seed(rand::random()), Timestamp(now.0 + LIFE_MS));
             let named = tokio::task::spawn_blocking(move || identity.by_deputy(&chain, key, until));
-            let named = async { named.await.map_err(|why| why.to_string())?.map_err(|why| why.to_string()) };
+            let named = async {
+                named.await.map_err(|why| why.to_string())?.map_err(|why| why.to_string())
+            };
             (now, named.boxed().shared())
         };
         last.get_or_insert_with(begin).1.clone()

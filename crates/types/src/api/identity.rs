@@ -9,9 +9,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::Deputy;
-use crate::{SigningError, 
+use crate::{
     Chain, Claim, DecodeError, Digest, Domain, Kind, PublicKey, Reader, SecretKey, Signature,
-    Timestamp, VenueId, Wire,
+    SigningError, Timestamp, VenueId, Wire,
 };
 
 const DELEGATION: Domain = Domain::new("tidewater/delegation");
@@ -155,7 +155,11 @@ impl Identity {
     /// the key alone, so it serves to ask them for hand-overs, and for nothing else.
     pub fn unplaced(key: SecretKey, delegation: Option<Delegation>) -> Self {
         let unknown = Signer::Venue(VenueId(u16::MAX));
-        Self { signer: delegation.map_or(unknown, |it| Signer::Reader(it.into())), key, deputy: None }
+        Self {
+            signer: delegation.map_or(unknown, |it| Signer::Reader(it.into())),
+            key,
+            deputy: None,
+        }
     }
 
     /// An auditor, if the latest known charter has this key for one.
@@ -165,7 +169,12 @@ impl Identity {
     }
 
     /// The same caller, with `key` as its [`Deputy`]. It blocks while a device signs.
-    pub fn by_deputy(&self, chain: &Chain, key: SecretKey, valid_until: Timestamp) -> Result<Self, SigningError> {
+    pub fn by_deputy(
+        &self,
+        chain: &Chain,
+        key: SecretKey,
+        valid_until: Timestamp,
+    ) -> Result<Self, SigningError> {
         let deputy = self.key.signing(|own| Deputy::sign(chain, own, key.public(), valid_until))?;
         Ok(Self { signer: self.signer.clone(), key, deputy: Some(deputy.into()) })
     }

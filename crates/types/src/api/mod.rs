@@ -18,11 +18,11 @@ mod witness;
 pub use answer::{Answer, Progress, Reply};
 pub use awaited::Awaited;
 pub use batch_json::BatchJson;
+pub use deputy::Deputy;
 pub use epochs::{
     CONFIRMED_FOR, Confirmation, Epochs, MAX_ANCESTORS, MAX_HAND_OVERS, first_page, is_full_page,
 };
 pub use error::{ApiError, Code};
-pub use deputy::Deputy;
 pub use identity::{Delegation, Identity, Signer, issuer_name};
 pub use read::{AccountRead, CouncilRead, Lookup, NonceRead};
 pub use stream::{Frames, ReplyDecoder, ReplyEncoder, put_frame};

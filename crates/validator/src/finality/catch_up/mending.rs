@@ -36,7 +36,12 @@ impl Mending {
         }
     }
 
-    pub(super) fn wanted(&mut self, patience: Duration, chain: &Chain, now: Duration) -> Vec<(Chunk, usize)> {
+    pub(super) fn wanted(
+        &mut self,
+        patience: Duration,
+        chain: &Chain,
+        now: Duration,
+    ) -> Vec<(Chunk, usize)> {
         if now >= self.progress_at + patience {
             self.missing.clear();
             self.records.clear();
@@ -67,7 +72,12 @@ impl Mending {
     ) -> Result<(), Falsehood> {
         let height = chunk.item().height();
         // A header brings the lowest missing height nearer.
-        let served = *self.missing.get(&height).filter(|_| chunk.item() == Item::Record(height)).or(self.missing.first()).expect("it is needed");
+        let served = *self
+            .missing
+            .get(&height)
+            .filter(|_| chunk.item() == Item::Record(height))
+            .or(self.missing.first())
+            .expect("it is needed");
         let before = self.records.wanted([served].into_iter(), chain);
         self.records.receive(chunk, answer, chain)?;
         if self.records.wanted([served].into_iter(), chain) != before {

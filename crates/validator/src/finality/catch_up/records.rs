@@ -44,7 +44,11 @@ pub(super) struct Records {
 
 impl Records {
     /// What is missing of the first of these rising `heights`, as far as the window goes.
-    pub(super) fn wanted(&mut self, heights: impl Iterator<Item = Height>, chain: &Chain) -> Vec<(Chunk, usize)> {
+    pub(super) fn wanted(
+        &mut self,
+        heights: impl Iterator<Item = Height>,
+        chain: &Chain,
+    ) -> Vec<(Chunk, usize)> {
         let (mut wanted, mut spanned) = (Vec::new(), 0);
         for height in heights.take(WINDOW_HEIGHTS) {
             let held = self.held.get(&height);
@@ -85,9 +89,13 @@ impl Records {
     ) -> Result<(), Falsehood> {
         let height = chunk.item().height();
         let proof = self.lineage.proof(height, chain);
-        let is_proved = |header: &Header| proof == Proof::Certificate || proof == Proof::Digest(header.digest());
+        let is_proved = |header: &Header| {
+            proof == Proof::Certificate || proof == Proof::Digest(header.digest())
+        };
         let held = match (chunk, answer, self.held.get_mut(&height)) {
-            (Chunk::Item(Item::Header(_)), ..) => return self.lineage.receive(height, answer, chain),
+            (Chunk::Item(Item::Header(_)), ..) => {
+                return self.lineage.receive(height, answer, chain);
+            }
             (_, _, None) if proof == Proof::Awaited => return Ok(()),
             (Chunk::Item(_), Answer::Outlined { certified, outline, first }, None) => {
                 ensure(is_proved(&certified.header))?;
