@@ -85,13 +85,13 @@ def test_a_bar_ends_a_trade_for_both_signers(chain: Harbour) -> None:
         assert report.get("answer") == "superseded", report
 
 
-def test_a_thiefs_range_is_given_back_though_the_venue_ran_into_it(chain: Harbour) -> None:
+def test_a_thiefs_range_stays_ended_under_a_new_key(chain: Harbour) -> None:
     chain.run("withdraw", "--key", "w1/venue.key", "--journal", "thief", "--id", 2, "--through", 1000)
     assert answer(chain, 50) == "superseded"
     (chain.home / "w1").rename(chain.home / "stolen")
-    chain.run("keygen", "venue", "w1", "--free-from", 2)
+    chain.run("keygen", "venue", "w1")
     chain.hand_over("--orders", chain.write_lines("rekey", [{"rekey": 1, "files": ["w1/venue.toml"]}]))
-    assert answer(chain, 50) == "committed"
+    assert (answer(chain, 50), answer(chain, 1001)) == ("superseded", "committed")
 
 
 def test_paid_does_not_say_that_a_barred_id_may_yet_commit(chain: Harbour) -> None:

@@ -83,7 +83,6 @@ def test_a_suspended_venues_keys_read_only_what_became_of_its_own_ids(chain: Har
             *("accounts/200", "accounts/100?as=page&stale=true", "pages/0", "checkpoints/1/pieces/0"),
             *(f"{route}?from_height={later}" for route in ("log", "venues/0/views", "venues/1/views")),
             f"venues/0/nonces/{50 << 20}",
-            "venues/0/freed?first_epoch=0&last_epoch=0&first_nonce=0&last_nonce=9",
         ]
         # A guess at a batch of venue 0 with that nonce, which its receipt would supersede.
         guess = b"\x01" + bytes(32) + b"\0\x80\x80\x80\x19\0\0"

@@ -95,11 +95,11 @@ def test_a_key_that_was_removed_founds_no_successor(chain: Harbour) -> None:
         pass
 
 
-def test_a_paid_id_that_was_freed_is_not_paid_again(chain: Harbour) -> None:
+def test_an_id_that_a_replaced_key_paid_is_not_paid_again(chain: Harbour) -> None:
     payment = [{"settle": [[100, -1], [101, 1]]}]
     chain.run("submit", chain.write_lines("cycle", payment), *chain.desk(1, 7))
     shutil.rmtree(chain.home / "w1")
-    chain.run("keygen", "venue", "w1", "--free-from", 7)
+    chain.run("keygen", "venue", "w1")
     rekey = {"rekey": 1, "files": ["w1/venue.toml"]}
     chain.hand_over("--orders", chain.write_lines("changes", [rekey]))
     shutil.rmtree(chain.home / "w1")
@@ -118,17 +118,17 @@ def test_an_export_at_a_base_has_the_suspension_that_its_hand_over_made(chain: H
     assert "suspended" in (chain.home / "out.csv").read_text()
 
 
-def test_a_predecessors_id_that_is_freed_is_not_paid_again(chain: Harbour) -> None:
+def test_a_predecessors_id_is_not_paid_again_by_a_new_key(chain: Harbour) -> None:
     payment = [{"settle": [[100, -1], [101, 1]]}]
     chain.run("submit", chain.write_lines("cycle", payment), *chain.desk(1, 7))
     with successor_of(chain) as successor:
         shutil.rmtree(successor.home / "w1")
-        successor.run("keygen", "venue", "w1", "--free-from", 7)
+        successor.run("keygen", "venue", "w1")
         successor.hand_over(
             "--orders", successor.write_lines("changes", [{"rekey": 1, "files": ["w1/venue.toml"]}])
         )
         submit = "submit", successor.write_lines("cycle", payment)
-        assert successor.refusal(*submit, *successor.desk(1, 7)) == "not_held"
+        assert successor.refusal(*submit, *successor.desk(1, 7)) == "used_before"
         assert successor.run(*submit, *successor.desk(1, 9))["run"] == "new"
         successor.run(
             "export-accounts", "out", "--accounts", "accounts.csv", "--validator", 0, "--key", "w0/venue.key"

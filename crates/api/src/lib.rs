@@ -15,7 +15,6 @@ mod epochs;
 mod extract;
 #[cfg(test)]
 mod fixture;
-mod freed;
 mod handle;
 mod history;
 mod ledger_news;
@@ -94,7 +93,6 @@ pub fn routes(node: Handle, config: &NodeConfig, interface: Interface) -> Router
     routes.add("/v1/accounts/{account}", BySight, unforked(get(reads::account)));
     routes.add("/v1/venues/{venue}/nonces", OwnVenue, unforked(get(reads::used_nonces)));
     routes.add("/v1/venues/{venue}/nonces/{nonce}", OwnVenue, unforked(get(reads::lookup)));
-    routes.add("/v1/venues/{venue}/freed", OwnVenue, unforked(get(freed::earlier_use)));
     routes.add("/v1/venues/{venue}/views", OwnVenue, history(get(log::views)));
     routes.add("/v1/pages/{pages}", Auditors, unforked(get(reads::pages)));
     routes.add("/v1/assets/{asset}", Readers, unforked(get(reads::asset)));

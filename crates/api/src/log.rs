@@ -255,15 +255,10 @@ impl Cursor {
     }
 }
 
-/// A venue needs a whole height to prove which batch one of its receipts is of, and all those from
-/// before its key to learn which ids protocol 10 freed. None of either can follow the key's suspension.
+/// A venue needs a whole height to prove which batch one of its receipts is of. No such height can
+/// follow its key's suspension.
 fn check_key(api: &Api, certified: &Certified) -> Result<(), Refusal> {
-    let chain = api.node.chain();
-    let had_another_key = |own| {
-        let then = chain.in_epoch(certified.record.header().epoch());
-        then.is_some_and(|then| then.venue_key(own) != chain.latest().venue_key(own))
-    };
-    api.check_key(|own| has_commit_of(&certified.record, own) || had_another_key(own))
+    api.check_key(|own| has_commit_of(&certified.record, own))
 }
 
 /// The height that holds `position`, or one shortly before it if the store has not got that far.

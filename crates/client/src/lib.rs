@@ -42,7 +42,6 @@ mod delay;
 mod delivery;
 mod denials;
 mod draft;
-mod earlier;
 mod epochs;
 mod error;
 mod id;

@@ -15,7 +15,7 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tidewater_types::api::{Answer, Identity};
 use tidewater_types::{
-    Batch, BatchTerms, Digest, Height, Instruction, Nonce, Part, SecretKey, Signers, Slice, Time,
+    Batch, BatchTerms, Digest, Instruction, Nonce, Part, SecretKey, Signers, Slice, Time,
     Timestamp, VenueId,
 };
 
@@ -39,8 +39,6 @@ pub struct Sender {
     shared: Arc<Shared>,
     valid_for: Option<Duration>,
     trusts_chain_time: bool,
-    trusts_free_from: bool,
-    thefts: Arc<[Height]>,
     /// The [`Batch::signing`] of what it signs.
     signing: u32,
 }
@@ -75,10 +73,8 @@ impl Sender {
         }
         let (cosigners, next_nonce) = (Mutex::default(), Mutex::new(next_nonce));
         let Options { valid_for, trust_chain_time: trusts_chain_time, .. } = *client.options();
-        let trusts_free_from = client.options().trust_free_from;
-        let thefts = client.options().stolen_after[..].into();
         let shared = Arc::new(Shared { client, id, key, cosigners, next_nonce, device: ().into() });
-        Ok(Self { shared, valid_for, trusts_chain_time, trusts_free_from, thefts, signing: 0 })
+        Ok(Self { shared, valid_for, trusts_chain_time, signing: 0 })
     }
 
     /// Takes another venue's key, so that cycles may name it among their [`Cycle::cosigners`].
@@ -172,14 +168,6 @@ impl Sender {
     pub(crate) fn terms(&self, first_nonce: Nonce, deadline: Option<Time>) -> BatchTerms {
         let (chain, venue) = (self.client().chain().latest().history(), self.shared.id);
         BatchTerms { chain, venue, first_nonce, deadline, after: None }
-    }
-
-    pub(crate) fn thefts(&self) -> &[Height] {
-        &self.thefts
-    }
-
-    pub(crate) fn trusts_free_from(&self) -> bool {
-        self.trusts_free_from
     }
 
     pub(crate) fn wants_deadline(&self, not_after: Option<Timestamp>) -> bool {

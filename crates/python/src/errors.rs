@@ -61,7 +61,7 @@ fn of_library(error: &Error) -> PyErr {
         Error::TooManyRuns(_) => "TooManyRunsError",
         Error::Forked(_) | Error::Refuted(_) | Error::RivalHandOvers(_) => "ForkedError",
         Error::TooLate { .. } => "TooLateError",
-        Error::NotHeld | Error::PartlyPruned(_) | Error::FreedUnchecked(_) => "NotHeldError",
+        Error::NotHeld | Error::PartlyPruned(_) => "NotHeldError",
         Error::NotCurrent { .. } => "NotCurrentError",
         Error::NotAdmitted(_) | Error::Unmigrated => "NotAdmittedError",
         Error::Unanswered { .. } | Error::NoQuorum(_) => "UnansweredError",

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use futures_util::TryFutureExt;
 use pyo3::prelude::*;
 use tidewater_client::{Consent, Cycle, Draft, Error, Settled};
-use tidewater_types::{AccountId, Height, Timestamp, VenueId};
+use tidewater_types::{AccountId, Timestamp, VenueId};
 
 use crate::arguments::{Decoded, Id, Number, Seconds, all_decoded};
 use crate::calls::{Call, Scope, runtime};
@@ -60,12 +60,8 @@ impl Venue {
         client: &Client,
         sender: &Sender,
         journal: PathBuf,
-        trust_free_from: bool,
-        stolen_after: Vec<u64>,
     ) -> PyResult<Self> {
         let (connection, sender) = (client.scope.get()?, sender.library()?.clone());
-        let sender = sender.trust_free_from(trust_free_from);
-        let sender = sender.stolen_after(stolen_after.into_iter().map(Height));
         let venue = py.detach(|| tidewater_client::Venue::open_with(sender, &journal));
         Ok(Self(Scope::new((venue.map_err(Problem::from)?, connection))))
     }

@@ -1,7 +1,7 @@
 # Too low a `--free-from` reopens a range that the venue had ended itself
 
-**State:** partly mended
-**Cost:** a journal that has ended a range is of version 5; after too low a `--free-from`, a thief's range needs an option
+**State:** mended
+**Cost:** a thief's ids stay used
 
 ## How it showed
 
@@ -14,7 +14,7 @@ A `--give-up` of that withdrawal did the same. Nothing that was paid is paid aga
 A thief uses up a venue's ids with the very same batch, signed by the same key, and `--free-from` exists to undo that.
 The journal did not record its own ranges.
 
-## The fix
+## The first fixes
 
 The journal records each range that it ends, and withdraws any of those ids again before it could be paid.
 
@@ -31,11 +31,14 @@ A height of another key's time used to make every range the venue's, so `--stole
 
 A wider refusal was built, passed its tests, and was set aside. It refused every export, and every journal whose own signing had not committed before the range. That left only a backup from before the range. But a venue that had followed the manual, and then begun a new journal, was refused too.
 
-## What is left
+## What those left
 
 A journal with neither the range nor a freed payment of its own, and an export. Take one history in which the venue ends the ids 2 to 9 and frees from 2 by mistake, and another in which a thief ends them and the venue frees from 2 as the manual says. A withdrawal has nothing random in it, so the chain, that journal and the command are the same bytes in both. The second must be paid, and so the first is.
 
+## The fix
+
+Protocol 12 frees no id, and uses up those that were freed.
+
 ## The test
 
-In `crates/cli/tests/venue/freed_ids.rs`: `a_journal_keeps_its_own_range_ended…`, `a_journal_that_shows_too_low…`, `the_manuals_steps_give…` and `only_a_range_that_the_stolen_key_ended…`.
-`an_id_of_a_range_that_the_venue_ended_itself…` and `a_successor_is_given_a_freed_range…` are expected to fail.
+`check/migration/test_freed_ids.py`.

@@ -8,7 +8,7 @@ use utoipa::{IntoResponses, OpenApi};
 
 use super::extract::{to_json, weighed, written_json};
 use super::party::Policy;
-use super::{Api, checkpoints, freed, log, operator, reads, submit, witness};
+use super::{Api, checkpoints, log, operator, reads, submit, witness};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -29,7 +29,6 @@ use super::{Api, checkpoints, freed, log, operator, reads, submit, witness};
         crate::coded::carry,
         crate::coded::answers,
         reads::lookup,
-        freed::earlier_use,
         reads::account,
         reads::used_nonces,
         reads::pages,

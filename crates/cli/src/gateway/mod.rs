@@ -25,7 +25,7 @@ use axum::{Json, Router};
 use tidewater_client::{Client, Sender, Venue};
 use tidewater_node::start_logging;
 use tidewater_types::api::Identity;
-use tidewater_types::{AccountId, Height, Nonce};
+use tidewater_types::{AccountId, Nonce};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
@@ -73,14 +73,6 @@ pub struct Options {
     /// that clock is known to be slow.
     #[arg(long)]
     trust_chain_time: bool,
-    /// Uses an id that `keygen --free-from` gave back without asking an archive what it paid before.
-    /// Pass it only if that was above every id that you had used yourself.
-    #[arg(long)]
-    trust_free_from: bool,
-    /// A height after which you ended no range of ids with a key that was stolen. Your other ranges
-    /// then stay ended, even if `keygen --free-from` was low enough to give them back.
-    #[arg(long, value_name = "HEIGHT")]
-    stolen_after: Vec<u64>,
 }
 
 /// What every route shares.
@@ -123,8 +115,6 @@ async fn serve(options: &Options) -> Result<(), Failure> {
     let settings = tidewater_client::Options { identity, ..Default::default() };
     let sender = Sender::new(Client::connect(chain, settings).await?, id, key, Nonce(0))?;
     let sender = sender.trust_chain_time(options.trust_chain_time);
-    let sender = sender.trust_free_from(options.trust_free_from);
-    let sender = sender.stolen_after(options.stolen_after.iter().copied().map(Height));
     let venue = Venue::open_with(sender, &options.journal)?;
     let beside_journal = || options.journal.with_added_extension("token");
     let token_file = options.token_file.clone().unwrap_or_else(beside_journal);

@@ -40,6 +40,8 @@ enum RoleName {
 impl Written {
     fn check(self) -> Result<Contribution, Flaw> {
         let Self { role, usage, key, address, api, serial, name, free_from, signature } = self;
+        let advice = "is from an earlier release: ids are no longer freed, so make a new key";
+        Flaw::unless(free_from.is_none(), "free_from", advice)?;
         if !matches!(role, RoleName::Validator) {
             Flaw::unless(address.is_none(), "address", "is for validators only")?;
             Flaw::unless(api.is_none(), "api", "is for validators only")?;

@@ -5,11 +5,10 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use serde::Serialize;
-use tidewater_client::{Error, parse_id};
 use tidewater_node::{KeyFile, KeyUse, NodeConfig};
 use tidewater_settings::{TokenKey, create_folder};
 use tidewater_types::contribution::check_name;
-use tidewater_types::{Contribution, Nonce, PublicKey, Role as Offer, SecretKey};
+use tidewater_types::{Contribution, PublicKey, Role as Offer, SecretKey};
 
 use super::contribution::{self, Addresses};
 use super::{cannot_write, refuse_to_replace, ticket};
@@ -26,10 +25,6 @@ pub enum Role {
     },
     /// Makes a venue's folder, with its key and its contribution to the genesis.
     Venue {
-        /// For replacing a stolen key: frees this id and every higher one from whatever the thief
-        /// did. It must be above every id that the venue itself has paid, or those can be paid twice.
-        #[arg(long, value_name = "ID")]
-        free_from: Option<String>,
         #[command(flatten)]
         options: Options,
     },
@@ -127,17 +122,14 @@ impl fmt::Display for Generated {
 pub fn run(role: Role) -> ExitCode {
     match role {
         Role::Validator { addresses, options } => {
-            options.format.finish(generate(&options, addresses.role(), "", None))
+            options.format.finish(generate(&options, addresses.role(), ""))
         }
-        Role::Venue { free_from, options } => {
-            let id = free_from.as_deref().map(parse_id).transpose().map_err(Failure::from);
-            options.format.finish(id.and_then(|id| generate(&options, Offer::Venue, "", id)))
-        }
+        Role::Venue { options } => options.format.finish(generate(&options, Offer::Venue, "")),
         Role::Councillor { name, options } => {
-            options.format.finish(generate(&options, Offer::Councillor, &name, None))
+            options.format.finish(generate(&options, Offer::Councillor, &name))
         }
         Role::Auditor { name, options } => {
-            options.format.finish(generate(&options, Offer::Auditor, &name, None))
+            options.format.finish(generate(&options, Offer::Auditor, &name))
         }
     }
 }
@@ -146,12 +138,8 @@ fn generate(
     Options { dir, test, token, .. }: &Options,
     offer: Offer,
     name: &str,
-    free_from: Option<u64>,
 ) -> Result<Generated, Failure> {
     check_name("--name", name).map_err(|flaw| Failure::new("bad_name", flaw))?;
-    if let Some(id) = free_from.filter(|&id| !Nonce::is_number(id)) {
-        return Err(Error::BadId(id.to_string()).into());
-    }
     let key_file = dir.join(offer.name()).with_extension("key");
     let contribution = key_file.with_extension("toml");
     refuse_to_replace(&key_file)?;
@@ -162,7 +150,7 @@ fn generate(
     secret.key = in_token.as_ref().map_or(secret.key, |(key, _)| key.clone());
     let public_key = secret.key.public();
     let unsigned = Contribution::unsigned(public_key.clone(), secret.usage, offer);
-    let unsigned = Contribution { name: name.into(), free_from, ..unsigned };
+    let unsigned = Contribution { name: name.into(), ..unsigned };
     let public = secret.key.signing(|key| unsigned.signed_by(key))?;
 
     create_folder(dir, 0o700).map_err(|error| cannot_write(dir, error))?;

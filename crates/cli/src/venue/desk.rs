@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidewater_client::{Client, Error, JournalError, Sender, Venue, parse_id};
 use tidewater_node::KeyFile;
 use tidewater_types::api::Identity;
-use tidewater_types::{Chain, Height, Nonce, SecretKey, VenueId};
+use tidewater_types::{Chain, Nonce, SecretKey, VenueId};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Genesis, with_client};
@@ -36,14 +36,6 @@ pub struct Desk {
     /// account that arrives, since a large cycle needs many.
     #[arg(long, value_name = "SECONDS", default_value_t = 120)]
     timeout: u64,
-    /// Uses an id that `keygen --free-from` gave back without asking an archive what it paid before.
-    /// Pass it only if that was above every id that you had used yourself.
-    #[arg(long)]
-    trust_free_from: bool,
-    /// A height after which you ended no range of ids with a key that was stolen. Your other ranges
-    /// then stay ended, even if `keygen --free-from` was low enough to give them back.
-    #[arg(long, value_name = "HEIGHT")]
-    stolen_after: Vec<u64>,
 }
 
 /// A desk whose key is a venue's.
@@ -119,8 +111,6 @@ impl Signer<'_> {
         let deadline = Instant::now() + timeout;
         let sender = Sender::new(client, self.venue, self.key.clone(), Nonce(0))?;
         let sender = sender.valid_for(self.valid_for).trust_chain_time(self.trusts_chain_time);
-        let sender = sender.trust_free_from(self.desk.trust_free_from);
-        let sender = sender.stolen_after(self.desk.stolen_after.iter().copied().map(Height));
         loop {
             match Venue::open_with(sender.clone(), &self.desk.journal) {
                 Err(Error::Journal { source: JournalError::Busy, .. })

@@ -166,12 +166,14 @@ fn a_real_validator_is_neither_made_nor_set_up_where_files_have_no_time_of_birth
 }
 
 #[test]
-fn a_venue_whose_key_frees_ids_is_told_how_to_found_a_chain() {
+fn a_contribution_that_would_free_ids_is_refused_with_advice() {
     let ceremony = Ceremony::new();
-    ceremony.run("keygen venue south --free-from 2");
+    ceremony.run("keygen venue south");
+    let path = ceremony.path("south/venue.toml");
+    fs::write(&path, format!("free_from = 2\n{}", fs::read_to_string(&path).unwrap())).unwrap();
     let refusal = ceremony.run(&format!("{ASSEMBLE} alder/validator.toml south/venue.toml"));
     assert_eq!(refusal["error"]["code"], "bad_contribution");
-    assert!(refusal.to_string().contains("a plain `keygen venue`"), "{refusal}");
+    assert!(refusal.to_string().contains("ids are no longer freed"), "{refusal}");
 }
 
 #[test]

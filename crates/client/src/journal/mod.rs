@@ -22,7 +22,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_types::{
-    Batch, CertifiedHeader, Chain, Digest, Epoch, HandOver, Height, Receipt, Timestamp, UsedNonces,
+    Batch, CertifiedHeader, Chain, Digest, Epoch, HandOver, Height, Receipt, Timestamp,
     VenueId, Wire,
 };
 
@@ -143,7 +143,6 @@ pub enum Stage {
 #[derive(Clone, Copy, Default)]
 struct Places {
     signed: Option<u64>,
-    signed_in: Epoch,
     answered: Option<u64>,
     /// Where the latest receipt of `answered` is.
     latest: (Epoch, Height),
@@ -158,15 +157,12 @@ struct Index {
     answers: BTreeMap<(u64, u64), Option<u64>>,
     /// Every `signed` entry that was forgotten, by its id and offset, and in which epoch.
     forgotten: BTreeMap<(u64, u64), Epoch>,
-    /// Where each id was first signed or answered, and where it was last begun anew.
-    begun: BTreeMap<u64, (u64, u64)>,
     /// Oldest first.
     cut_offs: BTreeMap<u64, Vec<(Dated, Timestamp)>>,
     /// The ids that may have lost theirs.
     undated: BTreeSet<u64>,
     refused: BTreeMap<u64, Vec<(Digest, Epoch)>>,
     closed: Vec<RangeInclusive<u64>>,
-    erased: BTreeMap<(u64, Digest), UsedNonces>,
     hand_overs: Vec<Arc<HandOver>>,
 }
 
@@ -191,19 +187,9 @@ impl Index {
     }
 
     fn add(&mut self, id: u64, event: &Event, offset: u64) {
-        if matches!(event, Event::Signed(_) | Event::Answered(_) | Event::Refused(_)) {
-            let (_, last) = self.begun.entry(id).or_insert((offset, offset));
-            if matches!(event, Event::Signed(_))
-                && self.ids.get(&id).is_none_or(|it| it.signed.is_none())
-            {
-                *last = offset;
-            }
-        }
         match event {
             Event::Signed(_) => {
-                let signed_in = Epoch(self.hand_overs.len() as u64);
-                self.ids
-                    .insert(id, Places { signed: Some(offset), signed_in, ..Places::default() });
+                self.ids.insert(id, Places { signed: Some(offset), ..Places::default() });
             }
             &Event::CutOff(cut_off) => self.date(id, Dated::Signed, cut_off),
             &Event::CutOffOf(cycle, cut_off) => self.date(id, Dated::Named(cycle), cut_off),
@@ -214,7 +200,7 @@ impl Index {
             Event::Received(_) => _ = self.answers.insert((id, offset), None),
             Event::CutOffLost => _ = self.undated.insert(id),
             &Event::Closed(last) => self.closed.push(id..=last),
-            Event::Erased(base, nonces) => _ = self.erased.insert((id, *base), nonces.clone()),
+            Event::Erased(..) => {}
             Event::Answered(_) => {
                 let places = self.ids.entry(id).or_default();
                 self.answers.insert((id, offset), places.signed);
@@ -297,19 +283,6 @@ impl Journal {
     pub fn finished(&self) -> impl Iterator<Item = (u64, Epoch)> {
         let finished = self.index.ids.iter().filter(|(_, places)| places.answered.is_some());
         finished.map(|(&id, places)| (id, places.latest.0))
-    }
-
-    /// The other ids that were begun, or begun anew, after `id` first was.
-    pub fn begun_since(&self, id: u64) -> Vec<u64> {
-        let Some((own, _)) = self.index.begun.get(&id) else { return Vec::new() };
-        let later =
-            self.index.begun.iter().filter(|&(&other, (_, last))| other != id && last > own);
-        later.map(|(&other, _)| other).collect()
-    }
-
-    /// The newest epoch that was recorded when `id` was last signed.
-    pub fn signed_in(&self, id: u64) -> Option<Epoch> {
-        self.index.ids.get(&id).and_then(|places| places.signed.and(Some(places.signed_in)))
     }
 
     /// What was last signed under `id`, and every taker that it has ever had, the newest first.
@@ -417,22 +390,6 @@ impl Journal {
 
     pub fn is_closed(&self, id: u64) -> bool {
         self.index.closed.iter().any(|ids| ids.contains(&id))
-    }
-
-    pub fn set_erased(
-        &mut self,
-        place: u16,
-        base: Digest,
-        nonces: UsedNonces,
-    ) -> Result<(), JournalError> {
-        self.follow_path()?;
-        self.append(place.into(), Event::Erased(base, nonces))
-    }
-
-    /// What the freeing at `place` erased, if that has been read from the log up to `base`.
-    pub fn erased(&mut self, place: u16, base: Digest) -> Result<Option<UsedNonces>, JournalError> {
-        self.follow_path()?;
-        Ok(self.index.erased.get(&(place.into(), base)).cloned())
     }
 
     pub fn answer(&mut self, id: u64, takers: &[Taker]) -> Result<(), JournalError> {

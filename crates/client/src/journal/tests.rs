@@ -248,16 +248,6 @@ fn a_copy_keeps_the_ids_that_had_ended_beyond_a_spoilt_length() {
 }
 
 #[test]
-fn an_id_is_later_than_another_once_it_is_begun_anew_but_not_by_a_renewal() {
-    let (_folder, path) = written();
-    let mut journal = Journal::open(&path, OWNER).unwrap();
-    assert_eq!(journal.begun_since(3), [1, 2]);
-    journal.sign(7, &[batch(7 << 20, 9)]).unwrap();
-    assert_eq!(journal.begun_since(3), [1, 2, 7]);
-}
-
-/// A child has a copy of each descriptor until it has started its program.
-#[test]
 fn a_refused_head_leaves_no_lock_with_a_child_that_is_starting() {
     let (_folder, path) = written();
     let stranger = Owner { venue: VenueId(2), ..OWNER };

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use tidewater_types::{Batch, Height, Nonce, Time, Timestamp};
+use tidewater_types::{Batch, Nonce, Time, Timestamp};
 
 use super::{Course, Sender};
 use crate::{Client, Cycle, Error, Settled};
@@ -18,16 +18,6 @@ impl Sender {
     /// The same sender with its own [`Options::trust_chain_time`](crate::Options::trust_chain_time).
     pub fn trust_chain_time(self, trusts_chain_time: bool) -> Self {
         Self { trusts_chain_time, ..self }
-    }
-
-    /// The same sender with its own [`Options::trust_free_from`](crate::Options::trust_free_from).
-    pub fn trust_free_from(self, trusts_free_from: bool) -> Self {
-        Self { trusts_free_from, ..self }
-    }
-
-    /// The same sender with its own [`Options::stolen_after`](crate::Options::stolen_after).
-    pub fn stolen_after(self, heights: impl IntoIterator<Item = Height>) -> Self {
-        Self { thefts: heights.into_iter().collect(), ..self }
     }
 
     /// Cuts a cycle into batches from `first_nonce` on, and signs them. It sends nothing, and leaves

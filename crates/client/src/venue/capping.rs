@@ -91,11 +91,6 @@ impl Venue {
             if newest_epoch() != epoch {
                 continue;
             }
-            // The mandate waits for the cap's id, which the ledger forgets if it is freed.
-            let capped_in = capped[0].answer.certified().header.epoch();
-            if !self.client().chain().latest().charter().honours(self.id(), first, capped_in) {
-                self.withdraw_marked(first).await?;
-            }
             let mandate = Transaction::Mandate { account, venue, allow: true };
             let cycle = Cycle::new(vec![Transaction::Room(RoomChange::set(meter, room)), mandate]);
             let (_turn, recorded) = (self.turn(second).await, self.recall(second).await?);

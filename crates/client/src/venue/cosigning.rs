@@ -18,7 +18,6 @@ use tidewater_types::{AccountId, Batch, Height, Instruction, Nonce, Part, Signer
 use tokio::time::sleep;
 
 use super::Venue;
-use super::freed::Ours;
 use super::takers::{NO_CYCLE, has, is_touched, settled};
 use crate::draft::{MAX_DESCRIBED, named};
 use crate::id::check_id;
@@ -83,7 +82,7 @@ impl Venue {
         // This comes before the draft's life starts, since a near liar can make it take longer than that.
         let accounts = self.describe_accounts(id, &trade.transactions).await?;
         let _turn = self.turn(id).await;
-        let recorded = self.recall_trade(id, &trade.transactions).await?;
+        let recorded = self.recall_trade(id).await?;
         let mut read = self.latest_leaf().await?;
         let earlier = recorded.draft().filter(|batch| has(batch, &trade.transactions));
         // A draft's life starts at a certified time. By this machine's clock, if that were an hour
@@ -133,8 +132,7 @@ impl Venue {
         Ok(Draft { batch: draft.batch, nonces, accounts, hand_overs: chain.hand_overs() })
     }
 
-    /// Signs another venue's draft, and gives it back with that signature. This asks nobody,
-    /// unless a new key has freed the id.
+    /// Signs another venue's draft, and gives it back with that signature. This asks nobody.
     ///
     /// **The signature lends the batch every right of this venue**, so first see that its
     /// transactions are what was agreed. The draft must use up `id`, so of all that you ever sign
@@ -154,14 +152,9 @@ impl Venue {
         }
         let _turn = self.turn(id).await;
         let trade = Vec::from_iter(batch.instructions());
-        let recorded = self.recall_trade(id, &trade).await?;
-        let nonce = *Nonce::all_of(id).start();
-        let is_freed = |it: &Taker| {
-            chain.check_series(&it.receipt.certified.header, self.id(), nonce).is_err()
-        };
+        let recorded = self.recall_trade(id).await?;
         let mut known = recorded.signed.iter().chain(recorded.takers.iter().map(|it| &it.batch));
-        // The ledger would pay a freed id again, even by a draft that the old key had signed.
-        if recorded.takers.iter().any(is_freed) || !known.any(|it| it.digest() == batch.digest()) {
+        if !known.any(|it| it.digest() == batch.digest()) {
             if let Some(taker) = recorded.takers.first() {
                 self.check_taker(id, &trade, taker)?;
                 return Err(DraftError::Ended(id).into());
@@ -213,13 +206,6 @@ impl Venue {
         // That this journal has no draft says nothing: another machine may have signed one.
         if recorded.signed.is_empty() && drafts.is_empty() {
             Box::pin(self.learn_takers(id, &mut recorded)).await?;
-            let earlier = self.before_freeing(id, &recorded).await?;
-            if earlier.iter().any(|series| series[0].batch.signature_count() > 1) {
-                return Err(Error::BadCycle(
-                    "a trade was paid under this id before a new key freed it, perhaps a thief's; \
-                     give any draft of yours to compare",
-                ));
-            }
         }
         if let (None, [], [taker, ..]) = (recorded.draft(), drafts, &recorded.takers[..]) {
             self.check_taker(id, &Vec::from_iter(taker.batch.instructions()), taker)?;
@@ -231,7 +217,7 @@ impl Venue {
             Err(error) => return self.paid_by_earlier_keys(id, drafts).await?.ok_or(error),
         };
         let trade = Vec::from_iter(batch.instructions());
-        recorded = self.recall_trade(id, &trade).await?;
+        recorded = self.recall_trade(id).await?;
         // The wait may be long, so it is out of turn: another call may bring the signatures.
         while recorded.takers.is_empty() {
             let fate = self.fate(&batch).await?;
@@ -260,14 +246,10 @@ impl Venue {
         Ok(if taker.is_withdrawal() { taker.supersedes(&batch) } else { taker.paid() })
     }
 
-    /// What the journal has of `id`. If the trade was paid before a new key freed the id, that is its
-    /// taker still.
-    async fn recall_trade(&self, id: u64, trade: &[Instruction]) -> Result<Recorded, Error> {
+    /// What the journal has of `id`, which it stops listing as unfinished if that has ended.
+    async fn recall_trade(&self, id: u64) -> Result<Recorded, Error> {
         let mut recorded = self.recall(id).await?;
-        let earlier = self.own_before_freeing(id, &mut recorded, Ours::Trade(trade)).await?;
-        if !earlier.is_empty() {
-            recorded.takers = earlier;
-        }
+        self.keep_withdrawn(id, &mut recorded).await?;
         if self.have_all_of(id, &recorded.takers) && self.stage(id).await == Stage::Unfinished {
             self.record_takers(id, recorded.takers.clone()).await?;
         }
@@ -420,6 +402,9 @@ impl Venue {
     }
 
     fn check_taker(&self, id: u64, trade: &[Instruction], taker: &Taker) -> Result<(), Error> {
+        if self.is_of_freed_id(id, taker) && !taker.is_trade(trade) {
+            return Err(Error::UsedBefore(id));
+        }
         let is_never = taker.is_withdrawal() && self.have_all_of(id, std::slice::from_ref(taker));
         if taker.is_trade(trade) || is_never { Ok(()) } else { Err(Error::IdReused(id)) }
     }

@@ -1,6 +1,6 @@
 //! Finding what has been paid under an id, by any machine, without signing anything.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
@@ -11,7 +11,6 @@ use tidewater_types::{
 
 use super::Venue;
 use super::cycles::digest_of;
-use super::freed::Ours;
 use super::takers::{runs_of, spent_of};
 use crate::journal::{Recorded, Taker};
 use crate::{Cycle, Error, Settled};
@@ -78,8 +77,6 @@ impl Paid {
 impl Venue {
     /// What has been paid under `id`. Unless the id has ended, this reads the present, and so
     /// fails while the chain is stalled.
-    ///
-    /// If a new key has freed the id, and nothing has been paid since, it gives what was paid before.
     pub async fn paid(&self, id: u64) -> Result<Paid, Error> {
         let look_up = || async {
             if Delegation::REVOKING_IDS.contains(&id) {
@@ -87,7 +84,7 @@ impl Venue {
             }
             let mut recorded = self.recall(id).await?;
             let is_barred = self.learn_takers(id, &mut recorded).await?;
-            let paid = self.sum_up(id, &recorded).await?;
+            let paid = self.sum_up(id, &recorded)?;
             Ok(Paid { is_barred: is_barred && !paid.is_final, ..paid })
         };
         self.client().in_one_history(look_up).await
@@ -103,16 +100,8 @@ impl Venue {
         id: u64,
         cycle: &[Instruction],
     ) -> Result<Option<Vec<Instruction>>, Error> {
-        let look_up = || async {
-            let mut paid = self.paid(id).await?;
-            let listed: HashSet<_> = paid.batches.iter().map(|one| one.batch.digest()).collect();
-            for series in self.every_earlier_use(id, &self.recall(id).await?).await? {
-                let more = payments(&series).into_iter();
-                paid.batches.extend(more.filter(|one| !listed.contains(&one.batch.digest())));
-            }
-            Ok(paid.is_final.then(|| paid.unpaid_of(cycle.to_vec())))
-        };
-        self.client().in_one_history(look_up).await
+        let paid = self.paid(id).await?;
+        Ok(paid.is_final.then(|| paid.unpaid_of(cycle.to_vec())))
     }
 
     /// Adds the takers that `id` has by now, and says whether the rest of it is barred.
@@ -145,27 +134,14 @@ impl Venue {
         Ok(leaf.barred.covers(id..=id))
     }
 
-    /// What the takers in `recorded`, and any from before `id` was freed, come to.
-    pub(super) async fn sum_up(&self, id: u64, recorded: &Recorded) -> Result<Paid, Error> {
-        let mut is_final = self.have_all_of(id, &recorded.takers);
-        let earlier = self.before_freeing(id, recorded).await?;
-        // Only a journal that has the venue's own cycle can tell that an earlier one was a thief's.
-        let is_known = !recorded.signed.is_empty();
-        let may_be_own = |series: &&Vec<Taker>| {
-            !series.iter().all(Taker::is_withdrawal)
-                && (!is_known || Ours::Signed(&recorded.signed).are_among(series))
-        };
-        let mut own = Vec::from_iter(earlier.iter().rev().filter(may_be_own));
-        is_final |= is_known && own.iter().any(|series| self.have_all_of(id, series));
-        if own.is_empty() {
-            own.push(&recorded.takers);
-        }
-        let batches = Vec::from_iter(own.iter().flat_map(|series| payments(series)));
-        let (client, takers) = (self.client(), || own.iter().copied().flatten());
-        let is_withdrawn = batches.len() < takers().count()
-            || is_final && !own.iter().all(|series| self.have_all_of(id, series));
+    /// What the takers in `recorded` come to.
+    pub(super) fn sum_up(&self, id: u64, recorded: &Recorded) -> Result<Paid, Error> {
+        let (client, takers) = (self.client(), &recorded.takers);
+        self.refuse_freed(id, takers, recorded.signed.first())?;
+        let (batches, is_final) = (payments(takers), self.have_all_of(id, takers));
+        let is_withdrawn = batches.len() < takers.len();
         let is_anchored = client.knows_newest_epoch()
-            && takers().all(|it| client.is_anchored(&it.receipt.certified.header));
+            && takers.iter().all(|it| client.is_anchored(&it.receipt.certified.header));
         Ok(Paid { batches, is_final, is_withdrawn, is_barred: false, is_anchored })
     }
 
@@ -238,30 +214,6 @@ fn keys<'a>(ours: &'a [Names], theirs: &'a [Names]) -> Vec<&'a Bytes> {
         _ => own,
     };
     ours.iter().map(key).collect()
-}
-
-/// The payments of some lines, by which to recognise them in another cycle.
-pub(super) struct Payments(HashMap<Bytes, bool>);
-
-impl Payments {
-    pub fn of(lines: impl IntoIterator<Item = Instruction>) -> Self {
-        let paying = lines.into_iter().filter(|line| line.transaction != Transaction::Noop {});
-        // Each name says whether any payment has it as its fullest.
-        let mut all = HashMap::new();
-        for (own, lent) in paying.flat_map(names) {
-            *all.entry(own).or_default() |= lent.is_none();
-            all.extend(lent.map(|lent| (lent, true)));
-        }
-        Self(all)
-    }
-
-    /// Says of each transaction or netted trade of `batch` whether it is one of them.
-    pub fn find_in(&self, batch: &Batch) -> Vec<bool> {
-        let is_one = |(own, lent): Names| {
-            self.0.contains_key(lent.as_ref().unwrap_or(&own)) || self.0.get(&own) == Some(&true)
-        };
-        batch.instructions().flat_map(names).map(is_one).collect()
-    }
 }
 
 /// The trades of a `net`, or else the transaction itself.

@@ -46,11 +46,8 @@ impl Venue {
                 lost.push(taker);
             }
         }
-        let (chain, venue) = (self.client().chain().latest(), self.id());
-        (recorded.takers, recorded.freed) = standing.into_iter().partition(|it: &Taker| {
-            chain.charter().honours(venue, id, it.receipt.certified.header.epoch())
-        });
-        recorded.takers = self.in_order(recorded.takers);
+        standing.retain(|it| self.can_answer(id, it, recorded.signed.first()));
+        recorded.takers = self.in_order(standing);
         self.record_hand_overs().await?;
         if !self.have_all_of(id, &recorded.takers) {
             Box::pin(self.refuse_fork(&lost)).await?;
@@ -147,12 +144,10 @@ impl Venue {
         Ok(self.agrees_with(pruned.insert(Pruned { from, used }), id, taker))
     }
 
-    /// The leaf says nothing of an id that has been freed since.
     fn agrees_with(&self, pruned: &Pruned, id: u64, taker: &Taker) -> bool {
         let (all, nonces) = (Nonce::all_of(id), taker.nonces_of(self.id()));
         let within = *all.start().max(nonces.start())..=*all.end().min(nonces.end());
         pruned.used.contains_all(within)
-            || !self.client().chain().latest().charter().honours(self.id(), id, pruned.from.epoch())
     }
 
     /// The finished ids whose nonces are unused again, or `None` if no validator can say.

@@ -124,7 +124,7 @@ impl Venue {
                 continue;
             }
             let standing = self.recall(opener).await?;
-            for (account, _) in &opened - &opened_by(standing.takers.iter().chain(&standing.freed))
+            for (account, _) in &opened - &opened_by(&standing.takers)
             {
                 if !self.is_known_retired(account).await? {
                     found.insert(account);
@@ -142,17 +142,6 @@ impl Venue {
         }
         let now = self.client().at_least(chain.base_height() + 1).account(account).await?.value;
         Ok(now.is_some_and(|it| it.meter_of == Some(Capped::NOTHING)))
-    }
-}
-
-impl Taker {
-    /// Whether it is of the same cycle as `ours`, or is the same trade.
-    fn is_of(&self, ours: &Batch) -> bool {
-        let cycle = |batch: &Batch| batch.part().map(|part| part.cycle);
-        match ours.signature_count() {
-            1 => cycle(&self.batch) == cycle(ours),
-            _ => self.is_trade(&Vec::from_iter(ours.instructions())),
-        }
     }
 }
 

@@ -1,14 +1,13 @@
 //! Cycles that were told `id_reused`, until a hand-over gave their id back.
 //!
 //! The venue may have sent those transactions under another id. Once a hand-over has given the
-//! other cycle up, or freed the id, a repeat could succeed, and both would be paid. Only the journal
+//! other cycle up, a repeat could succeed, and both would be paid. Only the journal
 //! knows of either.
 
 use tidewater_types::{Batch, Digest, Epoch, Instruction};
 
 use super::Venue;
 use super::cycles::digest_of;
-use super::paid::{Payments, outcomes};
 use super::takers::is_touched;
 use crate::journal::{Recorded, Taker};
 use crate::{Cycle, Error};
@@ -30,9 +29,6 @@ impl Venue {
     }
 
     /// Fails if `id` is unused, but had gone to another cycle than that of `batches`.
-    ///
-    /// Ids are freed so that the venue can have them back from a thief. So after a freeing this
-    /// fails only if a later id may pay some of the same.
     pub(super) async fn refuse_again(
         &self,
         id: u64,
@@ -50,59 +46,23 @@ impl Venue {
             Some(trade) => !it.is_trade(trade) && !it.is_withdrawal(),
             None => it.is_foreign_to(digest),
         };
-        let any_foreign = |takers: &[Taker]| takers.iter().any(is_foreign);
-        let (mut is_given_up, mut is_freed) =
-            (any_foreign(&recorded.given_up), any_foreign(&recorded.freed));
+        let mut is_given_up = recorded.given_up.iter().any(is_foreign);
         let any_gave_up_since = |epoch: Epoch| {
             chain.hand_overs().iter().skip(epoch.0 as usize).any(|it| it.plan.gives_up)
         };
         for (signed, epoch) in self.on_disk(move |journal| journal.forgotten(id)).await? {
-            if !chain.charter().honours(self.id(), id, epoch) {
-                is_freed = true;
-            } else if digest_of(&signed) == digest {
-                is_given_up |= any_gave_up_since(epoch);
-            }
+            is_given_up |= digest_of(&signed) == digest && any_gave_up_since(epoch);
         }
         let ours = || Vec::from_iter(batches.iter().flat_map(Batch::instructions));
         for (refused, epoch) in self.on_disk(move |journal| journal.refused_in(id)).await? {
-            if !chain.charter().honours(self.id(), id, epoch) {
-                is_freed = true;
-            } else if any_gave_up_since(epoch) {
+            if any_gave_up_since(epoch) {
                 is_given_up |= refused == digest_of_lines(ours())?;
             }
         }
-        // What has been signed since the freeing may be under way, so it is too late to refuse it.
-        let signed_in = self.on_disk(move |journal| Ok(journal.signed_in(id))).await?;
-        is_freed &= !signed_in.is_some_and(|epoch| chain.charter().honours(self.id(), id, epoch));
-        let is_refused = is_given_up || is_freed && self.sent_again(id, ours()).await?;
-        if is_refused && !is_touched(&self.latest_leaf().await?, id) {
+        if is_given_up && !is_touched(&self.latest_leaf().await?, id) {
             return Err(Error::IdReused(id));
         }
         Ok(())
-    }
-
-    /// Whether an id that was begun after `id` has paid one of `refused` or may yet.
-    async fn sent_again(&self, id: u64, refused: Vec<Instruction>) -> Result<bool, Error> {
-        let refused = Payments::of(refused);
-        let has_equal = |batch: &Batch| refused.find_in(batch).contains(&true);
-        for later in self.on_disk(move |journal| Ok(journal.begun_since(id))).await? {
-            let other = self.on_disk(move |journal| journal.read(later)).await?;
-            self.note_fetched(id);
-            let mut batches = other.signed.iter().chain(other.takers.iter().map(|it| &it.batch));
-            if !batches.any(has_equal) {
-                continue;
-            }
-            let takers = self.recall(later).await?.takers;
-            let pays_one = |it: &Taker| {
-                let mut both =
-                    outcomes(&it.batch, &it.receipt).into_iter().zip(refused.find_in(&it.batch));
-                both.any(|((_, has_settled), is_equal)| has_settled && is_equal)
-            };
-            if !self.have_all_of(later, &takers) || takers.iter().any(pays_one) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 }
 

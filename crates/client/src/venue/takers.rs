@@ -39,6 +39,15 @@ impl Taker {
         self.batch.signature_count() > 1 && has(&self.batch, trade)
     }
 
+    /// Whether it is of the same cycle as `ours`, or is the same trade.
+    pub(super) fn is_of(&self, ours: &Batch) -> bool {
+        let cycle = |batch: &Batch| batch.part().map(|part| part.cycle);
+        match ours.signature_count() {
+            1 => cycle(&self.batch) == cycle(ours),
+            _ => self.is_trade(&Vec::from_iter(ours.instructions())),
+        }
+    }
+
     /// Whether it only uses nonces up. A cycle's batch may be one `noop` too. But an empty cycle
     /// has its own digest, and no withdrawal has an `after` or a number of signing.
     pub(super) fn is_withdrawal(&self) -> bool {
@@ -95,6 +104,31 @@ impl Venue {
             takers.push(Taker { batch: batch.clone(), receipt });
         }
         Ok(takers)
+    }
+
+    /// Whether `taker` may be one of several uses of `id`, which protocols 10 and 11 could free.
+    pub(super) fn is_of_freed_id(&self, id: u64, taker: &Taker) -> bool {
+        let (chain, epoch) = (self.client().chain(), taker.receipt.certified.header.epoch());
+        chain.latest().charter().series_of(self.id(), id).is_some()
+            && chain.in_epoch(epoch).is_some_and(|then| then.version() < 12)
+    }
+
+    /// Whether `taker` shows what has become of `ours`. One use of a freed id says nothing of its
+    /// others: the venue's cycle may have been paid before a thief's, or before a withdrawal.
+    pub(super) fn can_answer(&self, id: u64, taker: &Taker, ours: Option<&Batch>) -> bool {
+        !self.is_of_freed_id(id, taker)
+            || !taker.is_withdrawal() && ours.is_some_and(|ours| taker.is_of(ours))
+    }
+
+    /// Fails unless each of `takers` [can answer](Self::can_answer) for `ours`.
+    pub(super) fn refuse_freed(
+        &self,
+        id: u64,
+        takers: &[Taker],
+        ours: Option<&Batch>,
+    ) -> Result<(), Error> {
+        let can_answer = takers.iter().all(|taker| self.can_answer(id, taker, ours));
+        if can_answer { Ok(()) } else { Err(Error::UsedBefore(id)) }
     }
 
     /// One height of the log. A large one counts as progress for `id` while it arrives.

@@ -60,7 +60,7 @@ impl Venue {
         }
         let mut recorded = self.recall(id).await?;
         self.end_id(id, &mut recorded).await?;
-        let paid = self.sum_up(id, &recorded).await?;
+        let paid = self.sum_up(id, &recorded)?;
         // An empty list has no receipt to carry the mark of a withdrawal that may be given up.
         if paid.batches.is_empty() && !paid.is_anchored {
             let client = self.client();
@@ -77,6 +77,15 @@ impl Venue {
     /// Uses up the rest of `id`, and leaves all its takers in `recorded` and in the journal.
     pub(super) async fn end_id(&self, id: u64, recorded: &mut Recorded) -> Result<(), Error> {
         self.end_id_of(None, id, recorded).await
+    }
+
+    /// Withdraws `id` again if a hand-over has given its withdrawal up. The venue may have sent the
+    /// rest under a new id, so "never" must rest on the ledger again, and hold on every machine.
+    pub(super) async fn keep_withdrawn(&self, id: u64, recorded: &mut Recorded) -> Result<(), Error> {
+        if std::mem::take(&mut recorded.was_withdrawn) {
+            Box::pin(self.end_id(id, recorded)).await?;
+        }
+        Ok(())
     }
 
     /// Ends the id of a `cycle` that has missed its cut-off, unless another has begun under it.

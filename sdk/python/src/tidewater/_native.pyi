@@ -138,9 +138,7 @@ class Sender:
 
 @final
 class Venue:
-    def __new__(
-        cls, client: Client, sender: Sender, journal: _Path, trust_free_from: bool, stolen_after: list[int]
-    ) -> Self: ...
+    def __new__(cls, client: Client, sender: Sender, journal: _Path) -> Self: ...
     def close(self) -> None: ...
     def settle(
         self, id: _Id, transactions: Transactions, ordered: bool, not_after_ms: int | None

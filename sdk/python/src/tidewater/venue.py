@@ -34,10 +34,7 @@ class Venue:
     with its own journal. A journal is only a cache of batches and receipts, and is made if it is missing.
 
     A cycle stays payable until its id is withdrawn, unless `lifetime_s` gives each call a deadline. Pass
-    `trust_chain_time` only if this machine's clock is known to be slow, and so refuses good drafts. Pass
-    `trust_free_from` only if a new key's `--free-from` was above every id that you had used yourself: freed
-    ids are then used without asking an archive what they paid before. If it was too low, `stolen_after`
-    keeps your own ranges ended: give a height after which only a thief ended any with that key.
+    `trust_chain_time` only if this machine's clock is known to be slow, and so refuses good drafts.
     """
 
     def __init__(
@@ -48,13 +45,10 @@ class Venue:
         *,
         lifetime_s: float | None = None,
         trust_chain_time: bool = False,
-        trust_free_from: bool = False,
-        stolen_after: Iterable[int] = (),
     ) -> None:
         sender = _native.Sender(client._native, key, lifetime_s, bool(trust_chain_time))
         self.number = sender.number()
-        thefts = list(stolen_after)
-        self._native = _native.Venue(client._native, sender, journal, bool(trust_free_from), thefts)
+        self._native = _native.Venue(client._native, sender, journal)
 
     def __enter__(self) -> Self:
         return self

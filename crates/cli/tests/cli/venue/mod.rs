@@ -1,7 +1,6 @@
 //! A venue's commands, against real validator processes.
 
 mod council;
-mod freed_ids;
 mod privacy;
 mod progress;
 mod read_back;
