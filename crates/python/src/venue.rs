@@ -55,12 +55,7 @@ impl Venue {
 #[pymethods]
 impl Venue {
     #[new]
-    fn new(
-        py: Python<'_>,
-        client: &Client,
-        sender: &Sender,
-        journal: PathBuf,
-    ) -> PyResult<Self> {
+    fn new(py: Python<'_>, client: &Client, sender: &Sender, journal: PathBuf) -> PyResult<Self> {
         let (connection, sender) = (client.scope.get()?, sender.library()?.clone());
         let venue = py.detach(|| tidewater_client::Venue::open_with(sender, &journal));
         Ok(Self(Scope::new((venue.map_err(Problem::from)?, connection))))

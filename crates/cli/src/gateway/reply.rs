@@ -44,8 +44,8 @@ fn status_of(code: &str) -> StatusCode {
         "web_page" => StatusCode::FORBIDDEN,
         "unknown_path" | "unknown_id" => StatusCode::NOT_FOUND,
         "method_not_allowed" => StatusCode::METHOD_NOT_ALLOWED,
-        "id_reused" | "id_in_use" | "too_many_runs" | "suspended"
-        | "superseded" | "expired" | "stranded" | "too_late" | "given_up" => StatusCode::CONFLICT,
+        "id_reused" | "id_in_use" | "too_many_runs" | "suspended" | "superseded" | "expired"
+        | "stranded" | "too_late" | "given_up" => StatusCode::CONFLICT,
         "used_before" | "not_held" => StatusCode::GONE,
         "too_large" => StatusCode::PAYLOAD_TOO_LARGE,
         "not_current" | "forked" | "signing_failed" => StatusCode::SERVICE_UNAVAILABLE,

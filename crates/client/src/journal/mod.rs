@@ -22,8 +22,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_types::{
-    Batch, CertifiedHeader, Chain, Digest, Epoch, HandOver, Height, Receipt, Timestamp,
-    VenueId, Wire,
+    Batch, CertifiedHeader, Chain, Digest, Epoch, HandOver, Height, Receipt, Timestamp, VenueId,
+    Wire,
 };
 
 use self::entry::Event;

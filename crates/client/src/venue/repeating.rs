@@ -124,8 +124,7 @@ impl Venue {
                 continue;
             }
             let standing = self.recall(opener).await?;
-            for (account, _) in &opened - &opened_by(&standing.takers)
-            {
+            for (account, _) in &opened - &opened_by(&standing.takers) {
                 if !self.is_known_retired(account).await? {
                     found.insert(account);
                 }

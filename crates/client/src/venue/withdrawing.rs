@@ -81,7 +81,11 @@ impl Venue {
 
     /// Withdraws `id` again if a hand-over has given its withdrawal up. The venue may have sent the
     /// rest under a new id, so "never" must rest on the ledger again, and hold on every machine.
-    pub(super) async fn keep_withdrawn(&self, id: u64, recorded: &mut Recorded) -> Result<(), Error> {
+    pub(super) async fn keep_withdrawn(
+        &self,
+        id: u64,
+        recorded: &mut Recorded,
+    ) -> Result<(), Error> {
         if std::mem::take(&mut recorded.was_withdrawn) {
             Box::pin(self.end_id(id, recorded)).await?;
         }
