@@ -164,6 +164,7 @@ fn serve<P: Participant + Send + 'static>(
     let start = || {
         Node::start_wrapped(
             config,
+            Some(tidewater_fast_signatures::quickest),
             |validator, config, store| {
                 lend.send(config.clone()).expect("the API has yet to start");
                 wrap(validator, config, store)

@@ -1,5 +1,7 @@
-//! The part of the `tidewater` program that the lab shares: starting a network of processes.
+//! The part of the `tidewater` program that the lab shares: being a validator, and starting a
+//! network of them.
 
+pub mod hosting;
 pub mod testnet;
 
 /// The plan that `tidewater migrate all` is carrying out, which it keeps beside a config file.

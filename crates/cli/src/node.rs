@@ -4,14 +4,11 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use tidewater_node::{Node, NodeConfig, with_queued_log};
+use tidewater_cli::hosting::host;
+use tidewater_node::{Node, NodeConfig};
 use tidewater_types::ValidatorId;
 
-use crate::operator::ticket;
 use crate::output::{Failure, Format};
-
-/// The exit status that tells a supervisor not to start the validator again.
-const DIVERGED: u8 = 3;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -45,30 +42,9 @@ fn check(path: &Path) -> Result<Checked, Failure> {
     Ok(Checked { validator, archive: config.archive })
 }
 
-/// Tells a later `migrate apply`, in case the folder of an earlier epoch is put back. The start
-/// itself reports a bad epochs file, and does not need to write beside it.
-fn note_an_empty_folder(config: &NodeConfig) {
-    let mut files = config.data_dir.read_dir().into_iter().flatten().flatten();
-    if !files.any(|file| file.file_name().to_string_lossy().starts_with("log-"))
-        && let Ok(chain) = config.load_chain()
-        && chain.base().is_some()
-    {
-        _ = config.note_replaced_in(&chain);
-    }
-}
-
 pub fn run(options: &Options) -> ExitCode {
     if options.check {
         return Format { json: options.json }.finish(check(&options.config));
     }
-    let start = || {
-        let config = NodeConfig::load(&options.config)?;
-        ticket::use_up(&config.data_dir)?;
-        note_an_empty_folder(&config);
-        Node::start(&config)
-    };
-    match with_queued_log(|| Node::run_until_signalled(start)) {
-        Ok(()) => Node::exit(0),
-        Err(error) => Node::exit(if error.code() == "diverged" { DIVERGED } else { 1 }),
-    }
+    host(&options.config, |config| Node::start(&config))
 }

@@ -9,6 +9,7 @@ mod clock;
 pub mod exec;
 pub mod generate;
 mod host;
+pub mod node;
 pub mod pests;
 pub mod record;
 pub mod report;

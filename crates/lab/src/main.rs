@@ -4,7 +4,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use tidewater_lab::{exec, generate, pests, report, run};
+use tidewater_lab::{exec, generate, node, pests, report, run};
 use {tidewater_adversary as adversary, tidewater_sim as sim};
 
 /// Measures and attacks Tidewater.
@@ -21,6 +21,8 @@ enum Command {
     Measure(sim::measure::Options),
     /// Searches the simulator for the liars who make honest batches wait longest.
     Attack(sim::attack::Options),
+    /// Runs one honest validator, with fast signatures or as the next release. `run` starts these.
+    Node(node::Options),
     /// Runs one validator that lies. `run` starts these.
     #[command(hide = true)]
     Liar(adversary::Options),
@@ -40,6 +42,7 @@ fn main() -> ExitCode {
         Command::Sim(options) => sim::run(&options),
         Command::Measure(options) => sim::measure::run(&options),
         Command::Attack(options) => sim::attack::run(&options),
+        Command::Node(options) => node::run(&options),
         Command::Liar(options) => adversary::run(&options).map(|()| true),
         Command::Pest(options) => pests::run(&options).map(|()| true),
         Command::Run(options) => run::run(&options),

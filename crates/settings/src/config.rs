@@ -31,7 +31,7 @@ pub struct NodeConfig {
     pub key_file: PathBuf,
     /// The number that the council is to seat it under, if it is not in the genesis.
     pub number: Option<ValidatorId>,
-    /// Set only by `tidewater-next`, the program with which tests rehearse an upgrade.
+    /// Set only by `tidewater-lab node --next-version`, with which tests rehearse an upgrade.
     #[serde(skip)]
     pub is_next_program: bool,
     /// The folder for the log and the checkpoints.
@@ -73,7 +73,7 @@ pub struct NodeConfig {
     /// How much weight a venue may have under way, at all carriers together, however little the others send.
     pub venue_window_mb: usize,
     /// Check signatures by quicker code that has had no review, so that many validators fit one
-    /// machine. It is allowed on a test chain only.
+    /// machine. It is allowed on a test chain only, and only `tidewater-lab node` has that code.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub fast_signatures: bool,
     /// The override for a stall that more than `f` faulty validators have left behind: cite and hold any

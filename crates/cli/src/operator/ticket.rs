@@ -10,14 +10,13 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 
+pub use tidewater_cli::hosting::{TICKET as NAME, use_up_ticket as use_up};
 use tidewater_settings::create_folder;
 use tidewater_store::StoreError;
 use tidewater_types::PublicKey;
 
 use super::{cannot_write, is_there, write_new};
 use crate::output::Failure;
-
-pub const NAME: &str = "unused-key";
 
 fn text(path: &Path, key: &PublicKey) -> io::Result<String> {
     let born = tidewater_store::File::born(&File::open(path)?)?.unwrap_or_default();
@@ -49,12 +48,4 @@ pub fn is_held(data_dir: &Path, key: &PublicKey) -> Result<bool, Failure> {
     let path = data_dir.join(NAME);
     let is_true = || Ok(fs::read(&path)? == text(&path, key)?.as_bytes());
     Ok(is_there(&path)? && is_true().map_err(|error| cannot_write(&path, error))?)
-}
-
-/// Removes any ticket, durably. This must come before the key first signs.
-pub fn use_up(data_dir: &Path) -> Result<(), StoreError> {
-    match fs::remove_file(data_dir.join(NAME)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        removed => Ok(removed.and_then(|()| File::open(data_dir)?.sync_all())?),
-    }
 }

@@ -37,10 +37,14 @@ impl Drop for Process {
 
 impl Site {
     fn new() -> Self {
-        let key = KeyFile::generate(KeyUse::Real);
+        Self::of(KeyUse::Real)
+    }
+
+    fn of(usage: KeyUse) -> Self {
+        let key = KeyFile::generate(usage);
         let mut genesis = Genesis {
             name: "one".into(),
-            test: false,
+            test: usage == KeyUse::Test,
             open_quota: 0,
             assets: vec!["USD".into()],
             venues: Vec::new(),
@@ -50,7 +54,7 @@ impl Site {
             ..Genesis::default()
         };
         let role = Role::Validator { address: "127.0.0.1:1".into(), api: "https://one:2".into() };
-        for (member, role) in [(&key, role), (&KeyFile::generate(KeyUse::Real), Role::Venue)] {
+        for (member, role) in [(&key, role), (&KeyFile::generate(usage), Role::Venue)] {
             genesis.admit(Contribution::sign(&member.key, member.usage, role));
         }
         let any_port = ([127, 0, 0, 1], 0).into();
@@ -277,6 +281,15 @@ fn a_bad_config_is_refused_by_name() {
     (site.config.emulation.network, site.config.fast_signatures) = (None, true);
     site.save();
     assert!(site.fails("bad_config").contains("`fast_signatures` works on a test chain only"));
+}
+
+#[test]
+fn a_test_chains_config_that_asks_for_fast_signatures_still_starts() {
+    let mut site = Site::of(KeyUse::Test);
+    site.config.fast_signatures = true;
+    site.save();
+    let (_process, api) = site.start();
+    assert!(get(api, "/metrics").contains("tidewater_"));
 }
 
 #[test]

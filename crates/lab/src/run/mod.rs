@@ -271,10 +271,10 @@ impl<'a> Site<'a> {
         ensure!(node.is_file(), "there is no {}; build the whole workspace", node.display());
 
         let scenario = &self.run.scenario;
-        let next =
-            self.options.next_program.clone().unwrap_or(lab.with_file_name("tidewater-next"));
-        let upgrades = scenario.faults.iter().any(|fault| fault.action == Action::Upgrade);
-        ensure!(next.is_file() || !upgrades, "there is no {}; give --next-program", next.display());
+        let next = self.options.next_program.clone();
+        if let Some(next) = &next {
+            ensure!(next.is_file(), "there is no {}", next.display());
+        }
         let has_partitions = scenario.faults.iter().any(|fault| fault.action == Action::Partition)
             || !self.imitated_cuts().is_empty();
         let emulation = Emulation {
@@ -283,8 +283,8 @@ impl<'a> Site<'a> {
         };
         let config = self.options.node_config(emulation, self.ours.len(), self.retention_mb)?;
         self.ours.par_iter().try_for_each(|&id| self.testnet.install(id, &config))?;
-        let (programs, NodeConfig { execution_threads, retention_mb, fast_signatures, .. }) =
-            (Programs { node, next, lab }, config);
+        let NodeConfig { execution_threads, retention_mb, fast_signatures, .. } = config;
+        let programs = Programs { node, next, lab, lab_hosts_all: fast_signatures };
         self.setup.get_or_init(|| Setup {
             commit: programs.commit(),
             execution_threads,

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_cli::testnet::local_uplink_mbit;
@@ -41,10 +41,11 @@ pub struct Options {
     /// Use no more of that disk than this [default: four fifths of what is free].
     #[arg(long, value_name = "MB")]
     pub disk_mb: Option<u64>,
-    /// The program that honest validators run [default: the `tidewater` beside this program].
+    /// The program that honest validators run [default: this one if they use fast signatures, or
+    /// else the `tidewater` beside it].
     #[arg(long, value_name = "FILE")]
     pub node_program: Option<PathBuf>,
-    /// The program that the action `upgrade` starts [default: tidewater-next, beside this one].
+    /// The program that the action `upgrade` starts [default: this one, as the next release].
     #[arg(long, value_name = "FILE")]
     pub next_program: Option<PathBuf>,
     /// Sets a key of every validator's config, such as timers.min_round_ms=80 or retention_mb=256.
@@ -76,6 +77,7 @@ impl Options {
     ) -> Result<NodeConfig> {
         let usual = NodeConfig::default();
         let profile = emulation.profile()?;
+        let names_a_program = self.node_program.is_some() || self.next_program.is_some();
         let fitted = NodeConfig {
             uplink_mbit: match self.hosts.index {
                 None => local_uplink_mbit(&profile),
@@ -83,13 +85,18 @@ impl Options {
             },
             retention_mb: retention_mb.clamp(1, usual.retention_mb),
             execution_threads: tidewater_settings::execution_threads(sharing),
-            fast_signatures: sharing > 1,
+            fast_signatures: sharing > 1 && !names_a_program,
             // The run is checked against the whole log, which is read with no key.
             strangers_may_read: Some(true),
             emulation,
             ..usual
         };
-        overridden(&fitted, &self.node_set).context("in --node-set")
+        let config = overridden(&fitted, &self.node_set).context("in --node-set")?;
+        ensure!(
+            !(config.fast_signatures && names_a_program),
+            "only the lab has `fast_signatures`; leave out --node-program and --next-program"
+        );
+        Ok(config)
     }
 }
 

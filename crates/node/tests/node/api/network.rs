@@ -208,8 +208,12 @@ impl Network {
         self.stop(id);
         let layer = from_fn_with_state(self.manners[id as usize].clone(), behave);
         let config = &self.configs[id as usize];
-        let node =
-            Node::start_wrapped(config, |validator, _, _| validator, |api, _| api.layer(layer));
+        let node = Node::start_wrapped(
+            config,
+            None,
+            |validator, _, _| validator,
+            |api, _| api.layer(layer),
+        );
         self.nodes[id as usize] = Some(node.unwrap());
     }
 
