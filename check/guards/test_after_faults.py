@@ -114,7 +114,7 @@ def test_a_thiefs_scattered_ids_stop_no_export(chain: Harbour) -> None:
 
 def test_a_replaced_key_works_on_no_successor(chain: Harbour) -> None:
     chain.outcomes(0, [{"mandate": {"account": 0, "venue": 1, "allow": True}}])
-    chain.decree([{"suspend": 1}])
+    chain.decree([{"suspend": {"venue": 1, "pledgees": "block"}}])
     chain.run("keygen", "venue", "new")
     chain.hand_over("--orders", chain.write_lines("changes", [{"rekey": 1, "files": ["new/venue.toml"]}]))
     (chain.home / "next").mkdir()

@@ -15,7 +15,7 @@ STANDBY = ["--key", "w1/venue.key", "--journal", "standby", "--id"]
 
 
 def bar(chain: Harbour, number: int) -> None:
-    chain.decree([{"suspend": 1}])
+    chain.decree([{"suspend": {"venue": 1, "pledgees": "block"}}])
     assert chain.refusal("withdraw", *chain.desk(1, number)) == "suspended"
 
 
@@ -29,7 +29,7 @@ def uint(value: int) -> bytes:
 
 
 def test_a_suspended_key_cannot_flood_with_withdrawals_of_one_id(chain: Harbour) -> None:
-    chain.decree([{"suspend": 1}])
+    chain.decree([{"suspend": {"venue": 1, "pledgees": "block"}}])
     height = pay(chain, 0, 50, "before")
     genesis, key = Genesis.load(chain.home / "genesis.toml"), Key.load(chain.home / "w1/venue.key")
     part = Part(bytes(32), 0, ())

@@ -18,7 +18,7 @@ QUOTA = 100_000
 
 
 def recover(chain: Harbour) -> None:
-    chain.decree([{"suspend": 1}, {"administer": {"venue": 1, "by": 1, "void_pledges": True}}])
+    chain.decree([{"suspend": {"venue": 1, "pledgees": "block"}}, {"administer": {"venue": 1, "by": 1, "void_pledges": True}}])
     (chain.home / "w1").rename(chain.home / "stolen")
     chain.run("keygen", "venue", "w1")
     orders = chain.write_lines("rekey", [{"rekey": 1, "files": ["w1/venue.toml"]}])
@@ -34,7 +34,7 @@ def restrict(to: object) -> object:
 
 
 def test_a_suspended_key_reads_no_later_trade_of_others(chain: Harbour) -> None:
-    chain.decree([{"suspend": 1}])
+    chain.decree([{"suspend": {"venue": 1, "pledgees": "block"}}])
     assert chain.outcomes(0, [{"settle": [[0, -7], [200, 7]]}]) == ["ok"]
     read = chain.attempt("account", 200, "--key", "w1/venue.key")
     if "error" not in read:
@@ -75,7 +75,7 @@ def test_a_suspended_venues_keys_read_only_what_became_of_its_own_ids(chain: Har
     with connect(chain, "w1/venue.key") as venue, connect(chain, "clerk.key") as clerk:
         venue.connect()
         clerk.connect()
-        chain.decree([{"suspend": 1}])
+        chain.decree([{"suspend": {"venue": 1, "pledgees": "block"}}])
         later = pay(chain, 0, 50, "a secret")
         result = chain.get(0, f"/v1/venues/0/nonces/{50 << 20}")["committed"]["result"]
         shown = ["assets/0", "council", "headers/latest", "venues/0/nonces", f"venues/1/nonces/{50 << 20}"]
@@ -110,7 +110,7 @@ def test_a_stream_that_is_open_ends_with_its_keys_rights(chain: Harbour, remedy:
         link.request("GET", f"/v1/log?from_height={first}&wait_ms=30000", None, BINARY)
         stream = pool.submit(link.getresponse().read)
         if remedy == "suspension":
-            chain.decree([{"suspend": 1}])
+            chain.decree([{"suspend": {"venue": 1, "pledgees": "block"}}])
         else:
             chain.run("withdraw", *chain.desk(1, revoking_id))
         pay(chain, 0, 51, "a secret")
@@ -121,7 +121,7 @@ def test_a_stream_that_is_open_ends_with_its_keys_rights(chain: Harbour, remedy:
 def test_a_suspended_key_reads_the_heights_from_before_it_came(chain: Harbour) -> None:
     before = pay(chain, 0, 50, "before")
     recover(chain)
-    chain.decree([{"suspend": 1}])
+    chain.decree([{"suspend": {"venue": 1, "pledgees": "block"}}])
     later = pay(chain, 0, 51, "a secret")
     chain.hand_over()
     pay(chain, 0, 52, "another")
@@ -161,7 +161,7 @@ def test_a_revocation_outlasts_a_give_up(chain: Harbour) -> None:
 
 def test_a_suspended_venue_revokes_a_read_key(chain: Harbour) -> None:
     revoking_id = chain.run("delegate", "stolen.key", "--key", "w1/venue.key")["revoking_id"]
-    chain.decree([{"suspend": 1}])
+    chain.decree([{"suspend": {"venue": 1, "pledgees": "block"}}])
     chain.attempt("withdraw", *chain.desk(1, revoking_id), "--timeout", 5)
     later = pay(chain, 0, 50, "later")
     with connect(chain, "stolen.key") as link:
@@ -173,7 +173,7 @@ def test_a_suspended_venue_revokes_a_read_key(chain: Harbour) -> None:
 
 def test_what_a_suspended_venue_withdraws_is_not_paid_after_resume(chain: Harbour) -> None:
     payment = chain.write_lines("held", [{"settle": [[100, -7], [200, 7]]}])
-    chain.decree([{"suspend": 1}])
+    chain.decree([{"suspend": {"venue": 1, "pledgees": "block"}}])
     for number in 50, 55, 61:
         assert chain.refusal("submit", payment, *chain.desk(1, number)) == "suspended"
     # This copy stands for anyone who kept the signed batches.
@@ -189,7 +189,7 @@ def test_what_a_suspended_venue_withdraws_is_not_paid_after_resume(chain: Harbou
 
 
 def test_a_suspended_thiefs_withdrawals_use_no_id_and_show_it_no_height(chain: Harbour) -> None:
-    chain.decree([{"suspend": 1}])
+    chain.decree([{"suspend": {"venue": 1, "pledgees": "block"}}])
     first = pay(chain, 0, 50, "a secret")
     thief = ["--key", "w1/venue.key", "--journal", "thief"]
     assert chain.refusal("withdraw", *thief, "--id", 1, "--through", 1000) == "suspended"

@@ -40,7 +40,7 @@ def test_a_successor_keeps_what_the_council_decided(chain: Harbour) -> None:
         [
             {"asset": {"asset": 0, "issuer": 0}},
             {"list": {"name": '=E,"U"', "decimals": 2, "venue": 0, "supply": 7}},
-            {"suspend": 1},
+            {"suspend": {"venue": 1, "pledgees": "block"}},
             {"administer": {"venue": 1, "by": 0, "void_pledges": True}},
         ]
     )
@@ -59,14 +59,14 @@ def test_a_successor_keeps_what_the_council_decided(chain: Harbour) -> None:
 
 
 def test_a_key_that_was_suspended_and_removed_stays_dead(chain: Harbour) -> None:
-    chain.decree([{"suspend": 1}])
+    chain.decree([{"suspend": {"venue": 1, "pledgees": "block"}}])
     chain.hand_over("--orders", chain.write_lines("changes", [{"remove": 1}]))
     with pytest.raises(AssertionError, match="a removed venue"), successor_of(chain):
         pass
 
 
 def test_a_removed_venues_accounts_stay_suspended_under_a_new_key(chain: Harbour) -> None:
-    chain.decree([{"suspend": 1}])
+    chain.decree([{"suspend": {"venue": 1, "pledgees": "block"}}])
     chain.hand_over("--orders", chain.write_lines("changes", [{"remove": 1}]))
     shutil.rmtree(chain.home / "w1")
     chain.run("keygen", "venue", "w1")
@@ -110,7 +110,7 @@ def test_an_id_that_a_replaced_key_paid_is_not_paid_again(chain: Harbour) -> Non
 
 
 def test_an_export_at_a_base_has_the_suspension_that_its_hand_over_made(chain: Harbour) -> None:
-    chain.hand_over("--orders", chain.write_lines("changes", [{"suspend": 1}]))
+    chain.hand_over("--orders", chain.write_lines("changes", [{"suspend": {"venue": 1, "pledgees": "block"}}]))
     reader = ["--key", "w0/venue.key"]
     base = chain.run("epochs", *reader)["first_height"] - 1
     export = chain.run("export-accounts", "out.csv", "--validator", 0, "--to-height", base, *reader)

@@ -19,6 +19,7 @@ type council struct {
 	charter                  *wire.Charter
 	assets                   []wire.Asset
 	suspended, suspendedKeys wire.Numbers
+	honoursPledges           wire.Numbers                   // the suspended venues whose pledgees keep their rights
 	administrations          map[uint64]wire.Administration // by suspended venue
 	pending                  *wire.Decree                   // or nil
 	due                      uint64
@@ -29,7 +30,7 @@ func (s *State) foundCouncil() {
 	g := s.genesis
 	s.council = council{genesis: g, chain: g.ChainID(), handOver: g.ChainID(), charter: g.FirstCharter(), assets: g.FirstAssets(),
 		accountLimit: uint64(len(s.balances)) + g.OpenQuota*uint64(len(g.Venues)),
-		suspended:    wire.Numbers{}, suspendedKeys: wire.Numbers{}, administrations: map[uint64]wire.Administration{}}
+		suspended:    wire.Numbers{}, suspendedKeys: wire.Numbers{}, honoursPledges: wire.Numbers{}, administrations: map[uint64]wire.Administration{}}
 	supply, _ := s.Supply()
 	for asset := range s.assets {
 		s.assets[asset].Outstanding = supply[asset]
@@ -39,11 +40,12 @@ func (s *State) foundCouncil() {
 // Enter takes the state at a hand-over's base into the new epoch, whose charter decides the rules.
 func (s *State) Enter(h *wire.HandOver) {
 	ended := s.council.copy()
-	for venue := range h.Suspends {
-		ended.suspended[venue], ended.suspendedKeys[venue] = true, true
-	}
 	for venue := range h.SuspendsAccounts {
 		ended.suspended[venue] = true
+		delete(ended.honoursPledges, venue)
+	}
+	for venue := range h.Suspends {
+		ended.suspend(venue, h.HonoursPledges[venue])
 	}
 	for uint64(len(s.balances)) < h.Retires.Value {
 		s.add(0, &wire.Retired)
@@ -70,7 +72,7 @@ func (s *State) Outstanding() (amounts []uint64) {
 
 func (c council) copy() council {
 	c.assets, c.suspended, c.suspendedKeys = slices.Clone(c.assets), maps.Clone(c.suspended), maps.Clone(c.suspendedKeys)
-	c.administrations = maps.Clone(c.administrations)
+	c.administrations, c.honoursPledges = maps.Clone(c.administrations), maps.Clone(c.honoursPledges)
 	return c
 }
 
@@ -87,7 +89,17 @@ func (c *council) digest() wire.Digest {
 	if w = w.Bool(c.pending != nil); c.pending != nil {
 		w = w.Uint(c.due).Set(c.ready).Decree(c.pending)
 	}
+	if c.charter.Version >= 12 {
+		w = w.Set(c.honoursPledges)
+	}
 	return wire.Hash("tidewater/state-council", w)
+}
+
+func (c *council) suspend(venue uint64, honoursPledges bool) {
+	c.suspended[venue], c.suspendedKeys[venue] = true, true
+	if delete(c.honoursPledges, venue); honoursPledges {
+		c.honoursPledges[venue] = true
+	}
 }
 
 func (s *State) isSuspended(id uint64) bool { return s.suspended[s.profiles[id].Keeper] }
@@ -257,11 +269,13 @@ func (c *council) obeyOrder(o wire.Order) bool {
 		return o.Number > c.charter.Version
 	case wire.Set:
 		return !slices.ContainsFunc(slices.Collect(maps.Keys(o.Parameters)), func(name string) bool { return len(name) > 64 })
-	case wire.Suspend:
-		c.suspended[o.Number], c.suspendedKeys[o.Number] = true, true
+	case wire.Suspend, wire.SuspendKeeping:
+		c.suspend(o.Number, o.Kind == wire.SuspendKeeping)
+		return isVenue && (o.Kind == wire.Suspend || c.charter.Version >= 12)
 	case wire.Resume:
 		delete(c.suspended, o.Number)
 		delete(c.suspendedKeys, o.Number)
+		delete(c.honoursPledges, o.Number)
 		delete(c.administrations, o.Number)
 	case wire.Administer:
 		c.administrations[o.Number] = o.Administration

@@ -100,7 +100,8 @@ func (s *State) allow(signers []uint64, legs []leg) wire.Outcome {
 	}
 	for _, l := range legs {
 		_, isAdministered := s.administrations[s.profiles[l.Account].Keeper]
-		if l.debit && s.isSuspended(l.Account) && !(isAdministered && s.controls(signers, l.Account)) {
+		isHonoured := s.isPledged(l.Account) && s.honoursPledges[s.profiles[l.Account].Keeper]
+		if l.debit && s.isSuspended(l.Account) && !((isAdministered || isHonoured) && s.controls(signers, l.Account)) {
 			return naming(wire.Suspended, l.Account)
 		}
 	}

@@ -42,6 +42,9 @@ const (
 // NewAuditors is the order `auditors`, whose count is its Size.
 const NewAuditors OrderKind = 13
 
+// SuspendKeeping is the order `suspend` under which pledgees keep their rights.
+const SuspendKeeping OrderKind = 14
+
 // Asset is what the ledger holds about one.
 type Asset struct {
 	Name         string
@@ -261,7 +264,7 @@ func readDecree(r *Reader) *Decree {
 }
 
 func readOrder(r *Reader) Order {
-	o := Order{Kind: OrderKind(r.tag(byte(NewAuditors)))}
+	o := Order{Kind: OrderKind(r.tag(byte(SuspendKeeping)))}
 	switch o.Kind {
 	case NewCouncil:
 		o.Threshold, o.Size = r.byte(), r.byte()

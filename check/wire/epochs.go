@@ -24,6 +24,7 @@ type HandOver struct {
 
 	Rebuilt          uint64  // so many heights up to the base may be signed in the new epoch
 	SuspendsAccounts Numbers // the venues whose accounts are suspended, and not their keys
+	HonoursPledges   Numbers // those of Suspends whose pledgees keep their rights
 
 	Validators, Councillors []Vote
 }
@@ -67,6 +68,9 @@ func (h *HandOver) Digest() Digest {
 	if len(h.SuspendsAccounts) > 0 {
 		w = w.Uint(9).Set(h.SuspendsAccounts)
 	}
+	if len(h.HonoursPledges) > 0 {
+		w = w.Uint(10).Set(h.HonoursPledges)
+	}
 	if h.Online != nil {
 		w = w.Uint(2).Decree(h.Online.Decree).Uint(h.Online.Leader)
 	} else {
@@ -105,6 +109,11 @@ func ReadHandOvers(r *Reader) []*HandOver {
 		}
 		if manner == 9 {
 			if h.SuspendsAccounts, manner = readVenues(r), r.byte(); len(h.SuspendsAccounts) == 0 {
+				r.fail("an empty field that must be left out")
+			}
+		}
+		if manner == 10 {
+			if h.HonoursPledges, manner = readVenues(r), r.byte(); len(h.HonoursPledges) == 0 {
 				r.fail("an empty field that must be left out")
 			}
 		}
@@ -257,6 +266,8 @@ func (v *Verifier) checkHandOver(h *HandOver) error {
 		return errors.New("disputes numbers or ends read keys, which it may not")
 	case (h.Rebuilt > 0 || len(h.SuspendsAccounts) > 0) && (h.Online != nil || next.Version < 11):
 		return errors.New("has a field that it may not")
+	case len(h.HonoursPledges) > 0 && (next.Version < 12 || !h.HonoursPledges.areAmong(h.Suspends)):
+		return errors.New("lets pledgees keep their rights, which it may not")
 	case h.Rebuilt > h.Base.Height || h.Rebuilt > 0 && ending.base != nil && h.Base.Height-h.Rebuilt < ending.base.Height:
 		return errors.New("makes heights of an earlier epoch again")
 	case h.Online != nil:

@@ -41,6 +41,15 @@ func (v *Verifier) checkTerms(h *HandOver, old *Charter) error {
 	return nil
 }
 
+func (set Numbers) areAmong(others Numbers) bool {
+	for number := range set {
+		if !others[number] {
+			return false
+		}
+	}
+	return true
+}
+
 func (set Numbers) areBelow(end int) bool {
 	for number := range set {
 		if number >= uint64(end) {

@@ -13,7 +13,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_executor::Executor;
 use tidewater_ledger::State;
-use tidewater_types::{AccountId, NewAsset, Order, Outcome, Posting, Transaction, VenueId};
+use tidewater_types::{Suspension, AccountId, NewAsset, Order, Outcome, Posting, Transaction, VenueId};
 
 const ACCOUNTS: u32 = 200_000;
 const BLOCKS: u64 = 400;
@@ -41,7 +41,7 @@ fn payments() {
     let released = genesis(2, 1, 0, vec![range(ACCOUNTS, 0, 0, 1 << 36)]);
     let governed = with_council(released.clone());
     let mut states = [&released, &governed, &governed].map(State::genesis);
-    pass(&mut states[2], vec![Order::Suspend(VenueId(1))]);
+    pass(&mut states[2], vec![Order::Suspend(Suspension::blocking(VenueId(1)))]);
     let (mut random, mut executor) = (ChaCha8Rng::seed_from_u64(1), Executor::new(1));
     let mut times = [const { Vec::new() }; 3];
     for number in 0..BLOCKS {
@@ -70,7 +70,7 @@ fn payments() {
 fn decrees() {
     for assets in [2, 1000, 60_000] {
         let mut state = State::genesis(&with_council(genesis(2, assets, 0, Vec::new())));
-        let suspend = (0..9).map(|_| pass(&mut state, vec![Order::Suspend(VenueId(1))])).collect();
+        let suspend = (0..9).map(|_| pass(&mut state, vec![Order::Suspend(Suspension::blocking(VenueId(1)))])).collect();
         let list = |number| {
             let (name, venue) = (format!("{}", 100_000 + number), VenueId(0));
             Order::List(NewAsset { name, decimals: 0, venue, supply: 1, kind: None, issuer: None })

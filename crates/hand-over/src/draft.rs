@@ -252,15 +252,16 @@ impl Draft {
         let undone =
             Suspensions::undone(&self.chain, &base, &self.pool, &self.councils, is_left_out);
         for venue in undone.keys.iter() {
-            if !orders.orders.contains(&Order::Suspend(venue)) {
-                orders.orders.push(Order::Suspend(venue));
+            let suspends_it = |it: &Order| matches!(it, Order::Suspend(it) if it.venue == venue);
+            if !orders.orders.iter().any(suspends_it) {
+                orders.orders.push(Order::Suspend(undone.of(venue)));
             }
         }
         // Only a transaction changes who is suspended.
         let is_as_base =
             |it: &Header| it.next_position() == base.next_position() && !is_left_out(it);
         let council = self.councils.iter().find(|(header, _)| is_as_base(header));
-        let (charter, suspends) = orders.carry_out(&self.chain, council.map(|it| &*it.1))?;
+        let (charter, suspends, honours_pledges) = orders.carry_out(&self.chain, council.map(|it| &*it.1))?;
 
         self.receipts
             .retain(|it| kept.get(it.header.height).is_none() && it.header.height < base.height);
@@ -276,6 +277,7 @@ impl Draft {
         let testimony = Testimony::of(&Vec::from_iter(signed));
         let tokens = reported.into_iter().map(|(validator, it)| (validator, it.token)).collect();
         let mut plan = Plan { gives_up, tokens, charter, suspends, ..Plan::after(&chain, base) };
+        plan.honours_pledges = honours_pledges;
         plan.retires_below = plan.due_to_retire(&chain);
         plan.rebuilt = rebuilt.as_ref().map_or(0, |it| it.heights.all().len() as u64);
         plan.suspends_accounts =

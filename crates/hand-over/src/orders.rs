@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidewater_types::protocol::VERSION;
 use tidewater_types::state::{CouncilState, VenueSet};
-use tidewater_types::{Chain, Charter, Contribution, Council, Decree, Flaw, NOTICE_S, Order, Time};
+use tidewater_types::{Chain, Charter, Contribution, Council, Decree, Flaw, NOTICE_S, Order, Pledgees, Suspension, Time};
 
 use crate::Refusal;
 
@@ -18,7 +18,8 @@ pub struct Orders {
 }
 
 impl Orders {
-    /// The charter of the epoch after `ending`, and the venues that begin it suspended.
+    /// The charter of the epoch after `ending`, the venues that begin it suspended, and those of
+    /// them whose pledgees keep their rights.
     ///
     /// `at_base` is the council's state at the plan's base. Without it, nobody is taken to be
     /// suspended there.
@@ -26,7 +27,7 @@ impl Orders {
         &self,
         ending: &Chain,
         at_base: Option<&CouncilState>,
-    ) -> Result<(Charter, VenueSet), Refusal> {
+    ) -> Result<(Charter, VenueSet, VenueSet), Refusal> {
         let decree = Decree {
             chain: ending.id(),
             serial: 0,
@@ -36,12 +37,13 @@ impl Orders {
             contributions: self.contributions.clone(),
             signatures: Vec::new(),
         };
-        let mut suspends = VenueSet::default();
+        let (mut suspends, mut honours_pledges) = (VenueSet::default(), VenueSet::default());
         for (at, (order, joining)) in decree.orders_with_keys()?.into_iter().enumerate() {
             let flaw = |problem| Flaw { key: format!("orders.{at}"), problem };
             check(order, joining, &self.orders[..at], ending).map_err(flaw)?;
-            if let Order::Suspend(venue) = order {
-                suspends = suspends.with(*venue, true);
+            if let Order::Suspend(Suspension { venue, pledgees }) = *order {
+                suspends = suspends.with(venue, true);
+                honours_pledges = honours_pledges.with(venue, pledgees == Pledgees::Keep);
             }
         }
         // A chain that is in a bad way already must still be able to restart.
@@ -52,7 +54,7 @@ impl Orders {
         if self.orders.iter().any(|order| matches!(order, Order::Council { .. })) {
             charter.parameters.0.entry(NOTICE_S.into()).or_insert(Council::default_notice_s());
         }
-        Ok((charter, suspends))
+        Ok((charter, suspends, honours_pledges))
     }
 }
 

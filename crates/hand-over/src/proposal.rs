@@ -97,10 +97,10 @@ impl Proposal {
         ending: &Chain,
         at_base: Option<&CouncilState>,
     ) -> Result<(), Refusal> {
-        let (plan, (mut charter, suspends)) =
+        let (plan, (mut charter, suspends, honours_pledges)) =
             (self.plan(), self.orders.carry_out(ending, at_base)?);
         charter.version = plan.charter.version;
-        if (&charter, &suspends) != (&plan.charter, &plan.suspends) {
+        if (&charter, &suspends, &honours_pledges) != (&plan.charter, &plan.suspends, &plan.honours_pledges) {
             return Err(ProofError::BadHandOver("changes more or less than its orders say").into());
         }
         Ok(())

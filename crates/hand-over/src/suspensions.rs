@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewater_types::state::{CouncilState, VenueSet};
-use tidewater_types::{Batch, Chain, Epoch, Header, HeightRecord, Order, Outcome, VenueId};
+use tidewater_types::{Batch, Chain, Epoch, Header, HeightRecord, Order, Outcome, Suspension, VenueId};
 
 use crate::pool::Pool;
 
@@ -13,6 +13,8 @@ pub(crate) struct Suspensions {
     pub accounts: VenueSet,
     /// Those of them whose present keys were.
     pub keys: VenueSet,
+    /// Those of them whose pledgees kept their rights, by every account that is left.
+    honours_pledges: VenueSet,
 }
 
 impl Suspensions {
@@ -25,27 +27,35 @@ impl Suspensions {
         is_left_out: impl Fn(&Header) -> bool,
     ) -> Self {
         // A damaged folder's council is of a lower height than its last decrees.
-        let mut blocked = Vec::from_iter(decreed(pool, &is_left_out));
+        let mut blocked = Vec::from_iter(decreed(pool, &is_left_out).into_values());
         let mut accounts = Vec::new();
         for (header, council) in councils.iter().filter(|(header, _)| is_left_out(header)) {
-            blocked.extend(council.suspended_keys.iter().map(|venue| (venue, header.epoch())));
+            let of = |venue| Suspension::of(venue, &council.honours_pledges);
+            blocked.extend(council.suspended_keys.iter().map(|venue| (of(venue), header.epoch())));
             // Any other was suspended before the hand-over that gave it a new key.
             if base.height < chain.base_height() {
                 accounts.extend(council.suspended.iter());
             }
         }
-        accounts.extend(blocked.iter().map(|(venue, _)| *venue));
-        blocked.retain(|(venue, epoch)| {
+        accounts.extend(blocked.iter().map(|(it, _)| it.venue));
+        blocked.retain(|(Suspension { venue, .. }, epoch)| {
             let key = |chain: &Chain| Some(chain.charter().venues.get(venue.index())?.key.clone());
             chain.in_epoch(*epoch).is_none_or(|then| key(&then) == key(chain))
         });
-        let keys = blocked.into_iter().map(|(venue, _)| venue).collect();
-        Self { accounts: accounts.into_iter().collect(), keys }
+        let keys = VenueSet::from_iter(blocked.iter().map(|(it, _)| it.venue));
+        let is_kept = |venue: &_| blocked.iter().all(|(it, _)| *it != Suspension::blocking(*venue));
+        let honours_pledges = keys.iter().filter(is_kept).collect();
+        Self { accounts: accounts.into_iter().collect(), keys, honours_pledges }
+    }
+
+    /// The suspension that repeats that of `venue`.
+    pub(crate) fn of(&self, venue: VenueId) -> Suspension {
+        Suspension::of(venue, &self.honours_pledges)
     }
 }
 
-/// Each venue that those decrees leave suspended, with the epoch of its suspension.
-fn decreed(pool: &Pool, is_left_out: impl Fn(&Header) -> bool) -> BTreeMap<VenueId, Epoch> {
+/// Each venue that those decrees leave suspended, with its suspension and the epoch of that.
+fn decreed(pool: &Pool, is_left_out: impl Fn(&Header) -> bool) -> BTreeMap<VenueId, (Suspension, Epoch)> {
     let has_decree = |it: &&Arc<HeightRecord>| it.batches.iter().any(|it| it.approval_count() > 0);
     let mut records = Vec::from_iter(pool.records().filter(has_decree));
     records.retain(|it| is_left_out(it.header()));
@@ -58,7 +68,7 @@ fn decreed(pool: &Pool, is_left_out: impl Fn(&Header) -> bool) -> BTreeMap<Venue
             let decree = batch.and_then(Batch::decree).filter(|_| has_passed);
             for order in decree.iter().flat_map(|it| &it.orders) {
                 match order {
-                    Order::Suspend(venue) => _ = decreed.insert(*venue, record.header().epoch()),
+                    Order::Suspend(it) => _ = decreed.insert(it.venue, (*it, record.header().epoch())),
                     Order::Resume(venue) => _ = decreed.remove(venue),
                     _ => {}
                 }

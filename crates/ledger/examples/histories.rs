@@ -9,7 +9,7 @@ use common::council::{Politics, with_council};
 use common::{NOW, World};
 use serde_json::{Value, json};
 use tidewater_ledger::{Block, State, reference};
-use tidewater_types::{HeightRecord, Order, Position, Wire};
+use tidewater_types::{HeightRecord, Order, Position, Time, Wire};
 
 fn main() {
     let numbers = Vec::from_iter(std::env::args().skip(1).filter_map(|it| it.parse::<u64>().ok()));
@@ -26,8 +26,12 @@ fn history(seed: u64) -> Value {
         let mut batches = world.batches(60);
         batches.extend(world.numbered_and_ended((1 << 30) + number / 2, 6));
         politics.meddle(state.council().expect("it has one"), &mut batches);
-        // Some pledges lapse halfway.
-        let time = (NOW - u64::from(number < 20)).into();
+        // Some pledges lapse halfway, and then the clock is set back twice.
+        let time = match number {
+            ..20 => Time::from(NOW - 1),
+            20..26 => NOW.into(),
+            _ => Time { setbacks: number / 6, ms: NOW - u64::from(number % 6 < 3) },
+        };
         let block = Block { time, first_position: Position(0), batches: &batches };
         let results = reference::execute(&mut state, block).results;
         let secrets = state.secrets(&batches, &results, &[]);

@@ -1,6 +1,7 @@
 //! What a state keeps of the headers that led to it, and how a checkpoint carries that.
 //!
-//! A state holds the [`Frontier`] of the headers before the one that it stands at. That header's
+//! A state holds the timestamp of the header that it stands at, and the [`Frontier`] of those before.
+//! That header's
 //! `history` checks the frontier, so it is not under the state root. A checkpoint's manifest is the
 //! frontier, if the header has a `history`, and then the manifest of the state's snapshot.
 
@@ -42,7 +43,7 @@ impl Restore {
         }
         let mut restore =
             Self::new(chain.genesis(), header.state, &manifest.slice(reader.offset()..))?;
-        restore.frontier = frontier;
+        (restore.frontier, restore.now) = (frontier, header.timestamp);
         Ok(restore)
     }
 }

@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::state::CouncilState;
-use tidewater_types::{Administration, Asset, AssetId, Genesis, PublicKey, VenueId};
+use tidewater_types::{Administration, Asset, AssetId, Genesis, Pledgees, PublicKey, Suspension, VenueId};
 
 /// One way in which a council's state differs from that of its genesis.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +18,9 @@ pub enum Decision {
         venue: VenueId,
         /// Its key, unless that has been replaced since. A new key works, as after a `rekey`.
         key: Option<PublicKey>,
+        /// Whether its pledgees keep their rights.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        honours_pledges: bool,
     },
     /// A suspended venue has an administrator.
     Administered(Administration),
@@ -39,6 +42,7 @@ impl Decision {
                 .venue_key(venue)
                 .filter(|_| !council.has_working_key(venue))
                 .cloned(),
+            honours_pledges: council.honours_pledges.contains(venue),
         };
         (changed.map(|(id, asset)| Self::Asset(id, asset)))
             .chain(council.suspended.iter().map(suspension))
@@ -52,7 +56,7 @@ impl Decision {
     /// Puts into a successor's genesis the part of this that belongs there, and says if that
     /// overrules its ledger.
     pub fn amend(&self, genesis: &mut Genesis) -> bool {
-        if let Self::Removed(venue, key) | Self::Suspended { venue, key: Some(key) } = self
+        if let Self::Removed(venue, key) | Self::Suspended { venue, key: Some(key), .. } = self
             && !genesis.venues.contains(key)
         {
             genesis.removed_keys.push((*venue, key.clone()));
@@ -76,13 +80,18 @@ impl Decision {
                 council.assets.get(id.index()).is_some_and(|it| it.asset() == asset),
                 "the genesis has an asset that is not as the council left it",
             ),
-            Self::Suspended { venue, key } => {
+            Self::Suspended { venue, key, honours_pledges } => {
                 require(venue.index() < venues, "a suspended venue is not in the genesis")?;
                 require(
                     council.charter.threshold > 0,
                     "a venue is suspended, and this chain has no council to resume it",
                 )?;
-                council.suspended = council.suspended.iter().chain([venue]).collect();
+                require(
+                    !honours_pledges || council.charter.version >= 12,
+                    "a suspended venue's pledgees keep their rights, which needs protocol 12",
+                )?;
+                let pledgees = if honours_pledges { Pledgees::Keep } else { Pledgees::Block };
+                council.suspend_accounts(Suspension { venue, pledgees });
                 if let Some(key) = key.filter(|key| is_held(key, council)) {
                     require(
                         council.charter.venue_key(venue) == Some(&key),

@@ -99,6 +99,13 @@ pub(crate) struct Common {
 impl Common {
     const MOST: usize = 1 << 14;
 
+    /// Which of them pass `test`, up to the last that does.
+    pub fn passing(&self, test: impl Fn(&Profile) -> bool) -> Vec<bool> {
+        let mut passing = Vec::from_iter(self.profiles.iter().map(|(profile, _)| test(profile)));
+        while passing.pop_if(|passes| !*passes).is_some() {}
+        passing
+    }
+
     fn slot_of(&mut self, profile: &Profile) -> Option<u16> {
         if let Some(&slot) = self.slots.get(profile) {
             return Some(slot);
@@ -163,6 +170,12 @@ impl Page {
                 shared += 1;
             }
         }
+    }
+
+    /// Whether any of its profiles passes `test`. `common` says that of each of the [`Common`].
+    pub fn has_any(&self, test: impl Fn(&Profile) -> bool, common: &[bool]) -> bool {
+        self.own.iter().chain([&self.first]).any(test)
+            || !common.is_empty() && self.slots.iter().any(|&slot| common.get(usize::from(slot)) == Some(&true))
     }
 
     /// No common profile has any.

@@ -9,11 +9,12 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 
-use tidewater_types::state::{CouncilState, Profile, VenueState};
+use tidewater_types::state::{CouncilState, VenueState};
 use tidewater_types::{AccountId, Digest, Seed};
 
 use crate::State;
 use crate::council::Hashed;
+use crate::profiles::Replaced;
 use crate::rules::Standing;
 use crate::venues::Venues;
 
@@ -26,8 +27,8 @@ pub struct Undo {
     standing: Standing,
     /// What was added to each balance, in no order.
     deltas: Vec<Vec<(AccountId, i64)>>,
-    /// Each profile that was replaced, oldest first.
-    profiles: Vec<(AccountId, Profile)>,
+    /// Oldest first.
+    profiles: Vec<Replaced>,
     venues: BTreeMap<usize, VenueState>,
 }
 

@@ -6,7 +6,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_types::state::CouncilState;
-use tidewater_types::{
+use tidewater_types::{Suspension, 
     Contribution, Decree, KeyUse, Order, Parameters, Role, SecretKey, Time, ValidatorSet, VenueId,
 };
 use tidewater_workload::Behaviour;
@@ -84,7 +84,7 @@ pub(crate) fn draw(state: &CouncilState, plan: &Plan, rng: &mut impl Rng) -> Arc
         1 | 2 => {
             let (venue, free_from) =
                 (VenueId(rng.random_range(1..VENUES)), pick(rng, &[None, Some(0)]));
-            orders.extend(free_from.map(|_| Order::Suspend(venue)));
+            orders.extend(free_from.map(|_| Order::Suspend(Suspension::blocking(venue))));
             orders.push(Order::Rekey(venue));
             keys.push(for_venue(free_from));
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::{Rng, RngExt};
 use tidewater_types::state::CouncilState;
-use tidewater_types::{Contribution, Council, Decree, NewAsset, Order, SecretKey, Time, VenueId};
+use tidewater_types::{Suspension, Contribution, Council, Decree, NewAsset, Order, SecretKey, Time, VenueId};
 
 use super::venues::{VENUES, key};
 
@@ -30,7 +30,7 @@ pub(super) fn draw(state: &CouncilState, clock: Time, rng: &mut impl Rng) -> Arc
     } else if state.suspended.contains(venue) {
         Order::Resume(venue)
     } else {
-        Order::Suspend(venue)
+        Order::Suspend(Suspension::blocking(venue))
     };
     approved(state, vec![order], Vec::new(), clock + rng.random_range(0..3000))
 }

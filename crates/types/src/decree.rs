@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::protocol::council::{MAX_COUNCILLORS, MAX_ORDERS, MAX_PARAMETERS};
 use crate::{
     AccountId, Asset, AssetId, AssetKind, Charter, Claim, Contribution, DecodeError, Digest,
-    Domain, Flaw, Kind, Outcome, Parameters, Reader, SecretKey, Signature, Time, ValidatorId,
-    VenueId, Wire, amount, wire, wire_enum, wire_struct,
+    Domain, Flaw, Kind, Outcome, Parameters, Pledgees, Reader, SecretKey, Signature, Suspension, Time, ValidatorId,
+    VenueId, Wire, amount, wire, wire_struct,
 };
 
 const DECREE: Domain = Domain::new("tidewater/decree");
@@ -39,8 +39,8 @@ pub enum Order {
     Set(Parameters),
     /// Raises the version of the protocol.
     Version(u32),
-    /// Drops every batch that a venue's present key signs, and stops every debit of its accounts.
-    Suspend(VenueId),
+    /// Drops every batch that a venue's present key signs, and stops debits of its accounts.
+    Suspend(Suspension),
     /// Ends a suspension.
     Resume(VenueId),
     /// Adds an asset.
@@ -59,22 +59,54 @@ pub enum Order {
     /// Replaces all the auditors with this many, perhaps none. It takes their contributions.
     Auditors(u8),
 }
-wire_enum!(Order {
-    0 => Seat(validator),
-    1 => Unseat(validator),
-    2 => Admit(venue),
-    3 => Rekey(venue),
-    4 => Remove(venue),
-    5 => Council { threshold, size },
-    6 => Set(parameters),
-    7 => Version(version),
-    8 => Suspend(venue),
-    9 => Resume(venue),
-    10 => List(asset),
-    11 => Asset { asset, kind, issuer },
-    12 => Administer(administration),
-    13 => Auditors(count),
-});
+
+/// A suspension's tag holds its choice, so that earlier decrees keep their bytes.
+impl Wire for Order {
+    fn put(&self, out: &mut Vec<u8>) {
+        fn tagged(tag: u8, body: &impl Wire, out: &mut Vec<u8>) {
+            out.push(tag);
+            body.put(out);
+        }
+        match self {
+            Self::Seat(validator) => tagged(0, validator, out),
+            Self::Unseat(validator) => tagged(1, validator, out),
+            Self::Admit(venue) => tagged(2, venue, out),
+            Self::Rekey(venue) => tagged(3, venue, out),
+            Self::Remove(venue) => tagged(4, venue, out),
+            Self::Council { threshold, size } => tagged(5, &(*threshold, *size), out),
+            Self::Set(parameters) => tagged(6, parameters, out),
+            Self::Version(version) => tagged(7, version, out),
+            Self::Suspend(Suspension { venue, pledgees: Pledgees::Block }) => tagged(8, venue, out),
+            Self::Resume(venue) => tagged(9, venue, out),
+            Self::List(asset) => tagged(10, asset, out),
+            Self::Asset { asset, kind, issuer } => tagged(11, &(*asset, (*kind, *issuer)), out),
+            Self::Administer(administration) => tagged(12, administration, out),
+            Self::Auditors(count) => tagged(13, count, out),
+            Self::Suspend(Suspension { venue, pledgees: Pledgees::Keep }) => tagged(14, venue, out),
+        }
+    }
+
+    fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        Ok(match reader.take::<u8>()? {
+            0 => Self::Seat(reader.take()?),
+            1 => Self::Unseat(reader.take()?),
+            2 => Self::Admit(reader.take()?),
+            3 => Self::Rekey(reader.take()?),
+            4 => Self::Remove(reader.take()?),
+            5 => Self::Council { threshold: reader.take()?, size: reader.take()? },
+            6 => Self::Set(reader.take()?),
+            7 => Self::Version(reader.take()?),
+            8 => Self::Suspend(Suspension::blocking(reader.take()?)),
+            9 => Self::Resume(reader.take()?),
+            10 => Self::List(reader.take()?),
+            11 => Self::Asset { asset: reader.take()?, kind: reader.take()?, issuer: reader.take()? },
+            12 => Self::Administer(reader.take()?),
+            13 => Self::Auditors(reader.take()?),
+            14 => Self::Suspend(Suspension { venue: reader.take()?, pledgees: Pledgees::Keep }),
+            _ => return Err(DecodeError::Invalid("Order")),
+        })
+    }
+}
 
 impl Order {
     /// Whether it changes the charter, and so needs a new epoch. The others change only the ledger.

@@ -78,7 +78,10 @@ pub fn decision_in_words(decision: &Decision) -> String {
             let kind = asset.kind.map_or("asset", |kind| kind.name());
             format!("{issuer} can issue the {kind} {:?}, number {number}", asset.name)
         }
-        Decision::Suspended { venue, .. } => format!("venue {venue} is SUSPENDED"),
+        Decision::Suspended { venue, honours_pledges, .. } => {
+            let pledgees = if *honours_pledges { ", but its pledgees keep their rights" } else { "" };
+            format!("venue {venue} is SUSPENDED{pledgees}")
+        }
         Decision::Removed(venue, _) => format!("a key of venue {venue} was REMOVED or replaced"),
         Decision::Administered(Administration { venue, by, void_pledges }) => {
             let pledges = if *void_pledges { ", whose pledges are void" } else { "" };

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use serde::Deserialize;
 use serde_json::{Map, Value};
-use tidewater_types::{Contribution, Decree, Flaw, Order, Time};
+use tidewater_types::{Contribution, Decree, Flaw, Order, Suspension, Time};
 
 use super::file::Proposal;
 use super::review::Review;
@@ -16,11 +16,11 @@ use crate::output::{Failure, Format};
 use crate::venue::{Caller, Genesis, unreadable};
 
 const WEEK_S: u64 = 7 * 24 * 60 * 60;
-const EXAMPLES: &str = r#"{"suspend": 7}, {"resume": 7}, {"asset": {"asset": 1, "kind": "security", "issuer": 0}} or {"list": {"name": "EUR", "decimals": 2, "venue": 0, "supply": 1000}}"#;
+const EXAMPLES: &str = r#"{"suspend": {"venue": 7, "pledgees": "keep"}}, {"resume": 7}, {"asset": {"asset": 1, "kind": "security", "issuer": 0}} or {"list": {"name": "EUR", "decimals": 2, "venue": 0, "supply": 1000}}"#;
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// The orders, one a line, such as {"suspend": 7}.
+    /// The orders, one a line, such as {"resume": 7}.
     orders: PathBuf,
     /// Where to write the decree.
     #[arg(long, value_name = "FILE")]
@@ -125,6 +125,17 @@ fn parse(line: &str) -> Result<(Order, Vec<PathBuf>), String> {
     match parsed {
         _ if object.len() != 1 + usize::from(has_files) => {
             Err(format!("must have one order, such as {EXAMPLES}"))
+        }
+        // The ledger reads a bare number as blocking the pledgees. A council must mean that.
+        Ok((Order::Suspend(Suspension { venue, .. }), _)) if object["suspend"].is_number() => {
+            let order = |choice| format!(r#"{{"suspend": {{"venue": {venue}, "pledgees": "{choice}"}}}}"#);
+            Err(format!(
+                "must say whether venue {venue}'s pledgees keep their rights. If it has defaulted, \
+                 write {}, so that its creditors can take their collateral. If its key is stolen, \
+                 write {}, which stops a thief's pledges too",
+                order("keep"),
+                order("block")
+            ))
         }
         Ok(parsed) => Ok(parsed),
         Err(why) => {

@@ -23,7 +23,7 @@ pub use self::decided::{Decided, decision_in_words};
 pub use self::draft::{load_order, read_orders};
 use self::file::Proposal;
 use self::review::Review;
-pub use self::words::{member, venue_changes};
+pub use self::words::{member, pledgees_in_words, venue_changes};
 use crate::output::{Failure, Format};
 use crate::venue::Genesis;
 

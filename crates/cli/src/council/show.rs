@@ -73,6 +73,9 @@ impl fmt::Display for Shown {
         }
         let in_words = |id| match self.council.administrator_of(id) {
             Some(by) => format!("{} (administered by venue {by})", words::venue(charter, id)),
+            None if self.council.honours_pledges.contains(id) => {
+                format!("{} (its pledgees keep their rights)", words::venue(charter, id))
+            }
             None => words::venue(charter, id),
         };
         let venues = Vec::from_iter(suspended.iter().map(in_words));

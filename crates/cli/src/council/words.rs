@@ -7,7 +7,7 @@ use std::fmt::Display;
 
 use tidewater_types::state::{CouncilState, VenueSet};
 use tidewater_types::{
-    Administration, AssetKind, Charter, Contribution, Decree, Member, Order, Role, VenueId,
+    Administration, AssetKind, Charter, Contribution, Decree, Member, Order, Pledgees, Role, Suspension, VenueId,
 };
 
 /// `venue 7 "Alder Bank"`, or without the name if it has none.
@@ -17,6 +17,14 @@ pub fn member(role: &str, number: impl Display, name: &str) -> String {
 
 pub fn venue(charter: &Charter, id: VenueId) -> String {
     member("venue", id, charter.venues.get(id.index()).map_or("", |venue| &venue.name))
+}
+
+/// What a suspension does to the venue's pledgees.
+pub fn pledgees_in_words(choice: Pledgees) -> &'static str {
+    match choice {
+        Pledgees::Keep => "Its pledgees CAN STILL TAKE what is pledged to them, even by a thief.",
+        Pledgees::Block => "Its pledgees are BLOCKED too, and their pledges can run out meanwhile.",
+    }
 }
 
 /// `a currency, with no issuer`, and the like.
@@ -40,10 +48,11 @@ pub fn orders(decree: &Decree, state: &CouncilState) -> Vec<String> {
     let listed = decree.listed().map(|new| new.asset());
     let assets = Vec::from_iter(state.assets.iter().map(|one| one.asset()).chain(listed));
     let in_words = |(order, keys): (&Order, &[Contribution])| match *order {
-        Order::Suspend(id) => format!(
-            "SUSPEND {}. Nothing that it signs will commit, and nobody will be able to debit\n\
-             its accounts. Credits will still reach them.",
-            venue(charter, id)
+        Order::Suspend(Suspension { venue: id, pledgees }) => format!(
+            "SUSPEND {}. Nothing that it signs will commit, and no mandate will debit\n\
+             its accounts. Credits will still reach them.\n{}",
+            venue(charter, id),
+            pledgees_in_words(pledgees)
         ),
         Order::Resume(id) => format!(
             "RESUME {}, with the key that it has now and every mandate that this key has given.",

@@ -7,10 +7,10 @@ use std::path::{Path, PathBuf};
 use serde::Serialize;
 use tidewater_hand_over::Proposal;
 use tidewater_settings::{load_chain, load_epochs};
-use tidewater_types::{AccountId, Chain, Digest, Epoch, Height, Member, Position, ValidatorId};
+use tidewater_types::{Suspension, AccountId, Chain, Digest, Epoch, Height, Member, Position, ValidatorId};
 
 use super::files::PLAN;
-use crate::council::venue_changes;
+use crate::council::{pledgees_in_words, venue_changes};
 use crate::output::{Failure, Format};
 
 #[derive(clap::Args)]
@@ -106,12 +106,14 @@ impl Review {
         parameters.retain(|name, value| old.parameters.0.get(name) != Some(value));
         let keeps_council = (new.threshold, &new.councillors) == (old.threshold, &old.councillors);
         let council = Council { threshold: new.threshold, members: new.councillors.clone() };
-        let suspension = |venue| format!("SUSPEND venue {venue}, until the council resumes it.");
+        let suspension = |Suspension { venue, pledgees }| {
+            let pledgees = pledgees_in_words(pledgees);
+            format!("SUSPEND venue {venue}, until the council resumes it.\n{pledgees}")
+        };
         let of_accounts =
             |venue| format!("Keep venue {venue}'s accounts SUSPENDED. Its new key is not.");
         let suspensions = plan
-            .suspends
-            .iter()
+            .suspensions()
             .map(suspension)
             .chain(plan.suspends_accounts.iter().map(of_accounts));
         let reported = proposal.check_reports(&ending);

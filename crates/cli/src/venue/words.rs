@@ -108,6 +108,10 @@ pub fn note(
             });
             format!("{} in {}", failure.code(), Vec::from_iter(lacked).join(", "))
         }
+        Outcome::Failed(failure @ Failure::PledgeLapsed(account)) => format!(
+            "{} in account {account}: its `until` has passed. That is in milliseconds, not seconds",
+            failure.code()
+        ),
         Outcome::Failed(failure) => match failure.account() {
             Some(Instruction::STRUCK_OUT)
                 if instruction.is_some_and(|it| *it == it.struck_out()) =>

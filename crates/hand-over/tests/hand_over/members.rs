@@ -55,7 +55,7 @@ fn two_venues() -> Network {
 
 /// The council suspends venue 1.
 fn suspend(network: &mut Network) {
-    pass(network, Order::Suspend(VenueId(1)));
+    pass(network, Order::Suspend(Suspension::blocking(VenueId(1))));
 }
 
 /// The council passes its first decree.
@@ -149,7 +149,7 @@ fn a_suspension_holds_from_the_first_height_if_its_decree_is_given_up_or_a_plan_
         let mut given = orders(&[Order::Rekey(VenueId(1))], &[102]);
         match is_decreed {
             true => suspend(&mut network),
-            false => given.orders.push(Order::Suspend(VenueId(1))),
+            false => given.orders.push(Order::Suspend(Suspension::blocking(VenueId(1)))),
         }
         drain(&mut network);
         let proposal = draft(&mut network, Some(below), given).unwrap();
@@ -211,7 +211,7 @@ fn a_hand_over_replaces_a_validators_stolen_key() {
 fn a_venue_that_a_plan_suspended_and_a_decree_resumed_can_carry_the_next_decree() {
     let mut network = two_venues();
     drain(&mut network);
-    let suspending = draft(&mut network, None, orders(&[Order::Suspend(VenueId(1))], &[])).unwrap();
+    let suspending = draft(&mut network, None, orders(&[Order::Suspend(Suspension::blocking(VenueId(1)))], &[])).unwrap();
     carry_out(&mut network, suspending);
     pass(&mut network, Order::Resume(VenueId(1)));
     drain(&mut network);
@@ -223,7 +223,7 @@ fn a_venue_that_a_plan_suspended_and_a_decree_resumed_can_carry_the_next_decree(
 fn split_signers_come_to_the_plan_that_suspends_and_only_once_the_council_has_signed_it() {
     let mut network = two_venues();
     drain(&mut network);
-    let given = [orders(&[], &[]), orders(&[Order::Suspend(VenueId(1))], &[])];
+    let given = [orders(&[], &[]), orders(&[Order::Suspend(Suspension::blocking(VenueId(1)))], &[])];
     let pair = || given.clone().map(|it| draft(&mut network, None, it).unwrap());
     let has_higher_digest =
         |[one, other]: &[Proposal; 2]| one.plan().digest() > other.plan().digest();

@@ -22,7 +22,7 @@ fn pass(network: &mut Network, serial: u64, orders: Vec<Order>) -> Arc<HeightRec
 /// Suspends that venue, lets `ms` pass, and stops the validators.
 fn suspend(network: &mut Network, ms: u64) -> Arc<HeightRecord> {
     let serial = network.chain.latest().epoch().0 + 1;
-    let receipt = pass(network, serial, vec![Order::Suspend(ROBBED)]);
+    let receipt = pass(network, serial, vec![Order::Suspend(Suspension::blocking(ROBBED))]);
     network.run_ms(ms);
     network.stop_all();
     receipt
@@ -87,8 +87,8 @@ fn going_back_blocks_a_venues_new_key_only_if_that_was_suspended_too() {
 #[test]
 fn a_recovery_goes_on_although_its_suspensions_leave_no_venue_to_carry_a_decree() {
     let mut network = Network::with_a_ledger();
-    let base = pass(&mut network, 1, vec![Order::Suspend(ROBBED)]).height();
-    pass(&mut network, 2, vec![Order::Resume(ROBBED), Order::Suspend(VenueId(0))]);
+    let base = pass(&mut network, 1, vec![Order::Suspend(Suspension::blocking(ROBBED))]).height();
+    pass(&mut network, 2, vec![Order::Resume(ROBBED), Order::Suspend(Suspension::blocking(VenueId(0)))]);
     network.run_ms(1000);
     network.stop_all();
     let mut bare = network.draft_at(Some(base), &ALL, true).unwrap();

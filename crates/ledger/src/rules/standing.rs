@@ -4,7 +4,7 @@
 //! Invariant: a [`Standing`] is the same throughout a height, so the answers depend only on an
 //! account's profile and a batch's signers.
 
-use tidewater_types::state::{CouncilState, Profile, Restriction, VenueSet};
+use tidewater_types::state::{CouncilState, Pledge, Profile, Restriction, VenueSet};
 use tidewater_types::{AccountId, Administration, Failure, Signers, Timestamp, VenueId};
 
 /// What the rules need of a height's time and of the council's state.
@@ -13,6 +13,7 @@ pub struct Standing {
     pub(crate) now: Timestamp,
     version: u32,
     suspended: VenueSet,
+    honours_pledges: VenueSet,
     /// In rising order of venue.
     administrations: Vec<Administration>,
 }
@@ -20,8 +21,11 @@ pub struct Standing {
 /// The right on which an account's actor moves it.
 #[derive(Clone, Copy)]
 enum Right {
-    /// The keeper's, an administrator's in its place, or a pledgee's. No meter caps these.
+    /// The keeper's, or an administrator's in its place.
     Control,
+    /// That of the venue to which the account is pledged.
+    Pledge,
+    /// The only right that a meter caps.
     Mandate(VenueId),
 }
 
@@ -50,6 +54,7 @@ impl Standing {
     pub(crate) fn follow(&mut self, council: &CouncilState) {
         self.version = council.charter.version;
         self.suspended = council.suspended.clone();
+        self.honours_pledges = council.honours_pledges.clone();
         self.administrations = council.administrations.clone();
     }
 
@@ -70,12 +75,23 @@ impl Standing {
         found.ok().map(|at| self.administrations[at])
     }
 
+    /// Whether a lapse is final, so that a pledge which has lapsed is neither made nor revived.
+    pub(crate) fn lapses_are_final(&self) -> bool {
+        self.version >= 12
+    }
+
+    /// Whether a pledge of one of `keeper`'s accounts has run out. Nothing else judges that.
+    #[inline]
+    pub(crate) fn has_lapsed(&self, _keeper: VenueId, pledge: Pledge) -> bool {
+        pledge.has_lapsed_at(self.now)
+    }
+
     /// The account's restriction, where a pledge that is not in force counts as none.
     #[inline]
     pub(crate) fn restriction(&self, profile: &Profile) -> Restriction {
         let Some(pledge) = profile.restriction.pledge() else { return profile.restriction };
         let is_void = self.administration(profile).is_some_and(|one| one.void_pledges);
-        if is_void || self.now > { pledge.until } { Restriction::None } else { profile.restriction }
+        if is_void || self.has_lapsed(profile.venue, pledge) { Restriction::None } else { profile.restriction }
     }
 
     /// The account's pledgee, or else its keeper's administrator, or else its keeper.
@@ -89,12 +105,22 @@ impl Standing {
 
     #[inline]
     fn right(&self, profile: &Profile, signers: &Signers) -> Option<Right> {
-        if signers.control(self.controller(profile), profile.venue, self.version) {
+        let controls = signers.control(self.controller(profile), profile.venue, self.version);
+        if self.restriction(profile).pledge().is_some() {
+            controls.then_some(Right::Pledge)
+        } else if controls {
             Some(Right::Control)
-        } else if self.restriction(profile).pledge().is_some() {
-            None
         } else {
             signers.iter().find(|&signer| profile.mandates.contains(signer)).map(Right::Mandate)
+        }
+    }
+
+    fn outlasts_suspension(&self, right: Right, profile: &Profile) -> bool {
+        let is_administered = self.administration(profile).is_some();
+        match right {
+            Right::Control => is_administered,
+            Right::Pledge => is_administered || self.honours_pledges.contains(profile.venue),
+            Right::Mandate(_) => false,
         }
     }
 
@@ -104,12 +130,8 @@ impl Standing {
         if delta > 0 {
             return matches!(profile.restriction, Restriction::All).then_some(Bar::Restricted);
         }
-        let is_administered = match self.right(profile, signers) {
-            None => return Some(Bar::NotAuthorised),
-            Some(Right::Control) => self.administration(profile).is_some(),
-            Some(Right::Mandate(_)) => false,
-        };
-        if self.is_suspended(profile) && !is_administered {
+        let Some(right) = self.right(profile, signers) else { return Some(Bar::NotAuthorised) };
+        if self.is_suspended(profile) && !self.outlasts_suspension(right, profile) {
             return Some(Bar::Suspended);
         }
         let is_restricted = matches!(profile.restriction, Restriction::Debits | Restriction::All);
@@ -133,7 +155,7 @@ impl Standing {
             return None;
         }
         match self.right(profile, signers)? {
-            Right::Control => None,
+            Right::Control | Right::Pledge => None,
             Right::Mandate(holder) => profile.meter(holder),
         }
     }

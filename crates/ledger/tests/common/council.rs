@@ -192,7 +192,8 @@ impl Politics {
                 Order::Set(Parameters([(NOTICE_S.into(), notice_s)].into()))
             }
             9 => Order::Version(state.charter.version + rng.random_range(0..3)),
-            10 | 11 => Order::Suspend(venue),
+            10 => Order::Suspend(Suspension::blocking(venue)),
+            11 => Order::Suspend(Suspension { venue, pledgees: Pledgees::Keep }),
             12 | 13 => Order::Resume(suspended.choose(rng).copied().unwrap_or(venue)),
             14 => Order::Administer(Administration {
                 venue: suspended.choose(rng).copied().unwrap_or(venue),

@@ -585,8 +585,28 @@ fn a_keeper_cannot_reach_pledged_funds_until_they_are_released_or_the_pledge_lap
     );
     let claims = json!([payment(1, 2, 101), pledge(1, 1, NOW + 1), payment(1, 2, 60), release]);
     assert_eq!(ledger.send(1, claims), "insufficient_funds not_authorised ok ok");
-    assert_eq!(ledger.send(0, json!([pledge(1, 1, NOW - 1), payment(1, 0, 1)])), "ok ok");
+    assert_eq!(ledger.send(0, json!([pledge(1, 1, NOW - 1), payment(1, 0, 1)])), "pledge_lapsed ok");
     assert_eq!(ledger.send(1, json!([payment(1, 2, 1)])), "not_authorised");
+}
+
+#[test]
+fn a_suspension_says_whether_pledgees_can_take_their_collateral() {
+    let mut ledger = Ledger::new();
+    let suspend = |pledgees| json!([{"suspend": {"venue": 0, "pledgees": pledgees}}]);
+    // Venue 1 has a mandate on account 0, and a pledge of account 1.
+    let both = json!([payment(0, 2, 1), payment(1, 2, 1)]);
+    assert_eq!(ledger.send(0, json!([pledge(1, 1, NOW)])), "ok");
+    for (orders, outcomes) in [
+        (suspend("keep"), "suspended ok"),
+        (suspend("block"), "suspended suspended"),
+        (suspend("keep"), "suspended ok"),
+        (json!([{"resume": 0}]), "ok ok"),
+        (json!([{"suspend": 0}]), "suspended suspended"),
+    ] {
+        assert_eq!(ledger.order(orders.clone()), "ok");
+        ledger.restore();
+        assert_eq!(ledger.send(1, both.clone()), outcomes, "{orders}");
+    }
 }
 
 #[test]
@@ -652,7 +672,8 @@ fn a_successor_gives_every_venue_the_rights_that_it_had() {
                 (dice.random_range(0..2), dice.random_range(0..2), dice.random::<bool>());
             let name = format!("listed {serial}");
             let order = match dice.random_range(0..7) {
-                0 | 1 => json!({"suspend": venue}),
+                0 => json!({"suspend": venue}),
+                1 => json!({"suspend": {"venue": venue, "pledgees": "keep"}}),
                 2 | 3 => json!({"administer": {"venue": venue, "by": by, "void_pledges": void}}),
                 4 => json!({"resume": venue}),
                 5 => json!({"asset": {"asset": 0, "issuer": void.then_some(venue)}}),

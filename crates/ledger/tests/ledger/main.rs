@@ -4,6 +4,7 @@
 mod common;
 mod council;
 mod footprint;
+mod lapses;
 mod limits;
 mod listing;
 mod model;

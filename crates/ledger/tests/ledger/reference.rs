@@ -88,8 +88,8 @@ fn issues_redemptions_and_pledges_follow_the_rules() {
         }
         assert_eq!(state.root(), model.root(), "seed {seed}");
     }
-    // A pledge has four outcomes, an issue five, and a redemption six, with nobody suspended.
-    assert_eq!(seen.len(), 4 + 5 + 6, "not every outcome came up: {seen:?}");
+    // A pledge has five outcomes, an issue five, and a redemption six, with nobody suspended.
+    assert_eq!(seen.len(), 5 + 5 + 6, "not every outcome came up: {seen:?}");
 }
 
 #[test]
@@ -155,8 +155,8 @@ fn decrees_notes_and_epochs_follow_the_rules_and_a_snapshot_keeps_them() {
         assert_eq!(Vec::from_iter(outstanding), state.supplies(), "seed {seed}");
         series += council.charter.series.len();
     }
-    assert_eq!(seen.len(), 17, "not every outcome came up: {seen:?}");
-    assert_eq!(orders.len(), 13, "not every kind of order passed: {orders:?}");
+    assert_eq!(seen.len(), 18, "not every outcome came up: {seen:?}");
+    assert_eq!(orders.len(), 14, "not every kind of order passed: {orders:?}");
     assert!(series > 10, "ids were freed only {series} times");
 }
 

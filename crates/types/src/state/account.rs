@@ -65,6 +65,14 @@ pub struct Pledge {
     pub until: Timestamp,
 }
 
+impl Pledge {
+    /// Whether a height with the timestamp `now` is past its end.
+    #[inline]
+    pub fn has_lapsed_at(self, now: Timestamp) -> bool {
+        now > { self.until }
+    }
+}
+
 impl Wire for Pledge {
     fn put(&self, out: &mut Vec<u8>) {
         (self.venue, self.until).put(out);

@@ -23,9 +23,9 @@ use crate::protocol::council::{
 use crate::protocol::{MAX_BATCH_BYTES, MAX_VALIDATORS};
 use crate::state::{StateSummary, VenueSet};
 use crate::{
-    Administration, Asset, AssetKind, Chain, Charter, Committee, Decree, Digest, Domain, Epoch,
-    Failure, Flaw, Genesis, Note, Plan, ProofError, Time, Timestamp, ValidatorId, ValidatorSet,
-    VenueId, amount, wire_struct,
+    Administration, Asset, AssetKind, Chain, Charter, Committee, DecodeError, Decree, Digest, Domain, Epoch,
+    Failure, Flaw, Genesis, Note, Plan, Pledgees, ProofError, Reader, Suspension, Time, Timestamp, ValidatorId, ValidatorSet,
+    VenueId, Wire, amount, wire_struct,
 };
 
 /// No renewal of a quota takes `account_limit` above this. The other numbers are kept for new venues
@@ -102,21 +102,49 @@ pub struct CouncilState {
     pub administrations: Vec<Administration>,
     /// The latest decree of this epoch that changes the charter.
     pub pending: Option<Pending>,
+    /// The suspended venues whose pledgees keep their rights. There are none before protocol 12.
+    #[serde(default, skip_serializing_if = "VenueSet::is_empty")]
+    pub honours_pledges: VenueSet,
 }
-wire_struct!(CouncilState {
-    chain,
-    test,
-    open_quota,
-    account_limit,
-    hand_over,
-    serial,
-    charter,
-    assets[MAX_ASSETS],
-    suspended,
-    suspended_keys,
-    administrations,
-    pending,
-});
+
+/// The charter's version says whether the fields of protocol 12 follow.
+impl Wire for CouncilState {
+    fn put(&self, out: &mut Vec<u8>) {
+        ((self.chain, self.test), (self.open_quota, self.account_limit)).put(out);
+        (self.hand_over, self.serial).put(out);
+        self.charter.put(out);
+        self.assets.put(out);
+        self.suspended.put(out);
+        self.suspended_keys.put(out);
+        self.administrations.put(out);
+        self.pending.put(out);
+        if self.charter.version >= 12 {
+            self.honours_pledges.put(out);
+        }
+    }
+
+    fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let mut state = Self {
+            chain: reader.take()?,
+            test: reader.take()?,
+            open_quota: reader.take()?,
+            account_limit: reader.take()?,
+            hand_over: reader.take()?,
+            serial: reader.take()?,
+            charter: reader.take()?,
+            assets: reader.list(MAX_ASSETS, "assets")?,
+            suspended: reader.take()?,
+            suspended_keys: reader.take()?,
+            administrations: reader.take()?,
+            pending: reader.take()?,
+            honours_pledges: VenueSet::default(),
+        };
+        if state.charter.version >= 12 {
+            state.honours_pledges = reader.take()?;
+        }
+        Ok(state)
+    }
+}
 
 impl CouncilState {
     /// The state at height 0 of a checked genesis, whose accounts hold `supplies` of the assets.
@@ -144,6 +172,7 @@ impl CouncilState {
             suspended_keys: VenueSet::default(),
             administrations: Vec::new(),
             pending: None,
+            honours_pledges: VenueSet::default(),
         }
     }
 
@@ -166,6 +195,23 @@ impl CouncilState {
     /// Whether a batch that `venue` signs can commit.
     pub fn has_working_key(&self, venue: VenueId) -> bool {
         self.charter.venue_key(venue).is_some() && !self.suspended_keys.contains(venue)
+    }
+
+    /// The suspension of the accounts of `venue`, if they are suspended.
+    pub fn suspension_of(&self, venue: VenueId) -> Option<Suspension> {
+        self.suspended.contains(venue).then(|| Suspension::of(venue, &self.honours_pledges))
+    }
+
+    /// Suspends a venue's accounts and its key. The choice about pledgees replaces any earlier one.
+    pub(super) fn suspend(&mut self, suspension: Suspension) {
+        self.suspend_accounts(suspension);
+        self.suspended_keys = self.suspended_keys.with(suspension.venue, true);
+    }
+
+    /// The same, but leaves the venue's key as it is.
+    pub fn suspend_accounts(&mut self, Suspension { venue, pledgees }: Suspension) {
+        self.suspended = self.suspended.with(venue, true);
+        self.honours_pledges = self.honours_pledges.with(venue, pledgees == Pledgees::Keep);
     }
 
     /// The venue that acts in the place of `venue`, if that is suspended and the council named one.
@@ -221,8 +267,10 @@ impl CouncilState {
 
     /// The state with which the epoch of an offline `plan` begins.
     pub fn after_hand_over(mut self, plan: &Plan) -> Result<Self, Flaw> {
-        plan.suspends.iter().for_each(|venue| self.set_suspended(venue, true));
-        self.suspended = self.suspended.iter().chain(plan.suspends_accounts.iter()).collect();
+        for venue in plan.suspends_accounts.iter() {
+            self.suspend_accounts(Suspension::blocking(venue));
+        }
+        plan.suspensions().for_each(|suspension| self.suspend(suspension));
         self.claim_numbers(self.renewed_under(&plan.charter).len() as u64 * self.open_quota)?;
         self.under(plan.charter.clone(), plan.digest())
     }
@@ -287,9 +335,11 @@ wire_struct!(CouncilProof { summary, state });
 impl CouncilProof {
     /// The council's part of the state that has `state_root`.
     pub fn verify(&self, state_root: Digest) -> Result<&Arc<CouncilState>, ProofError> {
+        // In JSON an older state could claim a field that its digest does not cover.
+        let is_covered = self.state.charter.version >= 12 || self.state.honours_pledges.is_empty();
         if self.summary.root() != state_root {
             Err(ProofError::Mismatch("state summary"))
-        } else if Some(self.state.digest()) != self.summary.council {
+        } else if Some(self.state.digest()) != self.summary.council || !is_covered {
             Err(ProofError::Mismatch("council's state"))
         } else {
             Ok(&self.state)

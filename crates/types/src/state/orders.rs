@@ -15,7 +15,7 @@ use crate::protocol::council::{
 use crate::state::{AssetState, CouncilState, Pending};
 use crate::{
     Administration, Charter, Committee, Contribution, Decree, Flaw, KeyUse, NewAsset, Order,
-    PRIVATE, Role, Timestamp, ValidatorSet, VenueId,
+    PRIVATE, Pledgees, Role, Suspension, Timestamp, ValidatorSet, VenueId,
 };
 
 /// The rest of a sentence that begins with an order.
@@ -28,6 +28,9 @@ impl CouncilState {
     /// are not allowed, in words. It asks for no councillor's signature.
     pub fn carry_out(&self, decree: &Arc<Decree>, now: Timestamp) -> Result<Self, Flaw> {
         let mut after = self.obey_all(decree)?;
+        let is_new = |it: &Order| matches!(it, Order::Suspend(it) if it.pledgees == Pledgees::Keep);
+        let can_say = self.charter.version >= 12 || !decree.orders.iter().any(is_new);
+        Flaw::unless(can_say, "orders", "let pledgees keep their rights, which needs protocol 12")?;
         if decree.changes_charter() {
             let (due, ready) = (now + 1000 * self.charter.notice_s(), ValidatorSet::default());
             after.pending = Some(Pending { due, ready, decree: decree.clone() });
@@ -66,7 +69,7 @@ impl CouncilState {
         let charter = &*self.charter;
         let [first, second] = match *order {
             Order::Rekey(venue) | Order::Remove(venue) => [Some(venue), None],
-            Order::Suspend(venue) | Order::Resume(venue) => [Some(venue), None],
+            Order::Suspend(Suspension { venue, .. }) | Order::Resume(venue) => [Some(venue), None],
             Order::List(NewAsset { venue, issuer, .. }) => [Some(venue), issuer],
             Order::Asset { issuer, .. } => [issuer, None],
             Order::Administer(Administration { venue, by, .. }) => [Some(venue), Some(by)],
@@ -94,11 +97,8 @@ impl CouncilState {
             Order::Set(ref set) if set.0.get(PRIVATE).is_some_and(|&value| value != 1) => {
                 return Err("sets `private` to other than 1, and a private chain stays so".into());
             }
-            Order::Suspend(venue) => self.set_suspended(venue, true),
-            Order::Resume(venue) => {
-                self.set_suspended(venue, false);
-                self.administrations.retain(|one| one.venue != venue);
-            }
+            Order::Suspend(suspension) => self.suspend(suspension),
+            Order::Resume(venue) => self.resume(venue),
             Order::Administer(Administration { venue, .. }) if !self.suspended.contains(venue) => {
                 return Err(format!("administers venue {venue}, which must be suspended first"));
             }
@@ -119,9 +119,11 @@ impl CouncilState {
         Ok(())
     }
 
-    pub(super) fn set_suspended(&mut self, venue: VenueId, is_suspended: bool) {
-        self.suspended = self.suspended.with(venue, is_suspended);
-        self.suspended_keys = self.suspended_keys.with(venue, is_suspended);
+    fn resume(&mut self, venue: VenueId) {
+        self.suspended = self.suspended.with(venue, false);
+        self.suspended_keys = self.suspended_keys.with(venue, false);
+        self.honours_pledges = self.honours_pledges.with(venue, false);
+        self.administrations.retain(|one| one.venue != venue);
     }
 
     fn list(&mut self, new: &NewAsset) -> Result<(), &'static str> {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_types::{Batch, Decree, Order, Time, Timestamp, Transaction, VenueId};
+use tidewater_types::{Suspension, Batch, Decree, Order, Time, Timestamp, Transaction, VenueId};
 
 use crate::scene::{Chain, DAY, EARLIEST, Scene, YEAR};
 
@@ -88,7 +88,7 @@ fn decree(it: &Scene, nonce: u64, life: i64) -> Batch {
         serial: 1,
         hand_over: Default::default(),
         deadline: Time { ms: Timestamp(it.truth().0.strict_add_signed(life)), ..it.time() },
-        orders: vec![Order::Suspend(VenueId(1))],
+        orders: vec![Order::Suspend(Suspension::blocking(VenueId(1)))],
         contributions: Vec::new(),
         signatures: Vec::new(),
     };

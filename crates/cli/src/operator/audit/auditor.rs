@@ -92,6 +92,11 @@ impl<'a> Auditor<'a> {
         }
     }
 
+    /// Keeps a successor whose clocks are behind from reviving a pledge. No height may follow.
+    pub fn clear_lapsed_pledges(&mut self) {
+        self.state.clear_lapsed_pledges();
+    }
+
     fn check_link(&mut self, header: &Header) -> Result<(), String> {
         let previous = self.last.map_or(self.chain.id(), |last| last.digest());
         let position = self.last.map(|last| last.next_position()).unwrap_or_default();

@@ -204,6 +204,7 @@ fn audit(
     if export_to.is_some() {
         auditor.end_freed_ids(thefts)?;
         auditor.retire_numbers();
+        auditor.clear_lapsed_pledges();
     }
     let council = Decided::of(&chain, auditor.state(), auditor.last());
     let export = |path| {

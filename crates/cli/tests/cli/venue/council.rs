@@ -149,7 +149,7 @@ async fn a_suspended_venue_pays_nothing_and_loses_no_id_until_it_is_resumed() {
     let debit = json!({"settle": [[2, -10], [0, 10]]});
     assert_eq!(desk.outcome(0, 10, json!({"settle": [[0, -100], [2, 100]]})), "ok");
     assert_eq!(desk.outcome(1, 1, mandate.clone()), "ok");
-    desk.pass(r#"{"suspend": 1}"#, 1);
+    desk.pass(r#"{"suspend": {"venue": 1, "pledgees": "block"}}"#, 1);
 
     assert_eq!(desk.send(1, 2, debit.clone())["error"]["code"], "suspended");
     assert_eq!(desk.code(&format!("withdraw {}", signer(1, 3))), "suspended");
@@ -190,7 +190,7 @@ async fn a_suspended_venue_pays_nothing_and_loses_no_id_until_it_is_resumed() {
 async fn a_decree_is_signed_only_as_it_was_read_and_passes_once() {
     let desk = Desk::with_council().await;
     desk.approve("first", &format!("\u{feff}{EURO}\r\n\r\n"));
-    desk.approve("rival", r#"{"suspend": 1}"#);
+    desk.approve("rival", r#"{"suspend": {"venue": 1, "pledgees": "block"}}"#);
     let digest = desk.json("council review first")["digest"].take();
     let sign = |file: &str, key: &str, out: &str| {
         let digest = digest.as_str().unwrap();
@@ -228,7 +228,7 @@ async fn orders_that_would_not_take_effect_are_refused_by_their_line() {
         (r#"{"resume": 2}"#, "line 3 of orders.jsonl names venue 2"),
         (r#"{"resume": 0, "resume": 1}"#, "line 3 of orders.jsonl is no order"),
         ("resume 0", "line 3 of orders.jsonl is not a JSON object"),
-        (r#"{"suspend": 1}"#, "no venue with a working key"),
+        (r#"{"suspend": {"venue": 1, "pledgees": "block"}}"#, "no venue with a working key"),
     ] {
         desk.write("orders.jsonl", &format!("{{\"suspend\": 0}}\n\n{order}"));
         let error = desk.json("council draft orders.jsonl --out decree")["error"].take();

@@ -154,7 +154,7 @@ async fn a_venue_reads_all_that_is_its_own_and_nothing_else() {
     assert_eq!(desk.json("verify own.json")["outcomes"], json!(["ok"]));
     assert_eq!(account(4, &key(2))["balance"], "1193");
 
-    desk.pass(r#"{"suspend": 2}"#, 6);
+    desk.pass(r#"{"suspend": {"venue": 2, "pledgees": "block"}}"#, 6);
     for own in ["account 4", "statement 2", "nonce 2 1048576"] {
         assert_eq!(desk.code(&format!("{own} {}", key(2))), "not_permitted", "{own}");
     }

@@ -150,9 +150,12 @@ fn obey(before: &CouncilState, decree: &Arc<Decree>) -> Option<CouncilState> {
     state.serial += 1;
     for order in decree.orders.clone() {
         match order {
-            Order::Suspend(venue) | Order::Resume(venue) => {
+            Order::Suspend(Suspension { venue, .. }) | Order::Resume(venue) => {
                 ensure(exists(&venue))?;
-                let suspends = order == Order::Suspend(venue);
+                let suspends = order != Order::Resume(venue);
+                let honours = suspends && order != Order::Suspend(Suspension::blocking(venue));
+                ensure(!honours || now.version >= 12)?;
+                state.honours_pledges = state.honours_pledges.with(venue, honours);
                 state.suspended = state.suspended.with(venue, suspends);
                 state.suspended_keys = state.suspended_keys.with(venue, suspends);
                 state.administrations.retain(|one| suspends || one.venue != venue);

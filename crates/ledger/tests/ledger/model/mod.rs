@@ -272,6 +272,9 @@ impl Model {
                     None => self.administration(account).map_or(keeper, |it| it.by) == signer,
                 };
                 require(may, NotAuthorised(account))?;
+                let is_checked = self.council.as_ref().is_some_and(|it| it.charter.version >= 12);
+                let has_lapsed = to.pledge().is_some_and(|it| { it.until } < NOW);
+                require(!is_checked || !has_lapsed, Failure::PledgeLapsed(account))?;
                 self.accounts[account.index()].restriction = to;
             }
             Transaction::Noop {} | Transaction::Decree(()) => {}
@@ -408,7 +411,10 @@ impl Model {
         }
         for debit in postings.iter().filter(|posting| posting.delta < 0) {
             let id = debit.account;
-            let is_freed = self.administration(id).is_some() && self.controls(signers, id);
+            let keeper = self.accounts[id.index()].venue;
+            let is_honoured = self.pledgee(id).is_some()
+                && self.council.as_ref().is_some_and(|it| it.honours_pledges.contains(keeper));
+            let is_freed = (self.administration(id).is_some() || is_honoured) && self.controls(signers, id);
             require(!self.is_suspended(id) || is_freed, Suspended(id))?;
         }
         for &Posting { account, delta } in postings {
