@@ -13,7 +13,9 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_executor::Executor;
 use tidewater_ledger::State;
-use tidewater_types::{Suspension, AccountId, NewAsset, Order, Outcome, Posting, Transaction, VenueId};
+use tidewater_types::{
+    AccountId, NewAsset, Order, Outcome, Posting, Suspension, Transaction, VenueId,
+};
 
 const ACCOUNTS: u32 = 200_000;
 const BLOCKS: u64 = 400;
@@ -70,7 +72,9 @@ fn payments() {
 fn decrees() {
     for assets in [2, 1000, 60_000] {
         let mut state = State::genesis(&with_council(genesis(2, assets, 0, Vec::new())));
-        let suspend = (0..9).map(|_| pass(&mut state, vec![Order::Suspend(Suspension::blocking(VenueId(1)))])).collect();
+        let suspend = (0..9)
+            .map(|_| pass(&mut state, vec![Order::Suspend(Suspension::blocking(VenueId(1)))]))
+            .collect();
         let list = |number| {
             let (name, venue) = (format!("{}", 100_000 + number), VenueId(0));
             Order::List(NewAsset { name, decimals: 0, venue, supply: 1, kind: None, issuer: None })

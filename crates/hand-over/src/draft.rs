@@ -261,7 +261,8 @@ impl Draft {
         let is_as_base =
             |it: &Header| it.next_position() == base.next_position() && !is_left_out(it);
         let council = self.councils.iter().find(|(header, _)| is_as_base(header));
-        let (charter, suspends, honours_pledges) = orders.carry_out(&self.chain, council.map(|it| &*it.1))?;
+        let (charter, suspends, honours_pledges) =
+            orders.carry_out(&self.chain, council.map(|it| &*it.1))?;
 
         self.receipts
             .retain(|it| kept.get(it.header.height).is_none() && it.header.height < base.height);

@@ -3,7 +3,10 @@
 use serde::{Deserialize, Serialize};
 use tidewater_types::protocol::VERSION;
 use tidewater_types::state::{CouncilState, VenueSet};
-use tidewater_types::{Chain, Charter, Contribution, Council, Decree, Flaw, NOTICE_S, Order, Pledgees, Suspension, Time};
+use tidewater_types::{
+    Chain, Charter, Contribution, Council, Decree, Flaw, NOTICE_S, Order, Pledgees, Suspension,
+    Time,
+};
 
 use crate::Refusal;
 

@@ -100,7 +100,9 @@ impl Proposal {
         let (plan, (mut charter, suspends, honours_pledges)) =
             (self.plan(), self.orders.carry_out(ending, at_base)?);
         charter.version = plan.charter.version;
-        if (&charter, &suspends, &honours_pledges) != (&plan.charter, &plan.suspends, &plan.honours_pledges) {
+        if (&charter, &suspends, &honours_pledges)
+            != (&plan.charter, &plan.suspends, &plan.honours_pledges)
+        {
             return Err(ProofError::BadHandOver("changes more or less than its orders say").into());
         }
         Ok(())

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewater_types::state::{CouncilState, VenueSet};
-use tidewater_types::{Batch, Chain, Epoch, Header, HeightRecord, Order, Outcome, Suspension, VenueId};
+use tidewater_types::{
+    Batch, Chain, Epoch, Header, HeightRecord, Order, Outcome, Suspension, VenueId,
+};
 
 use crate::pool::Pool;
 
@@ -55,7 +57,10 @@ impl Suspensions {
 }
 
 /// Each venue that those decrees leave suspended, with its suspension and the epoch of that.
-fn decreed(pool: &Pool, is_left_out: impl Fn(&Header) -> bool) -> BTreeMap<VenueId, (Suspension, Epoch)> {
+fn decreed(
+    pool: &Pool,
+    is_left_out: impl Fn(&Header) -> bool,
+) -> BTreeMap<VenueId, (Suspension, Epoch)> {
     let has_decree = |it: &&Arc<HeightRecord>| it.batches.iter().any(|it| it.approval_count() > 0);
     let mut records = Vec::from_iter(pool.records().filter(has_decree));
     records.retain(|it| is_left_out(it.header()));
@@ -68,7 +73,9 @@ fn decreed(pool: &Pool, is_left_out: impl Fn(&Header) -> bool) -> BTreeMap<Venue
             let decree = batch.and_then(Batch::decree).filter(|_| has_passed);
             for order in decree.iter().flat_map(|it| &it.orders) {
                 match order {
-                    Order::Suspend(it) => _ = decreed.insert(it.venue, (*it, record.header().epoch())),
+                    Order::Suspend(it) => {
+                        _ = decreed.insert(it.venue, (*it, record.header().epoch()))
+                    }
                     Order::Resume(venue) => _ = decreed.remove(venue),
                     _ => {}
                 }

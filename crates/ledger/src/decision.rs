@@ -4,7 +4,9 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::state::CouncilState;
-use tidewater_types::{Administration, Asset, AssetId, Genesis, Pledgees, PublicKey, Suspension, VenueId};
+use tidewater_types::{
+    Administration, Asset, AssetId, Genesis, Pledgees, PublicKey, Suspension, VenueId,
+};
 
 /// One way in which a council's state differs from that of its genesis.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

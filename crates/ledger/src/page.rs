@@ -175,7 +175,8 @@ impl Page {
     /// Whether any of its profiles passes `test`. `common` says that of each of the [`Common`].
     pub fn has_any(&self, test: impl Fn(&Profile) -> bool, common: &[bool]) -> bool {
         self.own.iter().chain([&self.first]).any(test)
-            || !common.is_empty() && self.slots.iter().any(|&slot| common.get(usize::from(slot)) == Some(&true))
+            || !common.is_empty()
+                && self.slots.iter().any(|&slot| common.get(usize::from(slot)) == Some(&true))
     }
 
     /// No common profile has any.

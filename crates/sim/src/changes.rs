@@ -6,8 +6,9 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_types::state::CouncilState;
-use tidewater_types::{Suspension, 
-    Contribution, Decree, KeyUse, Order, Parameters, Role, SecretKey, Time, ValidatorSet, VenueId,
+use tidewater_types::{
+    Contribution, Decree, KeyUse, Order, Parameters, Role, SecretKey, Suspension, Time,
+    ValidatorSet, VenueId,
 };
 use tidewater_workload::Behaviour;
 

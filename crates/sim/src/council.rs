@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use rand::{Rng, RngExt};
 use tidewater_types::state::CouncilState;
-use tidewater_types::{Suspension, Contribution, Council, Decree, NewAsset, Order, SecretKey, Time, VenueId};
+use tidewater_types::{
+    Contribution, Council, Decree, NewAsset, Order, SecretKey, Suspension, Time, VenueId,
+};
 
 use super::venues::{VENUES, key};
 

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::protocol::council::{MAX_COUNCILLORS, MAX_ORDERS, MAX_PARAMETERS};
 use crate::{
     AccountId, Asset, AssetId, AssetKind, Charter, Claim, Contribution, DecodeError, Digest,
-    Domain, Flaw, Kind, Outcome, Parameters, Pledgees, Reader, SecretKey, Signature, Suspension, Time, ValidatorId,
-    VenueId, Wire, amount, wire, wire_struct,
+    Domain, Flaw, Kind, Outcome, Parameters, Pledgees, Reader, SecretKey, Signature, Suspension,
+    Time, ValidatorId, VenueId, Wire, amount, wire, wire_struct,
 };
 
 const DECREE: Domain = Domain::new("tidewater/decree");
@@ -99,7 +99,9 @@ impl Wire for Order {
             8 => Self::Suspend(Suspension::blocking(reader.take()?)),
             9 => Self::Resume(reader.take()?),
             10 => Self::List(reader.take()?),
-            11 => Self::Asset { asset: reader.take()?, kind: reader.take()?, issuer: reader.take()? },
+            11 => {
+                Self::Asset { asset: reader.take()?, kind: reader.take()?, issuer: reader.take()? }
+            }
             12 => Self::Administer(reader.take()?),
             13 => Self::Auditors(reader.take()?),
             14 => Self::Suspend(Suspension { venue: reader.take()?, pledgees: Pledgees::Keep }),

@@ -79,7 +79,8 @@ pub fn decision_in_words(decision: &Decision) -> String {
             format!("{issuer} can issue the {kind} {:?}, number {number}", asset.name)
         }
         Decision::Suspended { venue, honours_pledges, .. } => {
-            let pledgees = if *honours_pledges { ", but its pledgees keep their rights" } else { "" };
+            let pledgees =
+                if *honours_pledges { ", but its pledgees keep their rights" } else { "" };
             format!("venue {venue} is SUSPENDED{pledgees}")
         }
         Decision::Removed(venue, _) => format!("a key of venue {venue} was REMOVED or replaced"),

@@ -128,7 +128,8 @@ fn parse(line: &str) -> Result<(Order, Vec<PathBuf>), String> {
         }
         // The ledger reads a bare number as blocking the pledgees. A council must mean that.
         Ok((Order::Suspend(Suspension { venue, .. }), _)) if object["suspend"].is_number() => {
-            let order = |choice| format!(r#"{{"suspend": {{"venue": {venue}, "pledgees": "{choice}"}}}}"#);
+            let order =
+                |choice| format!(r#"{{"suspend": {{"venue": {venue}, "pledgees": "{choice}"}}}}"#);
             Err(format!(
                 "must say whether venue {venue}'s pledgees keep their rights. If it has defaulted, \
                  write {}, so that its creditors can take their collateral. If its key is stolen, \

@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::SystemTime;
 
 use serde::Serialize;
-use tidewater_types::{Suspension, Digest, Epoch, Order, Time};
+use tidewater_types::{Digest, Epoch, Order, Suspension, Time};
 
 use super::file::Proposal;
 use super::words;
@@ -57,11 +57,17 @@ fn warnings(proposal: &Proposal) -> Vec<String> {
         warnings.push("By this machine's clock it has expired.".into());
     }
     for order in &decree.orders {
-        let (&Order::Suspend(Suspension { venue: id, .. }) | &Order::Resume(id)) = order else { continue };
+        let (&Order::Suspend(Suspension { venue: id, .. }) | &Order::Resume(id)) = order else {
+            continue;
+        };
         let venue = words::venue(&state.charter, id);
         match (order, state.suspension_of(id)) {
-            (Order::Suspend(new), Some(old)) if *new == old => warnings.push(format!("{venue} is suspended already.")),
-            (Order::Suspend(_), Some(_)) => warnings.push(format!("{venue} is suspended already, with the other choice for its pledgees.")),
+            (Order::Suspend(new), Some(old)) if *new == old => {
+                warnings.push(format!("{venue} is suspended already."))
+            }
+            (Order::Suspend(_), Some(_)) => warnings.push(format!(
+                "{venue} is suspended already, with the other choice for its pledgees."
+            )),
             (Order::Resume(_), None) => warnings.push(format!("{venue} is not suspended.")),
             _ => {}
         }

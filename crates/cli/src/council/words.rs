@@ -7,7 +7,8 @@ use std::fmt::Display;
 
 use tidewater_types::state::{CouncilState, VenueSet};
 use tidewater_types::{
-    Administration, AssetKind, Charter, Contribution, Decree, Member, Order, Pledgees, Role, Suspension, VenueId,
+    Administration, AssetKind, Charter, Contribution, Decree, Member, Order, Pledgees, Role,
+    Suspension, VenueId,
 };
 
 /// `venue 7 "Alder Bank"`, or without the name if it has none.

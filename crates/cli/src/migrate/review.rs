@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 use serde::Serialize;
 use tidewater_hand_over::Proposal;
 use tidewater_settings::{load_chain, load_epochs};
-use tidewater_types::{Suspension, AccountId, Chain, Digest, Epoch, Height, Member, Position, ValidatorId};
+use tidewater_types::{
+    AccountId, Chain, Digest, Epoch, Height, Member, Position, Suspension, ValidatorId,
+};
 
 use super::files::PLAN;
 use crate::council::{pledgees_in_words, venue_changes};

@@ -211,7 +211,9 @@ fn a_hand_over_replaces_a_validators_stolen_key() {
 fn a_venue_that_a_plan_suspended_and_a_decree_resumed_can_carry_the_next_decree() {
     let mut network = two_venues();
     drain(&mut network);
-    let suspending = draft(&mut network, None, orders(&[Order::Suspend(Suspension::blocking(VenueId(1)))], &[])).unwrap();
+    let suspending =
+        draft(&mut network, None, orders(&[Order::Suspend(Suspension::blocking(VenueId(1)))], &[]))
+            .unwrap();
     carry_out(&mut network, suspending);
     pass(&mut network, Order::Resume(VenueId(1)));
     drain(&mut network);
@@ -223,7 +225,8 @@ fn a_venue_that_a_plan_suspended_and_a_decree_resumed_can_carry_the_next_decree(
 fn split_signers_come_to_the_plan_that_suspends_and_only_once_the_council_has_signed_it() {
     let mut network = two_venues();
     drain(&mut network);
-    let given = [orders(&[], &[]), orders(&[Order::Suspend(Suspension::blocking(VenueId(1)))], &[])];
+    let given =
+        [orders(&[], &[]), orders(&[Order::Suspend(Suspension::blocking(VenueId(1)))], &[])];
     let pair = || given.clone().map(|it| draft(&mut network, None, it).unwrap());
     let has_higher_digest =
         |[one, other]: &[Proposal; 2]| one.plan().digest() > other.plan().digest();

@@ -88,7 +88,11 @@ fn going_back_blocks_a_venues_new_key_only_if_that_was_suspended_too() {
 fn a_recovery_goes_on_although_its_suspensions_leave_no_venue_to_carry_a_decree() {
     let mut network = Network::with_a_ledger();
     let base = pass(&mut network, 1, vec![Order::Suspend(Suspension::blocking(ROBBED))]).height();
-    pass(&mut network, 2, vec![Order::Resume(ROBBED), Order::Suspend(Suspension::blocking(VenueId(0)))]);
+    pass(
+        &mut network,
+        2,
+        vec![Order::Resume(ROBBED), Order::Suspend(Suspension::blocking(VenueId(0)))],
+    );
     network.run_ms(1000);
     network.stop_all();
     let mut bare = network.draft_at(Some(base), &ALL, true).unwrap();

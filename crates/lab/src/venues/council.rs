@@ -7,8 +7,9 @@ use anyhow::{Context, Result, ensure};
 use tidewater_cli::testnet::Testnet;
 use tidewater_client::{Client, Cycle, Options, Sender};
 use tidewater_types::api::{Answer, Identity};
-use tidewater_types::{Suspension, 
-    Contribution, Decree, KeyUse, Order, Outcome, Role, SecretKey, Time, Transaction, VenueId,
+use tidewater_types::{
+    Contribution, Decree, KeyUse, Order, Outcome, Role, SecretKey, Suspension, Time, Transaction,
+    VenueId,
 };
 use tidewater_workload::{PlannedDecree, to_ms};
 use tokio::sync::mpsc::UnboundedSender;
@@ -110,7 +111,8 @@ fn new_keys(orders: &[Order], testnet: &Testnet) -> NewKeys {
         match *order {
             Order::Seat(id) => contributions.push(testnet.contribution(id)),
             Order::Admit(venue) | Order::Rekey(venue) => {
-                let free_from = orders.contains(&Order::Suspend(Suspension::blocking(venue))).then_some(0);
+                let free_from =
+                    orders.contains(&Order::Suspend(Suspension::blocking(venue))).then_some(0);
                 let key = new_key();
                 contributions.push(offer(&key, Role::Venue, free_from));
                 freed.extend(free_from.map(|_| (venue, key)));

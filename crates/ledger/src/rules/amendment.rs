@@ -107,7 +107,8 @@ impl Register<'_> {
         let is_allowed = is_free || restriction == Restriction::None;
         require(is_allowed && standing.controller(profile) == signer, Failure::NotAuthorised(id))?;
         // As when `until` is in seconds. An `ok` would tell the pledgee that it has collateral.
-        let has_lapsed = restriction.pledge().is_some_and(|new| standing.has_lapsed(profile.venue, new));
+        let has_lapsed =
+            restriction.pledge().is_some_and(|new| standing.has_lapsed(profile.venue, new));
         require(!(has_lapsed && standing.lapses_are_final()), Failure::PledgeLapsed(id))?;
         let amended = Profile { restriction, ..profile.clone() };
         self.profiles.set(id, amended);

@@ -91,7 +91,11 @@ impl Standing {
     pub(crate) fn restriction(&self, profile: &Profile) -> Restriction {
         let Some(pledge) = profile.restriction.pledge() else { return profile.restriction };
         let is_void = self.administration(profile).is_some_and(|one| one.void_pledges);
-        if is_void || self.has_lapsed(profile.venue, pledge) { Restriction::None } else { profile.restriction }
+        if is_void || self.has_lapsed(profile.venue, pledge) {
+            Restriction::None
+        } else {
+            profile.restriction
+        }
     }
 
     /// The account's pledgee, or else its keeper's administrator, or else its keeper.

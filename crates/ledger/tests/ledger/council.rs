@@ -585,7 +585,10 @@ fn a_keeper_cannot_reach_pledged_funds_until_they_are_released_or_the_pledge_lap
     );
     let claims = json!([payment(1, 2, 101), pledge(1, 1, NOW + 1), payment(1, 2, 60), release]);
     assert_eq!(ledger.send(1, claims), "insufficient_funds not_authorised ok ok");
-    assert_eq!(ledger.send(0, json!([pledge(1, 1, NOW - 1), payment(1, 0, 1)])), "pledge_lapsed ok");
+    assert_eq!(
+        ledger.send(0, json!([pledge(1, 1, NOW - 1), payment(1, 0, 1)])),
+        "pledge_lapsed ok"
+    );
     assert_eq!(ledger.send(1, json!([payment(1, 2, 1)])), "not_authorised");
 }
 

@@ -31,7 +31,8 @@ struct Run {
 impl Run {
     fn new(version: u32) -> Self {
         let accounts = vec![range(ACCOUNTS, 0, KEEPER, 1 << 20), range(1, 0, PLEDGEE, 0)];
-        let genesis = Genesis { protocol_version: version, ..with_council(genesis(2, 1, 1000, accounts)) };
+        let genesis =
+            Genesis { protocol_version: version, ..with_council(genesis(2, 1, 1000, accounts)) };
         let (state, none) = (State::genesis(&genesis), Digest::default());
         let last = Header {
             height: Height(1),
@@ -169,13 +170,19 @@ fn a_pledge_that_has_lapsed_at_the_base_of_a_migration_stays_lapsed() {
     run.height(Timestamp(2000), KEEPER, &[]);
     run.restore();
     run.migrate();
-    assert_eq!(run.height(Timestamp(1000), PLEDGEE, &[debit(lapsed), debit(good)]), ["not_authorised", "ok"]);
+    assert_eq!(
+        run.height(Timestamp(1000), PLEDGEE, &[debit(lapsed), debit(good)]),
+        ["not_authorised", "ok"]
+    );
 }
 
 #[test]
 fn the_heights_of_protocol_11_keep_their_lapsed_pledges() {
     let (mut run, account) = (Run::new(11), AccountId(0));
     let to = Restriction::Pledged(Pledge { venue: VenueId(PLEDGEE), until: Timestamp(1500) });
-    assert_eq!(run.height(Timestamp(2000), KEEPER, &[Transaction::Restrict { account, to }]), ["ok"]);
+    assert_eq!(
+        run.height(Timestamp(2000), KEEPER, &[Transaction::Restrict { account, to }]),
+        ["ok"]
+    );
     assert_eq!(run.height(Timestamp(1000), PLEDGEE, &[debit(account)]), ["ok"]);
 }

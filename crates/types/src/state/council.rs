@@ -23,9 +23,9 @@ use crate::protocol::council::{
 use crate::protocol::{MAX_BATCH_BYTES, MAX_VALIDATORS};
 use crate::state::{StateSummary, VenueSet};
 use crate::{
-    Administration, Asset, AssetKind, Chain, Charter, Committee, DecodeError, Decree, Digest, Domain, Epoch,
-    Failure, Flaw, Genesis, Note, Plan, Pledgees, ProofError, Reader, Suspension, Time, Timestamp, ValidatorId, ValidatorSet,
-    VenueId, Wire, amount, wire_struct,
+    Administration, Asset, AssetKind, Chain, Charter, Committee, DecodeError, Decree, Digest,
+    Domain, Epoch, Failure, Flaw, Genesis, Note, Plan, Pledgees, ProofError, Reader, Suspension,
+    Time, Timestamp, ValidatorId, ValidatorSet, VenueId, Wire, amount, wire_struct,
 };
 
 /// No renewal of a quota takes `account_limit` above this. The other numbers are kept for new venues

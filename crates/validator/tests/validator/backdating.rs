@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_types::{Suspension, Batch, Decree, Order, Time, Timestamp, Transaction, VenueId};
+use tidewater_types::{Batch, Decree, Order, Suspension, Time, Timestamp, Transaction, VenueId};
 
 use crate::scene::{Chain, DAY, EARLIEST, Scene, YEAR};
 

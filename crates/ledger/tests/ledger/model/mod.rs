@@ -414,7 +414,8 @@ impl Model {
             let keeper = self.accounts[id.index()].venue;
             let is_honoured = self.pledgee(id).is_some()
                 && self.council.as_ref().is_some_and(|it| it.honours_pledges.contains(keeper));
-            let is_freed = (self.administration(id).is_some() || is_honoured) && self.controls(signers, id);
+            let is_freed =
+                (self.administration(id).is_some() || is_honoured) && self.controls(signers, id);
             require(!self.is_suspended(id) || is_freed, Suspended(id))?;
         }
         for &Posting { account, delta } in postings {

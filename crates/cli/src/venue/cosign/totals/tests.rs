@@ -36,7 +36,9 @@ fn ledger(dice: &mut StdRng, protocol_version: u32) -> State {
         listing.push(&profile, BALANCE).unwrap();
     }
     let taken_over = Administration { venue: venue(), by: venue(), void_pledges: venue().0 < 2 };
-    listing.uphold(Decision::Suspended { venue: taken_over.venue, key: None, honours_pledges: false }).unwrap();
+    listing
+        .uphold(Decision::Suspended { venue: taken_over.venue, key: None, honours_pledges: false })
+        .unwrap();
     listing.uphold(Decision::Administered(taken_over)).unwrap();
     listing.finish().unwrap()
 }
