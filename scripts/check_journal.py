@@ -21,7 +21,7 @@ BUGS = ROOT / "journal/bugs"
 DECISIONS = ROOT / "journal/decisions"
 BUG_HEAD = re.compile(
     r"# (?:(?P<number>[A-Z]\d+): )?(?P<title>.+)\n+"
-    r"\*\*State:\*\* (?P<state>mended|partly mended|open|no bug)\b.*\n+"
+    r"\*\*State:\*\* (?P<state>mended|partly mended|open|no bug|gone)\b.*\n+"
     r"\*\*Cost:\*\* (?P<cost>(?:.+\n)+)"
 )
 DECISION_HEAD = re.compile(

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Fails if an ordering core shows through its seam, or a lower crate depends on the validator.
-# "The seam" in docs/design/architecture.md says why.
+# Fails if the graph shows outside ordering, or a lower crate depends on the validator.
+# "Inside a validator" in docs/design/architecture.md says why.
 cd "$(dirname "$0")/.." || exit
 status=0
 # Takes what is wrong, and the search that finds it.
@@ -12,10 +12,8 @@ none() {
     status=1
   fi
 }
-none "These name a core's state" -wE 'Orderer|Graph|HORIZON_ROUNDS|tidewater_ordering' -- \
+none "These name the state of ordering" -wE 'Orderer|Graph|HORIZON_ROUNDS' -- \
   crates/validator/src/{parcels,mempool,finality} crates/{store,workload}/src
-none "These name a core's records" -wE 'Hinted|Words|TwinCharge' -- crates/store/src
-none "These name the next data plane's state" -wE 'Plane|StripeId' -- \
-  crates/{validator,consensus,store}/src ':!crates/validator/src/coded.rs'
+none "These name the records of ordering" -wE 'Hinted|Words|TwinCharge' -- crates/store/src
 none "These depend on the validator" tidewater-validator -- crates/{transport,store,settings}/Cargo.toml
 exit $status

@@ -57,11 +57,9 @@ func (d *driver) govern(ctx context.Context) {
 		carry(func(it *wire.Decree) { it.HandOver[0]++ }, 2, suspend)
 		carry(func(it *wire.Decree) { it.Deadline.Ms = 1 }, 3, suspend)
 		carry(asItIs, 2, suspend, wire.Order{Kind: wire.Unseat, Number: 255})
-		// On the next core this begins an epoch. Otherwise it stays pending, in every checkpoint.
+		// This begins an epoch.
 		pass(wire.Order{Kind: wire.Set, Parameters: map[string]uint64{"notice_s": serial % 2}})
-		if d.NextCore {
-			epoch = d.awaitEpoch()
-		}
+		epoch = d.awaitEpoch()
 	}
 }
 

@@ -33,7 +33,7 @@ func (v *Verifier) checkTerms(h *HandOver, old *Charter) error {
 		return errors.New("suspends an unknown venue, or has no council")
 	case !allowsMembers(old, next):
 		return errors.New("has a name or a key that is not allowed")
-	case !v.allowsPreview(v.previewIn(old), h.Preview):
+	case !v.allowsPreview(v.previewIn(old), h.Preview, h.Charter.Version):
 		return errors.New("has previews that it may not")
 	case !v.allowsParameters(old, h):
 		return errors.New("drops a parameter, or has a bad one")
@@ -99,8 +99,11 @@ func (v *Verifier) allowsParameters(old *Charter, h *HandOver) bool {
 	return (v.Genesis.Test || next["extra_acks_percent"] > 0) && (next["private"] == 0 || h.Charter.Version >= 12 || slices.Contains(h.Preview, "core"))
 }
 
-// allowsPreview lets a test chain add previews. Each needs those before it.
-func (v *Verifier) allowsPreview(old, next []string) bool {
+// allowsPreview lets a test chain add previews before protocol 12. Each needs those before it.
+func (v *Verifier) allowsPreview(old, next []string, version uint64) bool {
+	if version >= 12 {
+		return len(next) == 0
+	}
 	known := []string{"core", "parcels", "pipeline"}
 	return len(old) <= len(next) && len(next) <= len(known) && slices.Equal(next, known[:len(next)]) &&
 		(v.Genesis.Test || len(next) == 0)

@@ -22,8 +22,8 @@ func (g *Genesis) checkVersion() error {
 	switch {
 	case g.Version < 9 || g.Version > NewestVersion:
 		return errors.New("this check knows only protocols 9 to 12")
-	case len(g.Protocol.Preview) > 0 && !g.Test:
-		return errors.New("only a test chain may have a preview")
+	case len(g.Protocol.Preview) > 0 && (!g.Test || g.Version >= 12):
+		return errors.New("only a test chain before protocol 12 may have a preview")
 	case g.IsProtocol9() && (g.Council != nil || slices.ContainsFunc(g.FirstCharter().Members(), isNamed)):
 		return errors.New("protocol 9 has no council and no names")
 	case g.IsProtocol9() && slices.ContainsFunc(g.FirstAssets(), isDescribed):

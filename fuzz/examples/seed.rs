@@ -58,8 +58,6 @@ fn main() {
     write("decree", STORY.iter().flat_map(forms));
     write("api", requests());
     write("validator", scripts());
-    write("ordering", ordering_scripts());
-    write("pieces", piece_scripts());
     write("proofs", proofs());
     PRIVATE.views.iter().for_each(|view| view.verify_parts(&PRIVATE.chain).unwrap());
     let views = PRIVATE.views.iter().map(Wire::encode);
@@ -82,69 +80,6 @@ fn proofs() -> Vec<Bytes> {
     });
     let others = [page.encode(), WORLD.pages.encode(), confirmation.encode(), cursor.into()];
     council.chain(others).collect()
-}
-
-/// A parcel that is carried, acknowledged, ordered and served, and the same one repaired.
-fn piece_scripts() -> [Bytes; 2] {
-    use tidewater_parcels::{Ack, Acks, Message, Order, Piece, Stripe, Supply, Vote};
-
-    let (chain, liar, none) = (&WORLD.chain, ValidatorId(1), Bytes::new);
-    let stripes =
-        Stripe::pack(&[vec![WORLD.batches[0].clone()], vec![net()]], VenueId(0), liar, SALT);
-    let ranges = vec![Ack { name: stripes[0].label.head.name(), start: 0, end: 2 }];
-    let acks = Acks { seen: Round(0), ranges };
-    let votes = [3, 11, 19].map(|tag| (tag, acks.encode()));
-    let pieces = Piece::deal(&stripes[0], &[ValidatorId(0), liar], chain, &key(0));
-    let sent = |piece: Piece| (0, Message::Piece(piece.into()).encode());
-    let request = Message::Request(vec![(stripes[1].label.id(), Supply::Common)]).encode();
-    let mut order = Order::default();
-    order.next(Round(1), &[Vote { author: liar, is_timely: true, acks }], chain.committee(), 3, 0);
-
-    let carried = [sent(pieces[1].clone()), (1, pieces[0].encode()), (2, stripes[1].encode())];
-    let served = [(4, none()), (6, none()), (5, none()), (0, request), (7, order.encode())];
-    let repairs = stripes
-        .iter()
-        .map(|stripe| sent(Piece::repair(stripe, chain.committee(), Supply::Common, liar)));
-    [
-        join(carried.into_iter().chain(votes.clone()).chain(served)),
-        join(votes.into_iter().chain([(5, none())]).chain(repairs)),
-    ]
-}
-
-/// The true run with the leader's vertices open to change, every other message, and the log.
-fn ordering_scripts() -> [Bytes; 3] {
-    use tidewater_fuzz::ordering::{LIAR, RUN, Unsigned};
-    use tidewater_ordering::{Message, Progress, Rank, Record, Twins, Want};
-
-    let (mut run, mut others) = (Vec::new(), Vec::new());
-    for (tag, (from, bytes)) in (0..).zip(&RUN.messages) {
-        match Message::decode(bytes).unwrap() {
-            Message::Vertex(vertex) if *from == LIAR => {
-                let head = &vertex.head;
-                let anchor = head.previous().zip(vertex.anchor.as_deref().cloned());
-                let unsigned: Unsigned = (((**head).clone(), (*vertex.body).clone()), anchor);
-                run.extend([(131, unsigned.encode()), (67, Bytes::new())]);
-                let wants = vec![Want::Anchor(head.name()), Want::Slot(head.round, LIAR)];
-                others.push(Message::Fetch { wants, above: Rank::default() });
-                others.push(Message::Twins(Twins { first: head.clone(), second: head.clone() }));
-            }
-            Message::Vertex(_) => run.push((tag, Bytes::new())),
-            _ => {}
-        }
-    }
-    for record in &RUN.records {
-        others.push(match Record::decode(record).unwrap() {
-            Record::Held { pinned, .. } => Message::Fetched(pinned),
-            Record::Signed { proof, .. } => {
-                Message::Certificates { wishes: None, proof, decision: None }
-            }
-            Record::Forgotten => continue,
-        });
-    }
-    others.extend([Message::AskAbove(Progress::default()), Message::Challenge(SALT)]);
-    let others = run[..16].iter().cloned().chain(others.iter().map(|it| (192, it.encode())));
-    let stored = RUN.records.iter().cloned().chain(RUN.states.iter().map(Wire::encode));
-    [join(others), join(stored.map(|bytes| (130, bytes))), join(run)]
 }
 
 fn net() -> Batch {

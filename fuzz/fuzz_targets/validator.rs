@@ -61,7 +61,6 @@ fn start() -> Validator {
         nonces,
         core,
         parcels,
-        stripes: Vec::new(),
         witness: None,
     };
     let mut validator = Validator::new(config, recovered, at(0));

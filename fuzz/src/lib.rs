@@ -2,7 +2,6 @@
 
 pub mod council;
 pub mod folder;
-pub mod ordering;
 pub mod privacy;
 pub mod world;
 

@@ -1,6 +1,6 @@
 # New formats run on test chains until their migration exists
 
-**State:** in force
+**State:** superseded by [230](230-one-core.md)
 **Area:** operations
 **Decision:** A test chain's genesis may turn on parts of the next protocol by name, and a real chain refuses them.
 **Cost:** Until the migration lands, the program holds both forms of each part, and a preview chain's files may not open in a later program.

@@ -1,13 +1,13 @@
 # Building the next ordering core, and where it left its design
 
-**State:** on test chains
+**State:** superseded by [230](230-one-core.md)
 **Area:** ordering
 **Decision:** The core of [the design](../designs/core.md) is one crate with no I/O, in which a vote may jump to a proved anchor and every anchor can be judged from a small state.
 **Cost:** At depth 3 an anchor will name some parents again, at 35 bytes each. A validator logs a proof of about 15 kB in every round at 150.
 
 ## The problem
 The released core accepts a vertex only with its history, and counts a vote in one round only. Liars cost it 5 to 11 s after 47 defences. The design removes both causes, but its sketch had no bytes, restarts, lost disks or bounds on
-memory. This page has what changed when those were added. [The rules as built](../../docs/previews/ordering.md) are in the documents. Three changes have pages of their own:
+memory. This page has what changed when those were added. The rules as built are in the documents. Three changes have pages of their own:
 [the timers](090-a-leader-is-timed-in-rounds-too.md), [rest](091-an-idle-chain-rests.md) and [doubts](092-doubts-that-grow.md). [Our attacks](../reviews/attacking-the-next-core.md) have another.
 
 ## Changes to the rules

@@ -1,6 +1,6 @@
 # A leader is timed in rounds as well as in seconds
 
-**State:** on test chains
+**State:** superseded by [230](230-one-core.md)
 **Area:** ordering
 **Decision:** The next core blames a leader for a late commit only once a lap of rounds has gone by too, and its beat backs off only while commits lag.
 **Cost:** When rounds take over 190 ms, a leader that withholds keeps its seat for eight rounds, which is longer than `T`.

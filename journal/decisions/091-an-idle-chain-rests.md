@@ -1,6 +1,6 @@
 # An idle chain rests, and any one validator wakes it
 
-**State:** on test chains
+**State:** superseded by [230](230-one-core.md)
 **Area:** ordering
 **Decision:** With nothing to order, the next core signs a round every 2 s, or as soon as anyone else has signed it.
 **Cost:** An idle chain's newest header is 6 to 8 s old, since an anchor commits three rounds late. One liar can keep a chain at full pace.

@@ -1,6 +1,6 @@
 # A doubt begins short, and a late vertex earns none
 
-**State:** on test chains
+**State:** superseded by [230](230-one-core.md)
 **Area:** ordering
 **Decision:** The next core doubts an author only for a vertex that came in time or was fetched, for 64 rounds at first and four times longer for each repeat.
 **Cost:** A liar that shows its vertices to the leader alone can do so in a few single rounds before its doubt is 20,000 rounds long.

@@ -1,6 +1,6 @@
 # The next core runs behind one trait, and its counts of acknowledgements ride in the header
 
-**State:** on test chains
+**State:** superseded by [230](230-one-core.md)
 **Area:** ordering
 **Decision:** A validator drives either core through one trait. Under the next core, counts of acknowledgements carry over in the header's `resume`, and a validator acknowledges a draft only if it knows its true age.
 **Cost:** Liars can grow each height's `resume`, by arithmetic to about 80 kB at 150 validators. A draft from before a restart expires unsettled if its quorum needs the restarted validator.

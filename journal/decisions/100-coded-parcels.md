@@ -1,6 +1,6 @@
 # Coded parcels run behind a preview, and their counts ride in the header
 
-**State:** partly superseded by [119](119-coded-parcels-go-near-first.md)
+**State:** superseded by [230](230-one-core.md)
 **Area:** mempool
 **Decision:** Venues erasure-code their cycles over carriers drawn by lot, in a crate of its own. Counts of acknowledgements carry over in each height's `resume`, and age by rounds, so that a validator knows how long to keep a stripe.
 **Cost:** Validators send two to three times as much. With all well, the p99 of a cycle is 0.03 to 0.2 s longer than with standbys.
@@ -8,7 +8,7 @@
 ## The problem
 Today a validator decides alone what to copy for a venue. A lying carrier costs a cycle a timeout, overload makes every venue wait, and the
 patches for both come to about 3,900 lines. [The design](../designs/flow.md) was only a model. We built it as
-[product code](../../docs/previews/parcels.md), to run beside the released plane under the same judge.
+product code, to run beside the released plane under the same judge.
 
 ## What building it changed
 The model had no disks, restarts or false bytes. These were found on paper or by the first tests, and each has a test.

@@ -1,6 +1,6 @@
 # The next core sends copies only where they can help
 
-**State:** on test chains
+**State:** superseded by [230](230-one-core.md)
 **Area:** ordering
 **Decision:** A vertex goes three times only in a narrow quorum, a standby waits for as long as the commits lag, and each peer is served from its share of one allowance.
 **Cost:** By arithmetic, a lying carrier can hold a batch back for 0.9 s with ease and 1.8 s with care, where it had 0.45 and 1.1.

@@ -1,6 +1,6 @@
 # A round of the next core waits briefly for its anchor
 
-**State:** on test chains
+**State:** superseded by [230](230-one-core.md)
 **Area:** ordering
 **Decision:** A validator gives the last round's anchor three beats from its own last vertex. The depth of rounds stays 1.
 **Cost:** A leader can slow the rounds to 187 ms. A badly placed one gains nothing, so a chain's wait depends on the lot.

@@ -1,6 +1,6 @@
 # The next core ends a term when its proofs stop
 
-**State:** on test chains
+**State:** superseded by [230](230-one-core.md)
 **Area:** ordering
 **Decision:** A validator wishes when its lock has not risen for `T/2` and half a lap. A new term is spared for `T/4`, `T` doubles at every brief term after the first two, and a chain of anchors goes on until a rival's is proved.
 **Cost:** By arithmetic, a far validator needs a `T` of four times its distance each way, where three did. A fourth lying leader in a row has 6 s, and not 3.

@@ -1,6 +1,6 @@
 # A term of the next core opens on a quorum, and its timeout is shared
 
-**State:** on test chains
+**State:** superseded by [230](230-one-core.md)
 **Area:** ordering
 **Decision:** The lot and every timer run from when a quorum is in the term. Vertices carry their author's `T`, which doubles quickly only while some validator looks slow.
 **Cost:** A lying winner has `T/3` from the quorum before it is timed, where it had `T/4` from each validator's own entry. A head has one more byte.

@@ -1,6 +1,6 @@
 # Pipelined rounds are a preview, and receipts on locks are only reserved
 
-**State:** on test chains
+**State:** superseded by [230](230-one-core.md)
 **Area:** ordering
 **Decision:** The preview `pipeline` keeps two rounds in flight, and one while CPU is short. A stripe still needs `2f + 1` acknowledgements. Receipts on locks have room in the format, and are not built.
 **Cost:** A lying leader still gives a p99 of 1.75 s with the preview and 2.25 s without, where the target is 1.5. The preview sends half as many messages again.

@@ -1,6 +1,6 @@
 # Each venue gets a salted leaf at every height
 
-**State:** on test chains
+**State:** in force
 **Area:** ledger
 **Decision:** A private height commits to one salted view for every venue, and blinds every venue's nonces afresh. A venue reads an account through a question that all validators answer. An open chain keeps every byte.
 **Cost:** Views add most of a second execution to the execution thread. An idle venue costs a busy height five short hashes, and its indexer still reads a header for each height. A proved balance takes a commit.

@@ -1,6 +1,6 @@
 # Coded parcels go to the nearest first, and whole batches have a relay
 
-**State:** on test chains
+**State:** superseded by [230](230-one-core.md)
 **Area:** mempool
 **Decision:** Coding is the data plane to keep. The pieces that a stripe needs go to the venue's nearest validators, and the lot holds spares. A stripe is ordered on 45% of the acknowledgements, within a budget. A validator relays whole batches.
 **Cost:** Liars around a venue can cost it one timeout in ten minutes, which gives back about half of the lot's gain under `besieged`. There are two shapes of repair, and 64 MiB more of buffers.

@@ -6,7 +6,7 @@
 **Cost:** Nothing is ordered for a few round trips. Each message of a later epoch has two more bytes. The code has both numbers and seats for validators.
 
 ## The problem
-Replacing one stolen key meant a new chain. [The design](../designs/epochs.md) gives the steps, and [the manual](../../docs/previews/epochs.md) gives them as built. This page has what the design left open, and where the code leaves it.
+Replacing one stolen key meant a new chain. [The design](../designs/epochs.md) gives the steps, and [the manual](../../docs/design/epochs.md) gives them as built. This page has what the design left open, and where the code leaves it.
 
 ## Choices
 Only the last option of each row was built, unless a figure is given.

@@ -1,6 +1,6 @@
 # Tickets travel alone, leaders always ping, laggards vote, and links are signed
 
-**State:** on test chains
+**State:** superseded by [230](230-one-core.md)
 **Area:** ordering
 **Decision:** The next core sends a ticket outside the rounds, and signs a proof's links. It loses its exceptions for a resting leader, a validator that is left behind, and a padded proof.
 **Cost:** One more kind of message, 12 pings a second to each peer of an idle leader, and 64 bytes for each link.

@@ -1,6 +1,6 @@
 # The default core stays, and the next one is a preview
 
-**State:** in force
+**State:** partly superseded by [230](230-one-core.md)
 **Area:** ordering
 **Decision:** The next core did not pass its gate, so real chains keep the released core and its standbys. The next core, last mended at `1189ee40`, stays as a preview for test chains.
 **Cost:** Liars still cost a real chain seconds. It has no coded parcels, no privacy and no change of validators. The tree holds two cores and two data planes, with about 170 tuning numbers where the aim was 60.

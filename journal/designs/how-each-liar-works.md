@@ -150,7 +150,7 @@ Faults, liars and pests combine freely.
 
 ### Liars of the next core
 
-A chain that previews [`core`](../../docs/previews/ordering.md) has the behaviours below, and refuses the others above. A chain that does not
+A chain that previews `core` has the behaviours below, and refuses the others above. A chain that does not
 refuses those from `abstain` on. A liar may win any lot, so each behaviour has both columns. To *abstain* is to cite only
 liars, to acknowledge, serve and sign nothing, and to wish an honest leader away without voting for it. A *full* vertex
 acknowledges as many invented parcels as fit.
@@ -190,7 +190,7 @@ acknowledges as many invented parcels as fit.
 | `garble` | Puts odd but well-formed values in every field. | Spoils its anchors too. |
 | `waylay` | Has its ticket and an empty first anchor ready before each term begins. | Makes no valid anchor. |
 
-Each is a [`Tactic`](../../crates/adversary/src/next_core/tactic.rs). [A review](../reviews/liars-of-the-next-core.md) has what they cost.
+Each is a `Tactic`. [A review](../reviews/liars-of-the-next-core.md) has what they cost.
 
 With **`with_leader = true`**, whoever leads at `at_s` swaps places with the first validator of that list, in every entry
 of the scenario. With **`without_leader = true`** in `[[liars]]`, a leader that is among the liars swaps with an honest validator.

@@ -1,6 +1,6 @@
 # The rules of coded parcels, with every constant
 
-These are the rules as built. [The manual](../../docs/previews/parcels.md) gives them in short, under the same numbers. ★ marks a rule that carries a promise, and has a mutant.
+These are the rules as built. The manual gives them in short, under the same numbers. ★ marks a rule that carries a promise, and has a mutant.
 
 ## The venue
 
@@ -59,7 +59,7 @@ A venue that codes uses two routes, in binary only.
 
 | Route | Body | Response |
 | --- | --- | --- |
-| `POST /v1/pieces` | One [piece](../../crates/parcels/src/piece.rs), from the venue that signed it | Nothing, or `retry_later` if that venue's share of the queue is full |
+| `POST /v1/pieces` | One piece, from the venue that signed it | Nothing, or `retry_later` if that venue's share of the queue is full |
 | `POST /v1/answers?wait_ms=` | A list that [names](../../crates/types/src/api/awaited.rs) up to 8,192 batches, from whoever may read | The stream of replies that their submission would get |
 
 `/health` fails if a validator has sent everyone a stripe of one piece and has acknowledged it, and [for long](../../docs/operators/running.md) no stripe of anyone's is ordered.

@@ -103,7 +103,7 @@ This is for comparing designs on one core. Sixty venues send the cycles of `stan
 and a quarter of the way in `f` validators crash or begin to lie. Each run prints a line of JSON, and a
 row of a table on standard error. A run fails if it breaks a promise of safety, or passes the bound on memory or
 disk. A wait is only reported, however long it is. Under [`netting`](../../docs/reference/lab.md) the venues net their cycles. Under `pests` no validator is faulty, and a hostile venue keeps
-every queue full of `wide` and `noops` batches. With [coded parcels](../../docs/previews/parcels.md) it has every validator carry 40 MB of weight a second, and withholds the start of half.
+every queue full of `wide` and `noops` batches. With coded parcels it has every validator carry 40 MB of weight a second, and withholds the start of half.
 Under `away` one validator is down for `--away-s`. With `+drip`, `+falsify`, `+deny` or `+stall`, the other faulty ones answer its requests for history late and little, falsely, with nothing, or never.
 Under `overload` the larger half of the venues offer five times what execution can take, for a tenth of the run. That needs `--execution-slowdown 10` or more.
 `--venue-uplink-mbit` gives each venue a thin uplink. `--preview core,parcels` keeps the first leader of `--preview core`, so that the two can be compared.

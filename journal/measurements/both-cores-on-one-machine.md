@@ -1,6 +1,6 @@
 # Both cores, and the release, with 150 validators on one machine
 
-**The question.** Did witnesses, ripe checkpoints, the search for a packet's size and the client's window slow the main job? And where does [the next core](../../docs/previews/ordering.md) stand on real processes?
+**The question.** Did witnesses, ripe checkpoints, the search for a packet's size and the client's window slow the main job? And where does the next core stand on real processes?
 
 All runs had 150 validators, 20 million accounts and 40,000 tx/s, on an otherwise idle virtual machine with 32 cores of an AMD EPYC and one disk. `a7e4c72` and the new program took turns, with the same three new seeds. The runs lasted 40 s, so a p99 rests on a few cycles. The lab's cycles are unordered, which is no longer a venue's default. No run broke a promise or left a line unanswered.
 

@@ -23,8 +23,8 @@ cargo +nightly fuzz run message --sanitizer none --release --debug-assertions --
 | `record` | Heights, a checkpoint's head, the ordering state | One encoding; only the truth matches a true header | 19,284,853 |
 | `snapshot` | A checkpoint's manifest and pieces | Exactly the true ones pass | 29,755,248 |
 | `validator` | Messages and parcels, by a real validator, from two honest peers and a liar that can sign | It never halts, signs twice in a round, sends a malformed message, or acknowledges a parcel that is false, unlogged or a twin | 401,707 |
-| `ordering` | The messages, records and state of [the new core](../../docs/previews/ordering.md), by a real one, with two honest peers and a liar that leads and can sign | It never sees a fork, signs a round twice, blames an honest peer or refuses its own log | 764,719 |
-| `pieces` | The pieces, requests, acknowledgements, records and state of [the next data plane](../../docs/previews/parcels.md), by a real one, with lying peers and a venue that can sign | One encoding; it never acknowledges what it has not logged, or refuses its own log | 1,993,970 |
+| `ordering` | The messages, records and state of the new core, by a real one, with two honest peers and a liar that leads and can sign | It never sees a fork, signs a round twice, blames an honest peer or refuses its own log | 764,719 |
+| `pieces` | The pieces, requests, acknowledgements, records and state of the next data plane, by a real one, with lying peers and a venue that can sign | One encoding; it never acknowledges what it has not logged, or refuses its own log | 1,993,970 |
 | `batch` | A signed batch | One encoding | 33,743,679 |
 | `batch_json` | The same in JSON | A round trip through both forms | 24,396,733 |
 | `net` | Trades, on a small ledger with funders, meters and cosigners | The same outcomes and balances as a model of [the rules](../../docs/reference/ledger.md), and every supply kept | 12,678 |

@@ -1,6 +1,6 @@
 # An hour as a curious venue
 
-An independent check acted as one venue of [a private chain](../../docs/previews/privacy.md), from **22:58 UTC on 8 January 2027 to 00:00**. It read the code for gaps, and tried them on four real
+An independent check acted as one venue of [a private chain](../../docs/design/privacy.md), from **22:58 UTC on 8 January 2027 to 00:00**. It read the code for gaps, and tried them on four real
 validators on loopback. The programs were built at 22:22, so **it ran none of the mends.** Its scripts are not in the repository.
 
 **The venue did learn more than the manual listed, and one liar made a statement omit a line.** Once strangers were shut out, no route gave the body or the reference of a trade that moved none of the venue's accounts.

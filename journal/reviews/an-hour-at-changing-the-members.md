@@ -1,6 +1,6 @@
 # An hour at changing the members
 
-An independent check attacked [hand-overs that change venues and councillors](../../docs/operators/members.md) on a real chain, and then [the change of epoch while running](../../docs/previews/epochs.md).
+An independent check attacked [hand-overs that change venues and councillors](../../docs/operators/members.md) on a real chain, and then [the change of epoch while running](../../docs/design/epochs.md).
 It ran from **22:58 to 23:57 UTC** on 8 January 2027. **Interruptions took about 30 of those minutes, and the running change had only the last 13.** So neither has had a full hour's attack.
 It used four real validators on loopback, on a busy machine, and changed no code. Its programs were built at 22:56, from a draft of `bc874397`.
 

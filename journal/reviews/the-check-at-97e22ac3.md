@@ -42,9 +42,9 @@ Rows are of the default chain, unless they say `core`.
 | [`--not-after`](../../docs/venues/netting.md) | Nothing commits later, and `paid` shows what did | kept | Over 500 cycles, of which about 200 were too late. None was paid in part. |
 | [Books](../../docs/venues/books.md) | PostgreSQL loses and doubles no row | kept | Over 500 kills of the indexer, and 90 crashes of the database. Its rows equalled a statement by cursor. No pooler. |
 | [Gateway](../../docs/venues/gateway.md) | Repeats are safe, and each event comes once | kept | 366 ids and 194,761 events, through 110 kills |
-| [Epochs](../../docs/previews/epochs.md), on `core` | Seating, unseating and re-keying lose no receipt, and the chain goes on | kept | 57 changes, each beside a kill, a pause or a lost disk, often of all. Six were with `parcels`. |
+| [Epochs](../../docs/design/epochs.md), on `core` | Seating, unseating and re-keying lose no receipt, and the chain goes on | kept | 57 changes, each beside a kill, a pause or a lost disk, often of all. Six were with `parcels`. |
 | Epochs, on `core` | A client follows if it knows one validator that still runs | **broken** | Finding 3 |
-| [Privacy](../../docs/previews/privacy.md), on `core` | A venue learns nothing beyond the page's list | **broken** | Finding 4. No answer to 37 requests held another's reference, amount or balance, for a venue, a read key, a suspended or replaced key, or a former administrator. |
+| [Privacy](../../docs/design/privacy.md), on `core` | A venue learns nothing beyond the page's list | **broken** | Finding 4. No answer to 37 requests held another's reference, amount or balance, for a venue, a read key, a suspended or replaced key, or a former administrator. |
 | Auditors, on `core` | A revoked auditor reads nothing further | **broken** | Finding 1 |
 | | HSMs, proxies, over 256 validators or 1,024 venues, and the preview `pipeline` | not tried | |
 

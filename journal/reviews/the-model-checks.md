@@ -101,7 +101,7 @@ never shown a parcel, so for that rule the model shows only why it is needed.
 ## A change of epoch
 
 Of four validators, one is replaced, one lies, and one loses its disk at any moment. Each may lose power. The model demands that
-[the new epoch](../../docs/previews/epochs.md) does not fork, and finds a fork if:
+[the new epoch](../../docs/design/epochs.md) does not fork, and finds a fork if:
 
 - a validator that has signed the hand-over answers a challenge for the old epoch;
 - it signs before the last height is synced;

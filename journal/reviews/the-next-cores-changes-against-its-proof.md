@@ -1,7 +1,7 @@
 # The next core's changes of rule, against its proof of safety
 
 A review of decisions [089](../decisions/089-building-the-next-core.md) to [092](../decisions/092-doubts-that-grow.md), with no part in writing them. It read all of `crates/ordering/src` against
-[the four steps of the proof](../../docs/previews/ordering.md). It is a reading, and ran no model check of its own.
+the four steps of the proof. It is a reading, and ran no model check of its own.
 
 **Verdict: none of them breaks safety.** One step of the proof was too loosely worded, and has been rewritten.
 

@@ -2,9 +2,9 @@
 
 [Its own page](../../check/PROMISES.md) says how to run it. This one has the method for each promise, and the gaps.
 
-With `-next-core` the chain runs [the next ordering core](../../docs/previews/ordering.md) under the same judge, and the schedule `plots` has that core's liars. With `-private` too it is [private](../../docs/previews/privacy.md): the check reads as an auditor, and its ledger makes every venue's view again.
+With `-next-core` the chain runs the next ordering core under the same judge, and the schedule `plots` has that core's liars. With `-private` too it is [private](../../docs/design/privacy.md): the check reads as an auditor, and its ledger makes every venue's view again.
 
-With `-nets` venues also send [nets](../../docs/reference/ledger.md). With `-council` there are also decrees, which fail in each way, list assets, and suspend the busiest venue for a moment. With `-next-core` too, they [begin an epoch](../../docs/previews/epochs.md) every few seconds, so the schedule must make no offline hand-over.
+With `-nets` venues also send [nets](../../docs/reference/ledger.md). With `-council` there are also decrees, which fail in each way, list assets, and suspend the busiest venue for a moment. With `-next-core` too, they [begin an epoch](../../docs/design/epochs.md) every few seconds, so the schedule must make no offline hand-over.
 
 The schedule `hand-overs` has two [offline hand-overs](../../docs/reference/formats.md): a drained one, and one that gives up after all are killed under load. With `-released FOLDER` the chain begins under that
 release's program, and the first is its migration. The judge follows them from the genesis. It checks each link, quorum and council, and replays each height under its own epoch's rules.

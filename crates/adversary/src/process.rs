@@ -8,15 +8,12 @@ use std::{fs, io, thread};
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tidewater_node::{
-    KeyFile, Node, NodeConfig, Participant, Partition, Partitions, load_chain, start_logging,
-    wall_clock,
+    KeyFile, Node, NodeConfig, Partition, Partitions, load_chain, start_logging, wall_clock,
 };
-use tidewater_store::StoreReader;
 use tidewater_types::{Chain, MAX_VALIDATORS, SecretKey, Timestamp, ValidatorId, ValidatorSet};
-use tidewater_validator::{Config, Validator};
 use tidewater_workload::Behaviour;
 
-use super::{Liar, NextLiar, Part, Role, api};
+use super::{Liar, Part, Role, api};
 
 const CUE_INTERVAL: Duration = Duration::from_millis(50);
 const CUES_FOR_A_TALLY: u64 = 10;
@@ -45,10 +42,6 @@ pub struct Options {
     /// The key file of an accomplice, with which it may sign twins. Give one for each.
     #[arg(long, value_name = "FILE")]
     pub accomplice_key: Vec<PathBuf>,
-    /// Stay honest until this file exists. It then holds two validators, such as 1,4, who swap
-    /// places in every list above, and only the behaviours whose crews have this one are played.
-    #[arg(long, value_name = "FILE", requires = "crew")]
-    pub swap_file: Option<PathBuf>,
     /// Where to keep the count of lies, as JSON.
     #[arg(long, value_name = "FILE")]
     pub tally: PathBuf,
@@ -59,23 +52,13 @@ impl Options {
         self.accomplices.iter().copied().map(ValidatorId).collect()
     }
 
-    /// The two who swap places, or nobody, once that is known.
-    fn swap(&self) -> Option<ValidatorSet> {
-        let Some(path) = &self.swap_file else { return Some(ValidatorSet::EMPTY) };
-        crew(fs::read_to_string(path).ok()?.trim()).ok()
-    }
-
-    fn part(&self, entry: usize, swap: ValidatorSet) -> Part {
+    fn part(&self, entry: usize) -> Part {
         Part {
             behaviour: self.behaviour[entry],
-            crew: self.crew.get(entry).map(|crew| swapped(*crew, swap)),
+            crew: self.crew.get(entry).copied(),
             sits_on_batches: self.sit_on_batches.get(entry).copied().unwrap_or(false),
         }
     }
-}
-
-fn swapped(set: ValidatorSet, pair: ValidatorSet) -> ValidatorSet {
-    if pair.len() == 2 && (set & pair).len() == 1 { (set - pair) | (pair - set) } else { set }
 }
 
 fn crew(list: &str) -> anyhow::Result<ValidatorSet> {
@@ -130,35 +113,19 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
     role.count(Tally::read(&options.tally).lies as usize);
     let mut config = NodeConfig::load(&options.config)?;
     let chain = load_chain(&config.genesis)?;
-    let preview = chain.protocol().preview;
-    options.behaviour.iter().try_for_each(|it| it.check(preview)).map_err(anyhow::Error::msg)?;
-    ensure!(preview.core || options.swap_file.is_none(), "--swap-file is for the next core");
     let keys = options.accomplice_key.iter().map(|file| key_and_owner(file, &chain));
     role.lend_keys(keys.collect::<anyhow::Result<Vec<_>>>()?);
-    let (me, _) = key_and_owner(&config.key_file, &chain)?;
     let links = Links::interposed(&mut config, options.tally.with_file_name("links.toml"));
     let (directed, script) = (role.clone(), options.clone());
     let director = thread::Builder::new().name("role".into());
-    director.spawn(move || direct(me, &directed, &script, links))?;
+    director.spawn(move || direct(&directed, &script, links))?;
 
-    if preview.core {
-        serve(&config, &role, |validator, config, store| {
-            NextLiar::new(validator, config, store.clone(), role.clone())
-        })?;
-    } else {
-        serve(&config, &role, |validator, config, store| {
-            Liar::new(validator, config, store.clone(), options.accomplices(), role.clone())
-        })?;
-    }
+    serve(&config, &role, options.accomplices())?;
     Tally::write(&role, &options.tally).context("cannot write the tally")
 }
 
-/// Runs a node whose validator is wrapped by `wrap`, until it is signalled.
-fn serve<P: Participant + Send + 'static>(
-    config: &NodeConfig,
-    role: &Arc<Role>,
-    wrap: impl FnOnce(Validator, &Config, &StoreReader) -> P,
-) -> anyhow::Result<()> {
+/// Runs a node whose validator is a liar, until it is signalled.
+fn serve(config: &NodeConfig, role: &Arc<Role>, accomplices: ValidatorSet) -> anyhow::Result<()> {
     // The API forges with the validator's key, which is known once the node has read it.
     let ((lend, borrow), api_role) = (mpsc::channel(), role.clone());
     let start = || {
@@ -167,7 +134,7 @@ fn serve<P: Participant + Send + 'static>(
             Some(tidewater_fast_signatures::quickest),
             |validator, config, store| {
                 lend.send(config.clone()).expect("the API has yet to start");
-                wrap(validator, config, store)
+                Liar::new(validator, config, store.clone(), accomplices, role.clone())
             },
             move |router, node| {
                 let config = borrow.recv().expect("the validator is wrapped first");
@@ -205,28 +172,18 @@ impl Links {
 }
 
 /// Follows the cues, cuts links and keeps the tally, for as long as the process lives.
-fn direct(me: ValidatorId, role: &Role, options: &Options, mut links: Links) {
+fn direct(role: &Role, options: &Options, mut links: Links) {
     let mut starts: Vec<Option<Timestamp>> = vec![None; options.from_file.len()];
-    let mut swap = None;
     for turn in 0u64.. {
-        swap = swap.or_else(|| options.swap());
         for (start, path) in starts.iter_mut().zip(&options.from_file) {
             *start =
                 start.or_else(|| fs::read_to_string(path).ok()?.trim().parse().ok().map(Timestamp));
         }
-        if let Some(swap) = swap {
-            let (now, accomplices) = (wall_clock(), swapped(options.accomplices(), swap));
-            let is_cast = |set: ValidatorSet| options.swap_file.is_none() || set.contains(me);
-            if is_cast(accomplices) {
-                role.conspire(accomplices);
-            }
-            let cues = starts.iter().zip(0..).map(|(at, entry)| (at, options.part(entry, swap)));
-            let due = cues.filter(|(at, part)| {
-                at.is_some_and(|at| at <= now) && part.crew.is_none_or(is_cast)
-            });
-            if let Some((_, part)) = due.max_by_key(|(at, part)| (**at, part.behaviour)) {
-                role.cast(part);
-            }
+        let now = wall_clock();
+        let cues = starts.iter().zip(0..).map(|(at, entry)| (at, options.part(entry)));
+        let due = cues.filter(|(at, _)| at.is_some_and(|at| at <= now));
+        if let Some((_, part)) = due.max_by_key(|(at, part)| (**at, part.behaviour)) {
+            role.cast(part);
         }
         if let Err(error) = links.cut(role.unlinked()) {
             tracing::warn!(%error, "cannot choose its links");

@@ -29,7 +29,6 @@ pub struct Role {
     part: Mutex<Option<Part>>,
     plotter: OnceLock<Plotter>,
     keys: OnceLock<BTreeMap<ValidatorId, SecretKey>>,
-    accomplices: OnceLock<ValidatorSet>,
     unlinked: Mutex<ValidatorSet>,
     is_flat_out: AtomicBool,
     lies: AtomicU64,
@@ -58,12 +57,6 @@ impl Role {
         self.keys.get_or_init(|| keys.into_iter().collect());
     }
 
-    /// Tells a liar of the next core who all the liars are. Until then it is a plain validator, and
-    /// overhears nothing. Only the first call counts.
-    pub fn conspire(&self, accomplices: ValidatorSet) {
-        self.accomplices.get_or_init(|| accomplices);
-    }
-
     /// Lifts the limits that keep a liar from starving victims who share its machine.
     pub fn go_flat_out(&self) {
         self.is_flat_out.store(true, Relaxed);
@@ -84,10 +77,6 @@ impl Role {
         self.is_flat_out.load(Relaxed)
     }
 
-    pub(super) fn accomplices(&self) -> Option<ValidatorSet> {
-        self.accomplices.get().copied()
-    }
-
     pub(super) fn key_of(&self, accomplice: ValidatorId) -> Option<&SecretKey> {
         self.keys.get()?.get(&accomplice)
     }
@@ -106,9 +95,7 @@ impl Role {
 
     pub(super) fn sits_on_batches(&self) -> bool {
         self.part().is_some_and(|part| {
-            use Behaviour::{Censor, Clog, LeadCensor, LeadStarve, Silent};
-            part.sits_on_batches
-                || matches!(part.behaviour, Silent | Censor | Clog | LeadCensor | LeadStarve)
+            part.sits_on_batches || matches!(part.behaviour, Behaviour::Silent | Behaviour::Censor)
         })
     }
 

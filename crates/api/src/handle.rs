@@ -6,15 +6,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use crate::Refusal;
 use tidewater_ledger::State;
 use tidewater_store::StoreReader;
 use tidewater_types::api::{Code, Confirmation};
 use tidewater_types::{
     Batch, Chain, Digest, HandOver, Height, IncompatiblePeer, Question, SecretKey, ValidatorId,
-    VenueId, Verified,
+    Verified,
 };
-use tidewater_validator::{Execution, QueueFull, Refusal, Status, Witness};
+use tidewater_validator::{Execution, QueueFull, Status, Witness};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::{LedgerNews, Recent};
@@ -52,9 +52,6 @@ pub trait Backend: Send + Sync {
         reply: Reply<Vec<Result<(), QueueFull>>>,
     );
 
-    /// Has the ordering thread carry a piece. See [`Handle::carry`].
-    fn carry(&self, venue: VenueId, piece: Bytes, reply: Reply<Result<(), Refusal>>);
-
     /// Has the ordering thread put a question in a note. It replies whether it had room.
     fn ask(&self, question: Question, reply: Reply<bool>);
 
@@ -66,9 +63,6 @@ pub trait Backend: Send + Sync {
 
     /// Stops the validator for good, since this hand-over [forks](Chain::is_forked_by) its chain.
     fn stop_for_rival(&self, rival: Arc<HandOver>);
-
-    /// Tells the ordering thread that a read waits for a height.
-    fn hasten(&self, height: Height, reply: Reply<()>);
 
     /// Asks the ordering thread for its status.
     fn status(&self, reply: Reply<Arc<Status>>);
@@ -161,20 +155,11 @@ impl Handle {
         call(&self.0.ordering_calls, send).await
     }
 
-    /// Hands over a piece of a coded parcel, from a caller who has proved to be `venue`.
-    pub async fn carry(
-        &self,
-        venue: VenueId,
-        piece: Bytes,
-    ) -> Result<Result<(), Refusal>, Stopped> {
-        call(&self.0.ordering_calls, |reply| self.0.backend.carry(venue, piece, reply)).await
-    }
-
     /// Queues a question, to be ordered and answered by every validator.
-    pub(crate) async fn ask(&self, question: Question) -> Result<(), crate::Refusal> {
+    pub(crate) async fn ask(&self, question: Question) -> Result<(), Refusal> {
         let is_queued = call(&self.0.ordering_calls, |reply| self.0.backend.ask(question, reply));
         let problem = "too many of your questions are waiting; ask for less, or ask another";
-        is_queued.await?.then_some(()).ok_or_else(|| crate::Refusal::new(Code::RetryLater, problem))
+        is_queued.await?.then_some(()).ok_or_else(|| Refusal::new(Code::RetryLater, problem))
     }
 
     /// What the execution thread has left for the API.
@@ -189,11 +174,6 @@ impl Handle {
 
     pub(crate) fn stop_for_rival(&self, rival: Arc<HandOver>) {
         self.0.backend.stop_for_rival(rival);
-    }
-
-    /// Wakes an idle chain until it has made `height`.
-    pub(crate) async fn hasten(&self, height: Height) -> Result<(), Stopped> {
-        call(&self.0.ordering_calls, |reply| self.0.backend.hasten(height, reply)).await
     }
 
     /// The validator's view, as of a moment ago.

@@ -7,8 +7,8 @@
 mod access;
 mod admit;
 mod allowance;
+mod answers;
 mod checkpoints;
-mod coded;
 mod containment;
 mod copied;
 mod epochs;
@@ -108,10 +108,7 @@ pub fn routes(node: Handle, config: &NodeConfig, interface: Interface) -> Router
     routes.add("/v1/checkpoints/latest", Auditors, history(get(checkpoints::latest_checkpoint)));
     let piece = history(get(checkpoints::checkpoint_piece));
     routes.add("/v1/checkpoints/{height}/pieces/{index}", Auditors, piece);
-    routes.add("/v1/answers", BySight, unforked(post(coded::answers)));
-    if node.chain().protocol().preview.parcels {
-        routes.add("/v1/pieces", Submitters, unforked(post(coded::carry)));
-    }
+    routes.add("/v1/answers", BySight, unforked(post(answers::answers)));
     routes.add("/v1/batches", Submitters, unforked(post(submit::submit)));
     if interface == Interface::Operator || config.operator_listen.is_none() {
         // Each tells how much is traded: even a vertex in evidence has the weights of its parcels.

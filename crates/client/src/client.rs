@@ -23,7 +23,6 @@ use crate::link::Link;
 use crate::outflow::Outflow;
 use crate::remote::GRACE;
 use crate::routing::{Order, Ranking};
-use crate::uploader::Uploader;
 use crate::window::Window;
 use crate::witness::{Witnesses, place};
 use crate::{Distance, Error, Fault, Log, LogStart, Observation, Options, Remote, Views, survey};
@@ -51,8 +50,6 @@ pub(crate) struct Shared {
     /// Tells whoever waits that a validator has gone down, come back, or been measured.
     pub(crate) health_news: watch::Sender<()>,
     window: Window,
-    /// Set by the first cycle on a chain that previews coded parcels.
-    pub(crate) uploader: OnceLock<Uploader>,
     certificates: Certificates,
     witnesses: Witnesses,
     following: Following,
@@ -122,7 +119,6 @@ impl Client {
             options,
             links,
             window: Window::default(),
-            uploader: OnceLock::new(),
             certificates: Certificates::default(),
             witnesses: Witnesses::default(),
             following: Following::default(),

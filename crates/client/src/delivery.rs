@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use tidewater_types::api::{Answer, ApiError, Awaited, Code, Progress, Reply, Signer};
+use tidewater_types::api::{Answer, ApiError, Code, Progress, Reply, Signer};
 use tidewater_types::{Batch, DropReason, ValidatorId, ValidatorSet, VenueId};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
@@ -67,8 +67,6 @@ struct Delivery<'a> {
     pass: Pass<'a>,
     client: Client,
     recipients: Recipients,
-    /// See [`Client::coder_of`].
-    coder: Option<VenueId>,
     batches: Vec<Batch>,
     settled: Vec<Option<Settled>>,
     /// Who has said `not_held` of each batch that has no answer.
@@ -82,8 +80,8 @@ struct Delivery<'a> {
     read_less_timed_out: isize,
     /// The check of a validator's word that a signer is suspended. At most one is under way.
     inquiry: FuturesUnordered<BoxFuture<'static, Option<VenueId>>>,
-    /// Requests for hand-overs. Each gives the validator that has answered it.
-    following: FuturesUnordered<BoxFuture<'static, Option<ValidatorId>>>,
+    /// Requests for hand-overs.
+    following: FuturesUnordered<BoxFuture<'static, ()>>,
     news: Arc<News>,
     /// The slices of its cycle, and how many of its own have yet to be read by any validator.
     slices: Arc<Slices>,
@@ -112,7 +110,6 @@ pub(crate) async fn deliver(
     batches: Vec<Batch>,
     part: Part,
     pass: Pass<'_>,
-    coder: Option<VenueId>,
     news: &Arc<News>,
     slices: &Arc<Slices>,
 ) -> Result<Option<Vec<Settled>>, Error> {
@@ -129,10 +126,9 @@ pub(crate) async fn deliver(
     let delivery = Delivery {
         pass,
         client: client.clone(),
-        coder,
         recipients: Recipients::sized(
             part,
-            request_sizes(coder, &batches).sum(),
+            request_sizes(&batches).sum(),
             escape,
             &client.order(),
             Instant::now(),
@@ -160,22 +156,9 @@ pub(crate) async fn deliver(
     Ok(answers.inspect(|_| OwnParts::note_step()))
 }
 
-/// What each batch adds to a request. One that travels in a coded parcel is only named there.
-pub(crate) fn request_sizes(
-    coder: Option<VenueId>,
-    batches: &[Batch],
-) -> impl Iterator<Item = usize> {
-    let is_coded = coder.is_some();
-    batches.iter().map(move |it| if is_coded { size_of::<Awaited>() } else { it.bytes().len() })
-}
-
-/// A cycle that is no longer awaited is no longer uploaded.
-impl Drop for Delivery<'_> {
-    fn drop(&mut self) {
-        if let Some(uploader) = self.client.0.uploader.get() {
-            self.batches.iter().for_each(|batch| uploader.answered(batch));
-        }
-    }
+/// What each batch adds to a request.
+pub(crate) fn request_sizes(batches: &[Batch]) -> impl Iterator<Item = usize> {
+    batches.iter().map(|batch| batch.bytes().len())
 }
 
 impl Delivery<'_> {
@@ -212,11 +195,7 @@ impl Delivery<'_> {
                 Some((attempt, heard)) = self.listening.next() => self.hear(attempt, heard),
                 Some(Some(signer)) = self.inquiry.next() => return Err(Error::Suspended(signer)),
                 Some(taken) = self.uploading.next() => self.taken(taken),
-                Some(teller) = self.following.next() => {
-                    if let Some((uploader, teller)) = self.client.0.uploader.get().zip(teller) {
-                        uploader.submit(Vec::new(), teller, &self.client);
-                    }
-                }
+                Some(()) = self.following.next() => {}
                 _ = health_news.changed() => {}
                 () = sleep_until(deadline) => {}
             }
@@ -237,7 +216,7 @@ impl Delivery<'_> {
         let outflow = &self.client.0.outflow;
         let mut silent_at = outflow.idle_at(began) + to.round_trip.min(LONGEST_ROUND_TRIP);
         if !outflow.may_guess() {
-            let bytes: usize = request_sizes(self.coder, &self.batches).sum();
+            let bytes: usize = request_sizes(&self.batches).sum();
             silent_at = silent_at.max(began + SLOWEST_BYTE * bytes as u32 + 2 * SPAN);
         }
         Some(late_at.map_or(silent_at, |at| at.min(silent_at)))
@@ -269,19 +248,15 @@ impl Delivery<'_> {
         let places: Vec<_> =
             (0..self.batches.len()).filter(|&place| self.settled[place].is_none()).collect();
         let batches: Vec<_> = places.iter().map(|&place| self.batches[place].clone()).collect();
-        if let Some(venue) = self.coder {
-            self.client.uploader(venue).submit(batches.clone(), validator, &self.client);
-        }
         let is_sliced = batches.iter().all(|batch| batch.slice().is_some());
-        let only_asks = self.coder.is_some()
-            || is_sliced
-                && self.is_handed_in
-                && !self.client.chain().is_private()
-                && self.slices.are_on_their_way();
+        let only_asks = is_sliced
+            && self.is_handed_in
+            && !self.client.chain().is_private()
+            && self.slices.are_on_their_way();
         let is_thin_copy = is_sliced && self.unsent_slices == 0 && self.pass.goes_alone;
         let slices = self.slices.clone();
         self.client.observe(Observation::Sent { validator, batches: &batches, hold });
-        self.client.ranking().health.sending(validator, request_sizes(self.coder, &batches).sum());
+        self.client.ranking().health.sending(validator, request_sizes(&batches).sum());
         self.client.0.wakes_survey.notify_one();
 
         let (attempt, remote) =
@@ -355,7 +330,7 @@ impl Delivery<'_> {
 
     fn follow(&mut self, validator: ValidatorId) {
         let remote = self.client.validator(validator);
-        let follow = async move { remote.follow_epochs().await.ok().map(|()| validator) };
+        let follow = async move { _ = remote.follow_epochs().await };
         self.following.push(follow.boxed());
     }
 
@@ -417,13 +392,6 @@ impl Delivery<'_> {
             .and_then(|()| answer.verify_under_header(self.client.chain(), batch));
         self.client.observe(Observation::Answered { validator, batch, answer: &answer, verdict });
         verdict?;
-        if let Some(uploader) = self.client.0.uploader.get() {
-            uploader.answered(batch);
-            // A whole cycle is then one part, so its caller would hear of no progress until the end.
-            if matches!(answer, Answer::Committed(_)) {
-                self.news.note_receipt();
-            }
-        }
         if matches!(answer, Answer::Superseded(_)) {
             self.news.superseded.notify_one();
         }
@@ -439,19 +407,12 @@ impl Delivery<'_> {
         let validator = attempt.validator;
         self.client.observe(Observation::Told { validator, batch: &self.batches[place], progress });
         match progress {
-            Progress::Pending => {
-                // A change of epoch drops every piece, and ends every wait like this.
-                if attempt.holds_all && self.client.0.uploader.get().is_some() {
-                    self.follow(validator);
-                }
-                self.set_back(attempt, Setback::LetGo)
-            }
+            Progress::Pending => self.set_back(attempt, Setback::LetGo),
             Progress::Dropped(reason) => {
                 if reason == DropReason::Suspended && self.inquiry.is_empty() {
                     let batch = self.batches[place].clone();
                     self.inquiry.push(self.client.clone().suspended_signer(batch).boxed());
                 }
-                self.client.0.uploader.get().inspect(|it| it.dropped(&self.batches[place]));
                 self.news.dropped.notify_one();
                 self.is_handed_in = false;
                 self.set_back(attempt, Setback::Dropped);

@@ -69,7 +69,6 @@ mod thin;
 mod throttle;
 pub mod tls;
 mod undoing;
-mod uploader;
 mod venue;
 mod window;
 mod witness;

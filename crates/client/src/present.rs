@@ -30,8 +30,8 @@ impl Client {
     ///    decided after it was asked. One of them is honest, so the header follows every receipt
     ///    that anyone held at the call, whatever the clocks say.
     /// 2. Its timestamp is later than this machine's clock was at the call. That shows the same if
-    ///    this clock is behind no honest validator's. It is all there is on the next core, and
-    ///    among validators of an earlier release, which answer the first with their latest header.
+    ///    this clock is behind no honest validator's. It is all there is among validators of an earlier
+    ///    release, which answer the first with their latest header.
     ///
     /// Both take about as long as a commit. If the chain is stalled the error is
     /// [`Error::NotCurrent`], with the highest height that any validator has shown meanwhile.

@@ -163,19 +163,6 @@ pub struct ValidatorsRecord {
     pub warnings: Vec<String>,
 }
 
-/// One honest validator's account of a term that it left.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct EndedTerm {
-    /// Which term.
-    pub term: u64,
-    /// Whom it took for the leader.
-    pub leader: Option<ValidatorId>,
-    /// Why it wished for the next term, if it did.
-    pub wish: Option<String>,
-    /// How long before the end of the timed part it left.
-    pub ago_ms: u64,
-}
-
 /// What one machine's venues sent and got, and what its checker made of that.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct VenuesRecord {
@@ -201,9 +188,6 @@ pub struct VenuesRecord {
     pub checked: BTreeMap<String, u64>,
     /// What honest validators counted in the timed part, by name, summed over them.
     pub protocol: BTreeMap<String, Tally>,
-    /// The terms that each honest validator left in the timed part.
-    #[serde(default)]
-    pub ended_terms: Vec<EndedTerm>,
     /// Each decree that failed or took effect.
     #[serde(default)]
     pub decrees: Vec<DecreeRecord>,

@@ -4,11 +4,10 @@ use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tidewater_api::{Backend, LedgerNews, Reply};
 use tidewater_store::StoreReader;
-use tidewater_types::{Batch, HandOver, Height, IncompatiblePeer, Question, VenueId, Verified};
-use tidewater_validator::{Execution, QueueFull, Refusal, Status, Witness};
+use tidewater_types::{Batch, HandOver, IncompatiblePeer, Question, Verified};
+use tidewater_validator::{Execution, QueueFull, Status, Witness};
 
 use crate::metrics::Metrics;
 use crate::threads::{Inbox, Input, Task};
@@ -31,10 +30,6 @@ impl Backend for Threads {
         self.ordering.send(Input::Submit { batches, hold, reply });
     }
 
-    fn carry(&self, venue: VenueId, piece: Bytes, reply: Reply<Result<(), Refusal>>) {
-        self.ordering.send(Input::Carry { venue, piece, reply });
-    }
-
     fn ask(&self, question: Question, reply: Reply<bool>) {
         self.ordering.send(Input::Ask(question, reply));
     }
@@ -49,10 +44,6 @@ impl Backend for Threads {
 
     fn stop_for_rival(&self, rival: Arc<HandOver>) {
         self.ordering.send(Input::Rival(rival));
-    }
-
-    fn hasten(&self, height: Height, reply: Reply<()>) {
-        self.ordering.send(Input::Hasten(height, reply));
     }
 
     fn status(&self, reply: Reply<Arc<Status>>) {

@@ -51,11 +51,6 @@ pub enum NodeError {
     /// The config of a real chain has this setting, which is for tests.
     #[error("`{0}` works on a test chain only; remove it from the config file")]
     TestChainsOnly(&'static str),
-    /// The config has this override of the released core's, and the chain previews the next core.
-    #[error(
-        "`{0}` does not work on a chain that previews the next core; remove it from the config file"
-    )]
-    ReleasedCoreOnly(&'static str),
     /// An address cannot be listened on.
     #[error("cannot listen on {address} ({source}); free that address, or change `{setting}`")]
     Listen {
@@ -99,7 +94,7 @@ impl NodeError {
             Self::Rival(_) => "forked",
             Self::UpgradeNeeded(_) => "upgrade_needed",
             Self::NotAValidator(_) => "bad_key",
-            Self::TestChainsOnly(_) | Self::ReleasedCoreOnly(_) => "bad_config",
+            Self::TestChainsOnly(_) => "bad_config",
             Self::Listen { source, .. } if source.kind() == io::ErrorKind::AddrInUse => {
                 "port_in_use"
             }

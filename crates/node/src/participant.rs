@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_types::{Batch, Height, HeightRecord, Question, ValidatorId, VenueId, Verified};
+use tidewater_types::{Batch, Height, HeightRecord, Question, ValidatorId, Verified};
 use tidewater_validator::{
-    Effect, Now, QueueFull, ReadIndex, Refusal, Report, Status, Synced, Validator, Witness,
+    Effect, Now, QueueFull, ReadIndex, Report, Status, Synced, Validator, Witness,
 };
 
 /// What the ordering thread drives: a [`Validator`], or something wrapped around one.
@@ -26,12 +26,8 @@ pub trait Participant {
     fn witness(&mut self, witness: Witness);
     /// See [`Validator::submit`].
     fn submit(&mut self, batch: Verified<Batch>, hold: Duration) -> Result<(), QueueFull>;
-    /// See [`Validator::carry`].
-    fn carry(&mut self, venue: VenueId, piece: &Bytes) -> Result<(), Refusal>;
     /// See [`Validator::ask`].
     fn ask(&mut self, question: Question) -> bool;
-    /// See [`Validator::hasten`]. It is only a hint.
-    fn hasten(&mut self, _height: Height) {}
     /// See [`Validator::stop_waiting`]. A liar can do without.
     fn stop_waiting(&mut self) {}
     /// See [`Validator::mend`].
@@ -79,16 +75,8 @@ impl Participant for Validator {
         self.submit(batch, hold)
     }
 
-    fn carry(&mut self, venue: VenueId, piece: &Bytes) -> Result<(), Refusal> {
-        self.carry(venue, piece)
-    }
-
     fn ask(&mut self, question: Question) -> bool {
         self.ask(question)
-    }
-
-    fn hasten(&mut self, height: Height) {
-        self.hasten(height);
     }
 
     fn stop_waiting(&mut self) {

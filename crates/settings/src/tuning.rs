@@ -27,10 +27,6 @@ pub struct Tuning {
     pub hear_all_within: Duration,
     /// The most that they are given instead, after nearly all were down for over a minute.
     pub hear_all_after_outage: Duration,
-    /// Keeps the chain at full pace while nothing waits, so that its newest height is always fresh.
-    /// It is off because an idle chain would write thirty times as much. Turn it on in a test that
-    /// needs heights and no load. See `journal/reviews/moving-the-tests-to-the-new-core.md`.
-    pub never_rests: bool,
 
     /// The longest that a vertex waits to be checked together with others.
     pub check_within: Duration,
@@ -157,7 +153,6 @@ impl Default for Tuning {
             stall: ms(600),
             hear_all_within: ms(2000),
             hear_all_after_outage: ms(600_000),
-            never_rests: false,
             check_within: ms(90),
             fetch_after: ms(20),
             widen_after: ms(100),

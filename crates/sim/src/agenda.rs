@@ -6,12 +6,11 @@ use std::collections::btree_map::OccupiedEntry;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_types::{ValidatorId, VenueId};
+use tidewater_types::ValidatorId;
 
 use super::cycles::Turn;
 use super::network::{HostId, Session};
 use super::process::Thread;
-use super::world::Upload;
 
 pub(super) enum Event {
     /// One of a host's threads has work.
@@ -40,8 +39,6 @@ pub(super) enum Event {
     Defection(HostId),
     /// A venue of the steady load does or learns something.
     Venue(Turn),
-    /// The same for any venue's coded parcels.
-    Upload(VenueId, Upload),
 }
 
 /// An event's place in the agenda.

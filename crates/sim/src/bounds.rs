@@ -40,10 +40,6 @@ pub struct Bounds {
 }
 
 impl Bounds {
-    /// What a wait may grow by for each lying leader that follows another during it. No lot can
-    /// keep liars from winning several times in a row.
-    pub const FOR_A_FURTHER_LYING_LEADER: Duration = Duration::from_secs(2);
-
     /// What the project's targets come to on this plan's network, against its traitors.
     pub fn of(plan: &Plan) -> Self {
         let mut kinds = plan.traitors.values().copied().filter(|&kind| kind != Traitor::Mortal);

@@ -6,7 +6,6 @@
 
 use std::time::Duration;
 
-use tidewater_parcels::Work;
 use tidewater_types::Effort;
 
 const NS_FOR_A_STEP: u64 = 10_000;
@@ -18,10 +17,6 @@ const NS_FOR_A_BYTE_SENT: u64 = 1;
 const NS_FOR_A_BYTE_RECEIVED: u64 = 4;
 const NS_FOR_A_SIGNATURE_ALONE: u64 = 24_000;
 const NS_FOR_A_SIGNATURE_AMONG_OTHERS: u64 = 10_000;
-/// From the example `coding` of `tidewater-parcels`, with a hash of each byte.
-const NS_FOR_A_DECODING: u64 = 400_000;
-const NS_FOR_A_BYTE_DECODED: u64 = 2;
-const NS_FOR_A_BYTE_ENCODED: u64 = 1;
 /// With its share of the state root.
 const NS_FOR_A_TRANSACTION: u64 = 550;
 
@@ -47,14 +42,6 @@ pub(super) fn of_step(received: Traffic, checks: Effort) -> Duration {
             + received.bytes * NS_FOR_A_BYTE_RECEIVED
             + checks.alone * NS_FOR_A_SIGNATURE_ALONE
             + checks.together * NS_FOR_A_SIGNATURE_AMONG_OTHERS,
-    )
-}
-
-pub(super) fn of_coding(work: Work) -> Duration {
-    Duration::from_nanos(
-        work.decodings * NS_FOR_A_DECODING
-            + work.decoded_bytes * NS_FOR_A_BYTE_DECODED
-            + work.encoded_bytes * NS_FOR_A_BYTE_ENCODED,
     )
 }
 

@@ -10,9 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
-use tidewater_consensus::{ParcelId, Resume, Selector, Slot};
+use tidewater_consensus::{ParcelId, Resume, Slot};
 use tidewater_ledger::{Block, State, reference};
-use tidewater_parcels::{Ack, Acks, Order, Stripe, StripeId};
 use tidewater_types::state::CouncilState;
 use tidewater_types::{
     AccountId, AccountProof, Batch, Chain, Digest, Epoch, Height, HeightRecord, Nonce, Round,
@@ -43,8 +42,6 @@ pub enum Promise {
     RightConvictions,
     /// A parcel that an honest validator has acknowledged is on its disk until it lapses.
     KeptParcels,
-    /// An honest validator that is current holds a quorum's vertices of the round before when it signs.
-    CitesAQuorum,
     /// The chain's time is right beside a few wrong clocks, and heals after any number.
     RightTime,
     /// Nothing commits that has expired, came late, or needed a round begun after its deadline.
@@ -106,13 +103,9 @@ pub(super) struct Judge {
     signed_headers: BTreeMap<Height, (ValidatorId, Digest)>,
     sent_vertices: BTreeMap<Slot, Digest>,
     last_sent: Vec<Round>,
-    /// The highest round that each has shown anyone, liars included.
-    reached: Vec<Round>,
     last_read: Vec<Height>,
     /// What each has acknowledged since its disk was last harmed.
     acknowledged: Vec<BTreeSet<ParcelId>>,
-    /// The same with coded parcels: each stripe, which may be ordered after an anchor of this round.
-    acknowledged_stripes: Vec<BTreeMap<StripeId, Round>>,
     /// Those whose disks have been harmed since they last proposed.
     pub forgetful: ValidatorSet,
     /// Those that have started on a disk that was old and did not know it. They may sign twins.
@@ -141,10 +134,8 @@ impl Judge {
             signed_headers: BTreeMap::new(),
             sent_vertices: BTreeMap::new(),
             last_sent: vec![Round(0); size],
-            reached: vec![Round(0); size],
             last_read: vec![Height(0); size],
             acknowledged: vec![BTreeSet::new(); size],
-            acknowledged_stripes: vec![BTreeMap::new(); size],
             forgetful: ValidatorSet::default(),
             rolled_back: ValidatorSet::default(),
             signed_twins: ValidatorSet::default(),
@@ -199,7 +190,6 @@ impl Judge {
     pub(super) fn harmed(&mut self, validator: ValidatorId) {
         self.forgetful.insert(validator);
         self.acknowledged[validator.index()].clear();
-        self.acknowledged_stripes[validator.index()].clear();
     }
 
     /// An honest validator has opened its disk, in the epoch of `chain`.
@@ -211,12 +201,9 @@ impl Judge {
     ) -> Verdict {
         self.remembers_vertices(validator, chain.epoch(), &recovered.memory)?;
         self.entered(validator, chain.epoch());
-        let (round, collected) = recovered.height.as_ref().map_or(Default::default(), |record| {
-            let resume =
-                Resume::of(chain, record.header(), &record.resume).expect("it was certified");
-            (resume.round, resume.collected)
+        let collected = recovered.height.as_ref().map_or(Round(0), |record| {
+            Resume::of(chain, record.header(), &record.resume).expect("it was certified").collected
         });
-        self.keeps_stripes(validator, round, recovered)?;
         let held: BTreeSet<_> = recovered.parcels.iter().filter_map(Parcel::id).collect();
         let mut owed = self.acknowledged[validator.index()].range(ParcelId::after(collected)..);
         let lost = owed.find(|parcel| !held.contains(parcel));
@@ -238,32 +225,7 @@ impl Judge {
     fn entered(&mut self, validator: ValidatorId, epoch: Epoch) {
         if epoch > epoch_of(self.last_sent[validator.index()]) {
             self.acknowledged[validator.index()].clear();
-            self.acknowledged_stripes[validator.index()].clear();
         }
-    }
-
-    /// The disk's last height has an anchor of `round`. A stripe is owed until one of the disk's
-    /// heights has ordered it.
-    fn keeps_stripes(&self, validator: ValidatorId, round: Round, disk: &Recovered) -> Verdict {
-        let stripes = disk.stripes.iter().filter_map(|(_, record)| Stripe::decode(record).ok());
-        let whole = stripes.filter(|stripe| stripe.open(None).is_some());
-        let held = BTreeSet::from_iter(whole.map(|stripe| stripe.label.id()));
-        let mut owed = self.acknowledged_stripes[validator.index()].iter();
-        let is_ordered = |stripe: &StripeId| {
-            let height = disk.height.as_ref().map_or(0, |record| record.height().0 as usize);
-            self.log[..height].iter().rev().take(Order::HORIZON as usize + 1).any(|record| {
-                let selector =
-                    Selector::resume(&self.chain, &record.resume).expect("it was certified");
-                let order = selector.coded().and_then(|state| Order::decode(state).ok());
-                order.is_some_and(|order| stripe.index < order.ordered(&stripe.name))
-            })
-        };
-        let lost = owed.find(|(stripe, until)| {
-            round <= **until && !held.contains(stripe) && !is_ordered(stripe)
-        });
-        Promise::KeptParcels.holds_if(lost.is_none(), || {
-            format!("validator {validator} acknowledged {lost:?}, and its sound disk lacks it")
-        })
     }
 
     fn remembers_vertices(
@@ -274,7 +236,7 @@ impl Judge {
     ) -> Verdict {
         let sent = self.last_sent[validator.index()];
         let last = match memory {
-            Memory::LastSigned(bytes) => SignedVertex::remembered(&self.chain, bytes),
+            Memory::LastSigned(bytes) => SignedVertex::remembered(bytes),
             Memory::NeverSigned | Memory::Forgotten => None,
         };
         let slot = |round| Slot { round: round_in(epoch, round), author: validator };
@@ -302,13 +264,7 @@ impl Judge {
     pub(super) fn sent_vertex(&mut self, vertex: &SignedVertex) -> Verdict {
         let Slot { round, author } = vertex.slot;
         self.entered(author, epoch_of(round));
-        if vertex.is_new && self.chain.protocol().preview.parcels {
-            let Acks { seen, ranges } = Acks::read(&vertex.payload);
-            for stripe in ranges.into_iter().flat_map(Ack::stripes) {
-                let until = self.acknowledged_stripes[author.index()].entry(stripe).or_default();
-                *until = (seen + Order::HORIZON).max(*until);
-            }
-        } else if vertex.is_new {
+        if vertex.is_new {
             self.acknowledged[author.index()].extend(&vertex.acks);
         }
         let last = self.last_sent[author.index()];
@@ -324,41 +280,6 @@ impl Judge {
         Promise::NoTwins.holds_if(is_safe || self.rolled_back.contains(author), || {
             format!("honest validator {author} sent round {last}, and then a new vertex in {round}")
         })
-    }
-
-    /// A vertex of this slot has been sent, by anyone. Returns whether that is news.
-    pub(super) fn reached(&mut self, Slot { round, author }: Slot) -> bool {
-        let reached = self.reached.get_mut(author.index()).filter(|reached| **reached < round);
-        reached.map(|reached| *reached = round).is_some()
-    }
-
-    pub(super) fn is_quorum(&self, round: Round, set: ValidatorSet) -> bool {
-        let size = self.seated_in(round).len();
-        set.len() >= size - tolerated(size)
-    }
-
-    fn seated_in(&self, round: Round) -> ValidatorSet {
-        self.chain.in_epoch(epoch_of(round)).expect("it has begun").charter().validator_set()
-    }
-
-    /// An honest validator has signed `slot` while it `held` these vertices of the round before, or
-    /// proof of their twins.
-    ///
-    /// It is not current if more than `f` others are at that round already, and it must then sign at
-    /// once. Each of fewer may stand for its own earlier vertex, which it has overtaken or never sent.
-    pub(super) fn held(&self, Slot { round, author }: Slot, held: ValidatorSet) -> Verdict {
-        let (depth, seated) = (self.chain.protocol().preview.depth(), self.seated_in(round));
-        let reached =
-            |id: ValidatorId| if id == author { round - 1 } else { self.reached[id.index()] };
-        let past =
-            |round| -> ValidatorSet { seated.iter().filter(|id| reached(*id) > round).collect() };
-        let ahead = past(round - depth);
-        let is_current = past(round - 1).len() <= tolerated(seated.len());
-        let has_parents = round > round_in(epoch_of(round), Round(depth));
-        Promise::CitesAQuorum
-            .holds_if(!(is_current && has_parents) || self.is_quorum(round, held | ahead), || {
-                format!("validator {author} signed round {round} on {held:?}, with {ahead:?} ahead")
-            })
     }
 
     /// An honest validator has signed a header. That is final, certified or not.

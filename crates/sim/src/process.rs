@@ -10,11 +10,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_node::Participant;
-use tidewater_parcels::Work;
 use tidewater_store::{CheckpointWriter, LogWriter, Scrubber, StoreReader};
 use tidewater_types::{AccountId, CertifiedHeader, Chain, Effort, Height};
 use tidewater_validator::{
-    Effect, Execution, Job, Now, Output, Record, Report, Request, Start, Unsent, Witness, serve,
+    Effect, Execution, Job, Now, Output, Record, Report, Request, Unsent, Witness, serve,
 };
 
 use super::cost::{self, Traffic};
@@ -61,7 +60,7 @@ pub(super) struct Process {
     pub reader: StoreReader,
     pub scrubber: Scrubber,
     pub started: Duration,
-    pub start: Start,
+    pub salt: [u8; 8],
     pub certified: Height,
     pub queues: Queues,
     pub meter: Meter,
@@ -116,11 +115,11 @@ impl Process {
 
     /// Steps the validator, and says how long that takes and what it checked. Its effects are queued.
     pub(super) fn step(&mut self, now: Now) -> (Duration, Effort) {
-        let (((), checks), coding) = self.counted(|process| {
-            Work::of(|| Effort::of(|| process.queues.effects.extend(process.validator.step(now))))
+        let ((), checks) = self.counted(|process| {
+            Effort::of(|| process.queues.effects.extend(process.validator.step(now)))
         });
         let received = std::mem::take(&mut self.queues.received);
-        (cost::of_step(received, checks) + cost::of_coding(coding), checks)
+        (cost::of_step(received, checks), checks)
     }
 
     pub(super) fn serve(&mut self, request: Request) -> Vec<Bytes> {

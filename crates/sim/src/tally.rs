@@ -63,12 +63,7 @@ pub enum Count {
     AnchorsSkipped,
     /// Slots that were decided through a later anchor.
     AnchorsIndirect,
-    /// Terms of the next core after its first, each with a new lot for the leader.
-    Terms,
-    /// Vertices that honest validators signed under the next core.
-    Vertices,
-    /// Those that cite less than a quorum of the round before, counting proved equivocators.
-    ThinVertices,
+
     /// Heights that were taken from peers.
     HeightsFetched,
     /// Checkpoints that were taken from peers.
@@ -107,9 +102,6 @@ impl Tally {
     pub(super) fn add_status(&mut self, status: &Status) {
         self.add(Count::AnchorsSkipped, status.anchors_skipped);
         self.add(Count::AnchorsIndirect, status.anchors_indirect);
-        if let Some(term) = status.term {
-            self.add(Count::Terms, term.saturating_sub(1));
-        }
         self.add(Count::HeightsFetched, status.heights_fetched);
         self.add(Count::CheckpointsFetched, status.checkpoints_fetched);
         self.add(Count::Convictions, convicts(status).len() as u64);

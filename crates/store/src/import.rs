@@ -28,8 +28,7 @@ impl Import {
         validator: ValidatorId,
     ) -> Result<Self, StoreError> {
         let owner = Owner::new(&chain, validator);
-        // No core is here to read what an ended epoch's last record says.
-        let (shared, memory) = survey(disk, &chain, validator, |_| true)?;
+        let (shared, memory) = survey(disk, &chain, validator)?;
         shared.write_indexes()?;
         let log = LogWriter::start(shared.clone(), owner, Retention::Archive, memory)?;
         Ok(Self { chain, log, reader: StoreReader(shared) })

@@ -8,10 +8,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_types::state::CouncilState;
-use tidewater_types::wire::TRUSTED;
 use tidewater_types::{
-    CertifiedHeader, Epoch, Height, HeightRecord, Parcel, Round, UsedNonces, VenueId, Wire,
-    wire_struct,
+    CertifiedHeader, Epoch, Height, HeightRecord, Parcel, Round, UsedNonces, VenueId, wire_struct,
 };
 
 /// One entry of the log. Entries become durable in the order that they were appended.
@@ -21,8 +19,6 @@ pub enum Record {
     Core(CoreRecord),
     /// A parcel that has been checked. It comes before the vertex that acknowledges it.
     Parcel(Parcel),
-    /// The same for a stripe, on a chain that previews `parcels`.
-    Stripe(StripeRecord),
     /// This validator may have signed vertices that it no longer knows of.
     Forgotten,
     /// The validator enters a later epoch, in which it remembers this much. It is durable at once,
@@ -60,38 +56,6 @@ pub struct CoreRecord {
     pub round: Round,
     /// The bytes.
     pub bytes: Bytes,
-}
-
-/// Bytes that end with some batches, each after its length. A height points at those.
-#[derive(Clone, Debug)]
-pub struct StripeRecord {
-    /// They are kept until a height's collection round reaches this.
-    pub round: Round,
-    /// What comes before the batches.
-    pub prefix: Bytes,
-    /// The batches.
-    pub batches: Vec<Bytes>,
-}
-wire_struct!(StripeRecord { round, prefix, batches[TRUSTED] });
-
-impl StripeRecord {
-    /// A tombstone, which has no batches. A start after `height` does not load the earlier records
-    /// that have this `prefix`.
-    pub fn release(round: Round, height: Height, prefix: Bytes) -> Self {
-        Self { round, prefix: (height, prefix).encode(), batches: Vec::new() }
-    }
-
-    /// What it releases, if it is a tombstone.
-    pub(crate) fn released(&self) -> Option<(Height, Bytes)> {
-        self.batches.is_empty().then(|| Wire::decode(&self.prefix).ok())?
-    }
-
-    /// Its round, and all its bytes in memory of their own.
-    pub(crate) fn join(self) -> (Round, Bytes) {
-        let mut bytes = self.prefix.to_vec();
-        self.batches.iter().for_each(|batch| batch.put(&mut bytes));
-        (self.round, bytes.into_boxed_slice().into())
-    }
 }
 
 /// The core's label for a record. The store treats all alike, but for [`CoreKind::Signed`].
@@ -157,8 +121,6 @@ pub struct Recovered {
     pub core: Vec<CoreRecord>,
     /// Logged parcels that name a round above it.
     pub parcels: Vec<Parcel>,
-    /// The round and all the bytes of each [`StripeRecord`] above it.
-    pub stripes: Vec<(Round, Bytes)>,
     /// The last [`Record::Witness`], which may be damaged.
     pub witness: Option<KeptWitness>,
     /// Reads may have named any height up to this one, before a hand-over took its number back.

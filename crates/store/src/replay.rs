@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use tidewater_ledger::{Restore, State};
 use tidewater_types::state::CouncilState;
 use tidewater_types::{Chain, Halt, Height, HeightRecord, Round, UsedNonces, VenueId};
@@ -36,11 +35,6 @@ pub trait Replay {
     /// What the council has decided, as the state stands.
     fn council(&self) -> Option<Arc<CouncilState>> {
         None
-    }
-
-    /// Whether these bytes of a [`crate::Memory::LastSigned`] say that the core has forgotten.
-    fn says_forgotten(_last_signed: &Bytes) -> bool {
-        false
     }
 }
 

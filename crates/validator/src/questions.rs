@@ -30,10 +30,6 @@ impl Questions {
         self.0.extend((!queue.is_empty()).then_some(queue));
         question
     }
-
-    pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
 }
 
 #[cfg(test)]

@@ -20,12 +20,6 @@ pub struct Status {
     pub round: Round,
     /// The last round in which it proposed since it started, or 0.
     pub proposed_round: Round,
-    /// Its term, on a chain that previews the next core. Each term has one leader.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub term: Option<u64>,
-    /// The last 16 terms that it has left since it started, oldest first.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub ended_terms: Vec<EndedTerm>,
     /// The last height that it has ordered.
     pub ordered_height: Height,
     /// The last height that it knows to be certified, and holds.
@@ -87,7 +81,7 @@ pub struct Status {
     pub peers: Vec<PeerStatus>,
     /// The latest rounds of its graph, oldest first.
     pub graph: Vec<RoundStatus>,
-    /// The latest proof against each validator that has signed twins, as its core encodes it.
+    /// The latest proof against each validator that has signed twins.
     #[serde(skip)]
     pub evidence: Vec<(Slot, Bytes)>,
 }
@@ -157,19 +151,6 @@ pub struct PeerStatus {
     pub strikes: u32,
     /// Whether it has ever been proved here to have signed twins.
     pub equivocated: bool,
-}
-
-/// A term that a validator has left.
-#[derive(Clone, Copy, Debug, Serialize)]
-pub struct EndedTerm {
-    /// Which term.
-    pub term: u64,
-    /// Whom it took for the leader.
-    pub leader: Option<ValidatorId>,
-    /// Why it wished for the next term, unless it only followed others there.
-    pub wish: Option<&'static str>,
-    /// How long ago it left.
-    pub ago_ms: u64,
 }
 
 /// One round of the graph.

@@ -1,7 +1,6 @@
 //! Workloads: a ledger, a trace of what venues send, and a scenario. `docs/reference/lab.md` gives
 //! the files.
 
-mod casting;
 mod decrees;
 pub mod netting;
 mod pest;
@@ -16,7 +15,6 @@ use anyhow::Result;
 use tidewater_node::{DelayProfile, FileKind, load_ledger};
 use tidewater_types::{Flaw, Genesis, LedgerFile, SecretKey, ValidatorEntry};
 
-pub use casting::Casting;
 pub use decrees::PlannedDecree;
 pub use pest::{Pest, PestKind};
 pub use regions::worst_regions_first;
@@ -86,8 +84,7 @@ impl Workload {
     pub fn offline_genesis(&self, key: &SecretKey) -> Genesis {
         let only = ValidatorEntry { key: key.public(), address: String::new(), api: String::new() };
         let keys = vec![key.public(); self.ledger.venues];
-        let mut genesis = self.ledger.test_genesis("offline", keys, vec![only]);
-        genesis.protocol.preview = self.scenario.preview;
+        let genesis = self.ledger.test_genesis("offline", keys, vec![only]);
         Genesis { private: self.scenario.private, ..genesis }
     }
 }

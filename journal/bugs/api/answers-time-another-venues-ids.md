@@ -1,6 +1,6 @@
 # On a private chain with coded parcels, a venue can time which ids another has used
 
-**State:** open
+**State:** gone, with [the code that had it](../../decisions/230-one-core.md)
 **Cost:** none yet
 
 ## How it showed

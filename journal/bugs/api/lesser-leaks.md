@@ -5,7 +5,7 @@
 
 ## How it showed
 
-[An independent test of privacy](../../reviews/an-hour-as-a-curious-venue.md) learnt volumes, any account's asset and restriction, pledges, and the references of trades that drew on its funder. [The manual](../../../docs/previews/privacy.md#what-still-leaks) lists them all.
+[An independent test of privacy](../../reviews/an-hour-as-a-curious-venue.md) learnt volumes, any account's asset and restriction, pledges, and the references of trades that drew on its funder. The manual lists them all.
 
 ## The cause
 

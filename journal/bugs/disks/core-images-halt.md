@@ -1,6 +1,6 @@
 # On the next core, old images that are shown a receipt halt as forked
 
-**State:** open
+**State:** gone, with [the code that had it](../../decisions/230-one-core.md)
 **Cost:** none
 
 ## How it showed

@@ -1,6 +1,6 @@
 # On the next core, liars and two lost disks can halt the chain
 
-**State:** open
+**State:** gone, with [the code that had it](../../decisions/230-one-core.md)
 **Cost:** none yet
 
 ## How it showed

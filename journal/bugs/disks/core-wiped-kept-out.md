@@ -1,6 +1,6 @@
 # On the next core, liars that sign and do not answer keep a validator that lost its disk out
 
-**State:** open
+**State:** gone, with [the code that had it](../../decisions/230-one-core.md)
 **Cost:** none
 
 ## How it showed

@@ -1,6 +1,6 @@
 # A migration from the first release could lose its newest receipts
 
-**State:** partly mended
+**State:** gone, with [the code that had it](../../decisions/230-one-core.md)
 **Cost:** About 300 lines that only a migration runs.
 
 ## How it showed

@@ -1,6 +1,6 @@
 # With coded parcels, liars and a hostile venue take a validator past its bound on memory
 
-**State:** open
+**State:** gone, with [the code that had it](../../decisions/230-one-core.md)
 **Cost:** none yet
 
 ## How it showed

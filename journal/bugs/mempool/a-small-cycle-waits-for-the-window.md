@@ -1,6 +1,6 @@
 # With coded parcels, a small cycle can wait behind its venue's large ones
 
-**State:** open
+**State:** gone, with [the code that had it](../../decisions/230-one-core.md)
 **Cost:** none yet
 
 ## How it showed

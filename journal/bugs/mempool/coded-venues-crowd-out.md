@@ -1,13 +1,13 @@
 # With coded parcels, a few hostile venues crowd out the others
 
-**State:** open
+**State:** gone, with [the code that had it](../../decisions/230-one-core.md)
 **Cost:** none yet
 
 ## How it showed
 A review of the design predicted it. Among 31 simulated validators, a relayed payment waited 20 rounds beside four hostile venues, and at most three beside one.
 
 ## The cause
-Each venue may waste a quarter of a relay's budget, so four leave nothing. Vertices and reserves are [overbooked too](../../../docs/previews/parcels.md#limits).
+Each venue may waste a quarter of a relay's budget, so four leave nothing. Vertices and reserves are overbooked too.
 
 ## The fix
 None has been tried.

@@ -1,6 +1,6 @@
 # With coded parcels, a cosigner can test any of the drafter's ids
 
-**State:** open
+**State:** gone, with [the code that had it](../../decisions/230-one-core.md)
 **Cost:** none yet
 
 ## How it showed

@@ -1,6 +1,6 @@
 # With coded parcels, one venue's false stripes take all of every ordering thread
 
-**State:** open
+**State:** gone, with [the code that had it](../../decisions/230-one-core.md)
 **Cost:** none yet
 
 ## How it showed

@@ -1,6 +1,6 @@
 # With coded parcels, nine hostile venues fill a carrier's queue
 
-**State:** open
+**State:** gone, with [the code that had it](../../decisions/230-one-core.md)
 **Cost:** none yet
 
 ## How it showed

@@ -1,6 +1,6 @@
 # With coded parcels, one venue's unfinished stripes push out the others' pieces
 
-**State:** open
+**State:** gone, with [the code that had it](../../decisions/230-one-core.md)
 **Cost:** none yet
 
 ## How it showed

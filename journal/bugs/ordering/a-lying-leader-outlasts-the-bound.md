@@ -1,6 +1,6 @@
 # On the next core, one lying leader can outlast the simulator's bound on a quick network
 
-**State:** open
+**State:** gone, with [the code that had it](../../decisions/230-one-core.md)
 **Cost:** none yet
 
 ## How it showed

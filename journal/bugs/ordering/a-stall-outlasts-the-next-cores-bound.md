@@ -16,7 +16,7 @@ But liars win one lot in three, and each such term costs a second or more. A lon
 ## The fix
 There were two faults. `T` doubled from the second brief term on, so a run cost more than the promised second or two for each leader. It now [doubles so soon only if a validator looks slow](../../decisions/114-a-term-opens-on-a-quorum.md).
 And the bound was the released core's. It now grows by the time that each further lying leader took, up to 2 s. A term counts only if traitors led it and the one before, and a traitor won its lot.
-That a run has no fixed length is [a stated limit](../../../docs/previews/ordering.md).
+That a run has no fixed length is a stated limit.
 
 ## The test
 `next_liars::each_further_lying_leader_in_a_row_costs_under_two_seconds`, in the simulator, with six in a row.

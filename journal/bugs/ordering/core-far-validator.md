@@ -1,6 +1,6 @@
 # On the next core, one far validator among abstainers stops heights until the timeout has grown
 
-**State:** open
+**State:** gone, with [the code that had it](../../decisions/230-one-core.md)
 **Cost:** none yet
 
 ## How it showed

@@ -1,6 +1,6 @@
 # On the next core, memory grows with each term that commits nothing
 
-**State:** open
+**State:** gone, with [the code that had it](../../decisions/230-one-core.md)
 **Cost:** none yet
 
 ## How it showed

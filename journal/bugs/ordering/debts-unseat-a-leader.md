@@ -12,7 +12,7 @@ Its first tries then went to liars that claimed to hold them, and its anchor was
 
 ## The fix
 A leader fetches a debt as soon as its parents make it certain, and asks up to `f + 1` claimants at once for what holds up its anchor. [Decision 114](../../decisions/114-a-term-opens-on-a-quorum.md) has the figures.
-A badly placed leader can still fall, as one in São Paulo did in 6 of 10 runs. That is [a stated limit](../../../docs/previews/ordering.md).
+A badly placed leader can still fall, as one in São Paulo did in 6 of 10 runs. That is a stated limit.
 
 ## The test
 `plots::a_leader_stays_though_it_owes_slots_that_were_hidden_from_it`, in `crates/ordering`, failed before.

@@ -1,6 +1,6 @@
 # On the next core, a payment can run at the time of a minority that was paused
 
-**State:** open
+**State:** gone, with [the code that had it](../../decisions/230-one-core.md)
 **Cost:** none yet
 
 ## How it showed

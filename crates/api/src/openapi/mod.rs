@@ -26,8 +26,7 @@ use super::{Api, checkpoints, log, operator, reads, submit, witness};
     ),
     paths(
         submit::submit,
-        crate::coded::carry,
-        crate::coded::answers,
+        crate::answers::answers,
         reads::lookup,
         reads::account,
         reads::used_nonces,
@@ -79,15 +78,13 @@ pub(super) enum Refusals {
 }
 
 pub(super) async fn description(api: Api) -> Response {
-    let (policy, is_coded) = (api.policy, api.node.chain().protocol().preview.parcels);
-    let write = move || weighed(to_json(&describe(policy, is_coded)));
+    let policy = api.policy;
+    let write = move || weighed(to_json(&describe(policy)));
     written_json(api.quota.work(usize::MAX, write).await)
 }
 
-fn describe(policy: Policy, is_coded: bool) -> Value {
+fn describe(policy: Policy) -> Value {
     let mut description = json!(Description::openapi());
-    let paths = description["paths"].as_object_mut().expect("there are paths");
-    paths.retain(|path, _| is_coded || path != "/v1/pieces");
     declare_authentication(&mut description, policy);
     description["components"]["schemas"] = schemas();
     description

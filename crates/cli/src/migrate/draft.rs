@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use tidewater_hand_over::{Draft, Orders, Proposal, Report};
-use tidewater_types::{CertifiedHeader, Chain, Charter, Height, Plan, Preview, ProofError};
+use tidewater_types::{CertifiedHeader, Chain, Charter, Height, Plan, ProofError};
 
 use super::files::{PLAN, RECEIPT, REPORT};
 use super::orders::OrdersFile;
@@ -40,9 +40,6 @@ pub struct Terms {
     /// After lost disks or a fork: go on although that may undo receipts.
     #[arg(long)]
     pub give_up: bool,
-    /// On a test chain, the previews that the new epoch runs [default: the same].
-    #[arg(long, value_name = "PARTS")]
-    preview: Option<Preview>,
     /// A saved receipt, to check that the plan keeps it. Repeat it for each venue's newest.
     #[arg(long, value_name = "FILE")]
     receipt: Vec<PathBuf>,
@@ -54,7 +51,6 @@ pub struct Asked {
     orders: Orders,
     height: Option<u64>,
     give_up: bool,
-    preview: Option<Preview>,
 }
 
 /// All that is needed of a saved receipt.
@@ -89,17 +85,15 @@ impl Terms {
         for report in reports {
             draft.add(report?)?;
         }
-        let mut proposal =
-            draft.finish_with(file.orders.clone()).map_err(|why| file.explain(why))?;
-        let plan = &mut proposal.hand_over.plan;
-        plan.preview = self.preview.unwrap_or(plan.preview);
+        let proposal = draft.finish_with(file.orders.clone()).map_err(|why| file.explain(why))?;
+        let plan = proposal.plan();
         plan.check(&chain.latest()).map_err(|why| Failure::new("bad_plan", why))?;
         Ok(proposal)
     }
 
     pub fn asked(&self) -> Result<Asked, Failure> {
-        let Self { height, give_up, preview, .. } = *self;
-        Ok(Asked { orders: self.orders_file()?.orders, height, give_up, preview })
+        let Self { height, give_up, .. } = *self;
+        Ok(Asked { orders: self.orders_file()?.orders, height, give_up })
     }
 
     fn orders_file(&self) -> Result<OrdersFile, Failure> {
@@ -113,7 +107,6 @@ impl Asked {
         let ending = chain.in_epoch(plan.epoch() - 1)?;
         let Charter { epoch, version, .. } = plan.charter;
         let is_plain = plan.charter == Charter { epoch, version, ..ending.charter().clone() }
-            && plan.preview == ending.protocol().preview
             && !plan.gives_up;
         is_plain.then(Self::default)
     }
@@ -128,6 +121,6 @@ impl fmt::Display for Asked {
         if let Some(height) = self.height {
             write!(f, ", --height {height}")?;
         }
-        self.preview.iter().try_for_each(|it| write!(f, ", --preview {}", it.names().join(",")))
+        Ok(())
     }
 }

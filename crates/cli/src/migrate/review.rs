@@ -85,7 +85,6 @@ pub struct Review {
     /// The new council and the new auditors, each if it changes.
     council: Option<Council>,
     auditors: Option<Vec<Member>>,
-    preview: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -141,7 +140,6 @@ impl Review {
             venues: suspensions.chain(venue_changes(old, new)).collect(),
             council: (!keeps_council).then_some(council),
             auditors: (new.auditors != old.auditors).then(|| new.auditors.clone()),
-            preview: plan.preview.names(),
         })
     }
 }
@@ -173,9 +171,6 @@ impl fmt::Display for Review {
             auditors.iter().try_for_each(|one| writeln!(f, "  {} {:?}", one.key, one.name))?;
         }
         self.venues.iter().try_for_each(|words| writeln!(f, "{}", words.replace('\n', "\n  ")))?;
-        if !self.preview.is_empty() {
-            writeln!(f, "It previews: {}.", self.preview.join(", "))?;
-        }
         if !self.absent.is_empty() {
             let absent = Vec::from_iter(self.absent.iter().map(ToString::to_string)).join(", ");
             writeln!(f, "These validators gave no report: {absent}.")?;

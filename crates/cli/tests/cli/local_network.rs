@@ -173,9 +173,9 @@ fn an_audit_blames_the_chain_for_nothing_but_its_heights() {
 }
 
 #[tokio::test]
-async fn a_localnet_on_the_next_core_settles_through_a_killed_leader_and_a_restart_of_all() {
-    let (dir, preview) = (tempfile::tempdir().unwrap(), ["--preview", "core"]);
-    let (first, manifest) = localnet_with(dir.path(), &preview);
+async fn a_localnet_settles_through_a_killed_leader_and_a_restart_of_all() {
+    let dir = tempfile::tempdir().unwrap();
+    let (first, manifest) = localnet_with(dir.path(), &[]);
     let settling = venue(&manifest).await;
     let settle = || settling.settle(Cycle::new(vec![Transaction::Noop {}])).unwrap();
     let status = async |id: usize| -> Value {
@@ -191,10 +191,10 @@ async fn a_localnet_on_the_next_core_settles_through_a_killed_leader_and_a_resta
     settle().await.unwrap();
     settle().await.unwrap();
     let after = status((leader + 1) % 4).await;
-    assert!(after["term"].as_u64().unwrap() > before["term"].as_u64().unwrap());
+    assert!(after["round"].as_u64().unwrap() > before["round"].as_u64().unwrap());
 
     stop(first);
-    let (second, manifest) = localnet_with(dir.path(), &preview);
+    let (second, manifest) = localnet_with(dir.path(), &[]);
     let settling = venue_from(&manifest, Nonce(3)).await;
     settling.settle(Cycle::new(vec![Transaction::Noop {}])).unwrap().await.unwrap();
     let found = settling.client().lookup(VenueId(0), Nonce(2)).await.unwrap();

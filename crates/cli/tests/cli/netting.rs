@@ -195,11 +195,6 @@ async fn a_file_with_names_is_the_same_cycle_as_one_with_numbers_even_for_a_new_
 }
 
 #[tokio::test]
-async fn with_coded_parcels_the_last_of_100_000_trades_pays_for_the_first() {
-    the_last_trade_pays_for_the_first("preview = ['core', 'parcels']", "--net").await;
-}
-
-#[tokio::test]
 async fn with_carriers_the_last_of_100_000_trades_pays_for_the_first() {
     the_last_trade_pays_for_the_first("", "--net").await;
     the_last_trade_pays_for_the_first("height_weight = 1048576", "--net --unordered").await;

@@ -55,10 +55,9 @@ impl Client {
         batches: &[Batch],
         course: &Course<'_>,
     ) -> Result<Vec<Settled>, Error> {
-        let coder = self.coder_of(batches, course.via);
-        let sizes = Vec::from_iter(request_sizes(coder, batches));
+        let sizes = Vec::from_iter(request_sizes(batches));
         let slices = batches.iter().filter(|batch| batch.slice().is_some()).count();
-        let is_spread = coder.is_none() && slices == batches.len();
+        let is_spread = slices == batches.len();
         let (is_chained, cycle_bytes) = (is_chained(batches) && !is_spread, sizes.iter().sum());
         let route = Route { order: &self.order(), via: course.via, chained: is_chained };
         let load = |part: Part| Load { places: part.batches.clone(), part };
@@ -95,7 +94,7 @@ impl Client {
                     let load = take_first(&mut waiting, pass.count);
                     let (batches, part) = (batches[load.places.clone()].to_vec(), load.part.clone());
                     under_way.push(async move {
-                        (load, deliver(self, batches, part, pass, coder, &course.news, uploads).await)
+                        (load, deliver(self, batches, part, pass, &course.news, uploads).await)
                     });
                 }
             }

@@ -7,13 +7,8 @@ mod acks;
 mod readiness;
 mod resume;
 mod round_robin;
-mod selector;
-mod statement;
-mod tallies;
 
 pub use acks::Acknowledgements;
 pub(crate) use readiness::Readiness;
 pub use resume::{Load, Resume};
 pub(crate) use round_robin::RoundRobin;
-pub use selector::{Anchored, Selected, Selector, Stated};
-pub use statement::Statement;

@@ -1,9 +1,9 @@
-//! What the rest of a validator knows of the order after one height, whichever core made it.
+//! What the rest of a validator knows of the order after one height.
 
 use bytes::Bytes;
 use tidewater_types::{Chain, DecodeError, Header, Height, Round, ValidatorSet, wire_struct};
 
-use super::{Acknowledgements, Readiness, RoundRobin, Selector};
+use super::{Acknowledgements, Readiness, RoundRobin};
 use crate::{Orderer, ParcelId, Slot};
 
 /// The weight of the parcels that have been ordered, which is at least the bytes of their batches.
@@ -36,18 +36,16 @@ pub struct Resume {
 impl Resume {
     /// Before the first height of the chain's epoch.
     pub fn genesis(chain: &Chain) -> Self {
-        if chain.protocol().preview.core {
-            return Selector::genesis(chain).summary();
-        }
         Orderer::first(chain).summary()
     }
 
     /// The state after `header`, which names the bytes `resume`.
     ///
-    /// An ended epoch's bytes are opaque, since another core or version may have written them. None
-    /// of this epoch's graph is ordered at such a height.
+    /// An ended epoch's bytes are opaque, since another version may have written them. So are
+    /// those of an old test chain with a [`tidewater_types::Preview`], which is only ever migrated.
+    /// None of this epoch's graph is ordered at such a height.
     pub fn of(chain: &Chain, header: &Header, resume: &Bytes) -> Result<Self, DecodeError> {
-        if header.epoch() < chain.epoch() {
+        if header.epoch() < chain.epoch() || !chain.protocol().preview.is_none() {
             return Ok(Self { height: header.height, ..Self::genesis(chain) });
         }
         Self::decode(chain, resume)
@@ -55,9 +53,6 @@ impl Resume {
 
     /// Reads the ordering state that a header of the chain's epoch names.
     pub fn decode(chain: &Chain, resume: &Bytes) -> Result<Self, DecodeError> {
-        if chain.protocol().preview.core {
-            return Selector::resume(chain, resume).map(|selector| selector.summary());
-        }
         Orderer::resume(chain, resume).map(|orderer| orderer.summary())
     }
 

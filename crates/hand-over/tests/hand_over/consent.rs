@@ -2,39 +2,34 @@
 
 use tidewater_hand_over::Draft;
 use tidewater_store::Disk;
-use tidewater_types::{Height, Preview};
+use tidewater_types::Height;
 
-use crate::network::{BOTH_CORES, Network, code};
+use crate::network::{Network, code};
 
 const ALL: [u16; 4] = [0, 1, 2, 3];
 
 #[test]
 fn a_validator_refuses_before_it_is_sealed_to_give_up_payments_that_it_holds() {
-    for core in BOTH_CORES {
-        let mut network = Network::of(4, core, 0);
-        let base = network.pay(0, 0).height();
-        network.pay(0, 1);
-        network.run_ms(3000);
-        network.stop_all();
-        let last = network.report(0).unwrap().heights.last().unwrap().height;
-        let mut proposal = network.draft_at(Some(base), &ALL, true).unwrap();
-        assert!(proposal.leaves_out >= Some(last));
+    let mut network = Network::of(4, 0);
+    let base = network.pay(0, 0).height();
+    network.pay(0, 1);
+    network.run_ms(3000);
+    network.stop_all();
+    let last = network.report(0).unwrap().heights.last().unwrap().height;
+    let mut proposal = network.draft_at(Some(base), &ALL, true).unwrap();
+    assert!(proposal.leaves_out >= Some(last));
 
-        let before = network.files(0);
-        for too_low in [None, Some(last - 1)] {
-            assert_eq!(
-                code(network.seat(0).sign_discarding(&mut proposal, too_low)),
-                "would_give_up"
-            );
-        }
-        assert!(network.files(0) == before);
-        assert_eq!(network.seat(0).sign_discarding(&mut proposal, Some(last)).unwrap(), Some(last));
+    let before = network.files(0);
+    for too_low in [None, Some(last - 1)] {
+        assert_eq!(code(network.seat(0).sign_discarding(&mut proposal, too_low)), "would_give_up");
     }
+    assert!(network.files(0) == before);
+    assert_eq!(network.seat(0).sign_discarding(&mut proposal, Some(last)).unwrap(), Some(last));
 }
 
 #[test]
 fn a_plan_that_the_chain_has_outrun_is_neither_signed_nor_applied() {
-    let mut network = Network::drained(4, Preview::NONE);
+    let mut network = Network::drained(4);
     let mut stale = network.draft(&ALL, true).unwrap();
     let mut signed = stale.clone();
     for id in ALL {
@@ -56,7 +51,7 @@ fn a_plan_that_the_chain_has_outrun_is_neither_signed_nor_applied() {
 /// Validator 0 never gets the first base, and validator 3 still has it.
 #[test]
 fn going_back_below_an_anchored_payment_needs_consent_while_a_validator_has_not_reported() {
-    let mut network = Network::of(4, Preview::NONE, 0);
+    let mut network = Network::of(4, 0);
     network.pay(0, 0);
     network.run_ms(1000);
     network.stop(0);
@@ -75,8 +70,8 @@ fn going_back_below_an_anchored_payment_needs_consent_while_a_validator_has_not_
 
 #[test]
 fn old_images_get_no_plain_plan_beside_a_receipt_that_they_lack() {
-    let mut network = Network::drained(4, Preview::NONE);
-    let mut images = Network::drained(4, Preview::NONE);
+    let mut network = Network::drained(4);
+    let mut images = Network::drained(4);
     ALL.into_iter().for_each(|id| network.start(id));
     let receipt = network.pay(0, 1);
     for gives_up in [false, true] {
@@ -93,7 +88,7 @@ fn old_images_get_no_plain_plan_beside_a_receipt_that_they_lack() {
 #[test]
 fn a_receipt_that_an_earlier_hand_over_left_out_is_not_passed_over_in_silence() {
     for was_admitted in [false, true] {
-        let [mut network, mut images] = [(); 2].map(|()| Network::drained(4, Preview::NONE));
+        let [mut network, mut images] = [(); 2].map(|()| Network::drained(4));
         ALL.into_iter().for_each(|id| network.start(id));
         network.run_ms(1000);
         let receipt = network.pay(0, 1);

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use tidewater_hand_over::{Consent, Proposal};
 use tidewater_store::Memory;
-use tidewater_types::{Chain, Height, HeightRecord, Preview, ValidatorId, Wire};
+use tidewater_types::{Chain, Height, HeightRecord, ValidatorId, Wire};
 use tidewater_validator::Message;
 
-use crate::network::{BOTH_CORES, Network, code, key};
+use crate::network::{Network, code, key};
 
 const ALL: [u16; 4] = [0, 1, 2, 3];
 
@@ -15,7 +15,7 @@ const ALL: [u16; 4] = [0, 1, 2, 3];
 #[test]
 fn a_conversion_is_finished_after_a_power_cut_at_any_point() {
     for operations in 0.. {
-        let mut network = Network::of(4, Preview::NONE, operations);
+        let mut network = Network::of(4, operations);
         network.pay(0, 0);
         network.stop(1);
         let base = network.pay(0, 1).height();
@@ -53,7 +53,7 @@ fn a_conversion_is_finished_after_a_power_cut_at_any_point() {
 
 #[test]
 fn a_backup_that_is_applied_again_knows_that_it_may_have_signed() {
-    let mut network = Network::drained(4, Preview::NONE);
+    let mut network = Network::drained(4);
     let mut proposal = network.draft(&ALL, false).unwrap();
     let mut backups = vec![network.disk(0).copy()];
     network.enact(&mut proposal, &ALL);
@@ -73,7 +73,7 @@ fn a_backup_that_is_applied_again_knows_that_it_may_have_signed() {
 
 #[test]
 fn a_folder_that_has_forgotten_is_cleared_only_by_its_own_latest_token() {
-    let mut network = Network::drained(4, Preview::NONE);
+    let mut network = Network::drained(4);
     network.wipe(3);
     let mut proposal = network.draft(&ALL, true).unwrap();
     network.report(3).unwrap();
@@ -84,7 +84,7 @@ fn a_folder_that_has_forgotten_is_cleared_only_by_its_own_latest_token() {
 
 #[test]
 fn applying_again_after_the_validator_has_run_changes_nothing() {
-    let mut network = Network::drained(4, Preview::NONE);
+    let mut network = Network::drained(4);
     let proposal = network.hand_over(&ALL, false);
     assert!(network.goes_on());
     network.stop(0);
@@ -95,22 +95,20 @@ fn applying_again_after_the_validator_has_run_changes_nothing() {
 
 #[test]
 fn a_power_cut_in_the_new_epoch_loses_no_receipt() {
-    for core in BOTH_CORES {
-        let mut network = Network::drained(4, core);
-        network.hand_over(&ALL, false);
-        let paid = *network.pay(0, 1).header();
-        network.stop_all();
-        ALL.into_iter().for_each(|id| network.start(id));
-        network.pay(0, 2);
-        assert_eq!(*network.logged(0, paid.height).unwrap().header(), paid);
-        assert!(ALL.into_iter().all(|id| network.status(id).evidence.is_empty()));
-    }
+    let mut network = Network::drained(4);
+    network.hand_over(&ALL, false);
+    let paid = *network.pay(0, 1).header();
+    network.stop_all();
+    ALL.into_iter().for_each(|id| network.start(id));
+    network.pay(0, 2);
+    assert_eq!(*network.logged(0, paid.height).unwrap().header(), paid);
+    assert!(ALL.into_iter().all(|id| network.status(id).evidence.is_empty()));
 }
 
 #[test]
 fn one_that_slept_through_two_hand_overs_or_lost_its_disk_joins_later() {
-    for (core, is_wiped) in BOTH_CORES.into_iter().flat_map(|core| [(core, false), (core, true)]) {
-        let mut network = Network::of(4, core, 0);
+    for is_wiped in [false, true] {
+        let mut network = Network::of(4, 0);
         network.pay(0, 0);
         network.stop(3);
         for nonce in 1..3 {
@@ -128,7 +126,7 @@ fn one_that_slept_through_two_hand_overs_or_lost_its_disk_joins_later() {
             assert!(!applied.unwrap().unwrap().has_base);
         }
         network.start(3);
-        assert!(network.goes_on(), "{core:?}, {is_wiped}: {:?}", network.status(3));
+        assert!(network.goes_on(), " {is_wiped}: {:?}", network.status(3));
         network.stop(0);
         assert_eq!(network.pay(3, 3).header().first_position.0, 3);
     }
@@ -137,30 +135,28 @@ fn one_that_slept_through_two_hand_overs_or_lost_its_disk_joins_later() {
 /// Three machines go back to images from before the hand-over, which know nothing of it.
 #[test]
 fn old_images_that_meet_a_peer_of_the_new_epoch_certify_nothing_and_know_that_they_forgot() {
-    for core in BOTH_CORES {
-        let mut network = Network::drained(4, core);
-        let proposal = network.hand_over(&ALL, false);
-        network.pay(0, 1);
-        network.chain = Chain::new(network.chain.genesis().clone()).unwrap();
-        (1..4).for_each(|id| network.set_up(id));
-        network.certified.clear();
-        (1..4).for_each(|id| network.start(id));
-        network.run_ms(10_000);
-        assert_eq!(network.ended, [1, 2, 3]);
-        assert!(network.certified.iter().all(|record| record.header().epoch().0 == 1));
+    let mut network = Network::drained(4);
+    let proposal = network.hand_over(&ALL, false);
+    network.pay(0, 1);
+    network.chain = Chain::new(network.chain.genesis().clone()).unwrap();
+    (1..4).for_each(|id| network.set_up(id));
+    network.certified.clear();
+    (1..4).for_each(|id| network.start(id));
+    network.run_ms(10_000);
+    assert_eq!(network.ended, [1, 2, 3]);
+    assert!(network.certified.iter().all(|record| record.header().epoch().0 == 1));
 
-        network.stop(1);
-        assert!(network.apply(1, &proposal).unwrap().unwrap().has_forgotten);
-    }
+    network.stop(1);
+    assert!(network.apply(1, &proposal).unwrap().unwrap().has_forgotten);
 }
 
 #[test]
 fn a_hand_over_that_too_few_have_signed_stops_nobody() {
-    let mut other = Network::drained(4, Preview::NONE);
+    let mut other = Network::drained(4);
     let mut proposal = other.draft(&ALL, false).unwrap();
     (2..4).for_each(|id| _ = other.seat(id).sign(&mut proposal).unwrap());
 
-    let mut network = Network::of(4, Preview::NONE, 0);
+    let mut network = Network::of(4, 0);
     let shown = Message::HandOver(proposal.hand_over.into()).encode();
     (0..3).for_each(|id| network.validator(id).receive(ValidatorId(3), shown.clone()));
     assert!(network.goes_on() && network.ended.is_empty());
@@ -169,19 +165,17 @@ fn a_hand_over_that_too_few_have_signed_stops_nobody() {
 /// Its folder is intact, just as an image would be that is restored after it has run in the new epoch.
 #[test]
 fn a_folder_that_took_no_part_in_the_plan_asks_its_peers_what_it_has_signed() {
-    for core in BOTH_CORES {
-        let mut network = Network::drained(4, core);
-        let proposal = network.hand_over(&[0, 1, 2], false);
-        assert!(network.apply(3, &proposal).unwrap().unwrap().has_forgotten);
-        network.start(3);
-        assert!(network.goes_on(), "{core:?}");
-    }
+    let mut network = Network::drained(4);
+    let proposal = network.hand_over(&[0, 1, 2], false);
+    assert!(network.apply(3, &proposal).unwrap().unwrap().has_forgotten);
+    network.start(3);
+    assert!(network.goes_on());
 }
 
 /// The image has the plan's token. Only its own signature on the plan shows that it is old.
 #[test]
 fn an_image_from_between_its_report_and_its_signature_asks_its_peers_what_it_has_signed() {
-    let mut network = Network::drained(4, Preview::NONE);
+    let mut network = Network::drained(4);
     let mut proposal = network.draft(&ALL, false).unwrap();
     let signature = proposal.plan().sign(&network.chain, &key(3));
     proposal.hand_over.validators.push((ValidatorId(3), signature));
@@ -191,7 +185,7 @@ fn an_image_from_between_its_report_and_its_signature_asks_its_peers_what_it_has
 
 /// A plain plan that all have signed. Validator 1 needs several of its heights.
 fn signed_with_a_laggard() -> (Network, Proposal) {
-    let mut network = Network::of(4, Preview::NONE, 0);
+    let mut network = Network::of(4, 0);
     network.pay(0, 0);
     network.run_ms(500);
     network.stop(1);
@@ -231,7 +225,7 @@ fn a_folder_that_was_converted_without_the_base_takes_it_from_the_plan_later() {
 
 #[test]
 fn a_validator_serves_no_read_below_an_empty_height_that_a_hand_over_has_dropped() {
-    let mut network = Network::of(4, Preview::NONE, 0);
+    let mut network = Network::of(4, 0);
     network.pay(0, 0);
     network.run_ms(1000);
     network.stop(0);

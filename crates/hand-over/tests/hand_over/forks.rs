@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use tidewater_hand_over::{Consent, Draft, Proposal, Refusal};
 use tidewater_store::Retention;
-use tidewater_types::{
-    AccountId, Height, HeightRecord, Preview, Transaction, ValidatorId, Verified, Wire,
-};
+use tidewater_types::{AccountId, Height, HeightRecord, Transaction, ValidatorId, Verified, Wire};
 use tidewater_validator::{Message, Witness};
 
 use crate::network::{Network, code};
@@ -23,7 +21,7 @@ struct Fork {
 
 fn long_fork() -> Fork {
     let [(lost, ..), (mut network, shared, kept)] = [(1, 150), (2, 400)].map(|(nonce, last)| {
-        let mut network = Network::of(4, Preview::NONE, 0);
+        let mut network = Network::of(4, 0);
         let shared = network.pay(0, 0);
         network.run_ms(2000);
         let own = network.pay(0, nonce);
@@ -75,7 +73,7 @@ fn an_archive_on_the_lost_side_keeps_the_history_that_both_sides_share() {
 #[test]
 fn a_receipt_that_migrated_images_lack_halts_them_all_until_it_is_given_up() {
     let all = [0, 1, 2, 3];
-    let [mut network, mut images] = [(); 2].map(|()| Network::drained(4, Preview::NONE));
+    let [mut network, mut images] = [(); 2].map(|()| Network::drained(4));
     all.into_iter().for_each(|id| network.start(id));
     network.run_ms(1000);
     let (empty, receipt) = (network.certified.last().unwrap().clone(), network.pay(0, 1));
@@ -105,7 +103,7 @@ fn a_receipt_that_migrated_images_lack_halts_them_all_until_it_is_given_up() {
 
 #[test]
 fn a_peer_that_shows_a_rival_hand_over_stops_a_validator_only_if_a_quorum_signed_it() {
-    let [mut network, mut images] = [(); 2].map(|()| Network::drained(4, Preview::NONE));
+    let [mut network, mut images] = [(); 2].map(|()| Network::drained(4));
     let rival = network.hand_over(&[0, 1, 2], false).hand_over;
     images.hand_over(&[0, 1, 2, 3], false);
     images.forked = Some([].into());
@@ -138,7 +136,7 @@ fn a_receipt_of_the_other_side_is_noticed_however_far_below_the_base_it_lies() {
 #[test]
 fn going_back_never_takes_a_side_that_is_known_to_have_been_given_up() {
     for lost_payments in [1, 5] {
-        let [mut lost, mut network] = [(); 2].map(|()| Network::of(4, Preview::NONE, 0));
+        let [mut lost, mut network] = [(); 2].map(|()| Network::of(4, 0));
         (0..lost_payments).for_each(|nonce| _ = lost.pay(0, 10 + nonce));
         lost.run_ms(2000);
         lost.stop_all();
@@ -186,7 +184,7 @@ fn a_plan_disputes_the_numbers_that_its_side_gave_out_since_a_fork() {
 
 #[test]
 fn a_liar_cannot_have_a_batch_from_before_a_give_up_run_again() {
-    let mut network = Network::of(4, Preview::NONE, 0);
+    let mut network = Network::of(4, 0);
     let (base, lost) = (network.pay(0, 0).height(), network.pay(0, 1).batches[0].clone());
     network.run_ms(2000);
     network.stop_all();
@@ -227,7 +225,7 @@ fn an_archive_drops_no_shared_history_on_landmarks_that_a_liar_has_thinned() {
 #[test]
 fn a_bare_quorum_starts_although_one_signer_had_long_been_down() {
     for is_archive in [false, true] {
-        let mut network = Network::of(4, Preview::NONE, 0);
+        let mut network = Network::of(4, 0);
         network.run_ms(1000);
         network.stop(3);
         assert!(network.runs_until(120_000, |it| it.highest() > Height(320)));
@@ -253,7 +251,7 @@ fn a_bare_quorum_starts_although_one_signer_had_long_been_down() {
 #[test]
 fn images_from_a_hand_over_wait_for_its_silent_signers_and_for_no_others() {
     for signers in [&[0, 1, 2, 3][..], &[0, 1, 2]] {
-        let mut network = Network::drained(4, Preview::NONE);
+        let mut network = Network::drained(4);
         network.hand_over(signers, false);
         network.stop_all();
         network.run_ms(61_000);
@@ -265,7 +263,7 @@ fn images_from_a_hand_over_wait_for_its_silent_signers_and_for_no_others() {
 #[test]
 #[should_panic(expected = "known issue give-up-revives-a-read-key")]
 fn a_plan_from_old_images_ends_the_read_keys() {
-    let [mut network, mut images] = [(); 2].map(|()| Network::drained(4, Preview::NONE));
+    let [mut network, mut images] = [(); 2].map(|()| Network::drained(4));
     (0..4).for_each(|id| network.start(id));
     let lost = network.pay(0, 9);
     let proposal = images.draft(&[0, 1, 2, 3], true).unwrap();
@@ -293,7 +291,7 @@ fn a_liars_landmarks_have_no_archive_keep_the_lost_side() {
 #[test]
 fn a_validator_of_a_forks_kept_side_does_not_say_that_it_gave_a_certificate_up() {
     let [(_, rival), (mut network, _)] = [1, 2].map(|nonce| {
-        let mut network = Network::of(4, Preview::NONE, 0);
+        let mut network = Network::of(4, 0);
         let paid = network.pay(0, nonce);
         network.run_ms(2000);
         (network, paid)
@@ -362,7 +360,7 @@ fn nobody_signs_a_forks_repair_that_disputes_too_few_numbers() {
 /// Clients that hold a receipt of the lost side would then doubt no number.
 #[test]
 fn nobody_signs_a_plan_that_says_it_has_looked_into_a_fork_which_nothing_shows() {
-    let mut network = Network::drained(4, Preview::NONE);
+    let mut network = Network::drained(4);
     let reports = [0, 1, 2, 3].map(|id| network.report(id).unwrap());
     let mut proposal = network.draft(&[0, 1, 2, 3], true).unwrap();
     proposal.hand_over.plan.disputes_from = Some(AccountId(u32::MAX));
@@ -388,7 +386,7 @@ fn nobody_signs_a_forks_repair_that_keeps_the_read_keys() {
 #[test]
 fn nobody_signs_a_plan_that_keeps_the_read_keys_after_too_many_lost_disks() {
     for (lost, answer) in [(2, "ok"), (3, "bad_plan")] {
-        let mut network = Network::drained(4, Preview::NONE);
+        let mut network = Network::drained(4);
         (1..=lost).for_each(|id| network.wipe(id));
         let mut proposal = network.draft(&[0, 1, 2, 3], true).unwrap();
         proposal.hand_over.plan.ends_read_keys = false;

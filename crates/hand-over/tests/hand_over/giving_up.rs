@@ -8,10 +8,10 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 use tidewater_hand_over::Consent;
 use tidewater_store::{Disk, Record, Retention, Scrubber};
-use tidewater_types::{Height, HeightRecord, Preview, ProofError, Round, ValidatorId, Wire};
+use tidewater_types::{Height, HeightRecord, ProofError, Round, ValidatorId, Wire};
 use tidewater_validator::{Execution, Message, Witness};
 
-use crate::network::{BOTH_CORES, Network, code};
+use crate::network::{Network, code};
 
 const GIVE_UP: Consent =
     Consent { give_up: true, never_ran: false, was_replaced: false, shared_to: None };
@@ -22,7 +22,7 @@ fn the_chain_restarts_whatever_the_disks_have_lost_and_keeps_every_height_that_i
     let times = std::env::var("TIMES").map_or(1, |times| times.parse().unwrap());
     for (size, seeds) in [(4, 32), (6, 2), (7, 2)] {
         for seed in 0..seeds * times {
-            let mut network = Network::of(size, BOTH_CORES[seed as usize % 2], seed);
+            let mut network = Network::of(size, seed);
             let ids = Vec::from_iter(0..size);
             network.pay(0, 0);
             network.run_ms(300);
@@ -84,128 +84,120 @@ fn the_chain_restarts_whatever_the_disks_have_lost_and_keeps_every_height_that_i
 /// Validator 3 alone holds the last receipt. It may be away, or a liar that drips what it holds.
 #[test]
 fn a_receipt_that_only_an_absent_disk_holds_is_given_up_and_delays_nobody() {
-    for core in BOTH_CORES {
-        let mut network = Network::of(4, core, 0);
-        let kept = network.pay(0, 0);
-        network.run_ms(500);
-        network.stop(0);
-        let lost = network.pay(3, 1);
-        network.run_ms(2000);
-        network.stop_all();
-        [1, 2].into_iter().for_each(|id| network.wipe(id));
+    let mut network = Network::of(4, 0);
+    let kept = network.pay(0, 0);
+    network.run_ms(500);
+    network.stop(0);
+    let lost = network.pay(3, 1);
+    network.run_ms(2000);
+    network.stop_all();
+    [1, 2].into_iter().for_each(|id| network.wipe(id));
 
-        // A venue shows the receipt, which is then stored as a witness. The chain stays stalled.
-        (0..3).for_each(|id| network.start(id));
-        let witness = Witness::check(&lost.certified, None, &network.chain).unwrap().unwrap();
-        network.validator(0).witness(witness.clone());
-        network.run_ms(10_000);
-        assert!(network.status(0).certified_height < lost.height());
-        network.stop_all();
+    // A venue shows the receipt, which is then stored as a witness. The chain stays stalled.
+    (0..3).for_each(|id| network.start(id));
+    let witness = Witness::check(&lost.certified, None, &network.chain).unwrap().unwrap();
+    network.validator(0).witness(witness.clone());
+    network.run_ms(10_000);
+    assert!(network.status(0).certified_height < lost.height());
+    network.stop_all();
 
-        let mut proposal = network.draft(&[0, 1, 2], true).unwrap();
-        assert_eq!(code(network.seat(0).sign(&mut proposal)), "would_give_up");
-        let given_up = network.seat(0).sign_discarding(&mut proposal, Some(network.highest()));
-        assert!(given_up.unwrap() >= Some(lost.height()));
-        network.enact_discarding(&mut proposal, &[0, 1, 2]);
-        assert!(matches!(lost.verify(&network.chain), Err(ProofError::GivenUp { .. })));
-        assert_eq!(kept.verify_unanchored(&network.chain), Ok(()));
-        assert_eq!(network.seat(0).joins(kept.header(), &proposal.plan().base), Some(true));
+    let mut proposal = network.draft(&[0, 1, 2], true).unwrap();
+    assert_eq!(code(network.seat(0).sign(&mut proposal)), "would_give_up");
+    let given_up = network.seat(0).sign_discarding(&mut proposal, Some(network.highest()));
+    assert!(given_up.unwrap() >= Some(lost.height()));
+    network.enact_discarding(&mut proposal, &[0, 1, 2]);
+    assert!(matches!(lost.verify(&network.chain), Err(ProofError::GivenUp { .. })));
+    assert_eq!(kept.verify_unanchored(&network.chain), Ok(()));
+    assert_eq!(network.seat(0).joins(kept.header(), &proposal.plan().base), Some(true));
 
-        let (base, ended) = (proposal.plan().base.height, network.certified.clone());
-        (0..3).for_each(|id| network.join(id, &proposal));
-        network.validator(0).witness(witness);
-        for (nonce, dripped) in (100..200).zip(ended.iter().filter(|it| it.height() > base).cycle())
-        {
-            network.submit(1, nonce);
-            for message in [
-                Message::Progress { height: Height(99_999), round: Round(99_999) },
-                Message::Certificate(dripped.certified.clone()),
-                Message::Witness(dripped.certified.clone()),
-            ] {
-                (0..3)
-                    .for_each(|id| network.validator(id).receive(ValidatorId(3), message.encode()));
-            }
-            network.run_ms(100);
+    let (base, ended) = (proposal.plan().base.height, network.certified.clone());
+    (0..3).for_each(|id| network.join(id, &proposal));
+    network.validator(0).witness(witness);
+    for (nonce, dripped) in (100..200).zip(ended.iter().filter(|it| it.height() > base).cycle()) {
+        network.submit(1, nonce);
+        for message in [
+            Message::Progress { height: Height(99_999), round: Round(99_999) },
+            Message::Certificate(dripped.certified.clone()),
+            Message::Witness(dripped.certified.clone()),
+        ] {
+            (0..3).for_each(|id| network.validator(id).receive(ValidatorId(3), message.encode()));
         }
-        assert!((0..3).all(|id| network.status(id).certified_height > base + 10), "{core:?}");
-        // The nonce of the lost receipt is free again.
-        network.pay(0, 1);
-
-        assert!(network.apply(3, &proposal).unwrap().unwrap().gave_up >= Some(lost.height()));
-        assert_eq!(network.open(3).unwrap().reader.height(lost.height()), None);
+        network.run_ms(100);
     }
+    assert!((0..3).all(|id| network.status(id).certified_height > base + 10));
+    // The nonce of the lost receipt is free again.
+    network.pay(0, 1);
+
+    assert!(network.apply(3, &proposal).unwrap().unwrap().gave_up >= Some(lost.height()));
+    assert_eq!(network.open(3).unwrap().reader.height(lost.height()), None);
 }
 
 #[test]
 fn one_lost_disk_beside_f_silent_validators_is_ended_by_a_hand_over() {
-    for (size, core) in [4, 6, 7].into_iter().flat_map(|size| BOTH_CORES.map(|core| (size, core))) {
-        let mut network = Network::of(size, core, 0);
+    for size in [4, 6, 7] {
+        let mut network = Network::of(size, 0);
         let paid = network.pay(0, 0);
         network.run_ms(500);
         network.stop_all();
         network.wipe(0);
         let quorum = network.chain.committee().quorum() as u16;
         network.hand_over(&Vec::from_iter(0..quorum), true);
-        assert!(network.goes_on(), "{size}, {core:?}: {:?}", network.status(0));
+        assert!(network.goes_on(), "{size}: {:?}", network.status(0));
         assert_eq!(network.logged(0, paid.height()).unwrap().header(), paid.header());
 
         for replaced in quorum..size {
             network.wipe(replaced);
             network.start(replaced);
         }
-        assert!(network.goes_on(), "{size}, {core:?}");
+        assert!(network.goes_on(), "{size}");
     }
 }
 
 /// The plan's heights do not reach back to the genesis, so the others must fetch the base.
 #[test]
 fn the_only_disk_that_is_left_gives_the_others_the_base() {
-    for core in BOTH_CORES {
-        let mut network = Network::of(4, core, 0);
-        network.pay(0, 0);
-        while network.status(0).certified_height.0 < 300 {
-            network.run_ms(1000);
-        }
-        network.stop_all();
-        (1..4).for_each(|id| network.wipe(id));
-        network.hand_over(&[0, 1, 2, 3], true);
-        assert!(network.goes_on(), "{core:?}");
-        network.submit(1, 0);
-        assert_eq!(network.pay(1, 1).header().next_position().0, 2);
+    let mut network = Network::of(4, 0);
+    network.pay(0, 0);
+    while network.status(0).certified_height.0 < 300 {
+        network.run_ms(1000);
     }
+    network.stop_all();
+    (1..4).for_each(|id| network.wipe(id));
+    network.hand_over(&[0, 1, 2, 3], true);
+    assert!(network.goes_on());
+    network.submit(1, 0);
+    assert_eq!(network.pay(1, 1).header().next_position().0, 2);
 }
 
 /// Validators 1 and 2 go back to old images, and make another history with 3.
 #[test]
 fn after_a_fork_no_folder_keeps_a_height_of_the_other_side() {
-    for core in BOTH_CORES {
-        let mut network = Network::of(4, core, 0);
-        network.set_up(3);
-        let lost = network.pay(0, 0);
-        network.run_ms(500);
-        network.stop_all();
-        [1, 2].into_iter().for_each(|id| network.set_up(id));
-        (1..4).for_each(|id| network.start(id));
-        network.pay(1, 1);
-        network.run_ms(3000);
-        network.stop_all();
-        assert_eq!(code(network.draft(&[0, 1, 2, 3], false)), "would_give_up");
+    let mut network = Network::of(4, 0);
+    network.set_up(3);
+    let lost = network.pay(0, 0);
+    network.run_ms(500);
+    network.stop_all();
+    [1, 2].into_iter().for_each(|id| network.set_up(id));
+    (1..4).for_each(|id| network.start(id));
+    network.pay(1, 1);
+    network.run_ms(3000);
+    network.stop_all();
+    assert_eq!(code(network.draft(&[0, 1, 2, 3], false)), "would_give_up");
 
-        // A plan that leaves its report out says that it gives nothing up, and it knows better.
-        let proposal = network.hand_over(&[1, 2, 3], false);
-        let before = network.files(0);
-        assert_eq!(code(network.apply(0, &proposal)), "would_give_up");
-        assert!(network.files(0) == before);
-        let done = |_| Ok::<_, tidewater_hand_over::Refusal>(());
-        network.seat(0).apply(Some(&proposal), GIVE_UP, [0; 32], |_| None, done).unwrap();
-        network.start(0);
-        assert!(network.goes_on());
-        let header = |id, at| network.logged(id, Height(at)).map(|record| *record.header());
-        let base = proposal.plan().base;
-        assert_eq!(header(0, base.height.0), Some(base));
-        assert!((1..base.height.0).all(|at| [None, header(1, at)].contains(&header(0, at))));
-        assert!(header(1, lost.height().0).is_some_and(|ours| ours != *lost.header()));
-    }
+    // A plan that leaves its report out says that it gives nothing up, and it knows better.
+    let proposal = network.hand_over(&[1, 2, 3], false);
+    let before = network.files(0);
+    assert_eq!(code(network.apply(0, &proposal)), "would_give_up");
+    assert!(network.files(0) == before);
+    let done = |_| Ok::<_, tidewater_hand_over::Refusal>(());
+    network.seat(0).apply(Some(&proposal), GIVE_UP, [0; 32], |_| None, done).unwrap();
+    network.start(0);
+    assert!(network.goes_on());
+    let header = |id, at| network.logged(id, Height(at)).map(|record| *record.header());
+    let base = proposal.plan().base;
+    assert_eq!(header(0, base.height.0), Some(base));
+    assert!((1..base.height.0).all(|at| [None, header(1, at)].contains(&header(0, at))));
+    assert!(header(1, lost.height().0).is_some_and(|ours| ours != *lost.header()));
 }
 
 type Side = BTreeMap<Height, Arc<HeightRecord>>;
@@ -214,7 +206,7 @@ type Side = BTreeMap<Height, Arc<HeightRecord>>;
 /// is of the first, and is yet to be converted.
 fn forked() -> (Network, tidewater_hand_over::Proposal, [Side; 2]) {
     let [first, mut second] = [0, 1].map(|nonce| {
-        let mut network = Network::of(4, Preview::NONE, 0);
+        let mut network = Network::of(4, 0);
         network.pay(0, nonce);
         while network.status(0).certified_height.0 < 300 {
             network.run_ms(1000);
@@ -294,7 +286,7 @@ fn damage_does_not_bring_back_a_height_that_was_given_up() {
 /// Validator 0 stops within the first few heights, of the history that is kept or of another.
 #[test]
 fn a_folder_below_the_plans_heights_keeps_its_own_only_if_they_lead_to_the_base() {
-    let mut network = Network::of(4, Preview::CORE, 0);
+    let mut network = Network::of(4, 0);
     let kept = network.pay(0, 1);
     network.run_ms(1000);
     network.stop(0);
@@ -307,7 +299,7 @@ fn a_folder_below_the_plans_heights_keeps_its_own_only_if_they_lead_to_the_base(
     let mut proposal = network.draft(&[1, 2, 3], true).unwrap();
     network.enact(&mut proposal, &[1, 2, 3]);
 
-    let fork = Network::drained(4, Preview::CORE);
+    let fork = Network::drained(4);
     for (disk, is_kept) in [(network.disk(0).clone(), true), (fork.disk(0).clone(), false)] {
         network.disks[0] = disk;
         let (before, done) = (network.files(0), |_| Ok::<_, tidewater_hand_over::Refusal>(()));
@@ -326,7 +318,7 @@ fn a_folder_below_the_plans_heights_keeps_its_own_only_if_they_lead_to_the_base(
 #[test]
 fn a_chain_whose_base_is_lost_goes_on_from_the_best_disk_that_is_left() {
     for (signers, is_converted) in [([1, 2, 3], true), ([1, 2, 3], false), ([0, 1, 2], false)] {
-        let mut network = Network::of(4, Preview::NONE, 0);
+        let mut network = Network::of(4, 0);
         let kept = network.pay(0, 0);
         network.run_ms(1000);
         network.stop(0);

@@ -45,7 +45,7 @@ fn drain(network: &mut Network) {
 /// A running chain with a council, and venues 0 and 1.
 fn two_venues() -> Network {
     let council = Council { threshold: 1, notice_s: 0, members: vec![key(CHAIR).public()] };
-    let mut network = Network::with_council(Some(council), 4, Preview::NONE, 0);
+    let mut network = Network::with_council(Some(council), 4, 0);
     network.pay(0, 0);
     drain(&mut network);
     let admitting = draft(&mut network, None, orders(&[Order::Admit(VenueId(1))], &[101])).unwrap();

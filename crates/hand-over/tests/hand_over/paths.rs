@@ -1,13 +1,13 @@
 //! An archive anchors any height of an ended epoch without reading all those above it.
 
 use tidewater_store::{Disk, PageRoots};
-use tidewater_types::{Anchor, Height, HistoryPage, Paging, Preview};
+use tidewater_types::{Anchor, Height, HistoryPage, Paging};
 
 use crate::network::Network;
 
 #[test]
 fn an_archive_gives_the_path_of_an_old_height_and_mends_its_roots_after_damage() {
-    let mut network = Network::of(4, Preview::CORE, 0);
+    let mut network = Network::of(4, 0);
     let first = *network.pay(0, 0).header();
     (1..).find(|nonce| network.pay(0, *nonce).height() > Height(5 * HistoryPage::HEIGHTS + 20));
     network.stop_all();

@@ -2,7 +2,7 @@
 
 use tidewater_hand_over::{Draft, Proposal, Refusal, Report};
 use tidewater_store::Disk;
-use tidewater_types::{Height, Preview, ValidatorId};
+use tidewater_types::{Height, ValidatorId};
 
 use crate::forging;
 use crate::network::{Network, code};
@@ -34,7 +34,7 @@ fn damage(network: &Network, id: u16, mark: &[u8], last: Height) {
 
 #[test]
 fn an_empty_folder_signs_only_a_plan_that_gives_it_the_state() {
-    let mut network = Network::of(4, Preview::NONE, 0);
+    let mut network = Network::of(4, 0);
     network.pay(0, 0);
     run_long(&mut network);
     network.stop_all();
@@ -57,7 +57,7 @@ fn an_empty_folder_signs_only_a_plan_that_gives_it_the_state() {
 /// Only validator 0 can rebuild the state at the chosen height. The others have later ones.
 #[test]
 fn nobody_gives_its_state_up_for_a_base_that_only_the_drafter_holds() {
-    let mut network = Network::of(4, Preview::NONE, 0);
+    let mut network = Network::of(4, 0);
     let mark = network.pay(0, 0).header().results.0;
     run_long(&mut network);
     let chosen = network.highest();
@@ -77,7 +77,7 @@ fn nobody_gives_its_state_up_for_a_base_that_only_the_drafter_holds() {
 #[test]
 fn an_empty_folder_refuses_a_plan_that_skips_heights_of_a_reporters_graph() {
     let cut = |seed| {
-        let mut network = Network::of(4, Preview::NONE, seed);
+        let mut network = Network::of(4, seed);
         network.stall_percent = 80;
         network.run_ms(2000);
         cut_under_load(&mut network, 0, true);
@@ -104,7 +104,7 @@ fn an_empty_folder_refuses_a_plan_that_skips_heights_of_a_reporters_graph() {
 /// Validator 3 has lost an old parcel, and so its state is old, though its vertices lead to the top.
 #[test]
 fn a_reporter_that_lacks_an_old_parcel_stops_no_recovery() {
-    let mut network = Network::of(4, Preview::NONE, 0);
+    let mut network = Network::of(4, 0);
     network.run_ms(1000);
     network.stop(3);
     let mut damaged = network.report(3).unwrap();
@@ -130,7 +130,7 @@ fn a_reporter_that_lacks_an_old_parcel_stops_no_recovery() {
 /// Validator 0 stopped long ago, and 1 and 2 have lost their disks.
 #[test]
 fn a_liars_lone_height_that_nobody_can_reach_is_refused_by_its_name() {
-    let mut network = Network::of(4, Preview::NONE, 0);
+    let mut network = Network::of(4, 0);
     network.run_ms(1000);
     network.stop(0);
     run_long(&mut network);
@@ -149,7 +149,7 @@ fn a_liars_lone_height_that_nobody_can_reach_is_refused_by_its_name() {
 /// Validator 0 alone holds the receipt: above the height that it reports, or beyond damage.
 #[test]
 fn a_payment_that_a_report_shows_beyond_its_heights_needs_consent() {
-    let mut network = Network::of(4, Preview::NONE, 0);
+    let mut network = Network::of(4, 0);
     network.run_ms(1000);
     network.stop(1);
     network.run_ms(1000);
@@ -172,14 +172,14 @@ fn a_payment_that_a_report_shows_beyond_its_heights_needs_consent() {
 
 #[test]
 fn an_intact_folder_needs_no_reports_for_a_base_below_its_last_height() {
-    let mut network = Network::drained(4, Preview::NONE);
+    let mut network = Network::drained(4);
     let mut proposal = network.draft_at(Some(network.highest() - 6), &ALL, true).unwrap();
     assert_eq!(code(network.sign_against((&[], &[]), 0, &mut proposal, None)), "ok");
 }
 
 #[test]
 fn the_reports_of_an_earlier_attempt_stop_no_honest_plan() {
-    let mut network = Network::drained(4, Preview::NONE);
+    let mut network = Network::drained(4);
     let mut reports = Vec::from(ALL.map(|id| network.report(id).unwrap()));
     ALL.into_iter().for_each(|id| network.start(id));
     assert!(network.goes_on());
@@ -197,7 +197,7 @@ fn the_reports_of_an_earlier_attempt_stop_no_honest_plan() {
 #[test]
 fn a_liars_copy_takes_no_rebuilt_height_from_the_others() {
     let cut = |seed| {
-        let mut network = Network::of(4, Preview::NONE, seed);
+        let mut network = Network::of(4, seed);
         network.stall_percent = 80;
         network.run_ms(2000);
         cut_under_load(&mut network, 0, true);

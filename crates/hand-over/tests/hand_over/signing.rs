@@ -1,11 +1,12 @@
 //! A plan that claims to give nothing up undoes no receipt, and no validator signs two.
 
 use rand::RngExt;
+use tidewater_hand_over::Proposal;
 use tidewater_hand_over::{Draft, Orders, Refusal, Split};
 use tidewater_store::Disk;
-use tidewater_types::{Contribution, KeyUse, Nonce, Order, Preview, Role, ValidatorId};
+use tidewater_types::{Chain, Contribution, Genesis, KeyUse, Nonce, Order, Role, ValidatorId};
 
-use crate::network::{BOTH_CORES, Network, code, key};
+use crate::network::{Network, code, key};
 
 const ALL: [u16; 4] = [0, 1, 2, 3];
 
@@ -13,84 +14,74 @@ const ALL: [u16; 4] = [0, 1, 2, 3];
 /// nothing up.
 #[test]
 fn no_quorum_signs_away_a_receipt_after_a_power_cut_under_load() {
-    for core in BOTH_CORES.into_iter().chain([Preview::PARCELS]) {
-        let (mut endangered, mut signed) = (0, 0);
-        for seed in 0..24 {
-            let mut network = Network::of(4, core, seed);
-            network.run_ms(500);
-            (0..network.rng.random_range(1..4)).for_each(|nonce| _ = network.pay(0, nonce));
-            network.run_ms([0, 10, 30, 500][seed as usize % 4]);
-            network.stop_all();
+    let (mut endangered, mut signed) = (0, 0);
+    for seed in 0..24 {
+        let mut network = Network::of(4, seed);
+        network.run_ms(500);
+        (0..network.rng.random_range(1..4)).for_each(|nonce| _ = network.pay(0, nonce));
+        network.run_ms([0, 10, 30, 500][seed as usize % 4]);
+        network.stop_all();
 
-            let mut proposal = network.draft(&ALL, true).unwrap();
-            proposal.hand_over.plan.gives_up = false;
-            proposal.hand_over.plan.base = *proposal.heights.last().unwrap();
-            (proposal.rebuilt, proposal.hand_over.plan.rebuilt) = (None, 0);
-            // One that objects only to the empty heights counts as a signer.
-            let signers = ALL.iter().filter(|id| {
-                let answer = network.seat(**id).consider(&proposal, None, None, |_| None);
-                matches!(answer, Ok(()) | Err(Refusal::WouldNumberAgain { .. }))
-            });
-            let (signers, base) = (signers.count(), proposal.plan().base.height);
-            if network.certified.iter().any(|it| it.height() > base && !it.results.is_empty()) {
-                assert!(signers < 2, "seed {seed}: with one liar, {signers} are a quorum");
-                assert_eq!(code(network.draft(&ALL, false)), "not_drained");
-                endangered += 1;
-            }
-            signed += usize::from(signers == 4);
+        let mut proposal = network.draft(&ALL, true).unwrap();
+        proposal.hand_over.plan.gives_up = false;
+        proposal.hand_over.plan.base = *proposal.heights.last().unwrap();
+        (proposal.rebuilt, proposal.hand_over.plan.rebuilt) = (None, 0);
+        // One that objects only to the empty heights counts as a signer.
+        let signers = ALL.iter().filter(|id| {
+            let answer = network.seat(**id).consider(&proposal, None, None, |_| None);
+            matches!(answer, Ok(()) | Err(Refusal::WouldNumberAgain { .. }))
+        });
+        let (signers, base) = (signers.count(), proposal.plan().base.height);
+        if network.certified.iter().any(|it| it.height() > base && !it.results.is_empty()) {
+            assert!(signers < 2, "seed {seed}: with one liar, {signers} are a quorum");
+            assert_eq!(code(network.draft(&ALL, false)), "not_drained");
+            endangered += 1;
         }
-        assert!(endangered > 0 && signed > 0, "{endangered} endangered, {signed} signed");
+        signed += usize::from(signers == 4);
     }
+    assert!(endangered > 0 && signed > 0, "{endangered} endangered, {signed} signed");
 }
 
 /// A batch that was dropped could commit another time, so it counts until its round is collected.
 #[test]
 fn ten_idle_seconds_drain_a_chain_that_has_dropped_a_batch() {
-    for core in BOTH_CORES.into_iter().chain([Preview::PARCELS]) {
-        for restarts in [false, true] {
-            let mut network = Network::of(4, core, 0);
-            network.pay(0, 0);
-            network.submit_after(Some(Nonce(1)), 0, 2);
-            network.run_ms(1000);
-            assert!(network.certified.iter().any(|it| it.results.len() < it.batches.len()));
-            if restarts {
-                network.stop_all();
-                ALL.iter().for_each(|id| network.start(*id));
-            }
-            network.run_ms(9000);
+    for restarts in [false, true] {
+        let mut network = Network::of(4, 0);
+        network.pay(0, 0);
+        network.submit_after(Some(Nonce(1)), 0, 2);
+        network.run_ms(1000);
+        assert!(network.certified.iter().any(|it| it.results.len() < it.batches.len()));
+        if restarts {
             network.stop_all();
-            assert!(network.draft(&ALL, false).is_ok(), "{core:?}, restarted: {restarts}");
+            ALL.iter().for_each(|id| network.start(*id));
         }
+        network.run_ms(9000);
+        network.stop_all();
+        assert!(network.draft(&ALL, false).is_ok(), " restarted: {restarts}");
     }
 }
 
 #[test]
 fn heights_positions_and_used_nonces_go_on_through_two_hand_overs() {
-    for core in BOTH_CORES.into_iter().chain([Preview::PARCELS]) {
-        let mut network = Network::drained(4, core);
-        for nonce in 1..3 {
-            let base = network.hand_over(&ALL, false).plan().base;
-            network.submit(1, 0);
-            let paid = *network.pay(0, nonce).header();
-            assert!(network.goes_on());
-            assert_eq!((paid.epoch().0, paid.first_position.0), (nonce, nonce));
-            assert_eq!(
-                network.logged(3, base.height + 1).unwrap().header().previous,
-                base.digest()
-            );
-            assert_eq!(network.certified.last().unwrap().header().next_position().0, nonce + 1);
-            network.run_ms(1000);
-            network.stop_all();
-        }
+    let mut network = Network::drained(4);
+    for nonce in 1..3 {
+        let base = network.hand_over(&ALL, false).plan().base;
+        network.submit(1, 0);
+        let paid = *network.pay(0, nonce).header();
+        assert!(network.goes_on());
+        assert_eq!((paid.epoch().0, paid.first_position.0), (nonce, nonce));
+        assert_eq!(network.logged(3, base.height + 1).unwrap().header().previous, base.digest());
+        assert_eq!(network.certified.last().unwrap().header().next_position().0, nonce + 1);
+        network.run_ms(1000);
+        network.stop_all();
     }
 }
 
 #[test]
-fn a_hand_over_can_change_the_core_and_can_end_an_epoch_that_made_no_height() {
-    let mut network = Network::drained(4, Preview::NONE);
-    for core in BOTH_CORES {
+fn a_hand_over_can_end_an_epoch_that_made_no_height() {
+    let mut network = Network::drained(4);
+    for _ in 0..2 {
         let mut proposal = network.draft(&ALL, false).unwrap();
-        proposal.hand_over.plan.preview = core;
         network.enact(&mut proposal, &ALL);
         ALL.into_iter().for_each(|id| _ = network.apply(id, &proposal).unwrap());
     }
@@ -100,7 +91,7 @@ fn a_hand_over_can_change_the_core_and_can_end_an_epoch_that_made_no_height() {
 
 #[test]
 fn an_empty_a_copied_or_a_damaged_folder_is_not_drained_and_is_left_as_it_was() {
-    let mut network = Network::drained(4, Preview::NONE);
+    let mut network = Network::drained(4);
     let mut proposal = network.draft(&ALL, false).unwrap();
     network.wipe(0);
     network.disks[1] = network.disk(1).copy();
@@ -117,7 +108,7 @@ fn an_empty_a_copied_or_a_damaged_folder_is_not_drained_and_is_left_as_it_was() 
 
 #[test]
 fn a_validator_that_holds_a_higher_height_does_not_sign() {
-    let mut network = Network::drained(4, Preview::NONE);
+    let mut network = Network::drained(4);
     let lower = network.report(0).unwrap().heights.last().map(|last| last.height - 1);
     assert_eq!(code(network.draft_at(lower, &ALL, false)), "would_give_up");
     let mut proposal = network.draft_at(lower, &ALL, true).unwrap();
@@ -127,7 +118,7 @@ fn a_validator_that_holds_a_higher_height_does_not_sign() {
 
 #[test]
 fn a_validator_signs_one_plan_only_and_never_runs_the_old_epoch_again() {
-    let mut network = Network::drained(4, Preview::NONE);
+    let mut network = Network::drained(4);
     let [mut first, mut second] = [(); 2].map(|()| network.draft(&ALL, false).unwrap());
     network.seat(0).sign(&mut first).unwrap();
     network.stop(0);
@@ -139,7 +130,7 @@ fn a_validator_signs_one_plan_only_and_never_runs_the_old_epoch_again() {
 
 #[test]
 fn a_base_that_is_not_certified_is_not_signed() {
-    let mut network = Network::drained(4, Preview::NONE);
+    let mut network = Network::drained(4);
     network.wipe(0);
     let mut proposal = network.draft(&ALL, true).unwrap();
     proposal.hand_over.plan.base.timestamp.0 += 1;
@@ -147,27 +138,31 @@ fn a_base_that_is_not_certified_is_not_signed() {
 }
 
 #[test]
-fn a_hand_over_needs_a_quorum_and_leave_to_lack_more_than_is_safe() {
-    for (core, with_absent) in [(Preview::NONE, "ok"), (Preview::CORE, "too_many_absent")] {
-        let mut network = Network::drained(7, core);
-        let mut proposal = network.draft(&Vec::from_iter(0..7), false).unwrap();
-        let codes = Vec::from_iter((0..7).map(|id| {
-            network.seat(id).sign(&mut proposal).unwrap();
-            code(proposal.enact(&network.chain.afresh(), false))
-        }));
-        assert_eq!(codes[3..], ["too_few", with_absent, with_absent, "ok"]);
-    }
+fn a_hand_over_needs_a_quorum() {
+    let mut network = Network::drained(7);
+    let mut proposal = network.draft(&Vec::from_iter(0..7), false).unwrap();
+    let codes = Vec::from_iter((0..7).map(|id| {
+        network.seat(id).sign(&mut proposal).unwrap();
+        code(proposal.enact(&network.chain.afresh(), false))
+    }));
+    assert_eq!(codes[3..], ["too_few", "ok", "ok", "ok"]);
 }
 
+/// Signers cannot read the graph of an old test chain that ran another ordering core. There one
+/// honest holder of every ordered parcel must sign, which five of seven do not ensure.
 #[test]
 fn a_folder_counts_the_absent_of_a_hand_over_that_others_have_enacted() {
-    let mut network = Network::drained(7, Preview::CORE);
+    let mut network = Network::drained(7);
     let five = Vec::from_iter(0..5);
     let mut proposal = network.draft(&five, false).unwrap();
     network.enact(&mut proposal, &five);
-    assert_eq!(code(network.seat(1).count_absent()), "too_many_absent");
-    network.apply(1, &proposal).unwrap();
     assert_eq!(code(network.seat(1).count_absent()), "ok");
+
+    let mut old = Genesis { protocol_version: 11, ..network.chain.genesis().clone() };
+    old.protocol.preview = vec!["core".to_owned()].try_into().unwrap();
+    let old = Chain::new(old).unwrap();
+    let count = |signers| code(Proposal::count_absent(proposal.plan(), &old, signers));
+    assert_eq!([5, 7].map(count), ["too_many_absent", "ok"]);
 }
 
 /// Of seven, the parcel reaches only 3 to 6. Then 3 and 4 lie that they are drained, and 5 and 6
@@ -175,7 +170,7 @@ fn a_folder_counts_the_absent_of_a_hand_over_that_others_have_enacted() {
 #[test]
 fn liars_and_absentees_cannot_hide_a_payment_from_a_bare_quorum() {
     for ms in (0..100).step_by(10) {
-        let mut network = Network::of(7, Preview::NONE, ms);
+        let mut network = Network::of(7, ms);
         network.pay(0, 0);
         network.run_ms(1000 + ms);
         network.starved.extend(0..3);
@@ -191,7 +186,7 @@ fn liars_and_absentees_cannot_hide_a_payment_from_a_bare_quorum() {
 
 #[test]
 fn a_council_must_sign_too() {
-    let mut network = Network::drained(4, Preview::NONE);
+    let mut network = Network::drained(4);
     let mut draft = Draft::new(&network.chain, None, false);
     ALL.into_iter().for_each(|id| draft.add(network.report(id).unwrap()).unwrap());
     let orders = vec![Order::Council { threshold: 1, size: 1 }];
@@ -210,7 +205,7 @@ fn a_council_must_sign_too() {
 
 #[test]
 fn a_liars_false_signatures_do_not_spoil_those_of_a_quorum() {
-    let mut network = Network::drained(4, Preview::NONE);
+    let mut network = Network::drained(4);
     let mut honest = network.draft(&ALL, false).unwrap();
     let mut spoilt = honest.clone();
     (0..3).for_each(|id| _ = network.seat(id).sign(&mut honest).unwrap());
@@ -225,7 +220,7 @@ fn a_liars_false_signatures_do_not_spoil_those_of_a_quorum() {
 #[test]
 fn signers_who_split_between_plans_come_to_exactly_one() {
     for (size, count) in [(4, 2), (4, 3), (4, 4), (6, 2), (7, 2), (7, 3)] {
-        let (mut network, ids) = (Network::drained(size, Preview::NONE), Vec::from_iter(0..size));
+        let (mut network, ids) = (Network::drained(size), Vec::from_iter(0..size));
         let gives_up = count == 2;
         (0..2 * u16::from(gives_up)).for_each(|id| network.wipe(id));
         let mut reports = Vec::from_iter(ids.iter().map(|id| network.report(*id).unwrap()));
@@ -263,7 +258,7 @@ fn signers_who_split_between_plans_come_to_exactly_one() {
 /// Validator 3 signs both, and so one of the plans may have been applied already.
 #[test]
 fn nobody_leaves_a_plan_on_the_word_of_one_who_signed_it_too_or_of_a_forger() {
-    let mut network = Network::drained(4, Preview::NONE);
+    let mut network = Network::drained(4);
     let mut plans = [(); 2].map(|()| network.draft(&ALL, false).unwrap());
     plans.sort_by_key(|it| it.plan().digest());
     for (id, plan) in (0..).zip(&mut plans) {
@@ -279,7 +274,7 @@ fn nobody_leaves_a_plan_on_the_word_of_one_who_signed_it_too_or_of_a_forger() {
 /// Validator 0 acknowledged a payment's parcel, and lost it with its disk. Nothing brings it back.
 #[test]
 fn a_folder_that_was_emptied_is_not_drained_while_it_lacks_a_payment() {
-    let mut network = Network::of(4, Preview::NONE, 0);
+    let mut network = Network::of(4, 0);
     network.run_ms(1000);
     let receipt = network.pay(1, 0);
     network.wipe(0);
@@ -295,7 +290,7 @@ fn a_folder_that_was_emptied_is_not_drained_while_it_lacks_a_payment() {
 /// The emptied folders report again for each plan, so the higher plan may lack their tokens.
 #[test]
 fn emptied_folders_start_although_a_split_ends_at_the_plan_of_their_earlier_reports() {
-    let mut network = Network::drained(4, Preview::NONE);
+    let mut network = Network::drained(4);
     [2, 3].into_iter().for_each(|id| network.wipe(id));
     let mut pairs = std::iter::repeat_with(|| [(); 2].map(|()| network.draft(&ALL, true).unwrap()));
     let mut plans = pairs.find(|[one, next]| one.plan().digest() > next.plan().digest()).unwrap();
@@ -312,7 +307,7 @@ fn emptied_folders_start_although_a_split_ends_at_the_plan_of_their_earlier_repo
 #[test]
 #[should_panic(expected = "known issue split-signers-stay-sealed")]
 fn a_bare_quorum_that_splits_beside_a_lost_validator_comes_to_one_plan() {
-    let mut network = Network::drained(4, Preview::NONE);
+    let mut network = Network::drained(4);
     let mut plans = [(); 2].map(|()| network.draft(&[0, 1, 2], false).unwrap());
     plans.sort_by_key(|it| it.plan().digest());
     (0..3).for_each(|id| _ = network.seat(id).sign(&mut plans[usize::from(id / 2)]).unwrap());
@@ -326,7 +321,7 @@ fn a_bare_quorum_that_splits_beside_a_lost_validator_comes_to_one_plan() {
 #[test]
 fn a_new_attempt_counts_those_who_are_sealed_for_the_last() {
     use tidewater_hand_over::{Attempt, Draft, FirstHand, Report};
-    let mut network = Network::drained(4, Preview::NONE);
+    let mut network = Network::drained(4);
     [2, 3].into_iter().for_each(|id| network.wipe(id));
     let draft = |network: &Network, reports: &[Report]| {
         let mut draft = Draft::new(&network.chain, None, true);

@@ -117,7 +117,6 @@ impl Merged {
         add_all(&mut all.pests, record.pests);
         add_all(&mut all.checked, record.checked);
         add_all(&mut all.protocol, record.protocol);
-        all.ended_terms.extend(record.ended_terms);
         for (stage, counts) in record.stages {
             add_all(all.stages.entry(stage).or_default(), counts);
         }

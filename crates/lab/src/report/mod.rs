@@ -6,7 +6,6 @@ mod html;
 mod merge;
 mod summary;
 mod targets;
-mod terms;
 mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -137,8 +136,6 @@ struct Report {
     vertex_overhead_bytes: f64,
     catch_up_s: Vec<Option<f64>>,
     duplicate_share: Option<f64>,
-    terms: Option<u64>,
-    ended_terms: Vec<terms::Ending>,
     #[serde(flatten)]
     changes: changes::Changes,
     violations: Vec<Violation>,
@@ -227,8 +224,6 @@ impl Report {
             vertex_overhead_bytes: round(overhead, 1),
             catch_up_s: venues.catch_ups.iter().map(|catch_up| catch_up.seconds).collect(),
             duplicate_share: duplicates.is_finite().then(|| round(duplicates, 4)),
-            terms: venues.protocol.get("terms").map(|it| (it.rate() * timed_s).round() as u64),
-            ended_terms: terms::endings(&venues.ended_terms, scenario, timed_ms.end),
             changes: changes::Changes::of(venues, &timed),
             violations: merged.violations.clone().into_vec(),
             unchecked: merged.unchecked.clone(),

@@ -51,8 +51,6 @@ impl Report {
             headlines
                 .push(("After a heal", format!("first receipt {first}, backlog cleared {last}")));
         }
-        headlines.extend(self.terms.map(|terms| ("Changes of leader", terms.to_string())));
-        headlines.extend(self.ended_terms.iter().map(|it| ("Term ended", it.to_string())));
         if !self.lies.is_empty() {
             let each: Vec<_> =
                 self.lies.iter().map(|(how, lies)| format!("{how} {lies}")).collect();

@@ -79,7 +79,7 @@ pub fn fit(
     let retention_mb = (share / MB) as u64;
     let config = options.node_config(Emulation::default(), ours.len(), retention_mb)?;
     let forecast = Forecast::new(workload, trace, &config)?;
-    let usual = Protocol { preview: workload.scenario.preview, ..Protocol::default() };
+    let usual = Protocol::default();
     // The intervals are in the genesis, and several machines could not agree on them unaided.
     let (protocol, advice) = match options.hosts.index {
         None => (forecast.fitted(usual, share), "free some, or give another --data"),

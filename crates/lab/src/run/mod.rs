@@ -6,7 +6,6 @@
 mod cuts;
 mod disk;
 mod hosts;
-mod leader;
 mod options;
 mod presence;
 
@@ -41,11 +40,6 @@ const LATE: &str = "the network was not ready at --start-at; set it later";
 pub fn run(options: &Options) -> Result<bool> {
     options.hosts.check()?;
     let workload = Workload::open(&options.dir)?;
-    let is_alone = options.hosts.start_at.is_none() && !options.print_cuts && !options.real_cuts;
-    ensure!(
-        is_alone || workload.scenario.casting().is_none(),
-        "a scenario with `with_leader` or `without_leader` runs on one machine, with imitated cuts"
-    );
     if options.print_cuts || options.real_cuts {
         let cuts = cuts::plan(&workload.scenario, &options.hosts)?;
         if options.print_cuts {
@@ -72,19 +66,12 @@ async fn run_alone(options: &Options, workload: &Workload, trace: Trace) -> Resu
     let ports = Ports::claim(workload.scenario.with_spares().size())?;
     let dir = options.data.as_ref().unwrap_or(&options.out).join(&name);
     let scratch = Scratch::new(&dir)?;
-    let mut site = Site::new(options, workload, &trace, &dir, &name, ports.endpoints())?;
+    let site = Site::new(options, workload, &trace, &dir, &name, ports.endpoints())?;
     fs::remove_dir_all(site.logs()).ok();
 
     let mut validators = site.validators()?;
     validators.start(&site.ours)?;
     eprintln!("waiting for {} validators to commit", site.ours.len());
-    let chain = site.testnet.chain().clone();
-    if let Some(casting) = site.run.scenario.casting() {
-        validators.until_ready().await?;
-        let pair = site.run.scenario.swap_for(casting, leader::find(&chain).await?);
-        validators.swap(pair)?;
-        site.run.scenario = site.run.scenario.swapped(pair);
-    }
     let venues = site.venues(trace, Share { part: 0, parts: 1 })?;
     validators.until_ready().await?;
     let players = venues.connect().await?;
@@ -93,12 +80,10 @@ async fn run_alone(options: &Options, workload: &Workload, trace: Trace) -> Resu
     validators.publish_timetable(&clock, &site.imitated_cuts())?;
     let metering = site.meter(clock, validators.roster());
     let mut supervisor = validators.follow_scenario(clock, 0);
-    let miscast = tokio::spawn(leader::confirm(chain, site.run.scenario.clone(), clock));
-    let mut played = tokio::select! {
+    let played = tokio::select! {
         played = venues.play(players, clock) => played?,
         error = disk::outgrown(options, &dir) => return Err(error),
     };
-    played.unchecked.extend(miscast.await?);
     metering.await?;
     supervisor.stop();
     drop(scratch);

@@ -213,11 +213,10 @@ impl Venues {
                 &mut evidence,
             );
         }
-        for (counters, ended) in counters.join_all().await.into_iter().flatten() {
+        for counters in counters.join_all().await.into_iter().flatten() {
             for (name, tally) in counters {
                 *record.protocol.entry(name).or_default() += tally;
             }
-            record.ended_terms.extend(ended);
         }
 
         eprintln!("checking {} receipts", evidence.receipts.len());

@@ -12,7 +12,7 @@ use tokio::sync::watch;
 
 use super::Outlook;
 use crate::check::{Evidence, HeldReceipt, Lookup, Read};
-use crate::record::{CatchUp, EndedTerm, Tally};
+use crate::record::{CatchUp, Tally};
 
 const READ_EVERY_MS: u64 = 1000;
 /// Just after a return is when a read is likeliest to go backwards.
@@ -47,9 +47,6 @@ struct Status {
     #[serde(default)]
     epoch: u64,
     round: u64,
-    term: Option<u64>,
-    #[serde(default)]
-    ended_terms: Vec<EndedTerm>,
     proposed_round: u64,
     certified_height: u64,
     proposals: u64,
@@ -191,12 +188,8 @@ impl Probe {
     }
 }
 
-/// How far one validator's counters moved in the timed part, and which terms it left, if it is
-/// running at the end of it.
-pub async fn counters(
-    id: ValidatorId,
-    outlook: Arc<Outlook>,
-) -> Option<(BTreeMap<String, Tally>, Vec<EndedTerm>)> {
+/// How far one validator's counters moved in the timed part, if it is running at the end of it.
+pub async fn counters(id: ValidatorId, outlook: Arc<Outlook>) -> Option<BTreeMap<String, Tally>> {
     let (timed, scenario) = (outlook.run.timed(), &outlook.run.scenario);
     let stays = scenario.committee().contains(id) && scenario.seated(timed.end).contains(id);
     let validator = stays.then(|| outlook.validator(id))?;
@@ -240,12 +233,9 @@ pub async fn counters(
     counters.extend(
         first.iter().map(|first| moved("heights", &|it| it.certified_height, first, timed.start)),
     );
-    // Rounds and terms begin again in each epoch.
+    // Rounds begin again in each epoch.
     if let Some(first) = first.as_ref().filter(|first| first.epoch == last.epoch) {
         counters.extend([moved("rounds", &|status| status.round, first, timed.start)]);
-        let term = |status: &Status| status.term.unwrap_or_default();
-        counters.extend(first.term.map(|_| moved("terms", &term, first, timed.start)));
     }
-    let ended = last.ended_terms.into_iter().filter(|it| it.ago_ms <= timed.end - timed.start);
-    Some((counters, ended.collect()))
+    Some(counters)
 }

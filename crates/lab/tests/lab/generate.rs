@@ -15,7 +15,6 @@ const MAKER: AccountId = AccountId(0);
 fn options(name: Name, dir: &Path) -> Options {
     let (dir, network) = (dir.into(), "world".into());
     Options {
-        preview: None,
         private: false,
         name,
         dir,
@@ -242,9 +241,6 @@ fn the_liars_of_each_workload_are_those_that_its_name_says() {
         assert_eq!(behaviours(name), [behaviour]);
         assert_eq!(scenario(name).liars[0].validators, scenario(Name::Crash).faults[0].validators);
     }
-    assert!(scenario(Name::DarkLeader).faults[0].with_leader);
-    assert!(scenario(Name::LeadRide).liars[0].with_leader && scenario(Name::LeadRide).preview.core);
-    assert!(scenario(Name::Hide).liars[0].without_leader);
     assert_eq!(behaviours(Name::Liars), Behaviour::TAMPERERS);
     assert_eq!(behaviours(Name::Besieged), Behaviour::TAMPERERS);
     assert_eq!(behaviours(Name::AllLiars).len(), 18);

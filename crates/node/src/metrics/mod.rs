@@ -187,7 +187,6 @@ impl Metrics {
             ("forked", "1 once a witness has halted it", f64::from(status.fork.is_some())),
             ("round", "Highest round with a quorum", status.round.0 as f64),
             ("proposed_round", "Last round proposed in", status.proposed_round.0 as f64),
-            ("term", "Term of the next core, or 0", status.term.unwrap_or(0) as f64),
             ("ordered_height", "Last height ordered", status.ordered_height.0 as f64),
             ("certified_height", "Last height certified", status.certified_height.0 as f64),
             ("certified_timestamp_seconds", "That height's timestamp", certified_s),

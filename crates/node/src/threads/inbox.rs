@@ -13,9 +13,9 @@ use bytes::Bytes;
 use mio::Waker;
 use tidewater_api::Reply;
 use tidewater_types::{
-    Batch, Chain, HandOver, Height, HeightRecord, Question, ValidatorId, VenueId, Verified,
+    Batch, Chain, HandOver, Height, HeightRecord, Question, ValidatorId, Verified,
 };
-use tidewater_validator::{QueueFull, Refusal, Report, Status, Synced, Witness};
+use tidewater_validator::{QueueFull, Report, Status, Synced, Witness};
 
 pub(crate) enum Input {
     Synced(Synced),
@@ -24,8 +24,6 @@ pub(crate) enum Input {
     Served(ValidatorId, Bytes),
     /// From a client, who waits for the reply, or from the history thread.
     Witness(Witness, Option<Reply<()>>),
-    /// A read waits for this height.
-    Hasten(Height, Reply<()>),
     /// Heights that the disk has lost.
     Lacking(RangeInclusive<Height>),
     /// A height that the validator has asked its own log for.
@@ -36,11 +34,6 @@ pub(crate) enum Input {
         reply: Reply<Vec<Result<(), QueueFull>>>,
     },
     Ask(Question, Reply<bool>),
-    Carry {
-        venue: VenueId,
-        piece: Bytes,
-        reply: Reply<Result<(), Refusal>>,
-    },
     Status(Reply<Arc<Status>>),
     /// The same chain, with the addresses that its genesis file now has.
     Readdress(Box<Chain>),

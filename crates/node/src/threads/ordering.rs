@@ -219,20 +219,12 @@ impl<P: Participant> Driver<P> {
                 reply.send(batches.into_iter().map(submit).collect());
             }
             Input::Ask(question, reply) => reply.send(self.validator.ask(question)),
-            Input::Carry { venue, piece, reply } => {
-                let verdict = self.validator.carry(venue, &piece);
-                reply.send(verdict.inspect_err(|_| self.outlets.metrics.refused(venue)));
-            }
             Input::Served(peer, answer) => {
                 self.outlets.mesh.offer(peer, answer, Lane::History, now)
             }
             Input::Witness(witness, reply) => {
                 self.validator.witness(witness);
                 self.shown_by.extend(reply);
-            }
-            Input::Hasten(height, reply) => {
-                self.validator.hasten(height);
-                reply.send(());
             }
             Input::Lacking(heights) => self.validator.mend(heights),
             Input::Recalled(record) => self.validator.recalled(record),

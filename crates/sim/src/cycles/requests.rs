@@ -161,7 +161,7 @@ impl Cycles {
         mut sent: Duration,
         agenda: &mut Agenda,
     ) {
-        let bytes = self.request_bytes(&self.parts[number].batches);
+        let bytes = super::request_bytes(&self.parts[number].batches);
         let (venue, part) = (self.parts[number].venue, &mut self.parts[number]);
         self.uploaded_bytes += bytes as u64;
         if !self.megabyte_takes.is_zero() {

@@ -1,7 +1,6 @@
 //! The phases of a run, and the liveness checks of each: faults, then recovery, and then a calm in
 //! which the liars go on lying.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_store::Retention;
@@ -190,12 +189,10 @@ impl World<'_> {
             tracing::info!(?wait, "the longest so far");
             self.longest_wait = in_calm(&wait);
         }
-        let mut lying_terms = BTreeMap::new();
         for wait in waits.iter().filter(|wait| in_calm(wait) > bounds.wait) {
             let Wait { carrier, since, lasted } = *wait;
-            let terms = lying_terms.entry(carrier).or_insert_with(|| self.lying_terms(carrier));
-            let allowed = super::lots::allowed(bounds, since.max(calm)..since + lasted, terms)
-                + self.while_a_newcomer_starts(since.max(calm), since + lasted);
+            let allowed =
+                bounds.wait + self.while_a_newcomer_starts(since.max(calm), since + lasted);
             Promise::BoundedWait.holds_if(in_calm(wait) <= allowed, || {
                 format!(
                     "it has been calm since {calm:?}, and a batch that validator {carrier} took at \

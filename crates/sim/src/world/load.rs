@@ -89,12 +89,6 @@ impl World<'_> {
     pub(super) fn take_turn(&mut self, turn: Turn) {
         match turn {
             Turn::Reaches(request) => self.hand_over(request),
-            Turn::Signed(part, listener) => {
-                let batches = self.cycles.batches(part).to_vec();
-                let nearest = self.cycles.nearest(part, self.agenda.now());
-                self.uploads.prefer(batches[0].terms().venue, &nearest, &self.chain);
-                self.upload(batches, listener)
-            }
             Turn::CheckArrives(check) => {
                 let host = check.of.index();
                 let (is_up, heard_from) =
@@ -128,8 +122,7 @@ impl World<'_> {
             return self.cycles.turn_away(request, Ending::Refused, &mut self.agenda);
         };
         // As the API does, a validator answers a batch that it has seen commit, and queues it no more.
-        // With coded parcels a request only asks for receipts.
-        if !self.cycles.has_committed(part, certified) && !self.plan.protocol.preview.parcels {
+        if !self.cycles.has_committed(part, certified) {
             let batches = self.cycles.batches(part).to_vec();
             if batches.iter().filter(|batch| !self.submit(host, batch, hold)).count() > 0 {
                 return self.cycles.turn_away(request, Ending::Busy, &mut self.agenda);
@@ -161,23 +154,13 @@ impl World<'_> {
                 && Batch::verify_all(std::slice::from_ref(batch), &chain.latest()).is_err()
         };
         let is_stale = is_false(&self.chain);
-        if is_false(known) || is_stale && self.plan.protocol.preview.parcels {
+        if is_false(known) {
             return false;
         }
-        // Half of these go whole, as from a program that codes nothing.
-        let is_coded = self.plan.protocol.preview.parcels && batch.digest().0[0] & 1 == 0;
-        let taken = if is_coded {
-            // The wait then runs from the venue's first byte, until this host has the answer.
-            self.uploads.prefer(batch.terms().venue, &[self.hosts[host].id], &self.chain);
-            self.upload(vec![batch.clone()], self.hosts[host].id);
-            Some(true)
-        } else {
-            self.tell(host, |validator| {
-                let own =
-                    Batch::parse(Bytes::copy_from_slice(batch.bytes())).expect("it is a batch");
-                validator.submit(Verified::vouch(own), hold).is_ok()
-            })
-        };
+        let taken = self.tell(host, |validator| {
+            let own = Batch::parse(Bytes::copy_from_slice(batch.bytes())).expect("it is a batch");
+            validator.submit(Verified::vouch(own), hold).is_ok()
+        });
         assert!(
             taken != Some(false) || self.plan.rate > 0 || self.plan.changes_epochs,
             "the queue is ample"

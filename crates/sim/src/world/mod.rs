@@ -7,11 +7,9 @@ mod flood;
 mod hosts;
 mod incidents;
 mod load;
-mod lots;
 mod overhear;
 mod threads;
 mod time;
-mod uploads;
 mod wiring;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -27,8 +25,6 @@ use tidewater_types::{Chain, Timestamp, ValidatorId, ValidatorSet};
 
 use self::demands::{Act, SETTLING};
 use self::hosts::Host;
-pub(super) use self::uploads::Upload;
-use self::uploads::Uploads;
 use super::agenda::{Agenda, Event};
 use super::bounds::Refusals;
 use super::clocks::Timekeeper;
@@ -77,7 +73,6 @@ pub(super) struct World<'a> {
     /// The numbers of the incidents that have begun and not ended.
     current: Vec<usize>,
     venues: Venues,
-    uploads: Uploads,
     pub cycles: Cycles,
     pub judge: Judge,
     timekeeper: Timekeeper,
@@ -111,7 +106,6 @@ impl<'a> World<'a> {
             hosts: ids.iter().map(|&id| Host::new(plan, &chain, id, &mut rng)).collect(),
             venues: Venues::new(chain.clone(), plan.awkward_nets),
             cycles: Cycles::new(chain.clone(), plan, &network, &mut rng),
-            uploads: Uploads::new(&chain, plan, &network),
             judge: Judge::new(chain.clone(), plan.size),
             agenda: Agenda::default(),
             current: Vec::new(),
@@ -185,7 +179,6 @@ impl<'a> World<'a> {
                 Event::Begin(number) => self.begin(number),
                 Event::End(number) => self.end(number)?,
                 Event::Venue(turn) => self.take_turn(turn),
-                Event::Upload(venue, upload) => self.take_upload(venue, upload),
             }
         }
         Ok(())
@@ -203,12 +196,6 @@ impl<'a> World<'a> {
     pub(super) fn orderer(&self) -> Orderer {
         let last = self.judge.log().last().expect("a height is certified");
         Orderer::resume(&self.chain, &last.resume).expect("an honest validator encoded it")
-    }
-
-    /// Whom the first honest validator takes for the leader of the next core.
-    pub(super) fn leader(&self) -> Option<ValidatorId> {
-        let status = self.honest().find_map(|host| host.process.as_ref())?.validator.status();
-        status.peers.iter().find(|peer| peer.in_leader_set).map(|peer| peer.validator)
     }
 
     /// The lies that were told, and what the first honest validator has seen.

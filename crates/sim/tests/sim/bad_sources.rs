@@ -1,9 +1,9 @@
-//! Validators come back, on either core, among peers that serve history badly.
+//! Validators come back among peers that serve history badly.
 
 use std::time::Duration;
 
 use tidewater_sim::{Count, Figures, Plan, Rigour, Traitor, Vice, simulate};
-use tidewater_types::{Preview, ValidatorId};
+use tidewater_types::ValidatorId;
 
 use crate::script::KILL;
 
@@ -15,32 +15,28 @@ const SECOND: Duration = Duration::from_secs(1);
 /// vertex of its own to be ordered.
 #[test]
 fn no_way_of_serving_badly_holds_back_a_return() {
-    for preview in [Preview::NONE, Preview::CORE] {
-        for vice in [Vice::Drip, Vice::Falsify, Vice::Deny, Vice::Stall] {
-            let traitors = [1, 8, 9].map(|id| (ValidatorId(id), Traitor::BadSource(vice))).into();
-            let mut plan =
-                Plan { traitors, rate: 1000, ..Plan::internet(13, 0) }.previewing(preview);
-            plan.add(SECOND, 12 * SECOND, [ValidatorId(0)].into_iter().collect(), KILL);
-            plan.calm = 21 * SECOND;
-            let figures = Figures::of(&plan, SECOND, Duration::ZERO);
-            assert_eq!(figures.violation, None);
-            assert!(simulate(&plan).tally.of(Count::Lies) > 0, "no liar was asked");
-            assert!(figures.catch_up_ms.max <= 6500, "{vice:?}: {figures:?}");
-        }
+    for vice in [Vice::Drip, Vice::Falsify, Vice::Deny, Vice::Stall] {
+        let traitors = [1, 8, 9].map(|id| (ValidatorId(id), Traitor::BadSource(vice))).into();
+        let mut plan = Plan { traitors, rate: 1000, ..Plan::internet(13, 0) };
+        plan.add(SECOND, 12 * SECOND, [ValidatorId(0)].into_iter().collect(), KILL);
+        plan.calm = 21 * SECOND;
+        let figures = Figures::of(&plan, SECOND, Duration::ZERO);
+        assert_eq!(figures.violation, None);
+        assert!(simulate(&plan).tally.of(Count::Lies) > 0, "no liar was asked");
+        assert!(figures.catch_up_ms.max <= 6500, "{vice:?}: {figures:?}");
     }
 }
 
 #[test]
 fn long_outages_break_no_promise_and_often_end_with_a_checkpoint() {
     const SEEDS: u64 = 16;
-    for preview in [Preview::NONE, Preview::CORE] {
-        let mut with_a_checkpoint = 0;
-        for seed in 0..SEEDS {
-            let plan = Plan::draw(4 + seed as usize % 4, seed, Rigour::Returns);
-            let outcome = simulate(&plan.previewing(preview));
-            assert_eq!(outcome.violation, None, "seed {seed} with {preview:?}");
-            with_a_checkpoint += outcome.tally.of(Count::CheckpointsFetched).min(1);
-        }
-        assert!(with_a_checkpoint >= SEEDS / 4, "{with_a_checkpoint} of {SEEDS}");
+
+    let mut with_a_checkpoint = 0;
+    for seed in 0..SEEDS {
+        let plan = Plan::draw(4 + seed as usize % 4, seed, Rigour::Returns);
+        let outcome = simulate(&plan);
+        assert_eq!(outcome.violation, None, "seed {seed}");
+        with_a_checkpoint += outcome.tally.of(Count::CheckpointsFetched).min(1);
     }
+    assert!(with_a_checkpoint >= SEEDS / 4, "{with_a_checkpoint} of {SEEDS}");
 }

@@ -9,9 +9,8 @@ use crate::script::*;
 const YEAR: i64 = 365 * 86_400_000;
 
 #[track_caller]
-fn on_both_cores(expected: &[Count], script: impl Fn() -> Script) {
+fn on_two_seeds(expected: &[Count], script: impl Fn() -> Script) {
     script().keeps_its_promises_on(2, expected);
-    script().on_the_next_core().keeps_its_promises_on(2, expected);
 }
 
 /// With a skew, these stamp their clocks whatever the others say.
@@ -22,7 +21,7 @@ fn beside_liars() -> Script {
 #[test]
 fn a_stall_that_splits_a_round_commits_nothing_late_and_makes_no_setback() {
     for (lie, stall) in [(-YEAR, Fault::Pause), (-YEAR, Fault::Hoarding), (YEAR, Fault::Pause)] {
-        on_both_cores(&[DeadlinesMet, DroppedBatches], || {
+        on_two_seeds(&[DeadlinesMet, DroppedBatches], || {
             beside_liars()
                 .during(0..14_000, LEADERS, Skew(lie))
                 .during(3000..11_000, [0, 1], stall)
@@ -34,7 +33,7 @@ fn a_stall_that_splits_a_round_commits_nothing_late_and_makes_no_setback() {
 #[test]
 fn f_liars_and_a_wrong_clock_do_not_move_the_time_even_across_a_stop() {
     for error in [-YEAR, YEAR] {
-        on_both_cores(&[DeadlinesMet], || {
+        on_two_seeds(&[DeadlinesMet], || {
             beside_liars()
                 .during(0..16_000, LEADERS, Skew(error))
                 .during(3000..16_000, [0], Skew(error))
@@ -45,17 +44,17 @@ fn f_liars_and_a_wrong_clock_do_not_move_the_time_even_across_a_stop() {
 
 #[test]
 fn most_clocks_fast_commit_nothing_late_and_the_time_heals() {
-    on_both_cores(&[Setbacks, DeadlinesMet], || {
+    on_two_seeds(&[Setbacks, DeadlinesMet], || {
         validators(4).during(1000..4000, 0..3, Skew(YEAR)).load_until(6000)
     });
-    on_both_cores(&[Setbacks], || {
+    on_two_seeds(&[Setbacks], || {
         validators(4).during(0..5000, 0..4, Skew(YEAR)).during(3000..7000, 0..4, KILL)
     });
 }
 
 #[test]
 fn the_time_heals_after_any_clocks_at_all() {
-    on_both_cores(&[Setbacks], || {
+    on_two_seeds(&[Setbacks], || {
         beside_liars()
             .during(1000..9000, LEADERS, Skew(-YEAR))
             .during(1000..4000, [0, 1, 2, 4], Skew(YEAR))

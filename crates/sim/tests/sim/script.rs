@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_sim::{Count, Crash, Fault, Harm, Map, Moment, Plan, Tally, Traitor, simulate};
 use tidewater_store::Retention;
-use tidewater_types::{Preview, Protocol, ValidatorId};
+use tidewater_types::{Protocol, ValidatorId};
 use tidewater_workload::Behaviour;
 
 /// Each scenario is played with this many different networks and loads.
@@ -53,10 +53,6 @@ impl Script {
         self
     }
 
-    pub fn previewing(self, preview: Preview) -> Self {
-        Self(self.0.previewing(preview))
-    }
-
     pub fn with_decrees_and_nets(self) -> Self {
         Self(self.0.with_decrees_and_nets())
     }
@@ -73,10 +69,6 @@ impl Script {
     pub fn with_slices(mut self) -> Self {
         self.0.sliced = true;
         self
-    }
-
-    pub fn on_the_next_core(self) -> Self {
-        self.previewing(Preview::CORE)
     }
 
     pub fn in_one_room(mut self) -> Self {

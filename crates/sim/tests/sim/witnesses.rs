@@ -7,27 +7,17 @@ use tidewater_workload::Behaviour;
 
 use crate::script::*;
 
-/// The rules are finality's, so they must hold on either ordering core.
-fn on_both_cores(size: usize) -> [Script; 2] {
-    [validators(size), validators(size).on_the_next_core()]
-}
-
 /// The rest have current disks, and are down until the images have had ten seconds by themselves.
 #[test]
 fn a_quorum_of_old_images_certifies_nothing_that_contradicts_a_venue() {
     for (size, quorum) in [(4, 3), (7, 5)] {
         let after = |ms| {
-            on_both_cores(size).map(|script| {
-                script
-                    .during(1000..1000, 0..quorum, Fault::Backup)
-                    .during(ms..ms + 500, 0..quorum, harm(Harm::OldImage))
-                    .during(ms..ms + 10_000, quorum..size as u16, KILL)
-            })
+            validators(size)
+                .during(1000..1000, 0..quorum, Fault::Backup)
+                .during(ms..ms + 500, 0..quorum, harm(Harm::OldImage))
+                .during(ms..ms + 10_000, quorum..size as u16, KILL)
         };
-        // On the next core they compute another header of its height, unless it is too far for that.
-        let [near, near_on_the_next] = after(1500);
-        near_on_the_next.keeps_its_promises_through(&[DisksHarmed, WitnessesAhead, Forks]);
-        for script in after(8000).into_iter().chain([near]) {
+        for script in [after(8000), after(1500)] {
             let tallies = script.keeps_its_promises_through(&[DisksHarmed, WitnessesAhead]);
             assert!(tallies.iter().all(|tally| tally.of(Forks) == 0), "{tallies:?}");
         }
@@ -43,22 +33,18 @@ fn a_witness_stops_no_chain_that_has_lost_power_beside_f_silent_validators() {
             let span = nth * 3500..nth * 3500 + 300;
             script.during(span, faulty..size as u16, power_cut(Moment::Now))
         };
-        for script in on_both_cores(size) {
-            let script = script.traitors(0..faulty, liar(Behaviour::Silent));
-            (1..4).fold(script, cut).keeps_its_promises_on(8, &[PowerCuts, WitnessesAhead]);
-        }
+        let script = validators(size).traitors(0..faulty, liar(Behaviour::Silent));
+        (1..4).fold(script, cut).keeps_its_promises_on(8, &[PowerCuts, WitnessesAhead]);
     }
 }
 
 #[test]
 fn a_witness_stops_no_chain_whose_slow_disks_lose_power() {
-    for script in on_both_cores(4) {
-        script
-            .pruning()
-            .during(5000..9000, 0..3, Fault::Sloth)
-            .during(8000..8500, 0..4, power_cut(Moment::Now))
-            .keeps_its_promises_on(8, &[PowerCuts, WitnessesAhead]);
-    }
+    validators(4)
+        .pruning()
+        .during(5000..9000, 0..3, Fault::Sloth)
+        .during(8000..8500, 0..4, power_cut(Moment::Now))
+        .keeps_its_promises_on(8, &[PowerCuts, WitnessesAhead]);
 }
 
 /// A drawn run has a witness on even seeds. This plays the fixed share's old disks the other way too.

@@ -17,7 +17,7 @@ use crate::blocks::BlockReader;
 use crate::entry::{self, Entry, Kind};
 use crate::index::Summary;
 use crate::name::Name;
-use crate::{Replay, StoreError, StripeRecord};
+use crate::{Replay, StoreError};
 
 /// Why a folder is not drained.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -89,7 +89,9 @@ impl Stopped {
             return Some(Vec::new());
         }
         if entry.kind == Kind::Stripe {
-            let batches = StripeRecord::decode(&entry.body).ok()?.batches;
+            let mut reader = Reader::new(&entry.body);
+            let (_round, _prefix): (Round, Bytes) = reader.take().ok()?;
+            let batches: Vec<Bytes> = reader.list(entry.body.len(), "number of batches").ok()?;
             return batches.into_iter().map(|bytes| Batch::parse(bytes).ok()).collect();
         }
         if !self.is_released_format {

@@ -5,7 +5,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidewater_store::{CoreKind, CoreRecord};
 use tidewater_store::{Disk, Retention, SimulatedDisk};
-use tidewater_store::{Memory, Record, StripeRecord};
+use tidewater_store::{Memory, Record};
 use tidewater_types::Wire;
 use tidewater_types::{Height, Round, ValidatorId};
 
@@ -178,25 +178,4 @@ fn the_cores_records_come_back_in_order_until_their_round_is_collected() {
     let found = recovered.core.into_iter().filter(|record| record.kind == CoreKind::Charge);
     assert_eq!(Vec::from_iter(found), charges[1..]);
     assert!(matches!(recovered.memory, Memory::LastSigned(_)));
-}
-
-#[test]
-fn a_start_loads_each_stripe_once_unless_a_height_that_it_replays_has_released_it() {
-    let disk = new_disk();
-    let mut store = start(&disk, NOTHING);
-    play(&mut store, 1..=3);
-    let stripe = |round, name: &'static str| StripeRecord {
-        round: Round(round),
-        prefix: name.into(),
-        batches: vec!["!".into()],
-    };
-    let release =
-        |height, name: &'static str| StripeRecord::release(Round(99), height, name.into());
-    let logged = [(90, "a"), (90, "b"), (90, "c"), (91, "c")].map(|(round, it)| stripe(round, it));
-    for record in logged.into_iter().chain([release(Height(3), "a"), release(Height(4), "b")]) {
-        store.log.append(Record::Stripe(record)).unwrap();
-    }
-    store.log.sync().unwrap();
-    let kept = [(Round(90), "b\x01!".into()), (Round(91), "c\x01!".into())];
-    assert_eq!(after_power_cut(&disk, 0, NOTHING).recovered.stripes, kept);
 }

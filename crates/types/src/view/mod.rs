@@ -1,4 +1,4 @@
-//! Views: what one venue may see of one height of a private chain. See `docs/previews/privacy.md`.
+//! Views: what one venue may see of one height of a private chain. See `docs/design/privacy.md`.
 //!
 //! Invariant: a height with transactions has exactly one salted leaf for each venue under its
 //! `results`, even for a venue that has no part in it. So a view that verifies is all that there

@@ -306,7 +306,7 @@ fn a_real_chain_can_be_handed_over_to_protocol_10_but_not_to_a_preview() {
     genesis.admit(Contribution::sign(&key(1), KeyUse::Real, Role::Venue));
     let chain = Chain::new(genesis).unwrap();
     let plan = Plan::after(&chain, Branch::default().grow(&chain, 1, 0).at(1));
-    let previewing = Plan { preview: Preview::CORE, ..plan.clone() };
+    let previewing = Plan { preview: vec!["core".to_owned()].try_into().unwrap(), ..plan.clone() };
     let refusal = chain.follow(signed(&chain, previewing, &[0], &[])).unwrap_err().to_string();
     assert!(refusal.contains("only a test chain"), "{refusal}");
     assert_eq!(chain.follow(signed(&chain, plan, &[0], &[])), Ok(true));

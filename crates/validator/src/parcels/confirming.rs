@@ -58,7 +58,7 @@ impl Parcels {
             let Some(held) = store.get(id).filter(|_| resume.is_open(id.slot)) else {
                 return false;
             };
-            if !confirms(id, round, protocol.life_rounds(), version) {
+            if !confirms(id, round, protocol.collection_depth, version) {
                 return true;
             }
             let arrivals = arrivals.entry(id.carrier()).or_default();
@@ -77,8 +77,7 @@ impl Parcels {
                 true => store.acknowledge_again(id),
                 false => _ = withheld.insert(*id),
             }
-            // The next core counts only the confirmations that one height orders.
-            !is_good || protocol.preview.core
+            !is_good
         });
         withheld
     }

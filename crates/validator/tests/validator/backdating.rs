@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_types::{Batch, Decree, Order, Suspension, Time, Timestamp, Transaction, VenueId};
 
-use crate::scene::{Chain, DAY, EARLIEST, Scene, YEAR};
+use crate::scene::{DAY, EARLIEST, Scene, YEAR};
 
 /// How long before it was sent a payment runs, by its height's time.
 fn backdating_ms(it: &mut Scene, carrier: u16) -> u64 {
@@ -18,7 +18,7 @@ fn backdating_ms(it: &mut Scene, carrier: u16) -> u64 {
 #[test]
 fn liars_and_slow_clocks_that_nobody_corrects_backdate_nothing_while_the_right_majority_signs() {
     for (size, lie) in [(5, false), (7, false), (7, true), (9, true), (10, true), (13, true)] {
-        let mut it = Scene::new(Chain::Released, size);
+        let mut it = Scene::new(size);
         let slow = size / 2 + 1..size;
         it.set(slow.clone(), -DAY);
         if lie {
@@ -39,7 +39,7 @@ fn liars_and_slow_clocks_that_nobody_corrects_backdate_nothing_while_the_right_m
 #[test]
 fn a_peer_whose_stamp_once_leapt_in_vain_still_reveals_a_pause() {
     for after_ms in (0..1000).step_by(130) {
-        let mut it = Scene::new(Chain::Released, 7);
+        let mut it = Scene::new(7);
         it.start(0..7);
         it.far(0..2, 400);
         it.run(3000);
@@ -57,7 +57,7 @@ fn a_peer_whose_stamp_once_leapt_in_vain_still_reveals_a_pause() {
 /// They gain no more by that than by silence, although they are asked for the time in vain.
 #[test]
 fn liars_whose_stamps_keep_leaping_hold_up_no_round() {
-    let mut it = Scene::new(Chain::Released, 7);
+    let mut it = Scene::new(7);
     it.lie(0, 0);
     it.start(0..7);
     it.run(3000);
@@ -74,7 +74,7 @@ fn liars_whose_stamps_keep_leaping_hold_up_no_round() {
 #[test]
 #[should_panic(expected = "known issue unheard-majority-revives-a-pledge")]
 fn three_slow_clocks_of_seven_backdate_nothing_while_two_right_ones_are_down() {
-    let mut it = Scene::new(Chain::Released, 7);
+    let mut it = Scene::new(7);
     it.set(2..5, -DAY);
     it.start(0..5);
     it.run(5000);
@@ -97,7 +97,7 @@ fn decree(it: &Scene, nonce: u64, life: i64) -> Batch {
 
 #[test]
 fn a_lapsed_decree_never_runs_at_the_time_of_a_slow_minority() {
-    let mut it = Scene::new(Chain::Released, 7);
+    let mut it = Scene::new(7);
     it.set(2..5, -DAY);
     it.start(0..5);
     it.run(5000);
@@ -112,7 +112,7 @@ fn a_lapsed_decree_never_runs_at_the_time_of_a_slow_minority() {
 
 #[test]
 fn one_fast_clock_beside_f_dead_stops_no_decree_on_which_the_clocks_agree() {
-    let mut it = Scene::new(Chain::Released, 4);
+    let mut it = Scene::new(4);
     it.set([2], 60_000);
     it.start(0..3);
     it.run(5000);
@@ -125,7 +125,7 @@ fn one_fast_clock_beside_f_dead_stops_no_decree_on_which_the_clocks_agree() {
 /// The pause outlasts the links to the two far ones, which take seconds to come back.
 #[test]
 fn a_paused_minority_waits_for_the_right_clocks_whose_links_the_pause_has_cut() {
-    let mut it = Scene::new(Chain::Released, 7);
+    let mut it = Scene::new(7);
     it.start(0..7);
     it.run(3000);
     it.stall(20_000);
@@ -145,7 +145,7 @@ fn a_paused_minority_waits_for_the_right_clocks_whose_links_the_pause_has_cut() 
 #[test]
 fn a_stamp_that_is_steadily_ahead_of_its_authors_clock_is_no_leap() {
     for error in [-1500, -10_000] {
-        let mut it = Scene::new(Chain::Released, 7);
+        let mut it = Scene::new(7);
         it.set(2..5, error);
         it.start(0..7);
         it.run(3000);
@@ -161,7 +161,7 @@ fn a_stamp_that_is_steadily_ahead_of_its_authors_clock_is_no_leap() {
 #[test]
 #[should_panic(expected = "known issue one-fast-clock-stops-deadlines")]
 fn a_clock_that_is_a_year_fast_beside_f_dead_stops_no_decree() {
-    let mut it = Scene::new(Chain::Released, 4);
+    let mut it = Scene::new(4);
     it.set([2], YEAR);
     it.start(0..3);
     it.run(5000);

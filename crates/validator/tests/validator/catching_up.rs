@@ -270,28 +270,18 @@ fn lost_heights_are_fetched_from_the_one_peer_that_holds_them() {
 #[test]
 fn a_peers_copy_of_a_height_that_is_being_executed_here_waits_for_the_result() {
     let mut source = Network::of(4);
-    // Under the next core, a vertex comes unasked only from its author.
-    (u16::from(source.is_next())..4).for_each(|id| source.start(id));
+    (0..4).for_each(|id| source.start(id));
     source.run_ms(1000);
     let (mut network, bytes) = (Network::of(4), source.record(1, Height(1)).encode());
     network.stuck.insert(0);
     network.start_holding(0, &Vec::from_iter((1..=4).flat_map(|round| source.proposals(round))));
-    if network.is_next() {
-        network.start_among_puppets(0);
-    }
-    for round in source.vertices.keys() {
-        if network.status(0).ordered_height.0 == 0 {
-            network.show(&source.signed_in(*round), 0..1);
-            network.run_ms(10);
-        }
-    }
     network.say(1, 0, Message::Progress { height: Height(1), round: Round(0) });
     network.run_ms(700);
     let (.., request) = network.history_requests().remove(0);
     network.reply(1, 0, &request, Some(bytes));
     network.run_ms(100);
     assert!(network.status(0).ordered_height.0 > 0 && network.height(0) == 0);
-    assert!(network.is_next() || network.status(0).ordered_height == Height(1));
+    assert!(network.status(0).ordered_height == Height(1));
     network.stuck.clear();
     network.run_ms(20);
     assert_eq!(network.height(0), 1);

@@ -1,9 +1,9 @@
 //! A batch is ordered beside `f` liars that acknowledge nothing, however far `f` honest validators are.
 
-use crate::scene::{Chain, DAY, Scene};
+use crate::scene::{DAY, Scene};
 
 fn beside_liars_and_far_validators(size: u16, far_ms: u64) -> Scene {
-    let mut it = Scene::new(Chain::Released, size);
+    let mut it = Scene::new(size);
     it.lie(0, 0);
     it.abstain();
     it.start(0..size);

@@ -334,8 +334,7 @@ fn a_far_validator_keeps_up_with_a_quorum_of_which_it_cannot_hear_some() {
     network.run_ms_with(5000, |network| {
         lag = lag.max(network.status(1).round.since(network.status(6).round));
     });
-    // The next core relays nothing, so each anchor costs it a round trip.
-    assert!(lag <= if network.is_next() { 16 } else { 6 }, "it fell {lag} rounds behind");
+    assert!(lag <= 6, "it fell {lag} rounds behind");
 }
 
 /// Its vertices come too late to be accepted, so the graph never shows whom it accuses.

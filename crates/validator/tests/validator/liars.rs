@@ -2,9 +2,8 @@
 
 use std::ops::Range;
 
-use tidewater_consensus::{Draft, ParcelId, Statement, Vertex};
-use tidewater_ordering::{Body, Head, Marks, Rounds};
-use tidewater_types::{Round, Timestamp, ValidatorId, ValidatorSet};
+use tidewater_consensus::{Draft, ParcelId, Vertex};
+use tidewater_types::{Timestamp, ValidatorSet};
 
 use crate::network::Network;
 
@@ -56,37 +55,15 @@ impl Liars {
     }
 
     /// Sends their next vertices to `audience`, if the round allows. Says whether it did.
-    ///
-    /// Under the next core they sign a round once an honest validator has, or at once if they are a
-    /// quorum. They copy its votes and edges, and draw no lot.
     pub fn propose(
         &mut self,
         network: &mut Network,
         audience: Range<u16>,
         acks: &[ParcelId],
     ) -> bool {
-        if !network.is_next() {
-            let vertices = self.next(network, || acks.to_vec());
-            network.publish(&vertices, audience);
-            return !vertices.is_empty();
-        }
-        let mut honest = network.signed_in(self.round + 1);
-        honest.retain(|vertex| vertex.head.marks.term > 0);
-        if honest.is_empty() && self.ids.len() < network.chain.committee().quorum() {
-            return false;
-        }
-        self.round += 1;
-        let model = honest.iter().max_by_key(|vertex| vertex.head.marks);
-        let marks = model.map_or(Marks::default(), |vertex| vertex.head.marks);
-        let edges = model.iter().flat_map(|vertex| &vertex.body.edges.0);
-        let edges = Rounds(edges.map(|cited| *cited - self.passed_over).collect());
-        let payload = Statement { acks: acks.to_vec() }.payload();
-        let body = Body { stamp: self.stamp, ticket: None, payload, edges };
-        for author in self.ids.clone().map(ValidatorId) {
-            let head = Head { author, round: Round(self.round), marks, ..Head::default() };
-            network.show(&[network.sign_vertex(head, body.clone())], audience.clone());
-        }
-        true
+        let vertices = self.next(network, || acks.to_vec());
+        network.publish(&vertices, audience);
+        !vertices.is_empty()
     }
 
     /// Runs the network while they send their vertices to `audience`, each with these

@@ -164,13 +164,11 @@ fn an_answer_that_was_not_asked_for_is_not_read() {
 fn nothing_is_taken_unasked_from_more_than_sixteen_rounds_ahead() {
     for (round, is_taken) in [(16, true), (17, false)] {
         let mut network = alone(|_| ());
-        if !network.is_next() {
-            network.publish(&[dangling(&network, round, 3, 0)], 0..1);
-        }
+        network.publish(&[dangling(&network, round, 3, 0)], 0..1);
         network.say(3, 0, Message::Parcel(wide_parcel(&network, round, 3)));
         network.run_ms(200);
         let status = network.status(0);
-        assert!(network.is_next() || (status.parked_bytes > 0) == is_taken);
+        assert_eq!(status.parked_bytes > 0, is_taken);
         assert_eq!(status.parcel_bytes > 0, is_taken);
     }
 }
@@ -268,7 +266,7 @@ fn a_step_checks_only_so_much_and_asks_for_another_at_once() {
     // A parcel has its carrier's signature, and its venue's.
     let sleeps = steps.map(|(checks, sleep_ms)| (checks, sleep_ms > 0));
     assert_eq!(sleeps, [(4, false), (4, false), (2, true), (0, true)]);
-    assert!(network.is_next() || steps[2..] == [(2, 100), (0, 100)], "{steps:?}");
+    assert!(steps[2..] == [(2, 100), (0, 100)], "{steps:?}");
 }
 
 #[test]

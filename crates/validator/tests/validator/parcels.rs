@@ -8,14 +8,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_types::{
-    AccountId, Batch, Effort, Height, Posting, Protocol, Reference, Round, Transaction,
-    ValidatorId, VenueId, Wire,
+    AccountId, Batch, Effort, Height, Posting, Protocol, Reference, Transaction, ValidatorId,
+    VenueId, Wire,
 };
 use tidewater_validator::{Message, Parcel};
 
 use crate::liars::Liars;
 use crate::network::{Network, cosigner_key, venue_key};
-use crate::vertices::acks_of;
 
 const HONEST: Range<u16> = 0..9;
 
@@ -98,10 +97,7 @@ fn liars_cannot_have_the_honest_left_out_by_giving_them_much_to_acknowledge() {
         }
     }
     assert_eq!(network.batches_ordered(0), 0, "a parcel with one honest holder was ordered");
-    let cited = match network.is_next() {
-        true => network.vertices[&49][&0].cites(Round(48)),
-        false => network.proposed[&49][&0].0.previous_round(),
-    };
+    let cited = network.proposed[&49][&0].0.previous_round();
     assert!((0..43).all(|id| cited.contains(ValidatorId(id))));
 }
 
@@ -276,10 +272,7 @@ fn a_backlog_of_acknowledgements_drains_although_every_carrier_stays_busy() {
         network.run_ms(10);
     }
     let round = network.status(0).round;
-    let acks = match network.is_next() {
-        true => acks_of(&network.signed_in(round.0)[0]),
-        false => network.proposals(round.0)[0].acks().to_vec(),
-    };
+    let acks = network.proposals(round.0)[0].acks().to_vec();
     let ages = acks.iter().map(|ack| round.since(ack.slot.round));
     assert!(ages.clone().max().is_some_and(|age| age <= 2), "{:?}", Vec::from_iter(ages));
 }
@@ -376,9 +369,7 @@ fn a_link_that_keeps_dropping_does_not_have_parcels_sent_each_time() {
             network.run_ms(100);
         }
     }
-    // Every validator of the next core also sends its last vertices on a new link.
-    let least = if network.is_next() { 1 << 16 } else { 0 };
-    let bytes: usize = network.sent.iter().map(|it| it.1).filter(|it| *it > least).sum();
+    let bytes: usize = network.sent.iter().map(|it| it.1).sum();
     assert!((1 << 17..16 << 20).contains(&bytes), "{bytes} bytes in ten seconds");
 }
 

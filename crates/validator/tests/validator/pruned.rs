@@ -30,10 +30,8 @@ fn requests_for_heights_leave_room_to_ask_for_a_checkpoint() {
     liars.run_ms(&mut network, 1000, 0..LIARS.start, &[]);
     network.starved.insert(VICTIM);
     network.submit(0, &network.batch(0, u64::MAX, &[Transaction::Noop {}]), 0);
-    let is_stranded = |network: &Network| match network.is_next() {
-        true => network.height(0) > 5 * CHECKPOINT,
-        false => network.status(0).round > network.status(VICTIM).round + 1,
-    };
+    let is_stranded =
+        |network: &Network| network.status(0).round > network.status(VICTIM).round + 1;
     while !is_stranded(&network) {
         liars.run_ms(&mut network, 50, 0..LIARS.start, &[]);
     }
@@ -58,7 +56,7 @@ fn requests_for_heights_leave_room_to_ask_for_a_checkpoint() {
     };
     network.run_ms_with(10_000, &mut play);
     assert!(network.height(VICTIM) < CHECKPOINT);
-    assert!(network.is_next() || network.height(0) == stopped_at);
+    assert!(network.height(0) == stopped_at);
     network.starved.clear();
     assert!((0..300).any(|_| {
         network.run_ms_with(1000, &mut play);

@@ -64,7 +64,7 @@ fn a_far_validator_catches_up_with_peers_that_set_no_least_round() {
 /// Its clock and its peers' play no part.
 #[test]
 fn a_read_index_names_no_height_that_was_final_before_it_was_taken() {
-    let mut network = Network::resting(4, Default::default());
+    let mut network = Network::with_protocol(4, Default::default());
     network.far.insert(3, 150);
     (0..4).for_each(|id| network.start(id));
     for _ in 0..20 {

@@ -1,6 +1,5 @@
 //! Every validator starts on a log with a gap, so none can replay as far as the chain had come.
 
-use tidewater_store::CoreKind;
 use tidewater_types::{Header, Height};
 use tidewater_validator::Record;
 
@@ -25,11 +24,8 @@ fn after_losing(lost: &[u64], part: usize, forgetful: u16) -> (Network, Header) 
             let at = log.iter().position(is_lost).unwrap();
             log.drain(at..at + (log.len() - at) / part);
             if id < forgetful {
-                let is_signed = |it: &Record| match it {
-                    Record::Core(record) => record.kind == CoreKind::Signed,
-                    other => matches!(other, Record::Signed(_)),
-                };
-                log.remove(log.iter().rposition(is_signed).unwrap());
+                let is_signed = |it: &Record| matches!(it, Record::Signed(_));
+log.remove(log.iter().rposition(is_signed).unwrap());
             }
         });
         network.add_heights(id, later.into_iter());

@@ -1,7 +1,7 @@
-//! Scenes about time, which run alike on both ordering cores.
+//! Scenes about time.
 //!
-//! A liar here is a real validator whose clock and messages the test controls, so it needs to know
-//! no core's vertices. Validators are named by their roles. The last `f` roles are the ones that may
+//! A liar here is a real validator whose clock and messages the test controls, so it needs to write
+//! no vertices. Validators are named by their roles. The last `f` roles are the ones that may
 //! lie, and the very last is the first to lead.
 
 use std::collections::BTreeMap;
@@ -23,22 +23,12 @@ const TRUE_MS: u64 = 1 << 40;
 pub const EARLIEST: i64 = -(TRUE_MS as i64);
 pub const LATEST: i64 = i64::MAX;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Chain {
-    Released,
-    Next,
-    /// With payments all the time, so that it never rests.
-    NextAndBusy,
-}
-
-/// Plays a scene on each kind of chain.
+/// Plays a scene, and checks what must hold after any.
 pub fn play(size: u16, scene: impl Fn(&mut Scene)) {
-    for chain in [Chain::Released, Chain::Next, Chain::NextAndBusy] {
-        println!("{chain:?} at {size}");
-        let mut played = Scene::new(chain, size);
-        scene(&mut played);
-        played.check_the_log();
-    }
+    println!("at {size}");
+    let mut played = Scene::new(size);
+    scene(&mut played);
+    played.check_the_log();
 }
 
 /// What happens to the messages of the liars, which are named by id.
@@ -82,19 +72,12 @@ impl Lies {
 pub fn stamp_in(effect: &Effect) -> Option<Timestamp> {
     match effect {
         Effect::Append(Record::Signed(hinted)) => Some(hinted.vertex.timestamp()),
-        Effect::Append(Record::Core(record)) => match Wire::decode(&record.bytes).unwrap() {
-            tidewater_ordering::Record::Signed { vertices, .. } => {
-                Some(vertices.last()?.body.stamp)
-            }
-            _ => None,
-        },
         _ => None,
     }
 }
 
 pub struct Scene {
     pub network: Network,
-    chain: Chain,
     pub size: u16,
     /// The roles below this never lie.
     pub quorum: u16,
@@ -104,21 +87,20 @@ pub struct Scene {
 }
 
 impl Scene {
-    pub fn new(chain: Chain, size: u16) -> Self {
-        let mut protocol = Protocol { checkpoint_heights: 64, ..Protocol::default() };
-        protocol.preview.core = chain != Chain::Released;
-        let mut trial = Network::resting(size, protocol);
+    pub fn new(size: u16) -> Self {
+        let protocol = Protocol { checkpoint_heights: 64, ..Protocol::default() };
+        let mut trial = Network::with_protocol(size, protocol);
         (0..size).for_each(|id| trial.start(id));
         while trial.height(0) == 0 {
             trial.run_ms(100);
         }
         let leader = trial.leaders_of(0, trial.status(0).round.0 + 1)[0];
 
-        let mut network = Network::resting(size, protocol);
+        let mut network = Network::with_protocol(size, protocol);
         network.keeps_logs = true;
         network.fast.extend((0..size).map(|id| (id, TRUE_MS)));
         let quorum = network.chain.committee().quorum() as u16;
-        Self { network, chain, size, quorum, first: leader.0 + 1, nonces: 0..u64::MAX }
+        Self { network, size, quorum, first: leader.0 + 1, nonces: 0..u64::MAX }
     }
 
     pub fn id(&self, role: u16) -> u16 {
@@ -190,13 +172,7 @@ impl Scene {
     }
 
     pub fn run(&mut self, ms: u64) {
-        for _ in 0..ms / 10 {
-            if self.chain == Chain::NextAndBusy && self.network.now_ms().is_multiple_of(250) {
-                let payment = self.payment();
-                self.network.offer(self.id(0), &payment, 0);
-            }
-            self.network.run_ms(10);
-        }
+        self.network.run_ms(ms);
     }
 
     /// Lets time pass in which nobody takes a step.

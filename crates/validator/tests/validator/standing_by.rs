@@ -93,8 +93,7 @@ fn a_scarce_parcel_that_no_height_has_room_for_does_not_pass_for_safe() {
     let parcel = network.parcel(liars.round, 9, &batches.map(|batch| batch.bytes().clone()));
     let acks = [parcel.id().unwrap()];
     network.tell(9, 0..2, Message::Parcel(parcel));
-    let within_ms = if network.is_next() { 1800 } else { 1200 };
-    liars.run_ms(&mut network, within_ms, 0..9, &acks);
+    liars.run_ms(&mut network, 1200, 0..9, &acks);
     assert!(network.batches_ordered(0) > 0);
 }
 

@@ -208,10 +208,9 @@ fn a_flood_of_relays_is_checked_a_little_at_a_time() {
 fn heights_are_quick_with_heavy_parcels_for(holders: u16, batches_in_each: usize) -> bool {
     let (mut network, honest, mut liars) = honest_of(31);
     for liar in liars.ids.clone() {
-        (holders..honest.end).for_each(|other| network.cut_but_for_vertices(liar, other));
+        (holders..honest.end).for_each(|other| network.cut(liar, other));
     }
-    let shown = if network.is_next() { honest.end } else { holders };
-    liars.run_ms(&mut network, 500, 0..shown, &[]);
+    liars.run_ms(&mut network, 500, 0..holders, &[]);
     let posting = |account| Posting { account: AccountId(account), delta: i64::MAX };
     let wide = [Transaction::Settle((0..14_000).map(posting).collect())];
     let (first_round, mut nonces) = (network.status(20).round, 0..);
@@ -224,7 +223,7 @@ fn heights_are_quick_with_heavy_parcels_for(holders: u16, batches_in_each: usize
             acks.extend(parcel.id());
             network.tell(liar, 0..holders, Message::Parcel(parcel));
         }
-        liars.run_ms(&mut network, 100, 0..shown, &acks);
+        liars.run_ms(&mut network, 100, 0..holders, &acks);
     }
     let mut waits_ms = Vec::new();
     for nonce in (1 << 20..).take(12) {
@@ -236,7 +235,7 @@ fn heights_are_quick_with_heavy_parcels_for(holders: u16, batches_in_each: usize
         let start = network.now_ms();
         network.submit(20, &batch, 0);
         while !is_logged(&network) && network.now_ms() < start + 60_000 {
-            liars.run_ms(&mut network, 100, 0..shown, &[]);
+            liars.run_ms(&mut network, 100, 0..holders, &[]);
         }
         waits_ms.push(network.now_ms() - start);
     }

@@ -1,7 +1,5 @@
 //! A workload's files are read as strictly as an operator's.
 
-mod casting;
-
 use std::fs;
 
 use tidewater_workload::Workload;

@@ -202,7 +202,7 @@ impl Summary {
             f,
             "Any {threshold} of the councillors can list assets and suspend venues at once.\n\
              With a quorum of the validators, they can REPLACE ANY VENUE'S KEY in a hand-over.\n\
-             Under the preview `core`, they can replace any key after {notice_s} s of notice."
+             By decree, they can replace any key after {notice_s} s of notice."
         )
     }
 }

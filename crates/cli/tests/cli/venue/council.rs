@@ -2,18 +2,14 @@
 
 use std::fs;
 use std::path::Path;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tidewater_cli::testnet::{Founding, LocalNetwork};
-use tidewater_client::{Client, Cycle, LogStart, Observation, Observer, Options, Sender};
+use tidewater_client::{Client, Cycle, LogStart, Options, Sender};
 use tidewater_node::NodeConfig;
 use tidewater_types::api::{CouncilRead, Progress, Reply, ReplyEncoder};
-use tidewater_types::{
-    Chain, DropReason, Nonce, Preview, Protocol, Transaction, ValidatorId, VenueId,
-};
+use tidewater_types::{Chain, DropReason, Nonce, Protocol, Transaction, ValidatorId, VenueId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -28,21 +24,17 @@ pub(super) fn signer(venue: u16, id: u64) -> String {
 impl Desk {
     /// A chain with two venues, and a council of two out of three.
     async fn with_council() -> Self {
-        Self::with_council_previewing(Preview::default()).await
+        Self::with_spares(0).await
     }
 
-    async fn with_council_previewing(preview: Preview) -> Self {
-        Self::with_spares(preview, 0).await
+    async fn with_spares(spares: usize) -> Self {
+        Self::with_nodes(NodeConfig::default(), spares).await
     }
 
-    async fn with_spares(preview: Preview, spares: usize) -> Self {
-        Self::with_nodes(NodeConfig::default(), preview, spares).await
-    }
-
-    pub(super) async fn with_nodes(base: NodeConfig, preview: Preview, spares: usize) -> Self {
+    pub(super) async fn with_nodes(base: NodeConfig, spares: usize) -> Self {
         let (folder, ledger) = (TempDir::new().unwrap(), toml::from_str(LEDGER).unwrap());
         // Checkpoints come often, so that restarts and exports go through the council's state.
-        let protocol = Protocol { checkpoint_heights: 8, preview, ..Protocol::default() };
+        let protocol = Protocol { checkpoint_heights: 8, ..Protocol::default() };
         let founding = Founding { council: "2/3".parse().ok(), spares, ..protocol.into() };
         let program = Path::new(PROGRAM);
         let network =
@@ -279,41 +271,6 @@ async fn one_validators_word_that_a_venue_is_suspended_stops_no_payment() {
     assert!(settled[0].receipt().is_some());
 }
 
-/// Counts the waits that ended with no answer.
-#[derive(Default)]
-struct VainWaits(AtomicUsize);
-
-impl Observer for VainWaits {
-    fn observe(&self, seen: Observation) {
-        let is_vain = matches!(seen, Observation::Told { progress: Progress::Pending, .. });
-        self.0.fetch_add(is_vain.into(), Relaxed);
-    }
-}
-
-#[tokio::test]
-async fn a_venue_that_codes_pieces_for_an_ended_epoch_does_not_wait_in_vain() {
-    let desk = Desk::with_council_previewing(Preview::PARCELS).await;
-    desk.pass(r#"{"set": {"notice_s": 1}}"#, 1);
-    let (testnet, vain) = (&desk.network.testnet, Arc::new(VainWaits::default()));
-    let watcher = Client::unsurveyed(
-        testnet.chain().clone(),
-        Options { identity: Some(testnet.reader(VenueId(0))), ..Options::default() },
-    )
-    .unwrap();
-    for id in watcher.validators().iter() {
-        while !watcher.validator(id).status().await.is_ok_and(|status| status["epoch"] == 1) {
-            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
-        }
-    }
-    desk.send(0, 2, json!({"noop": {}}));
-
-    let options = Options { observer: Some(vain.clone()), ..Options::default() };
-    let unaware = Client::unsurveyed(testnet.chain().afresh().into(), options).unwrap();
-    let sender = Sender::new(unaware, VenueId(1), testnet.venue_key(VenueId(1)), Nonce(0)).unwrap();
-    sender.settle(Cycle::new(vec![Transaction::Noop {}])).unwrap().await.unwrap();
-    assert_eq!(vain.0.load(Relaxed), 0);
-}
-
 #[tokio::test]
 async fn a_stream_of_the_log_ends_with_the_epoch_whose_keys_opened_it() {
     let desk = Desk::with_council().await;
@@ -331,7 +288,7 @@ async fn a_stream_of_the_log_ends_with_the_epoch_whose_keys_opened_it() {
 /// A read of the present needs two validators, and the genesis names only one that is left.
 #[tokio::test]
 async fn a_client_with_only_the_genesis_reads_once_most_of_its_validators_have_been_replaced() {
-    let mut desk = Desk::with_spares(Preview::NONE, 3).await;
+    let mut desk = Desk::with_spares(3).await;
     let testnet = desk.network.testnet.clone();
     for (leaver, spare) in (1..).zip(testnet.spares()) {
         let home = testnet.home(spare);

@@ -10,7 +10,7 @@ use tidewater_cli::testnet::{Founding, LocalNetwork};
 use tidewater_client::{Client, Options, Relay};
 use tidewater_node::{KeyFile, NodeConfig};
 use tidewater_types::api::{Awaited, Code};
-use tidewater_types::{Chain, Height, Preview, Protocol, ValidatorId, VenueId, Wire};
+use tidewater_types::{Chain, Height, Protocol, ValidatorId, VenueId, Wire};
 
 use super::council::signer;
 use super::{Desk, PROGRAM};
@@ -39,12 +39,8 @@ impl Desk {
     }
 
     async fn of_three_venues(private: bool) -> Self {
-        Self::of_three_venues_under(Preview::NONE, private).await
-    }
-
-    async fn of_three_venues_under(preview: Preview, private: bool) -> Self {
         let (folder, ledger) = (TempDir::new().unwrap(), toml::from_str(LEDGER).unwrap());
-        let protocol = Protocol { checkpoint_heights: 8, preview, ..Protocol::default() };
+        let protocol = Protocol { checkpoint_heights: 8, ..Protocol::default() };
         let founding = Founding { council: "2/3".parse().ok(), private, ..protocol.into() };
         let (base, program) = (NodeConfig::default(), Path::new(PROGRAM));
         let network =
@@ -284,17 +280,15 @@ async fn a_whole_private_height_is_refused_in_place_of_a_view() {
 
 /// The search would take longer for a nonce that the other venue has used.
 #[tokio::test]
-#[should_panic(expected = "known issue answers-time-another-venues-ids")]
-async fn a_venue_may_not_await_another_venues_answers() {
-    let desk = Desk::of_three_venues_under(Preview::PARCELS, true).await;
+async fn a_private_chain_lets_no_venue_await_answers_without_submitting() {
+    let desk = Desk::of_three_venues(true).await;
     let relay = desk.relay_for("venues/venue-1.key");
-    for (venue, status) in [(1, 200), (0, 403)] {
+    for venue in [1, 0] {
         let (digest, first_nonce, more_nonces, deadline) = Default::default();
         let awaited = Awaited { digest, venue: VenueId(venue), first_nonce, more_nonces, deadline };
         let request = axum::http::Request::post("/v1/answers").body(vec![awaited].encode());
         let answered = relay.send(request.unwrap()).await.unwrap().status();
-        assert!(venue == 0 || answered == status, "it may await its own");
-        assert_eq!(answered, status, "known issue answers-time-another-venues-ids");
+        assert_eq!(answered, 403);
     }
 }
 

@@ -30,7 +30,6 @@ fn the_next_program_keeps_the_old_rule_until_the_version_is_raised() {
 fn a_new_key_pays_an_id_that_a_thief_has_used() {
     let scenario = r#"
         validators = 4
-        preview = ["core"]
         pests = [{ kind = "thief" }]
         decrees = [{ at_s = 4, orders = [{ suspend = 59 }, { rekey = 59 }] }]
     "#;
@@ -46,7 +45,6 @@ fn a_new_key_pays_an_id_that_a_thief_has_used() {
 fn a_validator_that_keeps_the_old_program_stops_at_the_new_version() {
     let scenario = r#"
         validators = 4
-        preview = ["core"]
         faults = [{ at_s = 0, action = "upgrade", validators = [0, 1, 2] }]
         decrees = [{ at_s = 1, orders = [{ version = 13 }] }]
     "#;

@@ -66,25 +66,3 @@ fn a_run_in_which_nobody_lied_does_not_pass() {
         .unwrap();
     assert!(!output.status.success() && report(&output)["unanswered"] == 0);
 }
-
-#[test]
-fn the_next_cores_leader_is_found_wherever_a_scenario_names_it() {
-    for (workload, is_replaced) in [("dark-leader", true), ("lead-stall", true), ("hide", false)] {
-        let report = Bench::generated(workload, 6).passes(&[]);
-        assert!(report["terms"].as_u64().unwrap() >= u64::from(is_replaced), "{workload}");
-    }
-}
-
-#[test]
-fn promises_hold_against_the_next_cores_liars() {
-    for pair in [["forge", "flood"], ["lead-twins", "lead-twins"]] {
-        let liars = format!(
-            r#"{{ at_s = 1, validators = [3], behaviour = "{}", with_leader = true }},
-            {{ at_s = 1, validators = [5], behaviour = "{}" }}"#,
-            pair[0], pair[1]
-        );
-        let scenario = format!("validators = 7\npreview = [\"core\"]\nliars = [{liars}]");
-        let report = Bench::generated("standard", 6).with("scenario.toml", &scenario).passes(&[]);
-        assert!(pair.iter().all(|behaviour| count(&report["lies"][behaviour]) > 0));
-    }
-}

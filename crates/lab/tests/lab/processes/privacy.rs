@@ -4,7 +4,6 @@ use super::{Bench, count, list, report};
 
 const SNOOPED: &str = r#"
     validators = 4
-    preview = ["core"]
     pests = [{ kind = "snoop" }]
 "#;
 

@@ -1,4 +1,4 @@
-//! Decrees, notes and epochs, written as `docs/reference/ledger.md` and `docs/previews/formats.md`
+//! Decrees, notes and epochs, written as `docs/reference/ledger.md` and `docs/reference/formats.md`
 //! read. They use none of the product's rules.
 
 use std::collections::BTreeSet;

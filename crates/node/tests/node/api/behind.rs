@@ -3,15 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tidewater_api::{Backend, Handle, Interface, LedgerNews, Reply, Server, routes};
 use tidewater_node::NodeConfig;
 use tidewater_store::StoreReader;
 use tidewater_types::api::Identity;
 use tidewater_types::{
-    Batch, HandOver, Height, IncompatiblePeer, Question, SecretKey, ValidatorId, VenueId, Verified,
+    Batch, HandOver, IncompatiblePeer, Question, SecretKey, ValidatorId, Verified,
 };
-use tidewater_validator::{Execution, QueueFull, Refusal, Status, Witness};
+use tidewater_validator::{Execution, QueueFull, Status, Witness};
 use tokio::net::{TcpListener, TcpStream};
 
 use super::network::*;
@@ -24,11 +23,9 @@ impl Backend for Stuck {
         &self.0
     }
     fn submit(&self, _: Vec<Verified<Batch>>, _: Duration, _: Reply<Vec<Result<(), QueueFull>>>) {}
-    fn carry(&self, _: VenueId, _: Bytes, _: Reply<Result<(), Refusal>>) {}
     fn ask(&self, _: Question, _: Reply<bool>) {}
     fn witness(&self, _: Witness, _: Reply<()>) {}
     fn stop_for_rival(&self, _: Arc<HandOver>) {}
-    fn hasten(&self, _: Height, _: Reply<()>) {}
     fn status(&self, _: Reply<Arc<Status>>) {}
     fn read(&self, _: Box<dyn FnOnce(&mut Execution) + Send>) {}
     fn incompatible_peers(&self) -> Vec<IncompatiblePeer> {

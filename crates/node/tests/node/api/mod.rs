@@ -5,7 +5,6 @@ mod answers;
 mod bad_input;
 mod behind;
 mod bounds;
-mod coded;
 mod cosigning;
 mod fairness;
 mod health;

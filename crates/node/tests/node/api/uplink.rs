@@ -148,11 +148,6 @@ async fn a_net_gets_through_the_least_uplink() {
 }
 
 #[tokio::test]
-async fn coded_parcels_get_through_a_thin_uplink() {
-    a_large_cycle_is_paid_once_and_a_small_one_passes_it(super::coded::start().await, true).await;
-}
-
-#[tokio::test]
 async fn a_venue_whose_round_trip_is_1_6_s_connects_by_tls() {
     let network = Network::start_with(|config| config.strangers_may_read = Some(false)).await;
     let delays = vec![Duration::from_millis(800); 4];

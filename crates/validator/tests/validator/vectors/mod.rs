@@ -18,7 +18,6 @@ mod memory;
 mod net;
 mod notes;
 mod peers;
-mod pieces;
 mod privacy;
 mod protocol_9;
 mod slices;

@@ -20,7 +20,7 @@ fn views_and_salted_proofs() {
 fn before_protocol_12_only_a_preview_was_private() {
     let mut genesis = private(10);
     assert!(Chain::new(genesis.clone()).is_err() && Chain::new(private(11)).is_err());
-    genesis.protocol.preview = Preview::CORE;
+    genesis.protocol.preview = vec!["core".to_owned()].try_into().unwrap();
     pin_a_height("privacy", genesis);
 }
 

@@ -1,0 +1,100 @@
+"""Private chains, and their open bugs. Only `pytest.fail` shows a bug, so a failed assertion still fails CI."""
+
+import json
+import subprocess
+from typing import Any
+
+import pytest
+
+from consortium import EVERYONE, until
+from harbour import ASSETS, Harbour
+
+SHOWN = pytest.fail.Exception
+
+
+def found_private(chain: Harbour, *accounts: str) -> None:
+    """Each account is given by its fields, and is of asset 0."""
+    listed = ", ".join(f"{{ count = 1, asset = 0, {fields} }}" for fields in accounts)
+    ledger, opening = f"{ASSETS}accounts = [{listed}]", ["--accounts", "openings/accounts.csv"]
+    chain.set_up(chain.assemble(ledger, "--test", "--private"), *opening)
+
+
+def read(chain: Harbour, venue: int, account: int) -> Any:
+    return chain.attempt("account", account, "--key", f"w{venue}/venue.key").get("account")
+
+
+@pytest.mark.xfail(raises=SHOWN, reason="known issue mandate-shows-funder")
+def test_a_failed_payment_does_not_give_the_funders_balance(empty: Harbour) -> None:
+    funded = "venue = 0, balance = 0, funder = 0, mandates = [1]"
+    found_private(empty, "venue = 0, balance = 617", funded, *["venue = 1, balance = 0"] * 2)
+    empty.start()
+    assert read(empty, 1, 0) is None
+    # Its own empty account makes each fail, so nothing moves.
+    tries = [{"settle": [[1, -amount], [2, -1], [3, amount + 1]]} for amount in range(1, 1000)]
+    short = [outcome["failed"]["insufficient_funds"] for outcome in empty.outcomes(1, tries)]
+    if short.count(short[0]) == 617:
+        pytest.fail("the failures change at the funder's balance")
+
+
+@pytest.mark.xfail(raises=SHOWN, reason="known issue genesis-shows-balances")
+def test_a_private_genesis_confirms_no_guess_at_the_balances(empty: Harbour) -> None:
+    found_private(empty, "venue = 0, balance = 100", "venue = 1, balance = 7", "venue = 2, balance = 3")
+    heading = "account,asset,venue,balance,funder,mandates,restriction,meter_on,meter_for,used,open\n"
+
+    def is_confirmed(guess: int) -> bool:
+        rows = (f"{n},0,{n},{balance},,,,,,,\n" for n, balance in enumerate([100, guess, 10 - guess]))
+        (empty.home / "guess.csv").write_text(heading + "".join(rows))
+        return "error" not in empty.attempt("genesis", "confirm", "genesis.toml", "--accounts", "guess.csv")
+
+    if list(filter(is_confirmed, range(11))) == [7]:
+        pytest.fail("only the true guess is confirmed")
+
+
+@pytest.mark.xfail(raises=SHOWN, reason="known issue lesser-leaks")
+def test_a_failed_payment_does_not_show_that_a_hidden_account_is_frozen(empty: Harbour) -> None:
+    found_private(empty, *["venue = 0, balance = 5"] * 2, "venue = 1, balance = 0")
+    empty.start()
+    assert empty.outcomes(0, [{"restrict": {"account": 1, "to": "all"}}]) == ["ok"]
+    assert read(empty, 1, 1) is None
+    free, frozen = empty.outcomes(1, [{"settle": [[2, -1], [payee, 1]]} for payee in (0, 1)])
+    if free["failed"] != frozen["failed"]:
+        pytest.fail(f"{free} differs from {frozen}")
+
+
+@pytest.mark.xfail(raises=SHOWN, reason="known issue lesser-leaks")
+def test_a_mandate_does_not_show_a_pledge_to_another_venue(empty: Harbour) -> None:
+    found_private(empty, "venue = 0, balance = 5, mandates = [1]")
+    empty.start()
+    pledge = {"pledged": {"venue": 2, "until": 4_102_444_800_123}}
+    assert empty.outcomes(0, [{"restrict": {"account": 0, "to": pledge}}]) == ["ok"]
+    if "4102444800123" in json.dumps(read(empty, 1, 0)):
+        pytest.fail("it shows the pledge")
+
+
+@pytest.mark.parametrize("hand_overs", [0, 1])
+def test_a_newcomer_waits_for_its_seat(empty: Harbour, hand_overs: int) -> None:
+    chain_id = empty.assemble(f"{ASSETS}accounts = []", "--test", "--private")
+    opening, new = ["--accounts", "openings/accounts.csv"], len(EVERYONE)
+    empty.set_up(chain_id, *opening)
+    empty.start()
+    for _ in range(hand_overs):
+        until("heights are logged", lambda: empty.get(0, "/v1/headers/latest?min_height=10"))
+        empty.kill()
+        empty.migrate("--key", "chair/councillor.key")
+        empty.start()
+    empty.make_validator(new)
+    empty.set_up(chain_id, *opening, "--number", new, validators=[new])
+    epochs = empty.run("epochs", "--key", "w0/venue.key")
+    (empty.home / f"v{new}/epochs.json").write_text(json.dumps(epochs))
+    command = [str(empty.program), "node", "--config", f"v{new}/config.toml"]
+    with open(empty.home / "new.log", "w") as log:
+        empty.children.append(node := subprocess.Popen(command, cwd=empty.home, stderr=log))
+
+    def is_waiting() -> bool:
+        status = empty.get(new, "/v1/status") or {}
+        return (status.get("phase"), status.get("epoch")) == ("unseated", hand_overs)
+
+    until("it waits or stops", lambda: node.poll() is not None or is_waiting())
+    if node.poll() is not None:
+        assert "data_folder_epoch_ended" in (empty.home / "new.log").read_text()
+        pytest.fail("it has stopped")

@@ -1,0 +1,69 @@
+//! `POST /v1/answers`: waits for the answers to batches that went by another way, as the slices of a
+//! net do. It is in binary only.
+
+use axum::body::Body;
+use axum::response::Response;
+use serde::Deserialize;
+use tidewater_types::Reader;
+use tidewater_types::api::{Awaited, Code, MAX_REQUEST_BATCHES, MAX_WAIT_MS};
+use tokio::time::Instant;
+use utoipa::IntoParams;
+
+use super::extract::{Format, Query, millis};
+use super::openapi::{Refusals, schema};
+use super::submit::{hold_share, receive, respond};
+use super::waiting::Waiting;
+use super::{Api, Refusal};
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Options {
+    /// How long to wait for final answers. With 0, only those that exist already are given.
+    #[param(maximum = 30_000, required = false)]
+    wait_ms: u64,
+}
+
+/// Await answers
+///
+/// Replies in binary as a submission of the named batches would, and submits nothing.
+#[utoipa::path(
+    post,
+    path = "/v1/answers",
+    tag = "venues",
+    params(Options),
+    request_body(content = schema::Binary, content_type = "application/octet-stream"),
+    responses(
+        (status = OK, description = "A reply for each batch", body = schema::Binary, content_type = "application/octet-stream"),
+        (status = PAYLOAD_TOO_LARGE, description = "`oversized_request`", body = schema::Error),
+        Refusals,
+    ),
+)]
+pub(super) async fn answers(
+    api: Api,
+    Query(options): Query<Options>,
+    body: Body,
+) -> Result<Response, Refusal> {
+    // How long it takes can show which nonces another venue has used.
+    if api.node.chain().latest().is_private() {
+        return Err(api.forbid("submit a batch to have its answer"));
+    }
+    let wait = millis("wait_ms", options.wait_ms, MAX_WAIT_MS)?;
+    let (body, reserved) = receive(&api, body).await?;
+    let length = body.len();
+    let parse = move || {
+        let mut reader = Reader::new(&body);
+        let batches = reader.list::<Awaited>(MAX_REQUEST_BATCHES, "number of batches");
+        (batches.ok().filter(|_| reader.is_empty()), length)
+    };
+    let batches = api.quota.work(length, parse).await.ok_or_else(|| {
+        Refusal::new(
+            Code::BadRequest,
+            format!("the body must name up to {MAX_REQUEST_BATCHES} batches"),
+        )
+    })?;
+    let (share, deadline) = (hold_share(&api, batches.len())?, Instant::now() + wait);
+    drop(reserved);
+    let waiting = Waiting::new(api.clone(), batches, Format::Binary).await;
+    Ok(respond(api, waiting, share, deadline, Format::Binary).await)
+}
