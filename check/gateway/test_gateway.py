@@ -2,17 +2,15 @@
 
 import json
 import os
-import signal
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
 import pytest
 
-from venues import OPENING, Chain, Gateway, pay
+from venues import OPENING, Chain, Gateway, pay, stalled
 
 
 @pytest.fixture(scope="module")
@@ -36,17 +34,6 @@ def standby(chain: Chain) -> Gateway:
 @pytest.fixture(scope="module")
 def south(chain: Chain) -> Gateway:
     return Gateway(chain, 1, "south")
-
-
-@contextmanager
-def stalled(chain: Chain) -> Iterator[None]:
-    for pid in chain.pids[:2]:
-        os.kill(pid, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        for pid in chain.pids[:2]:
-            os.kill(pid, signal.SIGCONT)
 
 
 def until_signed(gateway: Gateway, cycle: str) -> None:

@@ -2,9 +2,13 @@
 
 import http.client
 import json
+import os
 import re
+import signal
 import subprocess
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -70,6 +74,17 @@ class Chain:
         for process in reversed(self.processes):
             process.terminate()
             process.wait()
+
+
+@contextmanager
+def stalled(chain: Chain, frozen: int = 2) -> Iterator[None]:
+    for pid in chain.pids[:frozen]:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for pid in chain.pids[:frozen]:
+            os.kill(pid, signal.SIGCONT)
 
 
 class Gateway:

@@ -16,9 +16,11 @@ mod extract;
 #[cfg(test)]
 mod fixture;
 mod handle;
+mod headers;
 mod history;
 mod ledger_news;
 mod limits;
+mod lingering;
 mod log;
 mod openapi;
 mod operator;
@@ -49,7 +51,9 @@ use self::access::Access::{Anyone, Auditors, BySight, Heights, OwnVenue, Readers
 use self::access::Routes;
 use self::admit::Caller;
 pub use self::handle::{Backend, Handle, Reply, Stopped};
+pub use self::headers::{charset_of, check_headers};
 pub use self::ledger_news::LedgerNews;
+pub use self::lingering::Lingering;
 pub use self::openapi::schemas;
 pub use self::operator::retention;
 use self::party::{Party, Policy};

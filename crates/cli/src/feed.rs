@@ -87,7 +87,7 @@ pub fn across_hand_overs<T>(
     epochs::follow(chain, identity.clone())?;
     loop {
         match job() {
-            Err(Failure { code: HANDED_OVER, message }) => tracing::info!("{message}"),
+            Err(Failure { code: HANDED_OVER, message, .. }) => tracing::info!("{message}"),
             ending => return ending,
         }
     }

@@ -18,17 +18,20 @@ pub struct Format {
 }
 
 /// Why a command could not do its job.
-#[derive(Debug, Serialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Failure {
     /// A name that will not change.
     pub code: &'static str,
     /// What happened, and what to do about it.
     pub message: String,
+    /// True for a refusal whose id could not be looked up, and so may have been paid before.
+    #[serde(skip)]
+    pub is_id_in_doubt: bool,
 }
 
 impl Failure {
     pub fn new(code: &'static str, message: impl ToString) -> Self {
-        Self { code, message: message.to_string() }
+        Self { code, message: message.to_string(), is_id_in_doubt: false }
     }
 }
 
@@ -57,7 +60,7 @@ impl Format {
         let printed = match (&ending, self.json) {
             (Ok(report), false) => writeln!(out, "{report}"),
             (Ok(report), true) => writeln!(out, "{}", json(report)),
-            (Err(Failure { code, message }), false) => {
+            (Err(Failure { code, message, .. }), false) => {
                 let lines = Vec::from_iter(message.split('\n').map(printable));
                 writeln!(io::stderr(), "error[{code}]: {}", lines.join("\n"))
             }

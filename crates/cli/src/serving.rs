@@ -18,6 +18,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, getrlimit};
+use tidewater_api::Lingering;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::timeout;
@@ -159,7 +160,7 @@ impl Connection {
         tokio::select! {
             biased;
             () = self.closer.notified() => {}
-            _ = builder.serve_connection(TokioIo::new(socket), service) => {}
+            _ = builder.serve_connection(TokioIo::new(Lingering::new(socket)), service) => {}
         }
     }
 }

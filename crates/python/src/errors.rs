@@ -56,7 +56,7 @@ fn of_library(error: &Error) -> PyErr {
         Error::Journal { .. } | Error::UnknownId(_) => "JournalError",
         Error::Expired(_) => "ExpiredError",
         Error::IdReused(_) => "IdReusedError",
-        Error::IdInUse(_) => "IdInUseError",
+        Error::IdInUse(_) | Error::RefusedInUse { .. } => "IdInUseError",
         Error::UsedBefore(_) => "UsedBeforeError",
         Error::TooManyRuns(_) => "TooManyRunsError",
         Error::Forked(_) | Error::Refuted(_) | Error::RivalHandOvers(_) => "ForkedError",

@@ -95,8 +95,13 @@ impl Venue {
     ) -> PyResult<Call> {
         let (trades, not_after) = (trades.take(), not_after_ms.map(|ms| Timestamp(ms.0)));
         self.call_for_receipts(py, |venue| async move {
-            venue.settle(id.0, Cycle { in_parts, not_after, ..Cycle::netting(&trades)? }).await
+            let cycle = venue.checking_refusal(id.0, Cycle::netting(&trades)).await?;
+            venue.settle(id.0, Cycle { in_parts, not_after, ..cycle }).await
         })
+    }
+
+    fn check_unused(&self, py: Python<'_>, id: Id, why: String) -> PyResult<Call> {
+        self.call(py, |venue| async move { venue.check_unused(id.0, why).await.map(drop) })
     }
 
     /// A trade that has not committed has no answer here.

@@ -47,7 +47,7 @@ impl Member {
             Refusal::new(
                 Code::BadCredential,
                 "the client certificate is of neither a venue's key nor a read key on this chain, nor \
-                 an auditor's; make one with `tidewater client-certificate`",
+                 an auditor's; check the key, which a hand-over may have ended",
             )
         })?
     }
@@ -71,6 +71,11 @@ impl Member {
         }
         if chain.latest().charter().has_auditor(&key) {
             return Some(Ok(Party::Auditor(key.to_bytes()).into()));
+        }
+        let mut ended = (0..chain.epoch().0).filter_map(|epoch| chain.in_epoch(Epoch(epoch)));
+        if let Some(venue) = ended.find_map(|then| then.charter().venue_of(&key)) {
+            let advice = format!("this key of venue {venue} has been replaced; use its new one");
+            return Some(Err(Refusal::new(Code::BadCredential, advice)));
         }
         let delegation = certificate.valid_uri_names().find_map(Delegation::from_uri)?;
         let (party, until) = (Party::Reader(delegation.venue), Some(delegation.valid_until));

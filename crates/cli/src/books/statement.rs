@@ -73,14 +73,9 @@ impl Options {
         let mut statement = books.statement(AccountId(self.account), from, to)?;
         statement.zone = zone.or_else(|| self.to.clone()?.1).unwrap_or_default();
         if let Some(path) = &self.directory {
-            let lacks = || {
-                Failure::new(
-                    "bad_directory",
-                    format!("{} has no account {}", path.display(), self.account),
-                )
-            };
-            statement.names =
-                Some(Directory::read(path)?.names(statement.account).ok_or_else(lacks)?.clone());
+            let names =
+                Directory::names_in(path, statement.account, &statement.asset, books.assets());
+            statement.names = Some(names?);
         }
         if self.smallest_unit {
             // The account's name must still tell the unit.

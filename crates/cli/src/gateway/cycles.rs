@@ -2,13 +2,13 @@
 
 use axum::Json;
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tidewater_client::{Cycle, Paid, Stage};
-use tokio::task::block_in_place;
 
 use super::Shared;
-use super::reply::{Body, Parameters, to_the_end, unless_lost};
+use super::reply::{Input, to_the_end, unless_lost};
 use crate::output::{Failure, Format};
 use crate::venue::desk::Open;
 use crate::venue::paid::Standing;
@@ -28,19 +28,19 @@ pub struct Manner {
 pub async fn settle(
     gateway: Shared,
     open: Open,
-    Parameters(manner): Parameters<Manner>,
-    Body(body): Body,
+    input: Input<Manner>,
 ) -> Result<Response, Failure> {
-    let not_after = manner.not_after.as_deref().map(parse_cut_off).transpose();
-    let not_after =
-        not_after.map_err(|why| Failure::new("bad_request", format!("{why}; write + as %2B")))?;
-    let (lines, cycle) = block_in_place(move || {
+    let read = |Manner { net, in_parts, unordered, not_after }, body: Bytes| {
+        let not_after = not_after.as_deref().map(parse_cut_off).transpose();
+        let not_after = not_after
+            .map_err(|why| Failure::new("bad_request", format!("{why}; write + as %2B")))?;
         let file = gateway.read_cycle(&body)?;
-        Ok::<_, Failure>((file.item_lines(), file.into_cycle(manner.net)?))
-    })?;
-    let cycle = Cycle { ordered: !manner.unordered, in_parts: manner.in_parts, not_after, ..cycle };
+        let (lines, cycle) = (file.item_lines(), file.into_cycle(net)?);
+        Ok((lines, Cycle { ordered: !unordered, in_parts, not_after, ..cycle }, net))
+    };
+    let (lines, cycle, is_netted) = input.read(&open, read).await?;
     let open = open.restarted();
-    let telling = Telling { receipts: None, format: Format { json: true }, is_netted: manner.net };
+    let telling = Telling { receipts: None, format: Format { json: true }, is_netted };
     to_the_end(async move {
         let report = submit::settle(&telling, &open, cycle, lines).await?;
         Ok(unless_lost(&report, report.first_lost()))

@@ -37,7 +37,7 @@ use crate::venue::Genesis;
 use crate::venue::accounts;
 use crate::venue::cycle_file::CycleFile;
 use crate::venue::desk::load_venue_key;
-use crate::venue::directory::KeptDirectory;
+use crate::venue::directory::Translator;
 use crate::venue::read::{AccountReport, account_report};
 
 /// The largest body: 512 bytes for each of the most transactions that a cycle can have.
@@ -79,7 +79,7 @@ pub struct Options {
 struct Gateway {
     venue: Venue,
     token: Token,
-    directory: Option<KeptDirectory>,
+    directory: Option<Translator>,
     timeout: Duration,
     statement: events::IdleStatement,
     monitor: monitor::Monitor,
@@ -90,7 +90,6 @@ impl Gateway {
     fn read_cycle(&self, body: &[u8]) -> Result<CycleFile, Failure> {
         const NAME: &str = "the body";
         let Some(directory) = &self.directory else { return CycleFile::parse(body, NAME) };
-        let directory = directory.current()?;
         let translated = directory.translate(self.venue.client(), body, NAME);
         CycleFile::parse(&Handle::current().block_on(translated)?, NAME)
     }
@@ -109,13 +108,17 @@ async fn serve(options: &Options) -> Result<(), Failure> {
     let chain = options.genesis.load()?;
     let (id, key) =
         load_venue_key(&options.key, &chain, Duration::from_secs(options.timeout.into()))?;
-    let directory = options.directory.as_deref().map(KeptDirectory::open).transpose()?;
     let (listener, address) = listen(&options.listen).await?;
     let identity = Identity::venue(&chain, key.clone());
     let settings = tidewater_client::Options { identity, ..Default::default() };
     let sender = Sender::new(Client::connect(chain, settings).await?, id, key, Nonce(0))?;
     let sender = sender.trust_chain_time(options.trust_chain_time);
     let venue = Venue::open_with(sender, &options.journal)?;
+    let warn: fn(&str) = |why| tracing::warn!("{why}");
+    let directory = options.directory.as_deref().map(|path| Translator::new(path, warn));
+    if let Some(directory) = &directory {
+        directory.refresh(venue.client())?;
+    }
     let beside_journal = || options.journal.with_added_extension("token");
     let token_file = options.token_file.clone().unwrap_or_else(beside_journal);
     let gateway = Gateway {

@@ -1,5 +1,6 @@
 //! Reading a request's parts, and turning every failure into one shape of JSON.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::Json;
@@ -9,10 +10,14 @@ use axum::http::header::WWW_AUTHENTICATE;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use encoding_rs::{Encoding, UTF_8};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
+use tidewater_api::{charset_of, check_headers};
 use tidewater_client::parse_id;
+use tidewater_types::api::Code;
+use tokio::task::block_in_place;
 
 use super::{Gateway, MAX_BODY_BYTES, system};
 use crate::output::Failure;
@@ -21,13 +26,18 @@ use crate::venue::submit::Fate;
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        let status = status_of(self.code);
+        // A 400 would pass for "unpaid".
+        let status = match self.is_id_in_doubt {
+            true => StatusCode::SERVICE_UNAVAILABLE,
+            false => status_of(self.code),
+        };
         let scheme = (status == StatusCode::UNAUTHORIZED).then_some([(WWW_AUTHENTICATE, "Bearer")]);
         (status, scheme, Json(json!({"error": self}))).into_response()
     }
 }
 
-/// Repeating a request is always safe. From 500 up it may also help.
+/// Repeating a request is always safe. From 500 up it may also help, so only a code that is known
+/// to pass gets such a status: callers would repeat any other for ever.
 fn status_of(code: &str) -> StatusCode {
     match code {
         "bad_request"
@@ -35,22 +45,27 @@ fn status_of(code: &str) -> StatusCode {
         | "bad_cursor"
         | "bad_cycle"
         | "bad_draft"
+        | "bad_directory"
         | "empty_cycle"
         | "malformed_transaction"
         | "malformed_batch"
         | "oversized_batch"
         | "unknown_venue" => StatusCode::BAD_REQUEST,
         "bad_token" => StatusCode::UNAUTHORIZED,
-        "web_page" => StatusCode::FORBIDDEN,
+        "web_page" | "bad_credential" | "credential_required" | "not_permitted" | "wrong_key" => {
+            StatusCode::FORBIDDEN
+        }
         "unknown_path" | "unknown_id" => StatusCode::NOT_FOUND,
         "method_not_allowed" => StatusCode::METHOD_NOT_ALLOWED,
-        "id_reused" | "id_in_use" | "too_many_runs" | "suspended" | "superseded" | "expired"
-        | "stranded" | "too_late" | "given_up" => StatusCode::CONFLICT,
         "used_before" | "not_held" => StatusCode::GONE,
         "too_large" => StatusCode::PAYLOAD_TOO_LARGE,
-        "not_current" | "forked" | "signing_failed" => StatusCode::SERVICE_UNAVAILABLE,
+        "unsupported_media_type" => StatusCode::UNSUPPORTED_MEDIA_TYPE,
+        "system" | "bad_journal" | "damaged_journal" => StatusCode::INTERNAL_SERVER_ERROR,
+        "not_current" | "forked" | "signing_failed" | "journal_busy" | "migration_needed" => {
+            StatusCode::SERVICE_UNAVAILABLE
+        }
         "unanswered" => StatusCode::GATEWAY_TIMEOUT,
-        _ => StatusCode::INTERNAL_SERVER_ERROR,
+        _ => StatusCode::CONFLICT,
     }
 }
 
@@ -102,13 +117,17 @@ impl FromRequestParts<Arc<Gateway>> for Open {
     }
 }
 
-/// A query's parameters.
+/// A query's parameters, if no header changes what the request means.
 pub struct Parameters<T>(pub T);
 
 impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Parameters<T> {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Failure> {
+        check_headers(&parts.method, &parts.headers).map_err(|refusal| match refusal.code {
+            Code::UnsupportedMediaType => Failure::new("unsupported_media_type", refusal.message),
+            _ => bad_request(refusal.message),
+        })?;
         Ok(Self(Query::try_from_uri(&parts.uri).map_err(bad_request)?.0))
     }
 }
@@ -120,12 +139,56 @@ impl<S: Send + Sync> FromRequest<S> for Body {
     type Rejection = Failure;
 
     async fn from_request(request: Request, state: &S) -> Result<Self, Failure> {
-        Bytes::from_request(request, state).await.map(Self).map_err(|why| match why.status() {
-            StatusCode::PAYLOAD_TOO_LARGE => Failure::new(
-                "too_large",
-                format!("a body has at most {} MiB", MAX_BODY_BYTES >> 20),
-            ),
-            _ => bad_request(why),
-        })
+        let charset = charset_of(request.headers()).map(str::to_owned);
+        let bytes =
+            Bytes::from_request(request, state).await.map_err(|why| match why.status() {
+                StatusCode::PAYLOAD_TOO_LARGE => Failure::new(
+                    "too_large",
+                    format!("a body has at most {} MiB", MAX_BODY_BYTES >> 20),
+                ),
+                _ => bad_request(why),
+            })?;
+        // Some libraries label any text ISO-8859-1, which is harmless while it is ASCII.
+        let reads_alike = |charset: &str| {
+            let named = Encoding::for_label(charset.as_bytes());
+            named.is_some_and(|it| it == UTF_8 || it.decode(&bytes).0 == UTF_8.decode(&bytes).0)
+        };
+        match charset.filter(|it| !reads_alike(it)) {
+            None => Ok(Self(bytes)),
+            Some(other) => {
+                let message = format!("the charset {other:?} is not implemented; send UTF-8");
+                Err(Failure::new("unsupported_media_type", message))
+            }
+        }
+    }
+}
+
+/// The parameters and the body of a request that may sign, or why they are refused. A route can
+/// reach them only by [`Input::read`], so no refusal leaves before the id has been looked up.
+pub struct Input<T>(Result<(T, Bytes), Failure>);
+
+impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequest<S> for Input<T> {
+    type Rejection = Infallible;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, Infallible> {
+        let (mut parts, body) = request.into_parts();
+        let both = async {
+            let Parameters(parameters) = Parameters::from_request_parts(&mut parts, state).await?;
+            let Body(body) = Body::from_request(Request::from_parts(parts, body), state).await?;
+            Ok((parameters, body))
+        };
+        Ok(Self(both.await))
+    }
+}
+
+impl<T> Input<T> {
+    /// Makes what `open` will sign. `make` may block.
+    pub async fn read<R>(
+        self,
+        open: &Open,
+        make: impl FnOnce(T, Bytes) -> Result<R, Failure>,
+    ) -> Result<R, Failure> {
+        let made = self.0.and_then(|(parameters, body)| block_in_place(|| make(parameters, body)));
+        open.prepared(made).await
     }
 }

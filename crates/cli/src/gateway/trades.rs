@@ -8,10 +8,9 @@ use bytes::Bytes;
 use serde::Deserialize;
 use tidewater_client::{Consent, Draft, Error};
 use tidewater_types::Wire;
-use tokio::task::block_in_place;
 
 use super::Shared;
-use super::reply::{Body, Parameters, to_the_end, unless_lost};
+use super::reply::{Body, Input, to_the_end, unless_lost};
 use crate::output::Failure;
 use crate::venue::cosign::parse_cosigner;
 use crate::venue::cosign::review::Review;
@@ -42,17 +41,15 @@ pub struct Ending {
     allow_renewal: bool,
 }
 
-pub async fn draft(
-    gateway: Shared,
-    open: Open,
-    Parameters(offer): Parameters<Offer>,
-    Body(body): Body,
-) -> Result<Bytes, Failure> {
-    let transactions = block_in_place(|| gateway.read_cycle(&body))?.transactions;
-    let mut cosigners: Vec<_> =
-        offer.cosigners.split(',').map(parse_cosigner).collect::<Result<_, _>>()?;
+pub async fn draft(gateway: Shared, open: Open, input: Input<Offer>) -> Result<Bytes, Failure> {
+    let read = |offer: Offer, body: Bytes| {
+        let transactions = gateway.read_cycle(&body)?.transactions;
+        let cosigners = offer.cosigners.split(',').map(parse_cosigner);
+        Ok((transactions, cosigners.collect::<Result<Vec<_>, _>>()?, offer.valid_for))
+    };
+    let (transactions, mut cosigners, valid_for) = input.read(&open, read).await?;
     cosigners.sort_unstable();
-    let valid_for = offer.valid_for.map_or(Draft::USUAL_LIFE, Duration::from_secs);
+    let valid_for = valid_for.map_or(Draft::USUAL_LIFE, Duration::from_secs);
     let open = open.restarted();
     let drafted = open.venue.draft(open.id, transactions, &cosigners, valid_for);
     Ok(open.before_deadline(drafted).await?.encode())
@@ -63,16 +60,17 @@ pub async fn review(gateway: Shared, Body(body): Body) -> Result<Json<Review>, F
     Ok(Json(Review::new(&decode(&body)?, chain, reader).map_err(Error::from)?))
 }
 
-pub async fn sign(
-    open: Open,
-    Parameters(terms): Parameters<Agreement>,
-    Body(body): Body,
-) -> Result<Bytes, Failure> {
-    let (draft, open) = (decode(&body)?, open.restarted());
-    if draft.batch().digest().to_string() != terms.agree {
-        let message = "the body is not the draft that you agreed to; review it again";
-        return Err(Failure::new("bad_draft", message));
-    }
+pub async fn sign(open: Open, input: Input<Agreement>) -> Result<Bytes, Failure> {
+    let read = |terms: Agreement, body| {
+        let draft = decode(&body)?;
+        if draft.batch().digest().to_string() != terms.agree {
+            let message = "the body is not the draft that you agreed to; review it again";
+            return Err(Failure::new("bad_draft", message));
+        }
+        Ok((terms, draft))
+    };
+    let (terms, draft) = input.read(&open, read).await?;
+    let open = open.restarted();
     let consent = Consent {
         longest: terms.max_valid_for.map_or(Consent::DEFAULT.longest, Duration::from_secs),
         after: terms.allow_after,
@@ -81,12 +79,10 @@ pub async fn sign(
     Ok(open.before_deadline(open.venue.cosign(open.id, &draft, consent)).await?.encode())
 }
 
-pub async fn settle(
-    open: Open,
-    Parameters(ending): Parameters<Ending>,
-    Body(body): Body,
-) -> Result<Response, Failure> {
-    let draft = (!body.is_empty()).then(|| decode(&body)).transpose()?;
+pub async fn settle(open: Open, input: Input<Ending>) -> Result<Response, Failure> {
+    let read =
+        |ending, body: Bytes| Ok((ending, (!body.is_empty()).then(|| decode(&body)).transpose()?));
+    let (ending, draft) = input.read(&open, read).await?;
     let open = open.restarted();
     to_the_end(async move {
         let (venue, drafts) = (&open.venue, draft.as_slice());

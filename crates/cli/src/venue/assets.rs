@@ -20,6 +20,7 @@ const ASK_FOR: Duration = Duration::from_secs(2);
 /// On a private chain each page is a question, and these share the wait for one commit.
 const QUESTIONS_AT_ONCE: usize = 16;
 
+#[derive(Clone)]
 pub struct Assets {
     chain: Arc<Chain>,
     /// Those that the council has listed, as far as they have been proved.
@@ -34,8 +35,12 @@ impl Assets {
         Self { chain: chain.clone(), listed: Vec::new(), proved: BTreeMap::new() }
     }
 
+    pub fn all(&self) -> impl Iterator<Item = &Asset> {
+        self.chain.genesis().assets.iter().chain(&self.listed)
+    }
+
     pub fn get(&self, asset: AssetId) -> Option<&Asset> {
-        self.chain.genesis().assets.iter().chain(&self.listed).nth(asset.index())
+        self.all().nth(asset.index())
     }
 
     /// The asset of every account in the epochs that are known, if there can be only one. That is
@@ -85,15 +90,21 @@ impl Assets {
         Ok(())
     }
 
-    /// Proves the assets of all of `wanted` that have been opened by now.
+    /// Proves the assets of all of `wanted` that have been opened by now, and of those of `also`
+    /// that a recent height has. It learns which assets are listed, too.
     pub async fn learn_all(
         &mut self,
         client: &Client,
         wanted: &BTreeSet<AccountId>,
+        also: &BTreeSet<AccountId>,
     ) -> Result<(), Failure> {
-        // An account's asset never changes, so only one that seems unopened needs the present.
-        let recent = client.header_of_an_honest_validator().await?.header.height;
-        self.learn_pages(client, client.at_least(recent), wanted).await?;
+        let unknown =
+            BTreeSet::from_iter(wanted.union(also).copied().filter(|&id| self.of(id).is_none()));
+        if !unknown.is_empty() {
+            // An account's asset never changes, so only one that seems unopened needs the present.
+            let recent = client.header_of_an_honest_validator().await?.header.height;
+            self.learn_pages(client, client.at_least(recent), &unknown).await?;
+        }
         let unopened =
             BTreeSet::from_iter(wanted.iter().copied().filter(|id| !self.proved.contains_key(id)));
         if !unopened.is_empty() {

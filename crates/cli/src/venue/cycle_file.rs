@@ -3,7 +3,7 @@
 //! Only [`Instruction`] decides what is accepted. The rest of this module runs after it has refused
 //! a line, to find words for a person who has never seen our types.
 
-use std::io::Read;
+use std::io::{Read, Write};
 use std::path::Path;
 use std::{fmt, fs, io, iter};
 
@@ -14,7 +14,7 @@ use tidewater_types::protocol::CYCLE_NONCES;
 use tidewater_types::{Instruction, Reference, Restriction, Transaction, amount};
 
 use super::desk::Signer;
-use super::directory::Directory;
+use super::directory::Translator;
 use super::unreadable;
 use crate::output::Failure;
 
@@ -67,8 +67,10 @@ impl CycleFile {
         };
         read.map_err(|why| unreadable(name, why))?;
         let name = name.display().to_string();
-        if let Some(directory) = directory.map(Directory::read).transpose()? {
-            bytes = signer.connect(async |it| directory.translate(&it, &bytes, &name).await)?;
+        if let Some(path) = directory {
+            let translator =
+                Translator::new(path, |why| _ = writeln!(io::stderr(), "warning: {why}"));
+            bytes = signer.connect(async |it| translator.translate(&it, &bytes, &name).await)?;
         }
         Self::parse(&bytes, &name)
     }
@@ -84,7 +86,7 @@ impl CycleFile {
                 if lines.len() as u64 == CYCLE_NONCES {
                     let message = format!(
                         "{name} has more than the {CYCLE_NONCES} transactions that a cycle can \
-                         have; split it among several ids. Nothing was sent"
+                         have; split it among several ids"
                     );
                     return Err(Failure::new("bad_cycle", message));
                 }
@@ -94,8 +96,8 @@ impl CycleFile {
         }
         if transactions.is_empty() {
             let message = format!(
-                "{name} has no transactions, as when an export has failed; nothing was sent, and \
-                 this has not used the id. For a cycle with nothing to pay, write {{\"noop\": {{}}}}"
+                "{name} has no transactions, as when an export has failed; a cycle with \
+                 nothing to pay is {{\"noop\": {{}}}}"
             );
             return Err(Failure::new("empty_cycle", message));
         }
@@ -122,7 +124,7 @@ impl CycleFile {
         }
         Cycle::netting(&self.transactions).map_err(|error| match error {
             Error::Malformed(index, why) => {
-                let message = format!("line {}: {why}; nothing was sent", self.lines[index]);
+                let message = format!("line {}: {why}", self.lines[index]);
                 Failure::new(error.code(), message)
             }
             other => other.into(),
@@ -153,7 +155,7 @@ pub(super) fn lines_of<'a>(
 pub(super) fn bad_line(number: usize, name: &str, why: impl fmt::Display) -> Failure {
     Failure::new(
         "malformed_transaction",
-        format!("line {number} of {name}: {:.1024}; nothing was sent", why.to_string()),
+        format!("line {number} of {name}: {:.1024}", why.to_string()),
     )
 }
 

@@ -1,11 +1,12 @@
 //! What every command that signs for a venue has: its key, its journal, and an id for the job.
 
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_client::{Client, Error, JournalError, Sender, Venue, parse_id};
+use tidewater_client::{Client, Error, JournalError, Sender, Unused, Venue, parse_id};
 use tidewater_node::KeyFile;
 use tidewater_types::api::Identity;
 use tidewater_types::{Chain, Nonce, SecretKey, VenueId};
@@ -16,6 +17,8 @@ use crate::output::Failure;
 
 /// How often a journal that another program has open is tried again.
 const BUSY_PAUSE: Duration = Duration::from_millis(50);
+/// Commands take turns at a journal in silence, but a gateway never gives its own up.
+const QUIET_TRIES: u32 = 40;
 
 #[derive(clap::Args)]
 pub struct Desk {
@@ -97,7 +100,15 @@ impl Signer<'_> {
         self.connect(async |client| job(self.open(client).await?).await)
     }
 
-    /// The same without the journal.
+    /// Makes what the job will sign. If that fails, so does this, as [`Open::prepared`] says.
+    pub fn prepare<T>(&self, make: impl FnOnce() -> Result<T, Failure>) -> Result<T, Failure> {
+        make().map_err(|refusal| {
+            let asked = self.online(async |open| Ok(open.refuse(refusal.clone()).await));
+            asked.unwrap_or_else(|_| in_doubt(refusal, self.id))
+        })
+    }
+
+    /// The same as [`Signer::online`] without the journal.
     pub fn connect<T>(
         &self,
         job: impl AsyncFnOnce(Client) -> Result<T, Failure>,
@@ -111,17 +122,36 @@ impl Signer<'_> {
         let deadline = Instant::now() + timeout;
         let sender = Sender::new(client, self.venue, self.key.clone(), Nonce(0))?;
         let sender = sender.valid_for(self.valid_for).trust_chain_time(self.trusts_chain_time);
+        let mut tries = 0;
         loop {
             match Venue::open_with(sender.clone(), &self.desk.journal) {
                 Err(Error::Journal { source: JournalError::Busy, .. })
                     if Instant::now() < deadline =>
                 {
+                    tries += 1;
+                    if tries == QUIET_TRIES {
+                        _ = writeln!(
+                            io::stderr(),
+                            "waiting for {}, which another program has open. If that is a gateway, \
+                             ask it, or name another journal: any will do",
+                            self.desk.journal.display()
+                        );
+                    }
                     sleep(BUSY_PAUSE).await;
                 }
                 opened => return Ok(Open { venue: opened?, id: self.id, deadline, timeout }),
             }
         }
     }
+}
+
+fn in_doubt(refusal: Failure, id: u64) -> Failure {
+    let message = format!(
+        "{}. The id {id} could not be looked up, and an earlier attempt may have paid it, so repeat \
+         this under the same id",
+        refusal.message
+    );
+    Failure { message, is_id_in_doubt: true, ..refusal }
 }
 
 impl Open {
@@ -133,6 +163,27 @@ impl Open {
     /// The same job with its whole time again, once its input has been read.
     pub fn restarted(self) -> Self {
         Self::new(self.venue, self.id, self.timeout)
+    }
+
+    /// Passes on what was made for the job to sign. A refusal gains what is known of the id, which
+    /// an earlier attempt may have paid.
+    pub async fn prepared<T>(&self, made: Result<T, Failure>) -> Result<T, Failure> {
+        match made {
+            Ok(made) => Ok(made),
+            Err(refusal) => Err(self.refuse(refusal).await),
+        }
+    }
+
+    async fn refuse(&self, refusal: Failure) -> Failure {
+        match self.venue.check_unused(self.id, &refusal.message).await {
+            Ok(Unused::Proved) => {
+                let message =
+                    format!("{}; nothing was sent, and the id is unused", refusal.message);
+                Failure { message, ..refusal }
+            }
+            Ok(Unused::Unproved) => in_doubt(refusal, self.id),
+            Err(error) => error.into(),
+        }
     }
 
     /// Waits for `work` on the job's id. One that is only read from the journal has no time limit.
@@ -156,8 +207,12 @@ impl Open {
         let progress = self.venue.progress(self.id);
         let (mut work, mut deadline) = (pin!(work), self.deadline);
         loop {
-            if let Ok(done) = timeout_at(deadline, &mut work).await {
-                return Ok(done?);
+            match timeout_at(deadline, &mut work).await {
+                Ok(Err(error)) if error.is_refusal() => {
+                    return Err(self.refuse(error.into()).await);
+                }
+                Ok(done) => return Ok(done?),
+                Err(_) => {}
             }
             match progress.fetched_at().map(|at| Instant::from_std(at) + self.timeout) {
                 Some(later) if later > deadline => deadline = later,

@@ -132,13 +132,16 @@ pub fn run(options: &Options) -> ExitCode {
 fn submit(options: &Options) -> Result<Report, Failure> {
     let mut signer = options.desk.load()?;
     signer.valid_for = options.valid_for.map(Duration::from_secs);
-    let file = CycleFile::read(&options.cycle, options.directory.as_deref(), &signer)?;
-    let (lines, cycle) = (file.item_lines(), file.into_cycle(options.net)?);
+    let (lines, cycle) = signer.prepare(|| {
+        let file = CycleFile::read(&options.cycle, options.directory.as_deref(), &signer)?;
+        let read = (file.item_lines(), file.into_cycle(options.net)?);
+        if let Some(folder) = &options.receipts {
+            create_folder(folder, 0o777).map_err(|why| unwritable(folder, why))?;
+        }
+        Ok(read)
+    })?;
     let Options { unordered, in_parts, not_after, .. } = *options;
     let cycle = Cycle { ordered: !unordered, in_parts, not_after, ..cycle };
-    if let Some(folder) = &options.receipts {
-        create_folder(folder, 0o777).map_err(|why| unwritable(folder, why))?;
-    }
     let telling = Telling {
         receipts: options.receipts.as_deref(),
         format: options.format,
@@ -253,7 +256,7 @@ impl Fate {
             Answer::Committed(receipt) => {
                 if let Some(folder) = receipts {
                     save(folder, client, receipt, &settled.batch).map_err(
-                        |Failure { code, message }| {
+                        |Failure { code, message, .. }| {
                             let advice = "run the same command again for its receipts";
                             Failure::new(
                                 code,

@@ -195,6 +195,23 @@ async fn a_file_with_names_is_the_same_cycle_as_one_with_numbers_even_for_a_new_
 }
 
 #[tokio::test]
+async fn a_repeat_that_is_refused_says_that_its_id_is_paid_even_without_the_journal() {
+    let desk = Desk::open().await;
+    let names =
+        |rows| fs::write(desk.folder.path().join("names"), format!("account,id,asset\n{rows}"));
+    let submit = |id| desk.run(&format!("{SUBMIT} --id {id} --directory names"));
+    desk.write(r#"{"settle": [["Ash", "-1"], ["Elm", "1"]]}"#);
+    names("0,Ash,\n2,Elm,GBP").unwrap();
+    assert_has(&submit(1), &["error[bad_directory]", "GBP", "nothing was sent"]);
+    names("0,Ash,\n2,Elm,\nx,Oak,").unwrap();
+    assert_has(&submit(1), &["1 ok"]);
+    names("0,Ash,").unwrap();
+    assert_has(&submit(1), &["error[id_in_use]", "HAS BEEN USED", "not in the directory"]);
+    fs::remove_file(desk.folder.path().join("journal")).unwrap();
+    assert_has(&submit(1), &["error[id_in_use]", "HAS BEEN USED"]);
+}
+
+#[tokio::test]
 async fn with_carriers_the_last_of_100_000_trades_pays_for_the_first() {
     the_last_trade_pays_for_the_first("", "--net").await;
     the_last_trade_pays_for_the_first("height_weight = 1048576", "--net --unordered").await;

@@ -58,6 +58,17 @@ impl Venue {
         cosigners: &[(VenueId, u64)],
         valid_for: Duration,
     ) -> Result<Draft, Error> {
+        let answer = self.draft_now(id, transactions, cosigners, valid_for).await;
+        self.checking_refusal(id, answer).await
+    }
+
+    async fn draft_now(
+        &self,
+        id: u64,
+        transactions: Vec<Instruction>,
+        cosigners: &[(VenueId, u64)],
+        valid_for: Duration,
+    ) -> Result<Draft, Error> {
         let (venues, numbers): (Vec<_>, Vec<_>) = cosigners.iter().copied().unzip();
         numbers.iter().copied().try_for_each(check_id)?;
         if venues.is_empty() || !Signers::are_well_formed(self.id(), &venues) {

@@ -117,7 +117,8 @@ impl Venue {
     /// A trade that fails has moved nothing, and its failure is final for this id. To try it
     /// again, put it in a cycle with a new id.
     pub async fn net(&self, id: u64, trades: &[Instruction]) -> Result<Netting, Error> {
-        self.settle(id, Cycle::netting(trades)?).await.map(|slices| Netting { slices })
+        let cycle = self.checking_refusal(id, Cycle::netting(trades)).await?;
+        self.settle(id, cycle).await.map(|slices| Netting { slices })
     }
 
     /// Waits until a signing in parts has paid some of a net's slices, so that the others can never

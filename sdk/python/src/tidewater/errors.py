@@ -66,7 +66,7 @@ class IdReusedError(TidewaterError):
 
 
 class IdInUseError(TidewaterError):
-    """The journal has other transactions under this id, which may still commit. Nothing was sent."""
+    """This call sent nothing, but an earlier one has the id, and may have been paid: see `Venue.paid`."""
 
 
 class UsedBeforeError(TidewaterError):

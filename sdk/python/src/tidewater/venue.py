@@ -5,7 +5,8 @@ error or crash, on any machine, the right thing to do is always the same: settle
 """
 
 import os
-from collections.abc import Iterable, Mapping
+from collections.abc import AsyncIterator, Iterable, Mapping
+from contextlib import asynccontextmanager
 from datetime import datetime
 from typing import Self
 
@@ -78,8 +79,10 @@ class Venue:
         With `not_after` nothing commits later by the chain's clock. A late cycle is withdrawn, and raises
         `TooLateError`, which is final too.
         """
-        cycle = await gathered_in_turns(transactions)
-        return receipts_of(await wait(self._native.settle(cycle_id, cycle, bool(ordered), _ms(not_after))))
+        async with self._preparing(cycle_id):
+            cycle = await gathered_in_turns(transactions)
+            call = self._native.settle(cycle_id, cycle, bool(ordered), _ms(not_after))
+        return receipts_of(await wait(call))
 
     async def net(
         self,
@@ -95,9 +98,19 @@ class Venue:
         be netted in parts, in which a trade that the whole net covers may fail. A trade that fails has moved
         nothing: to try it again, use a new id.
         """
-        cycle = await gathered_in_turns(trades)
-        answers = await wait(self._native.net(cycle_id, cycle, bool(in_parts), _ms(not_after)))
-        return Netting(receipts_of(answers))
+        async with self._preparing(cycle_id):
+            cycle = await gathered_in_turns(trades)
+            call = self._native.net(cycle_id, cycle, bool(in_parts), _ms(not_after))
+        return Netting(receipts_of(await wait(call)))
+
+    @asynccontextmanager
+    async def _preparing(self, used_id: int | str) -> AsyncIterator[None]:
+        """A repeat may be refused though the first attempt was paid, and must not pass for unpaid."""
+        try:
+            yield
+        except InvalidError as refusal:
+            await wait(self._native.check_unused(used_id, str(refusal)))
+            raise
 
     async def resume(self, cycle_id: int | str) -> list[Receipt]:
         """The same for a cycle that is in the journal, for a caller who no longer has its transactions.
@@ -142,10 +155,11 @@ class Venue:
         It gives the same batch again until that has expired, and then signs anew. At most one of them
         commits, and once one has it gives that. End every draft with `conclude` or `withdraw`.
         """
-        if not isinstance(cosigners, Mapping):
-            raise InvalidError("a draft needs each cosigner with its own id, such as {1: 270104_00042}")
-        trade = gathered(transactions)
-        return await wait(self._native.draft(trade_id, trade, list(cosigners.items()), valid_for_s))
+        async with self._preparing(trade_id):
+            if not isinstance(cosigners, Mapping):
+                raise InvalidError("a draft needs each cosigner with its own id, such as {1: 270104_00042}")
+            call = self._native.draft(trade_id, gathered(transactions), list(cosigners.items()), valid_for_s)
+        return await wait(call)
 
     async def cosign(
         self,

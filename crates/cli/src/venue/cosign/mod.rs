@@ -179,13 +179,15 @@ pub fn run(step: &Step) -> ExitCode {
 }
 
 fn draft(options: &DraftOptions) -> Result<Written, Failure> {
-    let (desk, directory) = (&options.desk, options.directory.as_deref());
-    let transactions = CycleFile::read(&options.cycle, directory, &desk.load()?)?.transactions;
-    let cosigners = options.cosigner.iter().map(|text| parse_cosigner(text));
-    let mut cosigners = cosigners.collect::<Result<Vec<_>, _>>()?;
+    let (signer, directory) = (options.desk.load()?, options.directory.as_deref());
+    let (transactions, mut cosigners) = signer.prepare(|| {
+        let transactions = CycleFile::read(&options.cycle, directory, &signer)?.transactions;
+        let cosigners = options.cosigner.iter().map(|text| parse_cosigner(text));
+        Ok((transactions, cosigners.collect::<Result<Vec<_>, _>>()?))
+    })?;
     cosigners.sort_unstable();
-    desk.load()?.online(async |open| {
-        check_out(&options.out)?;
+    signer.online(async |open| {
+        open.prepared(check_out(&options.out)).await?;
         let valid_for = Duration::from_secs(options.valid_for);
         let drafted = open.venue.draft(open.id, transactions, &cosigners, valid_for);
         write(&options.out, &open.before_deadline(drafted).await?, open.venue.client().chain())
@@ -238,19 +240,23 @@ fn review(options: &ReviewOptions) -> Result<Review, Failure> {
 }
 
 fn sign(options: &SignOptions) -> Result<Written, Failure> {
-    let (desk, draft) = (&options.desk, read(&options.draft)?);
-    if draft.batch().digest().to_string() != options.agree {
-        let file = options.draft.display();
-        let message = format!("{file} is not the draft that you agreed to; review it again");
-        return Err(Failure::new("bad_draft", message));
-    }
+    let signer = options.desk.load()?;
+    let draft = signer.prepare(|| {
+        let draft = read(&options.draft)?;
+        if draft.batch().digest().to_string() != options.agree {
+            let file = options.draft.display();
+            let message = format!("{file} is not the draft that you agreed to; review it again");
+            return Err(Failure::new("bad_draft", message));
+        }
+        Ok(draft)
+    })?;
     let consent = Consent {
         longest: Duration::from_secs(options.max_valid_for),
         after: options.allow_after,
         renewal: options.allow_renewal,
     };
-    desk.load()?.online(async |open| {
-        check_out(&options.out)?;
+    signer.online(async |open| {
+        open.prepared(check_out(&options.out)).await?;
         let signed = open.before_deadline(open.venue.cosign(open.id, &draft, consent)).await?;
         write(&options.out, &signed, open.venue.client().chain())
     })

@@ -108,6 +108,23 @@ async fn a_request_that_cannot_be_read_is_refused() {
 }
 
 #[tokio::test]
+async fn a_header_that_is_not_implemented_is_refused_even_to_a_client_that_is_still_sending() {
+    let network = Network::start().await;
+    // It is far more than the sockets' buffers hold, and is written whole before anything is read.
+    let body = vec![b' '; 16 << 20];
+    for (header, status, code) in [
+        ("Content-Range: bytes 0-9/99", 400, "bad_request"),
+        ("If-None-Match: *", 400, "bad_request"),
+        ("Content-Encoding: gzip", 415, "unsupported_media_type"),
+        ("Content-Type: application/json; charset=utf-16", 415, "unsupported_media_type"),
+    ] {
+        let header = format!("{header}\r\n");
+        let answer = exchange(network.address(0), "POST /v1/batches", &header, &body).await;
+        assert_refused(answer, status, code);
+    }
+}
+
+#[tokio::test]
 async fn a_full_queue_says_retry_later_and_keeps_what_it_took() {
     let mut network = Network::start_with(|config| config.queue_mb = 1).await;
     // With no quorum nothing is ordered, so the queue can only fill.
