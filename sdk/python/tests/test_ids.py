@@ -438,3 +438,17 @@ async def test_a_spent_generator_or_a_flag_for_an_amount_uses_no_id(network: Net
                 with pytest.raises(InvalidError):
                     await venue.settle(1, cycle)  # type: ignore[arg-type]
             assert len(await venue.settle(1, (one for one in [PAYMENT]))) == 1
+
+
+async def test_a_repeat_that_is_invalid_says_that_its_id_is_paid(network: Network, tmp_path: Path) -> None:
+    async with Client(network.genesis) as client:
+        with Venue(client, network.keys[0], tmp_path / "first") as venue:
+            await venue.settle(1, [PAYMENT])
+        with Venue(client, network.keys[0], tmp_path / "second") as venue:
+            for cycle_id, refusal in (1, IdInUseError), (2, InvalidError):
+                with pytest.raises(refusal):
+                    await venue.settle(cycle_id, [{"sweep": {"from": 1}}])
+                with pytest.raises(refusal, match="must be a settle"):
+                    await venue.net(cycle_id, [Noop()])
+                with pytest.raises(refusal, match="no venue of this chain"):
+                    await venue.draft(cycle_id, [PAYMENT], {99: 1})
