@@ -11,6 +11,7 @@ use utoipa::IntoParams;
 
 use super::extract::{Format, Query, millis};
 use super::openapi::{Refusals, schema};
+use super::party::Party;
 use super::submit::{hold_share, receive, respond};
 use super::waiting::Waiting;
 use super::{Api, Refusal};
@@ -44,10 +45,6 @@ pub(super) async fn answers(
     Query(options): Query<Options>,
     body: Body,
 ) -> Result<Response, Refusal> {
-    // How long it takes can show which nonces another venue has used.
-    if api.node.chain().latest().is_private() {
-        return Err(api.forbid("submit a batch to have its answer"));
-    }
     let wait = millis("wait_ms", options.wait_ms, MAX_WAIT_MS)?;
     let (body, reserved) = receive(&api, body).await?;
     let length = body.len();
@@ -62,6 +59,11 @@ pub(super) async fn answers(
             format!("the body must name up to {MAX_REQUEST_BATCHES} batches"),
         )
     })?;
+    // How long it takes can show which nonces another venue has used.
+    let is_own = |batch: &Awaited| api.quota.party() == Party::Venue(batch.venue);
+    if api.node.chain().latest().is_private() && !batches.iter().all(is_own) {
+        return Err(api.forbid("submit another venue's batch to have its answer"));
+    }
     let (share, deadline) = (hold_share(&api, batches.len())?, Instant::now() + wait);
     drop(reserved);
     let waiting = Waiting::new(api.clone(), batches, Format::Binary).await;

@@ -166,10 +166,9 @@ pub(super) async fn history_page(
     let (paging, number) =
         paging.and_then(|it| Some((it, it.page_of(height)?))).ok_or_else(not_held)?;
     let read = move || {
-        let Some(record) = store.height(height) else { return (None, SEEK_WEIGHT) };
-        let (page, heights_read) = store.history_page(paging, number);
-        let reading = heights_read as usize * (SEEK_WEIGHT + weight_of_height(&record) / 4);
-        (page, SEEK_WEIGHT + reading + paging.count() as usize * size_of::<Digest>())
+        let cost_of = |record: &_| (SEEK_WEIGHT + weight_of_height(record) / 4) as u64;
+        let (page, reading) = store.history_page(paging, number, cost_of);
+        (page, SEEK_WEIGHT + reading as usize + paging.count() as usize * size_of::<Digest>())
     };
     let page = api.quota.work(usize::MAX, read).await.ok_or_else(not_held)?;
     Ok(format.respond(&api.quota, page).await)

@@ -1,11 +1,11 @@
 //! What the execution thread leaves for the API after each height, so that no request has
 //! to wait for that thread to learn what its caller may see.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use tidewater_types::state::{Barred, CouncilState};
-use tidewater_types::{Batch, Height, Keepers, Question, Told, VenueId};
+use tidewater_types::{Batch, Digest, Height, Keepers, Question, Told, VenueId};
 use tidewater_validator::Execution;
 use tokio::sync::{oneshot, watch};
 
@@ -34,6 +34,8 @@ struct Latest {
     keepers: Arc<Keepers>,
     /// Each venue's, in their order.
     barred: Vec<Barred>,
+    /// The slices that wait for the rest of their nets.
+    gathered: HashSet<(VenueId, Digest)>,
 }
 
 /// Ends the wait for a question when it is dropped.
@@ -45,7 +47,9 @@ impl LedgerNews {
         let (height, state) = (execution.height(), execution.state());
         let (council, keepers) = (state.council().cloned(), state.keepers().clone());
         let barred = state.venues().iter().map(|leaf| leaf.barred.clone()).collect();
-        self.latest.send_replace(Latest { height, council, keepers, barred });
+        let slices = execution.gathering().slices();
+        let gathered = slices.iter().map(|slice| (slice.terms().venue, slice.digest())).collect();
+        self.latest.send_replace(Latest { height, council, keepers, barred, gathered });
         for question in execution.questions() {
             if let Some(asker) = self.awaited().remove(question) {
                 // The caller may have hung up.
@@ -56,6 +60,10 @@ impl LedgerNews {
 
     pub(crate) fn council(&self) -> Option<Arc<CouncilState>> {
         self.latest.borrow().council.clone()
+    }
+
+    pub(crate) fn has_gathered(&self, venue: VenueId, slice: Digest) -> bool {
+        self.latest.borrow().gathered.contains(&(venue, slice))
     }
 
     /// Whether `venue` has barred the id that revokes one of its read keys.

@@ -19,12 +19,12 @@ use tokio::time::{Instant, sleep_until};
 use crate::denials::{Denials, WAIT_FOR_THE_REST};
 use crate::remote::SLOWEST_BYTE;
 use crate::routing::{Escape, Part, Recipient, Recipients, Setback};
-use crate::slices::Slices;
+use crate::slices::{LastCopy, Slices};
 use crate::window::{Mark, Pass, SPAN};
 use crate::{Client, Error, Fault, Observation, OwnParts, Replies, Settled};
 
 /// How long each validator is asked to wait for the answers.
-const WAIT: Duration = Duration::from_secs(10);
+pub(crate) const WAIT: Duration = Duration::from_secs(10);
 /// The longest that clients support.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(2);
 
@@ -86,6 +86,7 @@ struct Delivery<'a> {
     /// The slices of its cycle, and how many of its own have yet to be read by any validator.
     slices: Arc<Slices>,
     unsent_slices: usize,
+    last_copy: Arc<LastCopy>,
     /// Whether a validator has read the part, and none has since said that it needs sending again.
     is_handed_in: bool,
     /// Who is to be sent the part once the upload that is under way has ended.
@@ -139,6 +140,7 @@ pub(crate) async fn deliver(
         unanswered: batches.len(),
         slices: slices.clone(),
         unsent_slices: batches.iter().filter(|batch| batch.slice().is_some()).count(),
+        last_copy: Arc::default(),
         is_handed_in: false,
         deferred: Vec::new(),
         last_upload: None,
@@ -251,10 +253,9 @@ impl Delivery<'_> {
         let is_sliced = batches.iter().all(|batch| batch.slice().is_some());
         let only_asks = is_sliced
             && self.is_handed_in
-            && !self.client.chain().is_private()
             && self.slices.are_on_their_way();
         let is_thin_copy = is_sliced && self.unsent_slices == 0 && self.pass.goes_alone;
-        let slices = self.slices.clone();
+        let (slices, last_copy) = (self.slices.clone(), self.last_copy.clone());
         self.client.observe(Observation::Sent { validator, batches: &batches, hold });
         self.client.ranking().health.sending(validator, request_sizes(&batches).sum());
         self.client.0.wakes_survey.notify_one();
@@ -265,8 +266,9 @@ impl Delivery<'_> {
         let request = async move {
             let replies = if only_asks {
                 remote.listen(batches, WAIT).await
+            } else if is_thin_copy {
+                slices.copy(&remote, batches, &last_copy, hold).await
             } else {
-                let _turn = if is_thin_copy { slices.copying.acquire().await.ok() } else { None };
                 remote.submit(batches, hold, WAIT).await
             };
             (attempt, mark, replies)
@@ -407,7 +409,7 @@ impl Delivery<'_> {
         let validator = attempt.validator;
         self.client.observe(Observation::Told { validator, batch: &self.batches[place], progress });
         match progress {
-            Progress::Pending => self.set_back(attempt, Setback::LetGo),
+            Progress::Pending | Progress::Gathered => self.set_back(attempt, Setback::LetGo),
             Progress::Dropped(reason) => {
                 if reason == DropReason::Suspended && self.inquiry.is_empty() {
                     let batch = self.batches[place].clone();

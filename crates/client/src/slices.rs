@@ -2,12 +2,18 @@
 //!
 //! No slice is answered until all have come. On a thin uplink, copies of the early ones would keep
 //! the rest from ever leaving. So while any is on its way, the others only ask for their answers.
+//! After that a slice is uploaded again only for a validator that says it has not been ordered, or
+//! one lost slice would cost a lottery among all of them.
 
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
+use tidewater_types::Batch;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
+
+use crate::delivery::WAIT;
+use crate::{Fault, Remote, Replies};
 
 /// A net is given this long to commit after the last of its slices has been uploaded.
 const TIME_TO_COMMIT: Duration = Duration::from_secs(4);
@@ -17,8 +23,11 @@ const COPIES_AT_ONCE: usize = 2;
 pub(crate) struct Slices {
     uploads: Mutex<Uploads>,
     /// Leave to upload a further copy over a thin uplink.
-    pub copying: Semaphore,
+    copying: Semaphore,
 }
+
+/// When one part was last uploaded again. It is locked while a copy leaves.
+pub(crate) type LastCopy = tokio::sync::Mutex<Option<Instant>>;
 
 struct Uploads {
     /// How many slices no validator has read yet.
@@ -43,6 +52,21 @@ impl Slices {
     pub fn are_on_their_way(&self) -> bool {
         let Uploads { unsent, last_at } = *self.uploads();
         unsent > 0 || last_at.is_some_and(|at| at.elapsed() < TIME_TO_COMMIT)
+    }
+
+    /// Sends a part of slices again over a thin uplink, or only awaits its answers if it is not lost.
+    pub async fn copy(&self, remote: &Remote, part: Vec<Batch>, last: &LastCopy, hold: Duration) -> Result<Replies, Fault> {
+        // Asked before any lock is taken, so that a silent validator holds up no other.
+        if !remote.has_gathered(part.clone()).await? {
+            let mut last = last.lock().await;
+            if last.is_none_or(|at| at.elapsed() >= TIME_TO_COMMIT) {
+                let _turn = self.copying.acquire().await;
+                let replies = remote.submit(part, hold, WAIT).await?;
+                *last = Some(Instant::now());
+                return Ok(replies);
+            }
+        }
+        remote.listen(part, WAIT).await
     }
 
     fn uploads(&self) -> MutexGuard<'_, Uploads> {

@@ -72,8 +72,10 @@ impl Client {
         let uploads = &Arc::new(Slices::new(slices));
         let copies = course.via.len().max(1) + self.options().escape.standbys;
         let (mut under_way, mut answers) = (FuturesUnordered::new(), vec![None; batches.len()]);
+        // No part that is out is answered before every batch below this place has gone.
+        let mut awaited_below = 0;
         while !(waiting.is_empty() && under_way.is_empty()) {
-            let is_awaited = slices > 0 && !under_way.is_empty();
+            let is_awaited = !under_way.is_empty() && waiting.front().is_some_and(|next| next.places.start < awaited_below);
             let next =
                 waiting.front().filter(|_| !is_chained || is_awaited || under_way.is_empty());
             let next = next.map(|load| {
@@ -92,6 +94,7 @@ impl Client {
                 },
                 pass = self.window().admit(offer), if next.is_some() => {
                     let load = take_first(&mut waiting, pass.count);
+                    awaited_below = awaited_below.max(end_of_nets(batches, &load.places));
                     let (batches, part) = (batches[load.places.clone()].to_vec(), load.part.clone());
                     under_way.push(async move {
                         (load, deliver(self, batches, part, pass, &course.news, uploads).await)
@@ -101,6 +104,13 @@ impl Client {
         }
         Ok(answers.into_iter().map(|one| one.expect("a batch with no answer is waiting")).collect())
     }
+}
+
+/// The place after the last slice of any net that has a slice at these `places`, or 0.
+fn end_of_nets(batches: &[Batch], places: &Range<usize>) -> usize {
+    let is_later_slice = |batch: &&Batch| batch.slice().is_some_and(|slice| slice.index > 0);
+    let last_slice = places.clone().rfind(|&place| batches[place].slice().is_some());
+    last_slice.map_or(0, |at| at + 1 + batches[at + 1..].iter().take_while(is_later_slice).count())
 }
 
 /// The first `count` batches that are waiting.

@@ -18,15 +18,18 @@ fn an_archive_gives_the_path_of_an_old_height_and_mends_its_roots_after_damage()
     let paging = Paging::of(&network.chain, &base).unwrap();
 
     for _ in 0..2 {
-        assert_eq!(reader.history_page(paging, 0), (None, 0));
+        assert_eq!(reader.history_page(paging, 0, |_| 1), (None, 0));
         let mut roots = PageRoots::new(reader.clone());
         (0..paging.count()).for_each(|_| roots.step().unwrap());
         for number in 0..paging.count() {
-            let (page, heights_read) = reader.history_page(paging, number);
+            let (page, heights_read) = reader.history_page(paging, number, |_| 1);
             assert_eq!(paging.verify(number, &page.unwrap()), Ok(()));
             assert!(heights_read <= 2 * HistoryPage::HEIGHTS);
         }
-        let path = reader.history_page(paging, 0).0.unwrap().path_of(first.height.0 as usize - 1);
+        // One heavy height must not be charged for each of the page's.
+        let cost_of = |it: &tidewater_types::HeightRecord| u64::from(it.height() == first.height);
+        assert_eq!(reader.history_page(paging, 0, cost_of).1, 1);
+        let path = reader.history_page(paging, 0, |_| 1).0.unwrap().path_of(first.height.0 as usize - 1);
         assert!(Anchor::Path(path).joins(&first, &base));
         network.disk(0).open("page-roots").unwrap().write_at(50, &[7; 100]).unwrap();
     }

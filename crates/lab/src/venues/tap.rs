@@ -91,7 +91,7 @@ impl Tap {
                 ("false_answers", 1)
             }
             Observation::Told { progress, .. } => match progress {
-                Progress::Pending => ("pending", 1),
+                Progress::Pending | Progress::Gathered => ("pending", 1),
                 Progress::Dropped(_) => ("dropped", 1),
                 Progress::RetryLater => ("retry_later", 1),
                 Progress::NotHeld => ("not_held", 1),

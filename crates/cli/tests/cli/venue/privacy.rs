@@ -280,15 +280,15 @@ async fn a_whole_private_height_is_refused_in_place_of_a_view() {
 
 /// The search would take longer for a nonce that the other venue has used.
 #[tokio::test]
-async fn a_private_chain_lets_no_venue_await_answers_without_submitting() {
+async fn a_private_chain_lets_a_venue_await_only_its_own_answers_without_submitting() {
     let desk = Desk::of_three_venues(true).await;
     let relay = desk.relay_for("venues/venue-1.key");
-    for venue in [1, 0] {
+    for (venue, status) in [(1, 200), (0, 403)] {
         let (digest, first_nonce, more_nonces, deadline) = Default::default();
         let awaited = Awaited { digest, venue: VenueId(venue), first_nonce, more_nonces, deadline };
         let request = axum::http::Request::post("/v1/answers").body(vec![awaited].encode());
         let answered = relay.send(request.unwrap()).await.unwrap().status();
-        assert_eq!(answered, 403);
+        assert_eq!(answered, status);
     }
 }
 

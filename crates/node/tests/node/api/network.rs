@@ -39,6 +39,8 @@ pub enum Manner {
     Sits,
     /// The same, but only with a request that holds these bytes.
     SitsOn(&'static [u8]),
+    /// Begins to answer a request that holds these bytes, and does nothing with its batches.
+    Loses(&'static [u8]),
     /// Says "retry later" to every batch.
     Busy,
     /// The same so many times, and is then honest.
@@ -388,6 +390,18 @@ async fn behave(
                     next.run(Request::from_parts(head, body.into())).await
                 }
                 _ => std::future::pending().await,
+            }
+        }
+        (Manner::Loses(bytes), "/v1/batches") => {
+            let (head, body) = request.into_parts();
+            match to_bytes(body, usize::MAX).await {
+                Ok(body) if !body.windows(bytes.len()).any(|at| at == bytes) => {
+                    next.run(Request::from_parts(head, body.into())).await
+                }
+                _ => {
+                    let never = futures_util::stream::pending::<std::io::Result<Vec<u8>>>();
+                    Response::new(axum::body::Body::from_stream(never))
+                }
             }
         }
         (Manner::Trickles, "/v1/log") => {

@@ -335,3 +335,85 @@ async fn a_net_gets_through_the_least_uplink_behind_a_proxy_that_takes_all_it_is
     let trades = Vec::from_iter((0..3400).map(trade));
     timeout(2 * PATIENCE, venue.unwrap().net(1, &trades)).await.unwrap().unwrap();
 }
+
+/// Tells each observation to a function.
+struct Watch<F>(std::sync::Mutex<F>);
+
+impl<F: FnMut(Observation<'_>) + Send> Observer for Watch<F> {
+    fn observe(&self, observation: Observation<'_>) {
+        self.0.lock().unwrap()(observation);
+    }
+}
+
+fn watched_by(watch: impl FnMut(Observation<'_>) + Send + 'static) -> Options {
+    Options { observer: Some(Arc::new(Watch(watch.into()))), ..Options::default() }
+}
+
+/// The third slice is lost, at every validator, until a while after the last has gone.
+#[tokio::test]
+async fn only_the_lost_slice_of_a_net_is_uploaded_again() {
+    const TRADES: u32 = 50_000;
+    let network = Network::start().await;
+    (0..4).for_each(|id| network.set_manner(id, Manner::Loses(b"is lost")));
+    let (carried, mut total) = watch::channel(0);
+    let thin = behind(&network, move |mut near, mut far, turns| {
+        let carried = carried.clone();
+        async move {
+            let ((mut from_near, mut to_near), (mut from_far, mut to_far)) =
+                (near.split(), far.split());
+            let up = async {
+                let mut bytes = vec![0; 8 << 10];
+                while let Ok(length @ 1..) = from_near.read(&mut bytes).await {
+                    let _turn = turns.lock().await;
+                    sleep(Duration::from_secs_f64(length as f64 / 250_000.0)).await;
+                    let slices = bytes[..length].iter().filter(|byte| **byte == b'r').count();
+                    carried.send_modify(|total| *total += slices);
+                    _ = to_far.write_all(&bytes[..length]).await;
+                }
+            };
+            tokio::select! {
+                () = up => {}
+                _ = tokio::io::copy(&mut from_far, &mut to_near) => {}
+            }
+        }
+    });
+    let client = Client::connect(thin, Options::default()).await.unwrap();
+    let venue = Venue::open(client, VenueId(0), venue_key(0), &network.folder().join("journal"));
+    let trade = |n: u32| {
+        let text = if n == 8000 { "is lost" } else { "" };
+        pay(n % 2, 1 - n % 2, 1).with_reference(Reference::new(&format!("{text:r<64}")).unwrap())
+    };
+    let (venue, trades, size) =
+        (venue.unwrap(), Vec::from_iter((0..TRADES).map(trade)), 64 * TRADES as usize);
+    let mend = async {
+        drop(total.wait_for(|&bytes| bytes > size).await);
+        sleep(Duration::from_secs(20)).await;
+        (0..4).for_each(|id| network.set_manner(id, Manner::Honest));
+    };
+    let (netting, ()) = tokio::join!(timeout(2 * PATIENCE, venue.net(1, &trades)), mend);
+    assert!(netting.unwrap().unwrap().outcomes().iter().all(|it| *it == Some(Outcome::Ok)));
+    assert!(*total.borrow() < 2 * size, "it took {} of {size} bytes", *total.borrow());
+}
+
+#[tokio::test]
+async fn the_parts_of_an_ordered_cycle_go_one_at_a_time_after_a_net_in_slices() {
+    let network = Network::start().await;
+    let (mut unanswered, overtaken) = (std::collections::BTreeSet::new(), Arc::new(std::sync::Mutex::new(0)));
+    let count = overtaken.clone();
+    let options = watched_by(move |observation| match observation {
+        Observation::Signed(batches) => unanswered.extend(batches.iter().map(|it| it.terms().first_nonce)),
+        Observation::Answered { batch, .. } => _ = unanswered.remove(&batch.terms().first_nonce),
+        Observation::Sent { batches: [first, ..], .. } if first.slice().is_none() => {
+            let is_early = unanswered.first() < Some(&first.terms().first_nonce);
+            *count.lock().unwrap() += usize::from(is_early);
+        }
+        _ => {}
+    });
+    let client = Client::connect(behind_a_thin_uplink(&network), options).await.unwrap();
+    let venue = Venue::open(client, VenueId(0), venue_key(0), &network.folder().join("journal"));
+    let mut cycle = Cycle::netting(&vec![pay(0, 1, 1).into(); 9_000]).unwrap();
+    assert!(cycle.slice_at(0).is_some());
+    cycle.transactions.extend(fillers(30_000).transactions);
+    timeout(PATIENCE, venue.unwrap().settle(1, cycle)).await.unwrap().unwrap();
+    assert_eq!(*overtaken.lock().unwrap(), 0);
+}
