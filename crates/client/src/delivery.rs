@@ -251,9 +251,7 @@ impl Delivery<'_> {
             (0..self.batches.len()).filter(|&place| self.settled[place].is_none()).collect();
         let batches: Vec<_> = places.iter().map(|&place| self.batches[place].clone()).collect();
         let is_sliced = batches.iter().all(|batch| batch.slice().is_some());
-        let only_asks = is_sliced
-            && self.is_handed_in
-            && self.slices.are_on_their_way();
+        let only_asks = is_sliced && self.is_handed_in && self.slices.are_on_their_way();
         let is_thin_copy = is_sliced && self.unsent_slices == 0 && self.pass.goes_alone;
         let (slices, last_copy) = (self.slices.clone(), self.last_copy.clone());
         self.client.observe(Observation::Sent { validator, batches: &batches, hold });

@@ -55,7 +55,13 @@ impl Slices {
     }
 
     /// Sends a part of slices again over a thin uplink, or only awaits its answers if it is not lost.
-    pub async fn copy(&self, remote: &Remote, part: Vec<Batch>, last: &LastCopy, hold: Duration) -> Result<Replies, Fault> {
+    pub async fn copy(
+        &self,
+        remote: &Remote,
+        part: Vec<Batch>,
+        last: &LastCopy,
+        hold: Duration,
+    ) -> Result<Replies, Fault> {
         // Asked before any lock is taken, so that a silent validator holds up no other.
         if !remote.has_gathered(part.clone()).await? {
             let mut last = last.lock().await;

@@ -42,7 +42,10 @@ impl PageRoots {
 
     fn compute(&self, page: u64) -> Option<Digest> {
         let first = self.reader.0.chain.latest().history_from().0 + page * HistoryPage::HEIGHTS;
-        Some(MerkleTree::new(self.reader.digests(first..first + HistoryPage::HEIGHTS, |_| ())?).root())
+        Some(
+            MerkleTree::new(self.reader.digests(first..first + HistoryPage::HEIGHTS, |_| ())?)
+                .root(),
+        )
     }
 
     /// Adds the next page's root, if the log holds all of its heights.
@@ -60,7 +63,12 @@ impl PageRoots {
 impl StoreReader {
     /// One page with its path, if the log and the file have what that takes. Also gives the sum of
     /// `cost_of` each height that it has read.
-    pub fn history_page(&self, paging: Paging, number: u64, cost_of: impl Fn(&HeightRecord) -> u64) -> (Option<HistoryPage>, u64) {
+    pub fn history_page(
+        &self,
+        paging: Paging,
+        number: u64,
+        cost_of: impl Fn(&HeightRecord) -> u64,
+    ) -> (Option<HistoryPage>, u64) {
         let mut roots = self.page_roots();
         // The last page may be short here, and full in the file.
         roots.truncate(paging.count() as usize - 1);
@@ -70,7 +78,9 @@ impl StoreReader {
             return (None, 0);
         }
         let cost = Cell::new(0);
-        let digests = |number| self.digests(paging.heights(number), |it| cost.update(|sum| sum + cost_of(it)));
+        let digests = |number| {
+            self.digests(paging.heights(number), |it| cost.update(|sum| sum + cost_of(it)))
+        };
         let compute = |number| Some(MerkleTree::new(digests(number)?).root());
         let roots = (0..).zip(roots).map(|(number, root)| root.or_else(|| compute(number)));
         let page = roots.collect::<Option<_>>().and_then(|roots| {
@@ -83,7 +93,11 @@ impl StoreReader {
     fn digests(&self, heights: Range<u64>, on_read: impl Fn(&HeightRecord)) -> Option<Vec<Digest>> {
         let held = self.0.catalogue.lock().held_runs();
         held.iter().find(|run| run.first <= heights.start && heights.end <= run.last + 1)?;
-        heights.map(|height| Some(self.height(Height(height)).inspect(|it| on_read(it))?.header().digest())).collect()
+        heights
+            .map(|height| {
+                Some(self.height(Height(height)).inspect(|it| on_read(it))?.header().digest())
+            })
+            .collect()
     }
 
     /// A file that cannot be read has no roots.

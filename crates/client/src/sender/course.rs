@@ -75,7 +75,8 @@ impl Client {
         // No part that is out is answered before every batch below this place has gone.
         let mut awaited_below = 0;
         while !(waiting.is_empty() && under_way.is_empty()) {
-            let is_awaited = !under_way.is_empty() && waiting.front().is_some_and(|next| next.places.start < awaited_below);
+            let is_awaited = !under_way.is_empty()
+                && waiting.front().is_some_and(|next| next.places.start < awaited_below);
             let next =
                 waiting.front().filter(|_| !is_chained || is_awaited || under_way.is_empty());
             let next = next.map(|load| {

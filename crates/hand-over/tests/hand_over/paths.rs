@@ -29,7 +29,8 @@ fn an_archive_gives_the_path_of_an_old_height_and_mends_its_roots_after_damage()
         // One heavy height must not be charged for each of the page's.
         let cost_of = |it: &tidewater_types::HeightRecord| u64::from(it.height() == first.height);
         assert_eq!(reader.history_page(paging, 0, cost_of).1, 1);
-        let path = reader.history_page(paging, 0, |_| 1).0.unwrap().path_of(first.height.0 as usize - 1);
+        let path =
+            reader.history_page(paging, 0, |_| 1).0.unwrap().path_of(first.height.0 as usize - 1);
         assert!(Anchor::Path(path).joins(&first, &base));
         network.disk(0).open("page-roots").unwrap().write_at(50, &[7; 100]).unwrap();
     }

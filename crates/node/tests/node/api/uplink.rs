@@ -398,10 +398,13 @@ async fn only_the_lost_slice_of_a_net_is_uploaded_again() {
 #[tokio::test]
 async fn the_parts_of_an_ordered_cycle_go_one_at_a_time_after_a_net_in_slices() {
     let network = Network::start().await;
-    let (mut unanswered, overtaken) = (std::collections::BTreeSet::new(), Arc::new(std::sync::Mutex::new(0)));
+    let (mut unanswered, overtaken) =
+        (std::collections::BTreeSet::new(), Arc::new(std::sync::Mutex::new(0)));
     let count = overtaken.clone();
     let options = watched_by(move |observation| match observation {
-        Observation::Signed(batches) => unanswered.extend(batches.iter().map(|it| it.terms().first_nonce)),
+        Observation::Signed(batches) => {
+            unanswered.extend(batches.iter().map(|it| it.terms().first_nonce))
+        }
         Observation::Answered { batch, .. } => _ = unanswered.remove(&batch.terms().first_nonce),
         Observation::Sent { batches: [first, ..], .. } if first.slice().is_none() => {
             let is_early = unanswered.first() < Some(&first.terms().first_nonce);
