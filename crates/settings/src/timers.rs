@@ -22,7 +22,7 @@ pub struct NodeTimers {
     pub max_bulk: Duration,
     /// How long a small message that is not urgent waits to share the packets of the next vertex.
     pub piggyback: Duration,
-    /// How long a peer has to finish the handshake of a link.
+    /// How long a peer has to finish the handshake of a link. A far one gets longer.
     pub handshake: Duration,
     /// A peer that says nothing, or acknowledges nothing, for this long is dead, paused or cut off.
     pub link_silence: Duration,

@@ -33,7 +33,8 @@ impl Mesh {
         self.with_link(peer, now, |_, _| Err(LinkError::Replaced));
 
         let session = Session::new(self.me, self.committee.size(), sealing, opening, now);
-        self.peers[peer.index()].link = Some(Box::new(Link::new(peer, session, socket, now)));
+        let Peer { link, failures, .. } = &mut self.peers[peer.index()];
+*link = Some(Box::new(Link::new(peer, session, socket, *failures, now)));
         self.linked.insert(peer);
         if dialled {
             self.open_socket(peer, None, now);
@@ -84,7 +85,7 @@ impl Mesh {
         self.pending.expire(now);
         self.pending.accept(self.poll.registry(), now);
 
-        let reached = self.linked | self.pending.awaited().collect();
+        let reached = self.linked | self.pending.awaited(now).collect();
         for (peer, dialler) in self.diallers.iter_mut().filter(|(peer, _)| !reached.contains(*peer))
         {
             if let Some(address) = dialler.attempt(&timers, now)
@@ -129,6 +130,7 @@ impl Mesh {
 
     pub(super) fn disconnect(&mut self, peer: ValidatorId, error: &LinkError) {
         let link = self.peers[peer.index()].link.take();
+        self.peers[peer.index()].failures = link.as_ref().map_or(0, |link| link.failures_after());
         if link.is_some_and(|link| link.opened.elapsed() > self.timers.link_silence)
             && let Some((_, dialler)) = self.diallers.iter_mut().find(|(each, _)| *each == peer)
         {

@@ -5,7 +5,7 @@
 
 use std::io::{ErrorKind, Read};
 use std::net::SocketAddr;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::net::TcpStream;
@@ -26,6 +26,9 @@ const TURN_COST_BYTES: usize = 512 << 10;
 const HANDLING_COST_BYTES: usize = 3 << 10;
 const PACKET_COST_BYTES: usize = 512;
 
+/// A link or a handshake waits up to this many doublings longer for a peer that may be far away.
+pub(super) const MOST_DOUBLINGS: u32 = 6;
+
 pub(super) struct Link {
     pub session: Session,
     lifeline: TcpStream,
@@ -34,11 +37,27 @@ pub(super) struct Link {
     /// A link is up from its first packet: a firewall may pass TCP and drop UDP.
     heard: Option<Instant>,
     wrote: Instant,
+    /// How many links in a row to this peer have ended before a round trip was measured.
+    failures: u32,
 }
 
 impl Link {
-    pub fn new(peer: ValidatorId, session: Session, lifeline: TcpStream, now: Instant) -> Self {
-        Self { session, lifeline, peer, opened: now, heard: None, wrote: now }
+    pub fn new(peer: ValidatorId, session: Session, lifeline: TcpStream, failures: u32, now: Instant) -> Self {
+        Self { session, lifeline, peer, opened: now, heard: None, wrote: now, failures }
+    }
+
+    /// What the peer's next link starts with, if this one ends now.
+    pub fn failures_after(&self) -> u32 {
+        if self.session.measured_distance().is_none() { MOST_DOUBLINGS.min(self.failures + 1) } else { 0 }
+    }
+
+    /// How long a silence ends the link. Until it is measured, the round trip may be what ended the
+    /// last link.
+    fn patience(&self, usual: Duration) -> Duration {
+        match self.session.measured_distance() {
+            None => usual * (1 << self.failures),
+            Some(round_trip) => (3 * round_trip).clamp(usual, usual * (1 << MOST_DOUBLINGS)),
+        }
     }
 
     pub fn is_up(&self) -> bool {
@@ -175,7 +194,7 @@ impl Link {
         timers: NodeTimers,
         now: Instant,
     ) -> Result<(), LinkError> {
-        let NodeTimers { link_silence, keep_alive, .. } = timers;
+        let (link_silence, keep_alive) = (self.patience(timers.link_silence), timers.keep_alive);
         if now > self.heard.unwrap_or(self.opened) + link_silence {
             return Err(if self.is_up() { LinkError::Silent } else { LinkError::NoPackets });
         }

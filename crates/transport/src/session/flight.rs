@@ -61,6 +61,10 @@ impl Flight {
         self.round_trip.least()
     }
 
+    pub fn measured_round_trip(&self) -> Option<Duration> {
+ self.round_trip.least
+}
+
     #[cfg(test)]
     pub fn window_bytes(&self) -> usize {
         self.window.bytes()

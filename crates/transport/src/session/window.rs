@@ -90,7 +90,7 @@ impl Window {
 
 /// The link's round trip, estimated as in RFC 9002, section 5.
 pub(super) struct RoundTrip {
-    least: Option<Duration>,
+    pub least: Option<Duration>,
     latest: Duration,
     smoothed: Duration,
     variation: Duration,
