@@ -34,7 +34,7 @@ impl Mesh {
 
         let session = Session::new(self.me, self.committee.size(), sealing, opening, now);
         let Peer { link, failures, .. } = &mut self.peers[peer.index()];
-*link = Some(Box::new(Link::new(peer, session, socket, *failures, now)));
+        *link = Some(Box::new(Link::new(peer, session, socket, *failures, now)));
         self.linked.insert(peer);
         if dialled {
             self.open_socket(peer, None, now);

@@ -42,13 +42,23 @@ pub(super) struct Link {
 }
 
 impl Link {
-    pub fn new(peer: ValidatorId, session: Session, lifeline: TcpStream, failures: u32, now: Instant) -> Self {
+    pub fn new(
+        peer: ValidatorId,
+        session: Session,
+        lifeline: TcpStream,
+        failures: u32,
+        now: Instant,
+    ) -> Self {
         Self { session, lifeline, peer, opened: now, heard: None, wrote: now, failures }
     }
 
     /// What the peer's next link starts with, if this one ends now.
     pub fn failures_after(&self) -> u32 {
-        if self.session.measured_distance().is_none() { MOST_DOUBLINGS.min(self.failures + 1) } else { 0 }
+        if self.session.measured_distance().is_none() {
+            MOST_DOUBLINGS.min(self.failures + 1)
+        } else {
+            0
+        }
     }
 
     /// How long a silence ends the link. Until it is measured, the round trip may be what ended the

@@ -62,8 +62,8 @@ impl Flight {
     }
 
     pub fn measured_round_trip(&self) -> Option<Duration> {
- self.round_trip.least
-}
+        self.round_trip.least
+    }
 
     #[cfg(test)]
     pub fn window_bytes(&self) -> usize {
