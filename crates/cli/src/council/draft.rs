@@ -27,6 +27,7 @@ pub struct Options {
     out: PathBuf,
     /// How long there is to sign the decree and hand it in [default: a week].
     #[arg(long, value_name = "SECONDS", default_value_t = WEEK_S, hide_default_value = true)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..))]
     valid_for: u64,
     #[command(flatten)]
     genesis: Genesis,

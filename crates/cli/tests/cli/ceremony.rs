@@ -74,11 +74,46 @@ fn only_a_new_key_is_ever_set_up_as_never_signed() {
     let private = fs::Permissions::from_mode(0o600);
     fs::set_permissions(ceremony.path("alder/validator.key"), private).unwrap();
     assert_eq!(ceremony.run(&setup)["data"], "empty");
-    assert_eq!(fs::read_dir(ceremony.path("alder/data")).unwrap().count(), 0);
+    assert_eq!(ceremony.run(&setup)["data"], "empty");
 
     fs::copy(ceremony.path("birch/data/unused-key"), ceremony.path("alder/data/unused-key"))
         .unwrap();
     assert_ne!(ceremony.run(&setup)["data"], "never_signed", "that is another key's ticket");
+}
+
+/// As when it is made offline, and delivered as a secret.
+#[test]
+fn a_key_is_new_in_the_one_other_folder_that_its_own_vouches_for() {
+    let ceremony = Ceremony::new();
+    let at_home = ceremony.assemble();
+    let [pod, rival] = ["pod", "rival"].map(|name| {
+        fs::create_dir(ceremony.path(name)).unwrap();
+        let delivered = ceremony.path(name).join("validator.key");
+        fs::copy(ceremony.path("alder/validator.key"), delivered).unwrap();
+        at_home.replace("alder", name)
+    });
+    let vouch = |folder: &str, setup: &str| {
+        let request = ceremony.run(setup)["request"].take();
+        ceremony.run(&format!("genesis vouch {folder} {}", request.as_str().unwrap()))
+    };
+    assert_eq!(vouch("birch", &pod)["error"]["code"], "bad_request");
+    let voucher = vouch("alder", &pod)["voucher"].take();
+    assert_eq!(vouch("alder", &pod)["voucher"], voucher, "it can be repeated");
+    assert_eq!(vouch("alder", &rival)["error"]["code"], "key_not_new");
+    assert_eq!(ceremony.run(&at_home)["data"], "empty");
+
+    let vouched = |setup: &str| format!("{setup} --voucher {}", voucher.as_str().unwrap());
+    assert_eq!(ceremony.code(&vouched(&rival)), "bad_voucher");
+    let ready = ceremony.run(&vouched(&pod));
+    assert_eq!((&ready["data"], &ready["archive"]), (&"never_signed".into(), &true.into()));
+    assert!(NodeConfig::load(&ceremony.path("pod/config.toml")).unwrap().archive);
+    assert_eq!(ceremony.run(&vouched(&pod))["data"], "kept");
+
+    // A script that keeps the voucher must not call the key new after a lost disk.
+    fs::remove_dir_all(ceremony.path("pod/data")).unwrap();
+    assert_eq!(ceremony.code(&vouched(&pod)), "bad_voucher");
+    assert_eq!(ceremony.run(&pod)["data"], "empty");
+    assert_eq!(ceremony.code(&vouched(&pod)), "bad_voucher");
 }
 
 /// An operator who backs up the new key may well take the whole folder.

@@ -10,7 +10,7 @@ use serde::Serialize;
 use tidewater_ledger::State;
 use tidewater_settings::Opening;
 use tidewater_types::state::{Profile, VenueState};
-use tidewater_types::{AccountId, Asset, AssetId, Restriction, VenueId, amount};
+use tidewater_types::{Timestamp, AccountId, Asset, AssetId, Restriction, VenueId, amount};
 
 /// The most runs of a venue's own accounts that are shown one by one.
 const MOST_RUNS: usize = 20;
@@ -65,6 +65,8 @@ enum Tie {
     YourUnlimitedMandate,
     /// The venue keeps them, and the reader has a capped mandate.
     YourCappedMandate,
+    /// They were pledged to the venue, until a time that has passed by this machine's clock.
+    LapsedPledge,
     /// They refuse debits.
     NoDebits,
     /// They refuse debits and credits.
@@ -94,6 +96,7 @@ struct Survey<'a> {
     /// Any account's profile and balance, unless a private chain hides it.
     find: &'a dyn Fn(AccountId) -> Option<Row<'a>>,
     me: VenueId,
+    now: Timestamp,
     found: BTreeMap<(Tie, VenueId, AssetId), Finding>,
     /// Ties to the reader's accounts as funders. Many accounts may name one funder, in any order.
     funders: BTreeSet<(AccountId, Tie, VenueId)>,
@@ -144,6 +147,9 @@ impl<'a> Survey<'a> {
         }
         match profile.restriction {
             Restriction::None => {}
+            Restriction::Pledged(pledge) if pledge.has_lapsed_at(self.now) => {
+                self.note(Tie::LapsedPledge, pledge.venue, id, None);
+            }
             Restriction::Pledged(pledge) => self.note(Tie::Pledge, pledge.venue, id, None),
             Restriction::Debits => self.note(Tie::NoDebits, me, id, None),
             Restriction::All => self.note(Tie::NoMovements, me, id, None),
@@ -193,7 +199,7 @@ impl Holdings {
         find: &'a dyn Fn(AccountId) -> Option<Row<'a>>,
         ids: VenueState,
     ) -> Self {
-        let mut survey = Survey { find, me, found: BTreeMap::new(), funders: BTreeSet::new() };
+        let mut survey = Survey { now: std::time::SystemTime::now().into(), find, me, found: BTreeMap::new(), funders: BTreeSet::new() };
         let (mut accounts, mut more_accounts, mut previous) = (Vec::<Run>::new(), 0, None);
         for id in all {
             let (profile, balance) = survey.row(id);
@@ -309,6 +315,7 @@ impl Finding {
             Tie::Pledge => {
                 format!("venue {venue} holds a PLEDGE of {them}, and alone may debit them")
             }
+            Tie::LapsedPledge => format!("the pledge of {them} to venue {venue} has LAPSED"),
             Tie::NoMovements => format!("debits and credits are refused on {them}"),
         }
     }
