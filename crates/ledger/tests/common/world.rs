@@ -3,6 +3,7 @@
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tidewater_types::api::BatchJson;
 use tidewater_types::protocol::CYCLE_NONCES;
 use tidewater_types::{
     AccountId, AssetId, Batch, Digest, Genesis, Mandates, Net, Nonce, Part, Pledge, Posting,
@@ -204,7 +205,12 @@ impl World {
                 (self.rng.random_range(0..VENUES), first + self.rng.random_range(0..6));
             let batch = match self.rng.random_range(0..4) {
                 3 => super::revocation(venue, id * CYCLE_NONCES, [self.rng.random_range(0..9); 32]),
-                more => super::withdrawal(venue, id..=id + more),
+                more => {
+                    let json = BatchJson::from(&super::withdrawal(venue, id..=id + more));
+                    // Under another `signing` it bars numbers all the same, but passes no bar.
+                    let signing = Some(1).filter(|_| id % 3 == 0).or(json.signing);
+                    BatchJson { signing, ..json }.try_into().unwrap()
+                }
             };
             batches.insert(self.rng.random_range(0..=batches.len()), batch);
         }

@@ -544,6 +544,24 @@ fn the_largest_change_of_the_largest_committee_fits_a_batch() {
     assert_eq!(ledger.council().charter.validators.len(), MAX_VALIDATORS);
 }
 
+#[test]
+fn a_suspended_keys_noop_with_a_cycle_of_zeros_bars_whatever_its_signing_and_whatever_is_open() {
+    let (begun, zeros) = (Digest([7; 32]), Digest::default());
+    for (cycle, signing, bars) in [(zeros, 0, true), (zeros, 1, true), (begun, 0, false)] {
+        let noop = |cycle, nonce| {
+            let part = Part { cycle, spare: 0, numbers: Vec::new() };
+            let terms = BatchTerms { deadline: None, ..terms(0, 5 * CYCLE_NONCES + nonce) };
+            with_part(terms, Some(part), &[], &[Transaction::Noop {}])
+        };
+        let mut ledger = Ledger::new();
+        assert_eq!(ledger.run(&[noop(begun, 0)]), "ok");
+        assert_eq!(ledger.order(json!([{"suspend": 0}])), "ok");
+        let json = api::BatchJson { signing: Some(signing), ..(&noop(cycle, 1)).into() };
+        assert_eq!(ledger.run(&[json.try_into().unwrap()]), "dropped");
+        assert_eq!(ledger.state.venues()[0].barred.overlaps(5..=5), bars, "{cycle} {signing}");
+    }
+}
+
 fn pledge(account: u32, venue: u16, until: Timestamp) -> Value {
     json!({"restrict": {"account": account, "to": {"pledged": {"venue": venue, "until": until}}}})
 }

@@ -136,7 +136,8 @@ impl Batch {
 
     /// What it bars when the ledger drops it, under protocol 11.
     ///
-    /// A revocation waits for its own nonce, and so is always dropped, and uses up no id.
+    /// A revocation waits for its own nonce, and so is always dropped, and uses up no id. No cycle
+    /// has a digest of zeros, so those mean a withdrawal, whatever its `signing` and whatever is open.
     pub fn bars(&self, is_suspended: bool) -> Option<RangeInclusive<u64>> {
         let (terms, cycle) = (self.terms(), self.part()?.cycle);
         let ids = match terms.after {
