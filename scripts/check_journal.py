@@ -4,7 +4,8 @@
     scripts/check_journal.py [--index]
 
 A bug that is not wholly mended must be among the known issues, and have a test that is expected to
-fail. No other bug may have either. `--index` first writes INDEX.md in the folders of the bugs and the
+fail. One that no program can mend is a limit, and needs the same among the limits. No other bug may
+have either. `--index` first writes INDEX.md in the folders of the bugs and the
 decisions. Git ignores those two, since every branch would change them.
 """
 
@@ -21,7 +22,7 @@ BUGS = ROOT / "journal/bugs"
 DECISIONS = ROOT / "journal/decisions"
 BUG_HEAD = re.compile(
     r"# (?:(?P<number>[A-Z]\d+): )?(?P<title>.+)\n+"
-    r"\*\*State:\*\* (?P<state>mended|partly mended|open|no bug|gone)\b.*\n+"
+    r"\*\*State:\*\* (?P<state>mended|partly mended|open|no bug|gone|limit)\b.*\n+"
     r"\*\*Cost:\*\* (?P<cost>(?:.+\n)+)"
 )
 DECISION_HEAD = re.compile(
@@ -31,7 +32,7 @@ DECISION_HEAD = re.compile(
     r"\*\*Decision:\*\* (?P<decision>(?:.+\n)+?)"
     r"\*\*Cost:\*\* .+\n"
 )
-EXPECTED_FAILURE = r'(should_panic\(expected = |reason=)"known issue [A-Za-z0-9-]+|known\.Issue\(t, "[A-Za-z0-9-]+'
+EXPECTED_FAILURE = r'(should_panic\(expected = |reason=)"known (issue|limit) [A-Za-z0-9-]+|known\.Issue\(t, "[A-Za-z0-9-]+'
 BUGS_PREFACE = """# Bugs
 
 Every bug that has been found since `34ef07c`, with its state and what its fix cost. `scripts/check_journal.py --index` makes this page from theirs.
@@ -61,6 +62,11 @@ class Bug(NamedTuple):
     @property
     def is_open(self) -> bool:
         return self.state in ("open", "partly mended")
+
+    @property
+    def kind(self) -> str | None:
+        """Which list of docs/known-issues.md has it."""
+        return "issue" if self.is_open else "limit" if self.state == "limit" else None
 
 
 class Decision(NamedTuple):
@@ -135,15 +141,16 @@ def problems(bugs: list[Bug], decisions: list[Decision]) -> Iterator[str]:
             yield f"{count} decisions have the number {number}"
     search = ["git", "grep", "-ohE", EXPECTED_FAILURE, "--", "crates", "check", "sdk", ":!*.md"]
     marks = subprocess.run(search, cwd=ROOT, text=True, stdout=subprocess.PIPE).stdout.splitlines()
-    tested = {re.split('[ "]', mark)[-1] for mark in marks}
-    known_issues = (ROOT / "docs/known-issues.md").read_text().split("\n## Limits")[0]
+    tested = {("limit" if "known limit" in mark else "issue", re.split('[ "]', mark)[-1]) for mark in marks}
+    issues, limits = (ROOT / "docs/known-issues.md").read_text().split("\n## Limits")
     for bug in bugs:
-        if bug.is_open != (f"(../journal/bugs/{bug.page})" in known_issues):
-            yield f"{bug.page} says {bug.state!r}, and the known issues disagree"
-        if bug.is_open and bug.name not in tested:
-            yield f"{bug.page} says {bug.state!r}, and no test is expected to fail as 'known issue {bug.name}'"
-    for name in tested - {bug.name for bug in bugs if bug.is_open}:
-        yield f"a test is expected to fail as 'known issue {name}', and the journal has no such open bug"
+        for kind, listed in [("issue", issues), ("limit", limits)]:
+            if (bug.kind == kind) != (f"(../journal/bugs/{bug.page})" in listed):
+                yield f"{bug.page} says {bug.state!r}, and the known {kind}s disagree"
+        if bug.kind and (bug.kind, bug.name) not in tested:
+            yield f"{bug.page} says {bug.state!r}, and no test is expected to fail as 'known {bug.kind} {bug.name}'"
+    for kind, name in tested - {(bug.kind, bug.name) for bug in bugs}:
+        yield f"a test is expected to fail as 'known {kind} {name}', and the journal has no such {kind}"
 
 
 def main() -> None:

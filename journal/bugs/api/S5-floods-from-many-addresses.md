@@ -1,6 +1,6 @@
 # S5: A flood from many addresses can keep a venue's new connections out
 
-**State:** partly mended
+**State:** limit. What is left of it is among [the limits](../../../docs/known-issues.md#limits)
 **Cost:** strangers may hold twice as many connections; while over 256 new addresses hold strangers' connections, one from an address that has had a turn and proved nothing waits in line, about 2 ms for each address ahead of it
 
 ## How it showed

@@ -1,6 +1,6 @@
 # A3: Two restored backups of four undid a receipt
 
-**State:** partly mended, as far as any rule can
+**State:** limit. What is left of it is among [the limits](../../../docs/known-issues.md#limits)
 **Cost:** availability: a folder that is moved to another file system counts as a lost disk, as does one with a damaged watermark, and a start takes 2 s more while any peer is silent, or up to ten minutes after a long outage. A receipt of a history that was given up halts the chain until its operators say so
 
 ## How it showed

@@ -1,6 +1,6 @@
 # One lost disk beside `f` convicted liars stopped the chain, though they went on signing
 
-**State:** partly mended
+**State:** limit. What is left of it is among [the limits](../../../docs/known-issues.md#limits)
 **Cost:** none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes
 
 ## How it showed

@@ -1,6 +1,6 @@
 # Lost councillors' keys end every later recovery
 
-**State:** open
+**State:** limit. What is left of it is among [the limits](../../../docs/known-issues.md#limits)
 **Cost:** none
 
 ## How it showed

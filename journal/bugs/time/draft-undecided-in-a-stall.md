@@ -1,6 +1,6 @@
 # A draft that came in time stays undecided through a stall
 
-**State:** open
+**State:** limit. What is left of it is among [the limits](../../../docs/known-issues.md#limits)
 **Cost:** none yet
 
 ## How it showed

@@ -1,6 +1,6 @@
 # Fast clocks make a quick restart wait as after a long outage
 
-**State:** open
+**State:** limit. What is left of it is among [the limits](../../../docs/known-issues.md#limits)
 **Cost:** none
 
 ## How it showed

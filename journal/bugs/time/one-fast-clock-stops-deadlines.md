@@ -1,6 +1,6 @@
 # One fast clock beside one dead validator of four keeps out every batch with a deadline
 
-**State:** partly mended
+**State:** limit. What is left of it is among [the limits](../../../docs/known-issues.md#limits)
 **Cost:** protocol 11. Such a batch waits until its parcel is 16 rounds old
 
 ## How it showed

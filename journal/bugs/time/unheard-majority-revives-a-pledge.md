@@ -1,6 +1,6 @@
 # Slow clocks that no majority corrected let a lapsed pledge or decree act
 
-**State:** partly mended
+**State:** limit. What is left of it is among [the limits](../../../docs/known-issues.md#limits)
 **Cost:** protocol 11. A decree waits for a majority's clocks, like any batch with a deadline. If clocks leap just as validators are lost, the rounds can wait 12 s. The simulated waits did not change
 
 ## How it showed
@@ -31,6 +31,8 @@ The five see the same messages and readings in both, so they do the same. In the
 To hold it back or fail it would let two fast clocks take a good pledge from its pledgee, and a minority's clocks would again have decided.
 
 The test of repeated pauses beside validators 800 ms away still shows it: in a run after the third rule, the fourth pause let a debit run 2.7 s before it was sent. That run was not traced.
+
+Once a header has passed the pledge's end, [it never acts again](../ledger/a-setback-revives-a-pledge.md).
 
 ## The test
 In `crates/validator/tests/validator/backdating.rs`, `liars_and_slow_clocks_that_nobody_corrects…` fails without the first rule, and `a_paused_minority_waits…` without the third. `a_lapsed_decree_never_runs…` fails without the second.

@@ -81,6 +81,23 @@ fn only_a_new_key_is_ever_set_up_as_never_signed() {
     assert_ne!(ceremony.run(&setup)["data"], "never_signed", "that is another key's ticket");
 }
 
+#[test]
+fn the_summary_says_what_a_council_can_do_and_what_having_none_costs() {
+    let ceremony = Ceremony::new();
+    ceremony.run("keygen councillor chair");
+    ceremony.run(&format!("{ASSEMBLE} {MEMBERS} --out bare.toml"));
+    ceremony.run(&format!("{ASSEMBLE} {MEMBERS} chair/councillor.toml --threshold 1"));
+    for (genesis, warnings) in [
+        ("genesis.toml", &["GIVE AWAY ALL ITS ACCOUNTS", "VOID its pledges", "ISSUE ANY ASSET"][..]),
+        ("bare.toml", &["NO COUNCIL", "STOLEN"]),
+    ] {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+        let output = command.current_dir(&ceremony.0).args(["genesis", "confirm", genesis]).output();
+        let summary = String::from_utf8(output.unwrap().stdout).unwrap();
+        assert!(warnings.iter().all(|warning| summary.contains(warning)), "{summary}");
+    }
+}
+
 /// As when it is made offline, and delivered as a secret.
 #[test]
 fn a_key_is_new_in_the_one_other_folder_that_its_own_vouches_for() {

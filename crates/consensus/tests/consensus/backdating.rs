@@ -48,7 +48,7 @@ fn paused_laggards_and_liars_cannot_backdate_a_parcel() {
 /// Two of four have acknowledged a draft in round 2, and the chain stalls after round 3. The liar
 /// signs both those rounds only afterwards, with or without a third acknowledgement.
 #[test]
-#[should_panic(expected = "known issue draft-undecided-in-a-stall")]
+#[should_panic(expected = "known limit draft-undecided-in-a-stall")]
 fn a_liar_cannot_choose_after_a_stall_whether_a_draft_is_in_time() {
     const LIAR: usize = 0;
     let fixture = Fixture::new(4, all_anchors(32));
@@ -78,5 +78,5 @@ fn a_liar_cannot_choose_after_a_stall_whether_a_draft_is_in_time() {
         let height = std::iter::from_fn(|| orderer.next(&graph)).find(|it| it.parcels == [draft]);
         height.is_some_and(|it| it.time.ms < AFTER_THE_PAUSE)
     });
-    assert!(with_it == without, "known issue draft-undecided-in-a-stall");
+    assert!(with_it == without, "known limit draft-undecided-in-a-stall");
 }

@@ -183,7 +183,7 @@ fn a_suspended_key_that_goes_on_submitting_does_not_keep_the_chain_from_draining
 }
 
 #[test]
-#[should_panic(expected = "known issue lost-council-ends-recovery")]
+#[should_panic(expected = "known limit lost-council-ends-recovery")]
 fn all_validators_can_restart_a_chain_whose_council_has_lost_its_keys() {
     let mut network = two_venues();
     drain(&mut network);
@@ -191,7 +191,7 @@ fn all_validators_can_restart_a_chain_whose_council_has_lost_its_keys() {
     let mut proposal = network.draft(&ALL, true).unwrap();
     ALL.into_iter().for_each(|id| _ = network.seat(id).sign(&mut proposal).unwrap());
     let enacted = proposal.enact(&network.chain, false);
-    assert!(enacted.is_ok(), "known issue lost-council-ends-recovery");
+    assert!(enacted.is_ok(), "known limit lost-council-ends-recovery");
 }
 
 #[test]

@@ -121,6 +121,15 @@ impl Watch {
             if let Some(warning) = status.start_warning() {
                 return tracing::warn!("this validator {warning}");
             }
+            if status.phase == Phase::Forgotten && status.network_height.0 == 0 {
+                return tracing::warn!(
+                    linked, quorum,
+                    "certifying nothing: this data folder does not show that its key is new, and no \
+                     peer has shown a height. If the chain has never begun, see \"A key that is \
+                     delivered as a secret\" in docs/operators/starting.md. Otherwise see \"A stalled \
+                     chain\" in docs/operators/recovering.md"
+                );
+            }
             let witness = status.witness_height.map(|height| height.0);
             let Status { phase, round, ordered_height: ordered, network_height: network, .. } =
                 status;

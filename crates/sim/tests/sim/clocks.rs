@@ -67,18 +67,18 @@ fn the_time_heals_after_any_clocks_at_all() {
 fn resumes_after_clocks_jump(size: usize, seed: u64) {
     let violation = simulate(&Plan::draw(size, seed, Rigour::MET)).violation;
     let stands = violation.as_ref().is_some_and(|it| it.promise == Promise::Progress);
-    assert!(!stands, "known issue fast-clocks-fake-an-outage: {violation:?}");
+    assert!(!stands, "known limit fast-clocks-fake-an-outage: {violation:?}");
     assert_eq!(violation, None);
 }
 
 #[test]
-#[should_panic(expected = "known issue fast-clocks-fake-an-outage")]
+#[should_panic(expected = "known limit fast-clocks-fake-an-outage")]
 fn five_resume_after_a_quick_restart_in_which_their_clocks_jump() {
     resumes_after_clocks_jump(5, 923_119);
 }
 
 #[test]
-#[should_panic(expected = "known issue fast-clocks-fake-an-outage")]
+#[should_panic(expected = "known limit fast-clocks-fake-an-outage")]
 fn six_resume_after_a_quick_restart_in_which_their_clocks_jump() {
     resumes_after_clocks_jump(6, 920_984);
 }

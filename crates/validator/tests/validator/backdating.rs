@@ -72,13 +72,13 @@ fn liars_whose_stamps_keep_leaping_hold_up_no_round() {
 
 /// The same run, message for message, as three right clocks beside two fast ones.
 #[test]
-#[should_panic(expected = "known issue unheard-majority-revives-a-pledge")]
+#[should_panic(expected = "known limit unheard-majority-revives-a-pledge")]
 fn three_slow_clocks_of_seven_backdate_nothing_while_two_right_ones_are_down() {
     let mut it = Scene::new(7);
     it.set(2..5, -DAY);
     it.start(0..5);
     it.run(5000);
-    assert!(backdating_ms(&mut it, 0) <= 2000, "known issue unheard-majority-revives-a-pledge");
+    assert!(backdating_ms(&mut it, 0) <= 2000, "known limit unheard-majority-revives-a-pledge");
 }
 
 /// A batch with no deadline of its own, whose decree lapses after `life` by a right clock.
@@ -159,12 +159,12 @@ fn a_stamp_that_is_steadily_ahead_of_its_authors_clock_is_no_leap() {
 }
 
 #[test]
-#[should_panic(expected = "known issue one-fast-clock-stops-deadlines")]
+#[should_panic(expected = "known limit one-fast-clock-stops-deadlines")]
 fn a_clock_that_is_a_year_fast_beside_f_dead_stops_no_decree() {
     let mut it = Scene::new(4);
     it.set([2], YEAR);
     it.start(0..3);
     it.run(5000);
     let decree = decree(&it, 0, DAY);
-    assert!(it.settles(0, &decree, 8000), "known issue one-fast-clock-stops-deadlines");
+    assert!(it.settles(0, &decree, 8000), "known limit one-fast-clock-stops-deadlines");
 }

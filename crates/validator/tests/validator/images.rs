@@ -334,7 +334,7 @@ fn one_that_returns_late_to_running_peers_does_not_wait_for_a_dead_one() {
 }
 
 #[test]
-#[should_panic(expected = "known issue fast-clocks-fake-an-outage")]
+#[should_panic(expected = "known limit fast-clocks-fake-an-outage")]
 fn after_an_outage_that_only_fast_clocks_show_the_chain_resumes_at_once() {
     let mut network = patient(4);
     (0..4).for_each(|id| network.start(id));
@@ -342,5 +342,5 @@ fn after_an_outage_that_only_fast_clocks_show_the_chain_resumes_at_once() {
     network.fast.extend((0..3).map(|id| (id, 3_600_000)));
     (0..3).for_each(|id| network.cut_power(id));
     network.link(3, false);
-    assert!(resumes_within(&mut network, 60_000), "known issue fast-clocks-fake-an-outage");
+    assert!(resumes_within(&mut network, 60_000), "known limit fast-clocks-fake-an-outage");
 }

@@ -193,16 +193,31 @@ impl Summary {
             let name = self.names.auditors.get(number).map_or("", String::as_str);
             writeln!(f, "  {}  {key}  READS EVERYTHING", member("auditor", number, name))?;
         }
-        let Some(Council { threshold, notice_s, members }) = &self.council else { return Ok(()) };
+        let Some(Council { threshold, notice_s, members }) = &self.council else {
+            return writeln!(
+                f,
+                "There is NO COUNCIL. Until a quorum of the validators stops and founds one:\n  \
+                 nobody can stop a STOLEN venue key or a defaulter, or replace a lost key\n  \
+                 no venue, validator or asset can be added or removed\n  \
+                 validators that sign different plans for a hand-over may have to found a new chain"
+            );
+        };
         for (number, key) in members.iter().enumerate() {
             let name = self.names.councillors.get(number).map_or("", String::as_str);
             writeln!(f, "  {}  {key}", member("councillor", number, name))?;
         }
         writeln!(
             f,
-            "Any {threshold} of the councillors can list assets and suspend venues at once.\n\
-             With a quorum of the validators, they can REPLACE ANY VENUE'S KEY in a hand-over.\n\
-             By decree, they can replace any key after {notice_s} s of notice."
+            "Any {threshold} of the councillors can, at once and with nobody else's consent:\n  \
+             suspend any venue, and block its pledgees\n  \
+             GIVE AWAY ALL ITS ACCOUNTS, by naming another venue their administrator\n  \
+             VOID its pledges, resume it, or lift the hold that a restart has put on it\n  \
+             list assets, and let any venue ISSUE ANY ASSET without limit\n\
+             After {notice_s} s of notice, or in a hand-over, and with a quorum of the validators, they can:\n  \
+             REPLACE OR REMOVE ANY VENUE'S KEY, and admit venues\n  \
+             replace the validators, the council, and the auditors, who read everything\n  \
+             change the parameters and the notice, make the chain private, and upgrade it\n\
+             Without {threshold} of their keys, the chain can NEVER be upgraded, or restarted after lost disks."
         )
     }
 }
