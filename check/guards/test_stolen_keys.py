@@ -18,7 +18,12 @@ QUOTA = 100_000
 
 
 def recover(chain: Harbour) -> None:
-    chain.decree([{"suspend": {"venue": 1, "pledgees": "block"}}, {"administer": {"venue": 1, "by": 1, "void_pledges": True}}])
+    chain.decree(
+        [
+            {"suspend": {"venue": 1, "pledgees": "block"}},
+            {"administer": {"venue": 1, "by": 1, "void_pledges": True}},
+        ]
+    )
     (chain.home / "w1").rename(chain.home / "stolen")
     chain.run("keygen", "venue", "w1")
     orders = chain.write_lines("rekey", [{"rekey": 1, "files": ["w1/venue.toml"]}])

@@ -1,6 +1,7 @@
 """A chain that is founded from another's export, as docs/operators/starting.md shows."""
 
 import shutil
+import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from typing import Any
@@ -31,6 +32,22 @@ def rights(chain: Harbour) -> list[Any]:
     debits = [{"settle": [[account, -1], [201, 1]]} for account in (0, 100, 200)]
     suspended = chain.refusal("submit", chain.write_lines("one", [issue]), *chain.desk(1))
     return [suspended, *(chain.outcomes(venue, [issue, *debits]) for venue in (0, 2))]
+
+
+def test_an_export_has_no_pledge_that_has_lapsed(chain: Harbour) -> None:
+    """A successor whose clocks are behind would revive it."""
+    soon = int(time.time() * 1000) + 5000
+    ends = {100: soon, 101: 2**50, 102: soon // 1000}
+    pledges = [
+        {"restrict": {"account": a, "to": {"pledged": {"venue": 2, "until": end}}}} for a, end in ends.items()
+    ]
+    assert chain.outcomes(1, pledges) == ["ok", "ok", {"failed": {"pledge_lapsed": {"account": 102}}}]
+    while "LAPSED" not in chain.words("account", 100, "--key", "w1/venue.key"):
+        assert time.time() < soon / 1000 + 60
+    chain.run("export-accounts", "accounts.csv", "--validator", 0, "--key", "w0/venue.key")
+    exported = (chain.home / "accounts.csv").read_text()
+    assert exported.count("pledged") == 1
+    assert f"pledged 2 {2**50}" in exported
 
 
 def test_a_successor_keeps_what_the_council_decided(chain: Harbour) -> None:
@@ -110,7 +127,9 @@ def test_an_id_that_a_replaced_key_paid_is_not_paid_again(chain: Harbour) -> Non
 
 
 def test_an_export_at_a_base_has_the_suspension_that_its_hand_over_made(chain: Harbour) -> None:
-    chain.hand_over("--orders", chain.write_lines("changes", [{"suspend": {"venue": 1, "pledgees": "block"}}]))
+    chain.hand_over(
+        "--orders", chain.write_lines("changes", [{"suspend": {"venue": 1, "pledgees": "block"}}])
+    )
     reader = ["--key", "w0/venue.key"]
     base = chain.run("epochs", *reader)["first_height"] - 1
     export = chain.run("export-accounts", "out.csv", "--validator", 0, "--to-height", base, *reader)

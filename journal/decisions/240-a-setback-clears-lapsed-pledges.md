@@ -25,4 +25,13 @@
 - **Views and books** hold transactions, and no pledges. A private read already hid a lapsed pledge's account from its pledgee.
 
 ## What it costs
-COST
+One height that sets the clock back, with its root, among 20 million accounts that each differ from their neighbours.
+The example `council_costs` of `tidewater-executor` measured it once, in a test build on a busy machine.
+
+| Lapsed pledges | Pages that change | Time |
+| --- | --- | --- |
+| 1 | 1 | 2 ms |
+| 200 | 200 | 54 ms |
+| 20,000, or 10 million | All 19,532 | 4 s |
+
+The last is paid once, after most validators' clocks have been wrong. Nothing was done to shorten it.

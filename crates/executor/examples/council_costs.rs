@@ -1,4 +1,5 @@
-//! What a suspension costs everyone else's payments, and what decrees cost as the assets grow.
+//! What a setback costs, what a suspension costs everyone else's payments, and what decrees cost as
+//! the assets grow.
 //!
 //! `cargo run --release -p tidewater-executor --example council_costs`
 
@@ -12,9 +13,9 @@ use common::{batch, block, genesis, range, terms};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_executor::Executor;
-use tidewater_ledger::State;
+use tidewater_ledger::{Block, State, rules};
 use tidewater_types::{
-    AccountId, NewAsset, Order, Outcome, Posting, Suspension, Transaction, VenueId,
+    AccountId, NewAsset, Order, Outcome, Pledge, Posting, Restriction, Suspension, Time, Transaction, VenueId,
 };
 
 const ACCOUNTS: u32 = 200_000;
@@ -87,7 +88,27 @@ fn decrees() {
     }
 }
 
+/// 20 million accounts, each unlike its neighbours, of which one in `step` has a lapsed pledge.
+fn setback(step: usize) {
+    const ALL: u32 = 20_000_000;
+    let mut state = State::genesis(&genesis(2, 1, 0, vec![range(ALL, 0, 0, 1)]));
+    let pledged = Restriction::Pledged(Pledge { venue: VenueId(1), until: common::NOW - 1 });
+    for at in 0..ALL {
+        let unlike = [Restriction::None, Restriction::Debits][at as usize % 2];
+        let to = if (at as usize).is_multiple_of(step) { pledged } else { unlike };
+        rules::amend(&mut state, VenueId(0), Transaction::Restrict { account: AccountId(at), to });
+    }
+    let mut executor = Executor::new(1);
+    executor.execute(&mut state, block(&[]));
+    state.root();
+    let (start, time) = (Instant::now(), Time { setbacks: 1, ms: common::NOW - 1 });
+    state.with_undo(|state| executor.execute(state, Block { time, ..block(&[]) }));
+    state.root();
+    println!("a setback, with one account in {step} to clear: {:.0?}", start.elapsed());
+}
+
 fn main() {
+    [20_000_000, 100_000, 1000, 2].into_iter().for_each(setback);
     payments();
     decrees();
 }

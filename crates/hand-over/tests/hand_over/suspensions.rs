@@ -45,6 +45,21 @@ fn a_suspension_beyond_damage_in_the_only_log_is_repeated() {
     assert!(repeats_it(&draft.finish().unwrap()));
 }
 
+#[test]
+fn a_plan_repeats_a_lost_suspension_with_its_choice_for_the_pledgees() {
+    for pledgees in [Pledgees::Keep, Pledgees::Block] {
+        let (mut network, suspension) = (Network::with_a_ledger(), Suspension { venue: ROBBED, pledgees });
+        let before = network.pay(0, 0).height();
+        pass(&mut network, 1, vec![Order::Suspend(suspension)]);
+        network.run_ms(1000);
+        network.stop_all();
+        let back = network.draft_at(Some(before), &ALL, true).unwrap();
+        assert_eq!(Plan::decode(&back.plan().encode()).as_ref(), Ok(back.plan()));
+        let first = state::CouncilState::first(network.chain.genesis(), &[0]);
+        assert_eq!(first.after_hand_over(back.plan()).unwrap().suspension_of(ROBBED), Some(suspension));
+    }
+}
+
 /// A running chain, a height before that venue's suspension, and one after it got a new key.
 fn suspended_and_rekeyed() -> (Network, Height, Height) {
     let mut network = Network::with_a_ledger();

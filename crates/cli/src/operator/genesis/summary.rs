@@ -217,7 +217,7 @@ impl Summary {
              REPLACE OR REMOVE ANY VENUE'S KEY, and admit venues\n  \
              replace the validators, the council, and the auditors, who read everything\n  \
              change the parameters and the notice, make the chain private, and upgrade it\n\
-             Without {threshold} of their keys, the chain can NEVER be upgraded, or restarted after lost disks."
+             If fewer than {threshold} keep their keys, the chain can NEVER be upgraded, or restarted after lost disks."
         )
     }
 }

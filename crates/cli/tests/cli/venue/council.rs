@@ -219,10 +219,13 @@ async fn orders_that_would_not_take_effect_are_refused_by_their_line() {
         (r#"{"unseat": 3}"#, "leave 3 validators, and must leave 4"),
         (r#"{"resume": 2}"#, "line 3 of orders.jsonl names venue 2"),
         (r#"{"resume": 0, "resume": 1}"#, "line 3 of orders.jsonl is no order"),
+        (r#"{"suspend": 1}"#, "line 3 of orders.jsonl must say whether venue 1's pledgees keep"),
+        (r#"{"suspend": {"venue": 1}}"#, "missing field `pledgees`"),
         ("resume 0", "line 3 of orders.jsonl is not a JSON object"),
         (r#"{"suspend": {"venue": 1, "pledgees": "block"}}"#, "no venue with a working key"),
     ] {
-        desk.write("orders.jsonl", &format!("{{\"suspend\": 0}}\n\n{order}"));
+        let first = r#"{"suspend": {"venue": 0, "pledgees": "keep"}}"#;
+        desk.write("orders.jsonl", &format!("{first}\n\n{order}"));
         let error = desk.json("council draft orders.jsonl --out decree")["error"].take();
         assert!(error["message"].as_str().unwrap().contains(why), "{error}");
         assert!(!desk.path("decree").exists());
