@@ -15,7 +15,8 @@ use rand_chacha::ChaCha8Rng;
 use tidewater_executor::Executor;
 use tidewater_ledger::{Block, State, rules};
 use tidewater_types::{
-    AccountId, NewAsset, Order, Outcome, Pledge, Posting, Restriction, Suspension, Time, Transaction, VenueId,
+    AccountId, NewAsset, Order, Outcome, Pledge, Posting, Restriction, Suspension, Time,
+    Transaction, VenueId,
 };
 
 const ACCOUNTS: u32 = 200_000;

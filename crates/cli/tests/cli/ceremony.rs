@@ -88,11 +88,15 @@ fn the_summary_says_what_a_council_can_do_and_what_having_none_costs() {
     ceremony.run(&format!("{ASSEMBLE} {MEMBERS} --out bare.toml"));
     ceremony.run(&format!("{ASSEMBLE} {MEMBERS} chair/councillor.toml --threshold 1"));
     for (genesis, warnings) in [
-        ("genesis.toml", &["GIVE AWAY ALL ITS ACCOUNTS", "VOID its pledges", "ISSUE ANY ASSET"][..]),
+        (
+            "genesis.toml",
+            &["GIVE AWAY ALL ITS ACCOUNTS", "VOID its pledges", "ISSUE ANY ASSET"][..],
+        ),
         ("bare.toml", &["NO COUNCIL", "STOLEN"]),
     ] {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
-        let output = command.current_dir(&ceremony.0).args(["genesis", "confirm", genesis]).output();
+        let output =
+            command.current_dir(&ceremony.0).args(["genesis", "confirm", genesis]).output();
         let summary = String::from_utf8(output.unwrap().stdout).unwrap();
         assert!(warnings.iter().all(|warning| summary.contains(warning)), "{summary}");
     }

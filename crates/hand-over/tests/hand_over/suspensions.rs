@@ -48,7 +48,8 @@ fn a_suspension_beyond_damage_in_the_only_log_is_repeated() {
 #[test]
 fn a_plan_repeats_a_lost_suspension_with_its_choice_for_the_pledgees() {
     for pledgees in [Pledgees::Keep, Pledgees::Block] {
-        let (mut network, suspension) = (Network::with_a_ledger(), Suspension { venue: ROBBED, pledgees });
+        let (mut network, suspension) =
+            (Network::with_a_ledger(), Suspension { venue: ROBBED, pledgees });
         let before = network.pay(0, 0).height();
         pass(&mut network, 1, vec![Order::Suspend(suspension)]);
         network.run_ms(1000);
@@ -56,7 +57,10 @@ fn a_plan_repeats_a_lost_suspension_with_its_choice_for_the_pledgees() {
         let back = network.draft_at(Some(before), &ALL, true).unwrap();
         assert_eq!(Plan::decode(&back.plan().encode()).as_ref(), Ok(back.plan()));
         let first = state::CouncilState::first(network.chain.genesis(), &[0]);
-        assert_eq!(first.after_hand_over(back.plan()).unwrap().suspension_of(ROBBED), Some(suspension));
+        assert_eq!(
+            first.after_hand_over(back.plan()).unwrap().suspension_of(ROBBED),
+            Some(suspension)
+        );
     }
 }
 

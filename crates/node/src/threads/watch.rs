@@ -123,7 +123,8 @@ impl Watch {
             }
             if status.phase == Phase::Forgotten && status.network_height.0 == 0 {
                 return tracing::warn!(
-                    linked, quorum,
+                    linked,
+                    quorum,
                     "certifying nothing: this data folder does not show that its key is new, and no \
                      peer has shown a height. If the chain has never begun, see \"A key that is \
                      delivered as a secret\" in docs/operators/starting.md. Otherwise see \"A stalled \

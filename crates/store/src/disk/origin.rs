@@ -60,7 +60,9 @@ pub(super) fn snapshot_time(file: &File) -> io::Result<Option<u64>> {
     };
     let came_with_it = |low_bits| widen(low_bits, snapshot.generation) <= snapshot.otransid;
     let taken = snapshot.otime_s.saturating_mul(1_000_000_000);
-    Ok(generation(file).is_some_and(came_with_it).then(|| taken.saturating_add(snapshot.otime_ns.into())))
+    Ok(generation(file)
+        .is_some_and(came_with_it)
+        .then(|| taken.saturating_add(snapshot.otime_ns.into())))
 }
 
 /// The latest transaction with these low 32 bits. The one that is running is just past `committed`.

@@ -10,7 +10,7 @@ use serde::Serialize;
 use tidewater_ledger::State;
 use tidewater_settings::Opening;
 use tidewater_types::state::{Profile, VenueState};
-use tidewater_types::{Timestamp, AccountId, Asset, AssetId, Restriction, VenueId, amount};
+use tidewater_types::{AccountId, Asset, AssetId, Restriction, Timestamp, VenueId, amount};
 
 /// The most runs of a venue's own accounts that are shown one by one.
 const MOST_RUNS: usize = 20;
@@ -199,7 +199,13 @@ impl Holdings {
         find: &'a dyn Fn(AccountId) -> Option<Row<'a>>,
         ids: VenueState,
     ) -> Self {
-        let mut survey = Survey { now: std::time::SystemTime::now().into(), find, me, found: BTreeMap::new(), funders: BTreeSet::new() };
+        let mut survey = Survey {
+            now: std::time::SystemTime::now().into(),
+            find,
+            me,
+            found: BTreeMap::new(),
+            funders: BTreeSet::new(),
+        };
         let (mut accounts, mut more_accounts, mut previous) = (Vec::<Run>::new(), 0, None);
         for id in all {
             let (profile, balance) = survey.row(id);

@@ -34,6 +34,10 @@ pub fn vouch(Vouch { dir, request, .. }: &Vouch) -> Result<Vouched, Failure> {
 
 impl fmt::Display for Vouched {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Before that validator starts, repeat its `setup` with --voucher {}", self.voucher)
+        write!(
+            f,
+            "Before that validator starts, repeat its `setup` with --voucher {}",
+            self.voucher
+        )
     }
 }
