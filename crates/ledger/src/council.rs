@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use tidewater_types::state::{Barred, CouncilProof, CouncilState, Profile, UsedNonces};
+use tidewater_types::state::{Barred, CouncilProof, CouncilState, Profile};
 use tidewater_types::{
     AccountId, AssetId, Chain, Decree, Digest, Failure, Note, Outcome, Plan, Time, Timestamp,
     ValidatorId, VenueId,
@@ -59,19 +59,30 @@ impl State {
     pub fn begin_epoch(&mut self, hand_over: Digest) {
         let ended = self.council().zip(self.closing_decree());
         let (council, decree) = ended.expect("the epoch has ended");
-        self.take_charter(
-            council.next_epoch(decree, hand_over).expect("it was tried when it passed"),
-        );
+        let next = council.next_epoch(decree, hand_over).expect("it was tried when it passed");
+        self.renew_quotas(council.renewed_by_decree(&next.charter));
+        self.take_charter(next);
     }
 
-    /// For an export only: replaces a venue's used nonces with a set that includes them.
-    pub fn widen_used(&mut self, venue: VenueId, used: UsedNonces) {
-        let leaf = self.venues.get_mut(venue).expect("it is a venue of this state");
-        assert!(leaf.used.runs().all(|run| used.contains_all(run)));
-        leaf.used = used;
+    /// For an export only: uses up the ids that are barred, and any that were freed, since a
+    /// genesis can show neither.
+    pub fn end_ids_for_export(&mut self) {
+        let Some(council) = self.council().cloned() else { return };
+        self.venues.set_first_ceilings(&council.charter);
+        for venue in (0..=u16::MAX).map(VenueId).take(self.venues.all().len()) {
+            let leaf = self.venues.get_mut(venue).expect("it exists");
+            leaf.use_up(std::mem::take(&mut leaf.barred).ids().collect::<Vec<_>>());
+        }
     }
 
-    /// Frees ids, ends replaced keys' bars and adds venues, as the next epoch's charter says.
+    fn renew_quotas(&mut self, venues: Vec<VenueId>) {
+        for venue in venues {
+            self.venues.get_mut(venue).expect("only a present venue is re-keyed").opened = 0;
+        }
+    }
+
+    /// Adds venues, and ends replaced keys' bars and raises their ceilings, as the next epoch's
+    /// charter says. Before protocol 12 it may free ids instead.
     fn take_charter(&mut self, next: CouncilState) {
         self.venues.grow_to(next.charter.venues.len());
         let known = self.council().map_or(0, |council| council.charter.series.len());
@@ -84,10 +95,17 @@ impl State {
                 venue.keep_erased(place, erased);
             }
         }
+        let has_ceilings = next.charter.version >= 12;
+        if has_ceilings {
+            self.venues.set_first_ceilings(&next.charter);
+        }
         let ended = self.council().map(|ended| ended.charter.clone());
         for venue in ended.iter().flat_map(|ended| next.charter.rekeyed_since(ended)) {
             let leaf = self.venues.get_mut(venue).expect("only a present venue is re-keyed");
             leaf.barred = Barred::default();
+            if has_ceilings {
+ leaf.raise_ceiling();
+ }
         }
         self.set_council(next);
     }
@@ -117,9 +135,7 @@ impl State {
         };
         let plan = &chain.hand_overs()[chain.epoch().0 as usize - 1].plan;
         ended.claim_numbers(self.retire_numbers(plan)).expect("a plan leaves room for every quota");
-        for venue in ended.renewed_under(&plan.charter) {
-            self.venues.get_mut(venue).expect("only a present venue is re-keyed").opened = 0;
-        }
+        self.renew_quotas(ended.renewed_under(&plan.charter));
         let next = ended.after_hand_over(plan);
         self.take_charter(next.expect("a plan admits only venues whose accounts can be numbered"));
     }

@@ -309,6 +309,7 @@ fn is_live(batch: &Batch, state: &State, now: Time) -> bool {
         state.council().is_some_and(|it| it.suspended_keys.contains(batch.terms().venue));
     !is_suspended
         && !batch.terms().has_expired_at(now)
+        && leaf.is_some_and(|it| it.reaches(*batch.ids().end()))
         && leaf
             .is_some_and(|it| !it.used.overlaps(batch.nonces()) && !it.barred.overlaps(batch.ids()))
 }

@@ -69,25 +69,17 @@ pub(crate) fn new_key(serial: u64) -> SecretKey {
 /// A decree that needs a new epoch.
 pub(crate) fn draw(state: &CouncilState, plan: &Plan, rng: &mut impl Rng) -> Arc<Decree> {
     let (mut orders, mut keys) = (Vec::new(), Vec::new());
-    let for_venue = |free_from| {
-        let key = new_key(state.serial + 1);
-        Contribution {
-            free_from,
-            ..Contribution::unsigned(key.public(), KeyUse::Test, Role::Venue)
-        }
-        .signed_by(&key)
-    };
+    let for_venue = || Contribution::sign(&new_key(state.serial + 1), KeyUse::Test, Role::Venue);
     match rng.random_range(0..6) {
         0 => {
             orders.push(Order::Admit(VenueId(state.charter.venues.len() as u16)));
-            keys.push(for_venue(None));
+            keys.push(for_venue());
         }
         1 | 2 => {
-            let (venue, free_from) =
-                (VenueId(rng.random_range(1..VENUES)), pick(rng, &[None, Some(0)]));
-            orders.extend(free_from.map(|_| Order::Suspend(Suspension::blocking(venue))));
+            let (venue, is_stolen) = (VenueId(rng.random_range(1..VENUES)), pick(rng, &[false, true]));
+            orders.extend(is_stolen.then_some(Order::Suspend(Suspension::blocking(venue))));
             orders.push(Order::Rekey(venue));
-            keys.push(for_venue(free_from));
+            keys.push(for_venue());
         }
         _ => {
             let heights = ("checkpoint_heights".into(), pick(rng, &[3, 8, 16, 4096]));

@@ -351,10 +351,6 @@ impl Judge {
         Promise::OneLog.holds_if(self.reference.closing_decree().is_none(), || {
             format!("height {height} comes after the last of its epoch")
         })?;
-        if height == chain.base_height() + 1 {
-            self.used_nonces
-                .retain(|(venue, it), _| charter.honours(*venue, it.cycle(), chain.epoch() - 1));
-        }
         let is_signed =
             chain.online().is_none() || Batch::verify_all(&record.batches, chain).is_ok();
         Promise::RightCommits

@@ -26,9 +26,6 @@ struct Entry<'a> {
     venue: VenueId,
     /// A number, as in a trace, and unlike the API's.
     nonce: u64,
-    /// The epoch in which a new key last freed that nonce, if one has.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    series: Option<Epoch>,
     #[serde(skip_serializing_if = "<[_]>::is_empty")]
     cosigners: &'a [VenueId],
     tx: Instruction,
@@ -69,10 +66,6 @@ impl Export {
                     position: result.first_position + index,
                     venue: result.venue,
                     nonce: (result.first_nonce + index).0,
-                    series: epoch
-                        .charter()
-                        .series_of(result.venue, (result.first_nonce + index).cycle())
-                        .map(|it| it.epoch),
                     cosigners,
                     tx,
                     outcome: outcome.code(),

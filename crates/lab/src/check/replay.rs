@@ -91,10 +91,6 @@ impl Replay {
 
     fn check_signatures(&mut self, record: &HeightRecord) {
         let epoch = self.chain.in_epoch(record.header().epoch()).unwrap_or(self.chain.latest());
-        if record.height() == epoch.base_height() + 1 {
-            let (charter, ended) = (epoch.charter(), epoch.epoch() - 1);
-            self.nonces.retain(|(venue, first), _| charter.honours(*venue, first.cycle(), ended));
-        }
         if let Err((_, error)) = Batch::verify_all(&record.batches, &epoch) {
             let evidence = format!("height {} orders a false batch: {error}", record.height());
             self.violations.add(Promise::SerialState, evidence);

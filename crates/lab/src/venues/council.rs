@@ -8,8 +8,7 @@ use tidewater_cli::testnet::Testnet;
 use tidewater_client::{Client, Cycle, Options, Sender};
 use tidewater_types::api::{Answer, Identity};
 use tidewater_types::{
-    Contribution, Decree, KeyUse, Order, Outcome, Role, SecretKey, Suspension, Time, Transaction,
-    VenueId,
+    Contribution, Decree, KeyUse, Nonce, Order, Outcome, Role, SecretKey, Suspension, Time, Transaction, VenueId,
 };
 use tidewater_workload::{PlannedDecree, to_ms};
 use tokio::sync::mpsc::UnboundedSender;
@@ -34,7 +33,7 @@ pub async fn sit(
     for PlannedDecree { at_s, orders } in outlook.run.scenario.decrees.clone() {
         clock.reach(to_ms(at_s)).await;
         let (present, sent_ms) = (chain.latest(), outlook.now_ms());
-        let NewKeys { contributions, council: next_council, freed } = new_keys(&orders, &testnet);
+        let NewKeys { contributions, council: next_council, robbed } = new_keys(&orders, &testnet);
         let (chain_id, hand_over) = (chain.id(), present.epoch_id());
         let (deadline, signatures) = (Time::MAX, Vec::new());
         let mut decree = Decree {
@@ -63,21 +62,24 @@ pub async fn sit(
         ensure!(records.send(record).is_ok(), "the run is over");
         if has_passed {
             (serial, council) = (serial + 1, next_council.unwrap_or(council));
-            for (venue, key) in freed {
-                pay_stolen_id(venue, key, &testnet).await?;
+            for (venue, key) in robbed {
+                pay_past_the_thief(venue, key, &testnet).await?;
             }
         }
     }
     Ok(())
 }
 
-/// Shows that a venue's new key can pay with the first id that any thief has used.
-async fn pay_stolen_id(venue: VenueId, key: SecretKey, testnet: &Testnet) -> Result<()> {
+/// Shows that a venue's new key can pay with the first id above all that a thief has used.
+async fn pay_past_the_thief(venue: VenueId, key: SecretKey, testnet: &Testnet) -> Result<()> {
     let chain = Arc::new(testnet.chain().latest());
     let options = Options { identity: Identity::venue(&chain, key.clone()), ..Options::default() };
-    let sender = Sender::new(Client::connect(chain, options).await?, venue, key, STOLEN_NONCE)?;
+    let client = Client::connect(chain, options).await?;
+    let id = client.latest_nonce_read(venue).await?.proof.leaf.first_fresh_id();
+    // The venue's own cycles are far below any thief's, and may still be under way.
+    let sender = Sender::new(client, venue, key, STOLEN_NONCE.max(*Nonce::all_of(id).start()))?;
     let outcome = settle(&sender, Transaction::Noop {}).await?;
-    ensure!(outcome.is_some(), "venue {venue}'s new key cannot use an id that was freed");
+    ensure!(outcome.is_some(), "venue {venue}'s new key cannot pay");
     Ok(())
 }
 
@@ -95,34 +97,28 @@ async fn settle(sender: &Sender, transaction: Transaction) -> Result<Option<Outc
 struct NewKeys {
     contributions: Vec<Contribution>,
     council: Option<Vec<SecretKey>>,
-    /// The venues whose ids it frees.
-    freed: Vec<(VenueId, SecretKey)>,
+    /// The venues that it both suspends and gives a new key.
+    robbed: Vec<(VenueId, SecretKey)>,
 }
 
-/// A re-key frees every id if its decree also suspends the venue.
 fn new_keys(orders: &[Order], testnet: &Testnet) -> NewKeys {
-    let (mut contributions, mut council, mut freed) = (Vec::new(), None, Vec::new());
+    let (mut contributions, mut council, mut robbed) = (Vec::new(), None, Vec::new());
     let new_key = || SecretKey::from_seed(rand::random());
-    let offer = |key: &SecretKey, role, free_from| {
-        Contribution { free_from, ..Contribution::unsigned(key.public(), KeyUse::Test, role) }
-            .signed_by(key)
-    };
+    let offer = |key: &SecretKey, role| Contribution::sign(key, KeyUse::Test, role);
     for order in orders {
         match *order {
             Order::Seat(id) => contributions.push(testnet.contribution(id)),
             Order::Admit(venue) | Order::Rekey(venue) => {
-                let free_from =
-                    orders.contains(&Order::Suspend(Suspension::blocking(venue))).then_some(0);
                 let key = new_key();
-                contributions.push(offer(&key, Role::Venue, free_from));
-                freed.extend(free_from.map(|_| (venue, key)));
+                contributions.push(offer(&key, Role::Venue));
+                robbed.extend(orders.contains(&Order::Suspend(Suspension::blocking(venue))).then_some((venue, key)));
             }
             Order::Council { size, .. } => {
                 let keys = council.insert(Vec::from_iter((0..size).map(|_| new_key())));
-                contributions.extend(keys.iter().map(|key| offer(key, Role::Councillor, None)));
+                contributions.extend(keys.iter().map(|key| offer(key, Role::Councillor)));
             }
             _ => {}
         }
     }
-    NewKeys { contributions, council, freed }
+    NewKeys { contributions, council, robbed }
 }

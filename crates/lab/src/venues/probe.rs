@@ -167,12 +167,7 @@ impl Probe {
         let remote = self.outlook.validator(self.id).at_least(ending.height);
         let sample: Vec<_> =
             ending.receipts.sample(&mut rand::rng(), LOOKUPS_EACH).copied().collect();
-        let chain = self.outlook.chain();
-        let is_freed = |held: &HeldReceipt| {
-            let series = chain.in_epoch(chain.series_of(held.venue, held.first_nonce));
-            series.is_some_and(|series| held.height <= series.base_height())
-        };
-        for held in sample.into_iter().filter(|held| !is_freed(held)) {
+        for held in sample {
             let found = match remote.lookup(held.venue, held.first_nonce).await {
                 Ok(api::Lookup::Committed(receipt)) => {
                     Some(HeldReceipt::of(&receipt.certified.header, &receipt.result))

@@ -135,25 +135,6 @@ impl Chain {
         Some(self.with(terms))
     }
 
-    /// Whether the key that `venue` had at `header` had been stolen by then, or `None` if none of
-    /// these heights is of that key's time.
-    pub fn is_after_theft(
-        &self,
-        venue: VenueId,
-        header: &Header,
-        stolen_after: &[Height],
-    ) -> Option<bool> {
-        let key_in = |epoch| self.in_epoch(epoch)?.venue_key(venue).cloned();
-        // A height from before the venue had a key counts for the next that it got.
-        let key_at = |height| {
-            (self.epoch_at(height).0..=self.latest().epoch().0).map(Epoch).find_map(key_in)
-        };
-        let key = key_in(header.epoch());
-        let is_of_key =
-            |it: &&Height| key_at(**it) == key || key_at(Height(it.0.saturating_add(1))) == key;
-        stolen_after.iter().filter(is_of_key).min().map(|&height| height < header.height)
-    }
-
     /// The known epoch that has this height.
     pub fn epoch_at(&self, height: Height) -> Epoch {
         let is_below =

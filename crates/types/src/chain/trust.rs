@@ -70,8 +70,8 @@ impl Chain {
         self.hand_overs().split_off(known.0 as usize)
     }
 
-    /// Refuses what `header` says of a venue's nonce, if a new key has freed its id since. That
-    /// payment was a thief's, and the venue has yet to make its own.
+    /// Refuses what `header` says of a venue's nonce, if protocol 10 or 11 has freed its id since.
+    /// That may have been a thief's payment, and the venue's own may have followed.
     pub fn check_series(
         &self,
         header: &Header,

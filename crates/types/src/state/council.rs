@@ -262,7 +262,14 @@ impl CouncilState {
     /// The state with which the next epoch begins, if `decree` gives it its charter in the
     /// hand-over with this digest.
     pub fn next_epoch(&self, decree: &Decree, hand_over: Digest) -> Result<Self, Flaw> {
-        self.under(self.charter.after(decree)?, hand_over)
+        let mut next = self.under(self.charter.after(decree)?, hand_over)?;
+        next.claim_numbers(self.renewed_by_decree(&next.charter).len() as u64 * self.open_quota)?;
+        Ok(next)
+    }
+
+    /// The same as [`Self::renewed_under`] for a decree's `charter`. Protocol 11 renews none.
+    pub fn renewed_by_decree(&self, charter: &Charter) -> Vec<VenueId> {
+        if self.charter.version >= 12 { self.renewed_under(charter) } else { Vec::new() }
     }
 
     /// The state with which the epoch of an offline `plan` begins.

@@ -5,6 +5,7 @@
 
 mod account;
 mod barred;
+mod ceiling;
 mod council;
 pub mod layout;
 mod nonces;
@@ -15,6 +16,7 @@ mod venue_set;
 
 pub use account::{Account, Capped, Meter, Metering, Pledge, Profile, ProfileRun, Restriction};
 pub use barred::Barred;
+pub use ceiling::LAST_CEILING;
 pub use council::{AssetState, CouncilProof, CouncilState, Pending};
 pub use nonces::{UsedNonces, VenueState};
 pub use pages::{PageLeaves, PagesProof};

@@ -174,6 +174,9 @@ impl CouncilState {
         if is_taken {
             return Err(format!("brings in the key {key}, which a member already has"));
         }
+        if contribution.free_from.is_some() && charter.version >= 12 {
+            return Err("has a contribution with `free_from`, and no id can be freed".into());
+        }
         if contribution.free_from.is_some() && !matches!(order, Order::Rekey(_)) {
             return Err("has a contribution with `free_from`, which only `rekey` takes".into());
         }

@@ -10,7 +10,6 @@ use tidewater_types::{
     VenueId,
 };
 
-use super::freed::Freed;
 use crate::output::Failure;
 
 /// The first thing in a log that is not as it should be.
@@ -31,18 +30,16 @@ pub struct Auditor<'a> {
     state: State,
     last: Option<Header>,
     first: Height,
-    freed: Freed,
 }
 
 impl<'a> Auditor<'a> {
     pub fn new(chain: &'a Chain, opening: State) -> Self {
-        let freed = Freed::in_opening(chain, &opening);
-        Self { chain, state: opening, last: None, first: Height(1), freed }
+        Self { chain, state: opening, last: None, first: Height(1) }
     }
 
     /// Goes on from a certified header and the state that it names.
     pub fn after(chain: &'a Chain, header: Header, state: State) -> Self {
-        Self { chain, state, last: Some(header), first: header.height + 1, freed: Freed::default() }
+        Self { chain, state, last: Some(header), first: header.height + 1 }
     }
 
     /// The first height that it checks.
@@ -70,17 +67,12 @@ impl<'a> Auditor<'a> {
         let checked = self.check_link(record.header()).and_then(|()| self.replay(record));
         checked.map_err(|what| Difference { height: self.next_height(), what })?;
         self.last = Some(*record.header());
-        self.freed.note(self.chain, record);
         Ok(())
     }
 
-    /// Uses those ids up again, since a successor lacks the history by which clients keep them from
-    /// being paid twice. No height may follow.
-    pub fn end_freed_ids(&mut self, thefts: &[(VenueId, Height)]) -> Result<(), Failure> {
-        if let Some(last) = self.last {
-            self.freed.note_bars(&self.state, last);
-        }
-        std::mem::take(&mut self.freed).end_in(&mut self.state, self.chain, thefts)
+    /// Uses up the ids that a successor could not otherwise keep from being paid. No height may follow.
+    pub fn end_ids(&mut self) {
+        self.state.end_ids_for_export();
     }
 
     /// Retires what the hand-overs from the last height do, so that a successor gives none of those

@@ -7,7 +7,6 @@
 
 mod auditor;
 mod checkpoint;
-mod freed;
 mod newest;
 #[cfg(test)]
 mod tests;
@@ -65,7 +64,7 @@ pub struct Options {
     #[arg(long, value_name = "FOLDER", conflicts_with = "validator")]
     history: Option<PathBuf>,
     /// Where the replay starts. By default an audit starts from the genesis, and an export from a
-    /// checkpoint unless a new key has freed ids.
+    /// checkpoint.
     #[arg(long, value_name = "START", conflicts_with = "history")]
     from: Option<Start>,
     /// The last height to check, which a validator is waited for. By default it is the present,
@@ -89,19 +88,8 @@ enum Start {
 pub struct Export {
     /// The file to write, in the form that `genesis assemble --accounts` takes.
     out: PathBuf,
-    /// Leaves unused only the freed ranges that this venue's stolen key ended after this height.
-    /// The venue must say which height. Any other range stays ended on the successor.
-    #[arg(long, value_name = "VENUE:HEIGHT", value_parser = theft)]
-    stolen_after: Vec<(VenueId, Height)>,
     #[command(flatten)]
     audit: Options,
-}
-
-fn theft(text: &str) -> Result<(VenueId, Height), &'static str> {
-    let parse = |(venue, height): (&str, &str)| {
-        Some((VenueId(venue.parse().ok()?), Height(height.parse().ok()?)))
-    };
-    text.split_once(':').and_then(parse).ok_or("write a venue's number and a height, as in 1:500")
 }
 
 #[derive(Serialize)]
@@ -158,11 +146,11 @@ impl From<Difference> for Failure {
 }
 
 pub fn run(options: &Options) -> ExitCode {
-    options.format.finish(audit(options, None, &[]))
+    options.format.finish(audit(options, None))
 }
 
 pub fn export(options: &Export) -> ExitCode {
-    options.audit.format.finish(audit(&options.audit, Some(&options.out), &options.stolen_after))
+    options.audit.format.finish(audit(&options.audit, Some(&options.out)))
 }
 
 /// What is known of the last height that was audited.
@@ -177,7 +165,6 @@ struct Standing {
 fn audit(
     options: &Options,
     export_to: Option<&Path>,
-    thefts: &[(VenueId, Height)],
 ) -> Result<Passed, Failure> {
     export_to.map_or(Ok(()), refuse_to_replace)?;
     let chain = options.known.tell(load_chain(&options.genesis)?)?;
@@ -195,14 +182,8 @@ fn audit(
         let start = options.from.unwrap_or(usual);
         runtime.block_on(audit_validator(&chain, id, start, export_to.is_some(), options))?
     };
-    if let Some((venue, _)) = thefts.iter().find(|it| auditor.state().used_nonces(it.0).is_none()) {
-        return Err(Failure::new(
-            "unknown_venue",
-            format!("--stolen-after: there is no venue {venue}"),
-        ));
-    }
     if export_to.is_some() {
-        auditor.end_freed_ids(thefts)?;
+        auditor.end_ids();
         auditor.retire_numbers();
         auditor.clear_lapsed_pledges();
     }
@@ -290,10 +271,6 @@ async fn audit_validator<'a>(
     let to_height = options.to_height.map(Height);
     let mut auditor = match opening {
         Some(auditor) => auditor,
-        // No checkpoint shows what an id paid before it was freed.
-        None if options.from.is_none() && !chain.latest().charter().series.is_empty() => {
-            from_genesis(chain, options)?
-        }
         None => match checkpoint::fetch(&remote, chain, to_height).await {
             Ok(Some((header, state))) => Auditor::after(chain, header, state),
             Ok(None) => from_genesis(chain, options)?,
