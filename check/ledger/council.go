@@ -51,15 +51,20 @@ func (s *State) Enter(h *wire.HandOver) {
 		s.add(0, &wire.Retired)
 		ended.accountLimit++
 	}
-	renewed := h.Charter.Renewable(s.charter)
-	if ended.accountLimit+s.genesis.OpenQuota*uint64(len(renewed)+len(h.Charter.Venues)-len(s.charter.Venues)) <= wire.RenewalLimit {
+	s.renewQuotas(&ended, h.Charter)
+	s.begin(ended.under(h.Charter), h.Digest())
+}
+
+// renewQuotas starts the quota of each venue that gets a new key afresh, if all of them fit.
+func (s *State) renewQuotas(ended *council, next *wire.Charter) {
+	renewed := next.Renewable(s.charter)
+	if ended.accountLimit+s.genesis.OpenQuota*uint64(len(renewed)+len(next.Venues)-len(s.charter.Venues)) <= wire.RenewalLimit {
 		for _, venue := range renewed {
 			s.Venues[venue].Opened = 0
 			s.venueTree.touch(venue)
 			ended.accountLimit += s.genesis.OpenQuota
 		}
 	}
-	s.begin(ended.under(h.Charter), h.Digest())
 }
 
 // Outstanding is how much of each asset the genesis, the decrees and the issuers have made.
@@ -147,7 +152,11 @@ func (s *State) HasEnded() bool {
 
 // BeginEpoch goes on from an epoch that has ended.
 func (s *State) BeginEpoch(handOver wire.Digest) {
-	s.begin(s.nextEpoch(), handOver)
+	ended, next := s.council.copy(), s.nextEpoch().charter
+	if s.charter.Version >= 12 {
+		s.renewQuotas(&ended, next)
+	}
+	s.begin(ended.under(next), handOver)
 }
 
 func latestThatFit(all []wire.Erased) []wire.Erased {
@@ -171,15 +180,19 @@ func (s *State) begin(next council, handOver wire.Digest) {
 		venue.Open = slices.DeleteFunc(slices.Clone(venue.Open), func(o wire.OpenCycle) bool { return o.Number >= series.From })
 		s.venueTree.touch(series.Venue)
 	}
-	for number := range s.Venues {
-		if s.charter.Venues[number].Key != next.charter.Venues[number].Key {
-			s.Venues[number].Barred = nil
-			s.venueTree.touch(uint64(number))
-		}
-	}
 	for len(s.Venues) < len(next.charter.Venues) {
 		s.venueTree.touch(uint64(len(s.Venues)))
 		s.Venues = append(s.Venues, wire.VenueLeaf{})
+	}
+	s.giveCeilings(next.charter)
+	for number, member := range s.charter.Venues {
+		if member.Key != next.charter.Venues[number].Key {
+			s.Venues[number].Barred = nil
+			if next.charter.Version >= 12 {
+				raiseCeiling(&s.Venues[number])
+			}
+			s.venueTree.touch(uint64(number))
+		}
 	}
 	s.council = next
 	s.handOver = handOver
@@ -302,7 +315,7 @@ func (c *council) allowsKeys(d *wire.Decree) bool {
 		holder := slices.IndexFunc(members, func(m wire.Member) bool { return m.Key == joiner.Key })
 		staysOn := joiner.Role == wire.AsCouncillor && holder >= len(members)-len(c.charter.Councillors)
 		isRepeated := slices.ContainsFunc(d.Contributions[:i], func(o wire.Contribution) bool { return o.Key == joiner.Key })
-		if (holder >= 0 && !staysOn) || isRepeated || !joiner.IsGood(c.genesis) {
+		if (holder >= 0 && !staysOn) || isRepeated || joiner.FreeFrom.Set && c.charter.Version >= 12 || !joiner.IsGood(c.genesis) {
 			return false
 		}
 	}

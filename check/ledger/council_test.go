@@ -11,7 +11,13 @@ import (
 )
 
 // Each root covers the council's whole state, and every balance and used nonce.
-func TestDecreesAndNotesGiveTheRootsOfTheVectors(t *testing.T) {
+func TestDecreesAndNotesGiveTheRootsOfTheVectors(t *testing.T) { replay(t, "council") }
+
+func TestCeilingsAndRestoredIDsGiveTheRootsOfTheVectors(t *testing.T) {
+	replay(t, "protocol-12/ceilings")
+}
+
+func replay(t *testing.T, name string) {
 	var v struct {
 		Genesis   wire.Genesis
 		Chain     wire.Digest `json:"chain_id"`
@@ -27,7 +33,7 @@ func TestDecreesAndNotesGiveTheRootsOfTheVectors(t *testing.T) {
 			HandOver *wire.Digest `json:"then_hand_over"`
 		}
 	}
-	text, err := os.ReadFile("../../vectors/council.json")
+	text, err := os.ReadFile("../../vectors/" + name + ".json")
 	if err == nil {
 		err = json.Unmarshal(text, &v)
 	}

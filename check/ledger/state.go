@@ -38,6 +38,7 @@ func New(g *wire.Genesis) *State {
 		s.venueTree.touch(uint64(venue))
 	}
 	s.foundCouncil()
+	s.giveCeilings(s.charter)
 	return s
 }
 

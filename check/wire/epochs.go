@@ -325,7 +325,7 @@ func allowsVenues(old, next *Charter) bool {
 		}
 	}
 	return !slices.ContainsFunc(next.Series[len(old.Series):], func(s Series) bool {
-		return s.Epoch != next.Epoch || !isRekeyed(s.Venue) || s.From > math.MaxUint64/CycleNonces
+		return next.Version >= 12 || s.Epoch != next.Epoch || !isRekeyed(s.Venue) || s.From > math.MaxUint64/CycleNonces
 	})
 }
 

@@ -66,6 +66,8 @@ enum Command {
     Account(venue::read::AccountOptions),
     /// Reads many accounts at one height, with proof.
     Accounts(venue::accounts::Options),
+    /// Shows a venue's used ids, the first above them all, and its ceiling.
+    Ids(venue::ids::Options),
     /// Looks up what became of a venue's nonce.
     Nonce(venue::read::NonceOptions),
     /// Verifies a saved receipt against the genesis file, offline, and shows what it proves.
@@ -126,6 +128,7 @@ fn main() -> ExitCode {
         Command::Mandate(options) => venue::mandate::run(&options),
         Command::Account(options) => venue::read::account(&options),
         Command::Accounts(options) => venue::accounts::run(&options),
+        Command::Ids(options) => venue::ids::run(&options),
         Command::Nonce(options) => venue::read::nonce(&options),
         Command::Verify(options) => venue::verify::run(&options),
         Command::Status(options) => status::run(&options),

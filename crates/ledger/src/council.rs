@@ -71,7 +71,8 @@ impl State {
         self.venues.set_first_ceilings(&council.charter);
         for venue in (0..=u16::MAX).map(VenueId).take(self.venues.all().len()) {
             let leaf = self.venues.get_mut(venue).expect("it exists");
-            leaf.use_up(std::mem::take(&mut leaf.barred).ids().collect::<Vec<_>>());
+            let barred = std::mem::take(&mut leaf.barred);
+ leaf.use_up(barred.ids());
         }
     }
 

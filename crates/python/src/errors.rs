@@ -69,6 +69,7 @@ fn of_library(error: &Error) -> PyErr {
         | Error::WrongKey(_)
         | Error::BadId(_)
         | Error::BadIds(_)
+        | Error::AboveCeiling { .. }
         | Error::BadPages(_)
         | Error::Malformed(..)
         | Error::BadCycle(_)

@@ -257,7 +257,7 @@ impl ToPython for NonceRead {
             open.set_item(id, digest.to_python(py)?)?;
         }
         let (header, used) = (self.certified.to_python(py)?, tuple(py, leaf.used.runs())?);
-        make(py, "NonceRead", (header, used, open, &self.encode()[..]))
+        make(py, "NonceRead", (header, used, open, &self.encode()[..], leaf.ceiling))
     }
 }
 

@@ -39,6 +39,7 @@ from tidewater import (
 )
 
 pytestmark = pytest.mark.anyio
+CEILING = 5 * 10**12
 PAYMENT = Settle({0: -1, 1: 1})
 THREE_BATCHES = [PAYMENT] * 2049
 NOT_HELD = b'{"code":"not_held","message":"that height has been pruned"}'
@@ -73,11 +74,22 @@ def test_an_id_is_a_number_and_anything_else_is_shown_a_good_one() -> None:
 async def test_consecutive_ids_are_one_run_though_one_is_empty(network: Network, tmp_path: Path) -> None:
     async with Client(network.genesis) as client:
         with Venue(client, network.keys[0], tmp_path / "journal") as venue:
-            for number, cycle in enumerate([[PAYMENT], [], THREE_BATCHES], 2**44 - 3):
+            for number, cycle in enumerate([[PAYMENT], [], THREE_BATCHES], CEILING - 3):
                 receipts = await venue.settle(number, cycle)
                 assert await venue.withdraw(number) == receipts
         read = await client.nonces(0)
-    assert (read.used, read.open) == ((range(2**64 - 3 * CYCLE_NONCES, 2**64),), {})
+    assert (read.used, read.open) == ((range((CEILING - 3) * CYCLE_NONCES, CEILING * CYCLE_NONCES),), {})
+    assert (read.first_fresh_id, read.ceiling) == (CEILING, CEILING)
+
+
+async def test_an_id_at_the_ceiling_is_refused_and_not_kept(network: Network, tmp_path: Path) -> None:
+    async with Client(network.genesis) as client:
+        with Venue(client, network.keys[0], tmp_path / "journal") as venue:
+            for call in venue.settle(CEILING, [PAYMENT]), venue.withdraw(CEILING):
+                with pytest.raises(InvalidError, match="ceiling") as refusal:
+                    await call
+                assert refusal.value.code == "bad_id"
+            assert not await venue.unfinished()
 
 
 @pytest.mark.parametrize(("ordered", "paid"), [(False, 1), (True, 0)])

@@ -7,6 +7,7 @@ pub mod cosign;
 pub mod cycle_file;
 pub mod desk;
 pub mod directory;
+pub mod ids;
 pub mod mandate;
 pub mod paid;
 pub mod proxy;

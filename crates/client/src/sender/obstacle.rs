@@ -36,6 +36,8 @@ impl Client {
                 let time = read.certified.header.time();
                 match obstacle_in(&read.proof.leaf, &batches) {
                     Some(never @ (Error::IdReused(_) | Error::Superseded(_))) => return never,
+                    // A near validator's leaf may be from before a raise, so look once more.
+                    Some(never @ Error::AboveCeiling { .. }) if since.is_some() => return never,
                     Some(other) if time >= *since.get_or_insert(time) + LASTS_MS => return other,
                     Some(_) => {}
                     None => since = None,
@@ -57,10 +59,13 @@ fn obstacle_in(leaf: &VenueState, batches: &[Batch]) -> Option<Error> {
     if missing(leaf, batches).any(|it| leaf.bars_out(it)) {
         return Some(Error::Superseded(id(first)));
     }
-    let has_room = |batch: &Batch| leaf.clone().take_nonces(batch.nonces(), cycle(batch)).is_ok();
+    let reach = |batch: &Batch| Error::unless_reached(leaf, *batch.ids().end());
+    let has_room = |batch: &Batch| {
+        reach(batch).is_ok() && leaf.clone().take_nonces(batch.nonces(), cycle(batch)).is_ok()
+    };
     let mut due = missing(leaf, batches).filter(|batch| is_due(leaf, batch)).peekable();
     if let Some(&next) = due.peek() {
-        return (!due.any(has_room)).then(|| Error::TooManyRuns(id(next)));
+        return (!due.any(has_room)).then(|| reach(next).err().unwrap_or(Error::TooManyRuns(id(next))));
     }
     // The batch that was to use this nonce has lost another of its nonces, and so never will.
     // One that waits for it with a deadline has a final answer coming, which tells more.

@@ -143,7 +143,8 @@ impl Venue {
         Ok(Draft { batch: draft.batch, nonces, accounts, hand_overs: chain.hand_overs() })
     }
 
-    /// Signs another venue's draft, and gives it back with that signature. This asks nobody.
+    /// Signs another venue's draft, and gives it back with that signature. This asks nobody,
+    /// unless the id is so high that the venue's ceiling must be read.
     ///
     /// **The signature lends the batch every right of this venue**, so first see that its
     /// transactions are what was agreed. The draft must use up `id`, so of all that you ever sign

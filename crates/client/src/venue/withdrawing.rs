@@ -108,7 +108,10 @@ impl Venue {
     ) -> Result<(), Error> {
         if !self.have_all_of(id, &recorded.takers) {
             // A draft here may lack signatures, which the batch that committed has.
-            let mut known = self.use_up_of(cycle, id..=id).await?;
+            let mut known = match self.use_up_of(cycle, id..=id).await {
+                never @ Err(Error::AboveCeiling { .. }) => self.forget_if_over(id, never).await?,
+                signed => signed?,
+            };
             known.extend(recorded.signed.iter().filter(|it| it.signature_count() == 1).cloned());
             let found = self.takers_of(id, &[Nonce::all_of(id)], &recorded.takers, &known).await;
             recorded.takers = self.forget_if_over(id, self.or_used_before(id, found).await).await?;
@@ -156,6 +159,8 @@ impl Venue {
             {
                 return Err(Error::IdReused(first));
             }
+            // Ids that a raise would open again must not pass for ended.
+            Error::unless_reached(&read.proof.leaf, *ids.end())?;
             let holes = holes(&read.proof.leaf, &ids);
             // No receipt is kept of a range, nor of an id whose other receipts turn out to be pruned.
             if !holes.is_empty() && (first < *ids.end() || is_touched(&read, first)) {

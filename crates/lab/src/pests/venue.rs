@@ -40,7 +40,7 @@ pub(super) struct HostileVenue {
 impl HostileVenue {
     pub fn new(kind: PestKind, chain: Arc<Chain>, key: SecretKey, validator: Remote) -> Self {
         // Far from the trace's nonces, and from those of every other stream.
-        let next_nonce = Nonce((1 << 62) + (rand::random::<u64>() >> 2));
+        let next_nonce = Nonce((1 << 62) + (rand::random::<u64>() >> 5));
         let next_nonce = if kind == PestKind::Thief { STOLEN_NONCE } else { next_nonce };
         Self { chain, key, validator, kind, next_nonce, unanswered: Vec::new() }
     }

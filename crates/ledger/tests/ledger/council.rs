@@ -245,8 +245,16 @@ fn part_of(number: u64, index: u64, spare: u64) -> Batch {
 }
 
 #[test]
-fn a_new_key_frees_the_ids_that_a_thief_burned_and_those_that_were_paid_stay_paid() {
+fn a_decree_frees_no_id() {
     let mut ledger = Ledger::new();
+    let orders = ledger.unsigned(json!([{"suspend": {"venue": 0, "pledgees": "block"}}, {"rekey": 0}]));
+    let decree = Decree { contributions: vec![freeing(FIRST_SPARE, 3)], ..orders };
+    assert!(ledger.refusal(approved(decree, ledger.council())).contains("no id can be freed"));
+}
+
+#[test]
+fn under_protocol_11_a_new_key_frees_a_thiefs_ids_and_those_that_were_paid_stay_paid() {
+    let mut ledger = Ledger::of(Genesis { protocol_version: 11, ..Ledger::new().genesis });
     let whole = |number| part_of(number, 0, CYCLE_NONCES - 1);
     assert_eq!(ledger.run(&[part_of(1, 0, 0), whole(2)]), "ok ok");
     // The thief burns a million ids, holds the next open, and gives its accomplice a mandate.
@@ -710,10 +718,9 @@ fn a_successor_gives_every_venue_the_rights_that_it_had() {
 }
 
 #[test]
-#[should_panic(expected = "known issue core-renews-no-quota")]
 fn a_key_that_a_decree_replaces_brings_a_new_quota() {
     let (mut ledger, open) = (Ledger::new(), json!({"open": {"asset": 0}}));
     assert_eq!(ledger.send(0, json!(vec![&open; 6])), "ok ok ok ok ok quota_exceeded");
     ledger.change(json!([{"rekey": 0}]));
-    assert_eq!(ledger.send(0, json!([open])), "ok", "known issue core-renews-no-quota");
+    assert_eq!(ledger.send(0, json!([open])), "ok");
 }

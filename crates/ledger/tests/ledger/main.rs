@@ -2,6 +2,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod ceilings;
 mod council;
 mod footprint;
 mod lapses;

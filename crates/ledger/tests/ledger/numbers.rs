@@ -7,7 +7,7 @@ use tidewater_types::protocol::{CYCLE_NONCES, SPARE_LIMIT};
 use tidewater_types::{Batch, Digest, DropReason, Genesis, Nonce, Part, Transaction, VenueId};
 
 const NOOP: [Transaction; 1] = [Transaction::Noop {}];
-const LAST_NUMBER: u64 = (1 << 44) - 1;
+const LAST_NUMBER: u64 = tidewater_types::protocol::ceilings::FIRST_CEILING - 1;
 
 fn chain() -> Genesis {
     genesis(16, 1, 0, Vec::new())
@@ -74,18 +74,18 @@ fn a_trade_takes_a_number_from_every_signer_or_from_none() {
 #[test]
 fn a_signer_with_no_room_can_always_close_a_gap() {
     let state = &mut State::genesis(&chain());
-    commit(state, (0..4096).map(|run| trade(&[(0, run << 32)])));
+    commit(state, (0..4096).map(|run| trade(&[(0, run << 30)])));
     assert_eq!(offer(state, trade(&[(1, 0), (0, 5)])), Some(TooManyRuns));
     assert_eq!(offer(state, trade(&[(0, 5), (1, 0)])), Some(TooManyRuns));
-    assert_eq!(offer(state, trade(&[(1, 0), (0, (1 << 32) - 1)])), None, "it touches a run");
+    assert_eq!(offer(state, trade(&[(1, 0), (0, (1 << 30) - 1)])), None, "it touches a run");
 
-    // The runs are as far apart as they can be, and the gap still takes only 256 batches.
-    let (first, last) = (CYCLE_NONCES, ((1 << 32) - 1) * CYCLE_NONCES - 1);
+    // The runs are about as far apart as they can be, and the gap still takes only 64 batches.
+    let (first, last) = (CYCLE_NONCES, ((1 << 30) - 1) * CYCLE_NONCES - 1);
     let close = |from| part(0, from, 0, (last - from).min(SPARE_LIMIT - 1));
     commit(state, (first..=last).step_by(SPARE_LIMIT as usize).map(close));
     assert_eq!(runs(state, 0), 4095);
     assert_eq!(offer(state, trade(&[(1, 1), (0, LAST_NUMBER)])), None);
-    assert!(state.used_nonces(VenueId(0)).unwrap().contains(Nonce(u64::MAX)));
+    assert!(state.used_nonces(VenueId(0)).unwrap().contains(*Nonce::all_of(LAST_NUMBER).end()));
 }
 
 #[test]

@@ -24,7 +24,7 @@ impl Model {
             let mut barred = self.barred[venue].clone();
             barred.sort_unstable();
             let (opened, barred) = (self.opened[venue], barred.try_into().unwrap());
-            layout::venue_digest(&VenueState { opened, used, open, erased, barred })
+            layout::venue_digest(&VenueState { opened, used, open, erased, barred, ceiling: self.ceilings[venue] })
         };
         let summary = StateSummary {
             accounts: self.accounts.len() as u32,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::Chain;
 use crate::{
     Charter, Digest, Epoch, Extension, Frontier, Genesis, HandOver, Header, Height, MerklePath,
-    Online, Plan, ProofError, Protocol, Time, ValidatorEntry, VenueId,
+    Online, Plan, ProofError, Protocol, Time, ValidatorEntry,
 };
 
 /// What is fixed for one epoch.

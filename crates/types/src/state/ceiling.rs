@@ -10,11 +10,12 @@ use std::cmp::Reverse;
 use std::ops::RangeInclusive;
 
 use super::VenueState;
+use crate::protocol::CYCLE_NONCES;
 use crate::protocol::ceilings::{FIRST_CEILING, FORGOTTEN_FROM, IDS_FOR_A_KEY, MOST_RESTORED_RUNS};
 use crate::{Charter, Nonce, VenueId};
 
 /// No ceiling is higher, since no nonce belongs to this id.
-pub const LAST_CEILING: u64 = Nonce(u64::MAX).cycle() + 1;
+pub const LAST_CEILING: u64 = u64::MAX / CYCLE_NONCES + 1;
 
 /// The ceiling that leaves a new key its ids from `first` on.
 fn ceiling_above(first: u64) -> u64 {

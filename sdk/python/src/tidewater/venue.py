@@ -30,9 +30,10 @@ def _ms(time: datetime | None) -> int | None:
 class Venue:
     """A venue's key and its journal. Use it in `with`.
 
-    An id is a number below 2^44, such as `270104_00017`, which a venue's cycles and trades share. Sign with
-    the key nowhere else but in a `Venue` or the command. Any number of those may have it at once, each
-    with its own journal. A journal is only a cache of batches and receipts, and is made if it is missing.
+    An id is a number such as `270104_00017`, below the venue's ceiling, which is at first 5 * 10^12. Its
+    cycles and trades share them. Sign with the key nowhere else but in a `Venue` or the command. Any number
+    of those may have it at once, each with its own journal.
+    A journal is only a cache of batches and receipts, and is made if it is missing.
 
     A cycle stays payable until its id is withdrawn, unless `lifetime_s` gives each call a deadline. Pass
     `trust_chain_time` only if this machine's clock is known to be slow, and so refuses good drafts.

@@ -44,13 +44,13 @@ fn odd_lines_are_answered_or_set_aside() {
         json!({"at_ms": 400, "venue": 2, "txs": noops(50), "ordered": true, "max_batch": 1}),
         json!({"at_ms": 1000, "venue": 1, "txs": [pay(2)], "via": [3]}),
         json!({"at_ms": 1100, "venue": 1, "txs": [pay(3)], "via": [0, 1, 2]}),
-        // A conflict, a replay, a late conflict, the last nonce there is, and a nonce that the
+        // A conflict, a replay, a late conflict, the last nonce below the ceiling, and a nonce that the
         // counter reaches later. The replay has its original's bytes, and so shares its answer.
         json!({"at_ms": 1200, "venue": 1, "txs": [pay(4)], "first_nonce": 7_000_000_000u64, "via": [0]}),
         json!({"at_ms": 1200, "venue": 1, "txs": [pay(5)], "first_nonce": 7_000_000_000u64, "via": [1]}),
         json!({"at_ms": 1900, "venue": 1, "txs": [pay(4)], "first_nonce": 7_000_000_000u64}),
         json!({"at_ms": 1900, "venue": 1, "txs": [pay(6)], "first_nonce": 7_000_000_000u64}),
-        json!({"at_ms": 1900, "venue": 1, "txs": noops(1), "first_nonce": u64::MAX}),
+        json!({"at_ms": 1900, "venue": 1, "txs": noops(1), "first_nonce": (5_000_000_000_000u64 << 20) - 1}),
         json!({"at_ms": 1900, "venue": 2, "txs": noops(1), "first_nonce": 50}),
         json!({"at_ms": 2900, "venue": 2, "txs": noops(2)}),
     ];

@@ -108,6 +108,9 @@ impl Model {
         let mut places = state.charter.series.len() as u16..;
         for (venue, from) in rekeyed(&state.pending.as_ref().unwrap().decree) {
             self.barred[venue.index()].clear();
+            if state.charter.version >= 12 {
+                self.opened[venue.index()] = 0;
+            }
             let Some(from) = from else { continue };
             let used = &mut self.used[venue.index()];
             let erased = Vec::from_iter(used.iter().map(|it| it.start.max(from << 20)..it.end));
@@ -124,7 +127,26 @@ impl Model {
         self.erased.resize(venues, Vec::new());
         self.barred.resize(venues, Vec::new());
         self.opened.resize(venues, 0);
+        self.ceilings.resize(venues, None);
+        if next.charter.version >= 12 {
+            self.ceilings.fill(Some(super::FIRST_CEILING));
+            (0..venues).for_each(|venue| self.restore_freed_ids(VenueId(venue as u16)));
+        }
         self.council = Some(next);
+    }
+
+    fn restore_freed_ids(&mut self, venue: VenueId) {
+        for (_, nonces) in std::mem::take(&mut self.erased[venue.index()]) {
+            for id in nonces.runs().flat_map(|run| run.start().cycle()..=run.end().cycle()) {
+                let (used, all) = (&mut self.used[venue.index()], id << 20..(id + 1) << 20);
+                let outside = |it: &std::ops::Range<u64>| {
+                    [it.start..it.end.min(all.start), it.start.max(all.end)..it.end]
+                };
+                *used = used.iter().flat_map(outside).filter(|it| !it.is_empty()).collect();
+                used.push(all);
+                self.open[venue.index()].remove(&id);
+            }
+        }
     }
 }
 
@@ -204,7 +226,8 @@ fn next_epoch(state: &CouncilState) -> Option<CouncilState> {
         next.suspended_keys = next.suspended_keys.with(venue, false);
     }
     let admitted = decree.orders.iter().filter(|order| matches!(order, Order::Admit(_))).count();
-    next.account_limit += admitted as u32 * state.open_quota as u32;
+    let renewed = if state.charter.version >= 12 { rekeyed(&decree).len() } else { 0 };
+    next.account_limit += (admitted + renewed) as u32 * state.open_quota as u32;
     Some(next)
 }
 
@@ -223,7 +246,7 @@ fn charter_after(now: &Charter, decree: &Decree) -> Option<Charter> {
                 next.venues.push(member(take("venue").filter(|one| one.free_from.is_none())?));
             }
             Order::Rekey(venue) => {
-                let offer = take("venue")?;
+                let offer = take("venue").filter(|it| it.free_from.is_none() || now.version < 12)?;
                 next.venues.get_mut(venue.index())?.key = offer.key.clone();
                 next.removed = next.removed.with(venue, false);
                 next.series.extend(offer.free_from.map(|from| Series {

@@ -13,6 +13,9 @@ use crate::common::{NOW, block};
 mod council;
 mod net;
 
+/// No test of the model goes high enough for a new key to raise it.
+const FIRST_CEILING: u64 = 5_000_000_000_000;
+
 pub struct Model {
     genesis: Genesis,
     pub accounts: Vec<Account>,
@@ -22,6 +25,7 @@ pub struct Model {
     pub erased: Vec<Vec<(u16, UsedNonces)>>,
     /// Ranges of ids, in no order.
     pub barred: Vec<Vec<(u64, u64)>>,
+    pub ceilings: Vec<Option<u64>>,
     pub opened: Vec<u64>,
     pub council: Option<CouncilState>,
 }
@@ -76,6 +80,7 @@ impl Model {
             open: vec![BTreeMap::new(); venues],
             erased: vec![Vec::new(); venues],
             barred: vec![Vec::new(); venues],
+            ceilings: vec![(genesis.protocol_version >= 12).then_some(FIRST_CEILING); venues],
             opened,
             council: None,
         };

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde_json::json;
 use tidewater_node::wall_clock;
+use tidewater_types::protocol::ceilings::FIRST_CEILING;
 use tidewater_types::api::*;
 use tidewater_types::*;
 
@@ -130,8 +131,8 @@ fn numbered(network: &Network, venue: u16, first: Nonce, spare: u64, numbers: &[
 #[tokio::test]
 async fn a_trade_answers_for_every_nonce_of_every_signer_even_from_the_disk() {
     let mut network = Network::start().await;
-    let (ours, theirs) = (Nonce::all_of(1 << 40), Nonce::all_of((1 << 44) - 1));
-    let trade = |first, spare| numbered(&network, 0, first, spare, &[(1 << 44) - 1]);
+    let (ours, theirs) = (Nonce::all_of(1 << 40), Nonce::all_of(FIRST_CEILING - 1));
+    let trade = |first, spare| numbered(&network, 0, first, spare, &[FIRST_CEILING - 1]);
     let (trade, again) = (trade(*ours.start(), (1 << 20) - 1), trade(Nonce(0), 0));
     let paid = receipt(&network.submit(0, &[trade], WAIT).await[0]).result.clone();
     let dropped = Reply::NotFinal(Progress::Dropped(DropReason::OtherCycle));

@@ -1,0 +1,79 @@
+//! `tidewater ids`: which ids a venue can still use, with proof.
+
+use std::fmt;
+use std::process::ExitCode;
+
+use serde::Serialize;
+use tidewater_types::state::LAST_CEILING;
+use tidewater_types::{Height, VenueId};
+
+use super::{Caller, Genesis, with_client};
+use crate::anchored::Anchored;
+use crate::output::{Failure, Format};
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The venue's number.
+    venue: u16,
+    #[command(flatten)]
+    genesis: Genesis,
+    #[command(flatten)]
+    caller: Caller,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(Serialize)]
+struct Report {
+    venue: VenueId,
+    height: Height,
+    /// The first and the last of each range of ids that are wholly or partly used.
+    used: Vec<(u64, u64)>,
+    partly_paid: Vec<u64>,
+    first_fresh_id: u64,
+    ceiling: u64,
+    #[serde(skip_serializing_if = "Anchored::holds")]
+    anchored: Anchored,
+}
+
+pub fn run(options: &Options) -> ExitCode {
+    options.format.finish(read(options))
+}
+
+fn read(options: &Options) -> Result<Report, Failure> {
+    let chain = options.genesis.load()?;
+    let identity = options.caller.identity(&chain)?;
+    let venue = crate::epochs::find_venue(&chain, identity.clone(), options.venue)?;
+    with_client(chain, identity, async |client| {
+        let read = client.now().await?.nonce_read(venue).await?;
+        let (header, leaf) = (&read.certified.header, &read.proof.leaf);
+        Ok(Report {
+            venue,
+            height: header.height,
+            used: leaf.used.runs().map(|run| (run.start().cycle(), run.end().cycle())).collect(),
+            partly_paid: leaf.open.iter().map(|&(id, _)| id).collect(),
+            first_fresh_id: leaf.first_fresh_id(),
+            ceiling: leaf.ceiling.unwrap_or(LAST_CEILING),
+            anchored: Anchored(client.is_anchored(header)),
+        })
+    })
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { venue, height, first_fresh_id, ceiling, .. } = self;
+        writeln!(f, "The ids of venue {venue} at height {height}, verified:")?;
+        for (first, last) in &self.used {
+            writeln!(f, "Used            {first} to {last}")?;
+        }
+        for id in &self.partly_paid {
+            writeln!(f, "Partly paid     {id}")?;
+        }
+        if first_fresh_id < ceiling {
+            writeln!(f, "First fresh id  {first_fresh_id}, above all that are used")?;
+        } else {
+            writeln!(f, "First fresh id  none: the last id below the ceiling is used")?;
+        }
+        write!(f, "Ceiling         {ceiling}, which only a new key raises{}", self.anchored)
+    }
+}
