@@ -85,26 +85,22 @@ fn pass(network: &mut Network, order: Order) {
 }
 
 #[test]
-fn a_drafter_frees_no_id_that_the_venue_has_not_signed_for() {
+fn no_id_is_freed_whether_the_venue_or_the_drafter_asks() {
     let mut network = two_venues();
     drain(&mut network);
     let rekey = Order::Rekey(VenueId(0));
-    let twice = Orders {
-        orders: vec![rekey.clone(); 2],
-        contributions: vec![contribution(103, Some(0)), contribution(102, None)],
-    };
-    assert_eq!(code(draft(&mut network, None, twice)), "bad_orders");
+    let offering = |offer| Orders { orders: vec![rekey.clone()], contributions: vec![offer] };
+    assert_eq!(code(draft(&mut network, None, offering(contribution(103, Some(0))))), "bad_orders");
 
-    let signed = Orders { orders: vec![rekey], contributions: vec![contribution(102, Some(100))] };
-    let honest = draft(&mut network, None, signed).unwrap();
-    let edits: [fn(&mut Proposal); 3] = [
-        |it| it.hand_over.plan.charter.series[0].from = 0,
-        |it| it.hand_over.plan.charter.series.extend_from_within(..),
-        |it| {
-            it.hand_over.plan.charter.series[0].from = 0;
-            it.orders.contributions[0].free_from = Some(0);
-        },
-    ];
+    let honest = draft(&mut network, None, offering(contribution(102, None))).unwrap();
+    fn free(proposal: &mut Proposal) {
+        let charter = &mut proposal.hand_over.plan.charter;
+        charter.series.push(Series { venue: VenueId(0), epoch: charter.epoch, from: 0 });
+    }
+    let edits: [fn(&mut Proposal); 2] = [free, |it| {
+        free(it);
+        it.orders.contributions[0] = contribution(102, Some(0));
+    }];
     for edit in edits {
         let mut edited = honest.clone();
         edit(&mut edited);

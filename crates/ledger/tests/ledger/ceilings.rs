@@ -226,9 +226,11 @@ fn used_nonces_never_shrink_and_after_any_thiefs_batches_a_new_key_can_pay() {
                 if height == 2 && dice.random() {
                     // From here the thief can only bar ids, and tries those above the ceiling too.
                     ledger.decree(json!([{"suspend": 0}]), None, Vec::new());
-                    let mut json = api::BatchJson::from(&ending(0, ceiling - 1..=ceiling + 99));
-                    json.deadline = None;
-                    ledger.drops(&[json.try_into().unwrap()]);
+                    for ids in [ceiling - 9..=ceiling - 1, ceiling..=ceiling + 99] {
+                        let mut bar = api::BatchJson::from(&ending(0, ids));
+                        bar.deadline = None;
+                        ledger.drops(&[bar.try_into().unwrap()]);
+                    }
                     assert!(ledger.leaf().barred.covers(ceiling..=ceiling), "seed {seed}");
                 }
             }

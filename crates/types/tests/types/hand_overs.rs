@@ -237,12 +237,13 @@ fn a_hand_over_goes_back_only_by_giving_up_and_never_to_a_height_that_was_given_
 }
 
 #[test]
-fn only_a_council_changes_the_venues_and_only_a_new_key_frees_ids() {
+fn only_a_council_changes_the_venues_and_only_a_new_key_under_protocol_11_frees_ids() {
     let chain = chain_of_version(9, "venues", 4);
     let base = Branch::default().grow(&chain, 1, 0).at(1);
     let member = |number| Member { key: key(number).public(), name: String::new() };
     let follow = |councillors: &[u8], change: &dyn Fn(&mut Charter)| {
         let mut plan = Plan::after(&chain, base);
+        plan.charter.version = 11;
         change(&mut plan.charter);
         let councillors =
             councillors.iter().map(|&at| (at, plan.sign(&chain, &key(600)))).collect();
@@ -271,6 +272,7 @@ fn only_a_council_changes_the_venues_and_only_a_new_key_frees_ids() {
     refuses(&[0], &|it| _ = it.parameters.0.pop_first(), "drops a parameter");
     refuses(&[0], &|it| _ = it.parameters.0.insert(NOTICE_S.into(), u64::MAX), "notice");
     refuses(&[0], &|it| _ = (rekey(it), free(it), it.series[0].from = 1 << 44), "no valid id");
+    refuses(&[0], &|it| _ = (rekey(it), free(it), it.version = 12), "protocol 12 never");
     refuses(&[0], &|it| _ = it.venues.pop(), "too few");
     refuses(&[0], &|it| it.removed = it.removed.with(VenueId(900), true), "unknown venue");
     refuses(&[0], &|it| it.removed = (0..it.venues.len() as u16).map(VenueId).collect(), "every");

@@ -128,14 +128,26 @@ impl Model {
         self.barred.resize(venues, Vec::new());
         self.opened.resize(venues, 0);
         self.ceilings.resize(venues, None);
-        if next.charter.version >= 12 {
-            self.ceilings.fill(Some(super::FIRST_CEILING));
-            (0..venues).for_each(|venue| self.restore_freed_ids(VenueId(venue as u16)));
+        for venue in (0..venues as u16).map(VenueId) {
+            if next.charter.version >= 12 && self.ceilings[venue.index()].is_none() {
+                self.restore_freed_ids(venue, &next.charter);
+            }
         }
         self.council = Some(next);
     }
 
-    fn restore_freed_ids(&mut self, venue: VenueId) {
+    fn restore_freed_ids(&mut self, venue: VenueId, charter: &Charter) {
+        let (at, ceiling) = (venue.index(), super::FIRST_CEILING);
+        let unrecorded = (0..).zip(&charter.series).filter(|(place, series)| {
+            series.venue == venue && self.erased[at].iter().all(|it| it.0 != *place)
+        });
+        let from = unrecorded.map(|(_, series)| series.from).min();
+        self.ceilings[at] = Some(ceiling + from.map_or(0, |_| 100_000_000_000));
+        if let Some(from) = from {
+            self.used[at].iter_mut().for_each(|nonces| nonces.end = nonces.end.min(from << 20));
+            self.used[at].push(from << 20..ceiling << 20);
+            self.open[at].split_off(&from);
+        }
         for (_, nonces) in std::mem::take(&mut self.erased[venue.index()]) {
             for id in nonces.runs().flat_map(|run| run.start().cycle()..=run.end().cycle()) {
                 let (used, all) = (&mut self.used[venue.index()], id << 20..(id + 1) << 20);
@@ -226,7 +238,8 @@ fn next_epoch(state: &CouncilState) -> Option<CouncilState> {
         next.suspended_keys = next.suspended_keys.with(venue, false);
     }
     let admitted = decree.orders.iter().filter(|order| matches!(order, Order::Admit(_))).count();
-    let renewed = if state.charter.version >= 12 { rekeyed(&decree).len() } else { 0 };
+    let keys = state.charter.venues.iter().zip(&next.charter.venues);
+    let renewed = keys.filter(|(old, new)| state.charter.version >= 12 && old.key != new.key).count();
     next.account_limit += (admitted + renewed) as u32 * state.open_quota as u32;
     Some(next)
 }
