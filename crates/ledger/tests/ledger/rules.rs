@@ -3,6 +3,7 @@
 
 use crate::common::{NOW, batch, block, genesis, range, terms};
 use tidewater_ledger::{State, reference};
+use tidewater_types::protocol::ceilings::FIRST_CEILING;
 use tidewater_types::{
     AccountId, AccountRange, BatchTerms, Draw, DropReason, Failure, Nonce, Outcome, Posting,
     Shortfall, Shortfalls, Transaction, VenueId,
@@ -122,13 +123,13 @@ fn drops_apply_in_their_order_and_leave_no_trace() {
 
 #[test]
 fn at_the_limit_of_runs_a_batch_must_touch_one() {
-    let state = &mut ledger(&[]);
+    let (state, top) = (&mut ledger(&[]), (FIRST_CEILING << 20) - 1);
     for run in 0..4095 {
         assert_eq!(offer(state, terms(0, 4 * run), 1), None);
     }
-    assert_eq!(offer(state, terms(0, u64::MAX), 1), None);
+    assert_eq!(offer(state, terms(0, top), 1), None);
     assert_eq!(offer(state, terms(0, 2), 1), Some(DropReason::TooManyRuns));
-    assert_eq!(offer(state, terms(0, u64::MAX - 2), 2), None);
+    assert_eq!(offer(state, terms(0, top - 2), 2), None);
     assert_eq!(offer(state, terms(0, 5), 3), None, "joins two runs");
     assert_eq!(offer(state, terms(0, 2), 1), None);
 
