@@ -249,6 +249,7 @@ fn used_nonces_never_shrink_and_after_any_thiefs_batches_a_new_key_can_pay() {
             if !ledger.drops(&cycle).is_empty() {
                 // The manual's cure for `too_many_runs`.
                 full += 1;
+                ledger.leaf().open.clone().into_iter().for_each(|(id, _)| ledger.withdraw(id..=id));
                 let lowest = ledger.leaf().used.runs().map(|run| run.end().cycle());
                 let lowest = lowest.filter(|id| id + 8 * SPAN > ceiling).min().unwrap();
                 ledger.withdraw(lowest..=fresh - 1);

@@ -117,10 +117,10 @@ fn numbered_batches_follow_the_rules_and_a_snapshot_keeps_their_open_cycles() {
 #[test]
 fn decrees_notes_and_epochs_follow_the_rules_and_a_snapshot_keeps_them() {
     let (mut seen, mut orders, mut series) = (BTreeSet::new(), BTreeSet::new(), 0);
-    for seed in 0..120 {
+    for seed in 0..300 {
         let (mut world, mut politics) = (World::with_nets(seed, 0), Politics::new(seed));
-        // Half of them can free ids, until a decree raises their version.
-        let protocol_version = 11 + seed as u32 % 2;
+        // The later ones can free ids, until a decree raises their version.
+        let protocol_version = if seed < 60 { 12 } else { 10 + seed as u32 % 2 };
         let genesis = Genesis { protocol_version, ..with_council(world.genesis.clone()) };
         let (mut state, mut model) = (State::genesis(&genesis), Model::new(&genesis));
         for height in 0..40 {
