@@ -72,7 +72,7 @@ impl State {
         for venue in (0..=u16::MAX).map(VenueId).take(self.venues.all().len()) {
             let leaf = self.venues.get_mut(venue).expect("it exists");
             let barred = std::mem::take(&mut leaf.barred);
- leaf.use_up(barred.ids());
+            leaf.use_up(barred.ids());
         }
     }
 
@@ -105,8 +105,8 @@ impl State {
             let leaf = self.venues.get_mut(venue).expect("only a present venue is re-keyed");
             leaf.barred = Barred::default();
             if has_ceilings {
- leaf.raise_ceiling();
- }
+                leaf.raise_ceiling();
+            }
         }
         self.set_council(next);
     }

@@ -76,7 +76,8 @@ pub(crate) fn draw(state: &CouncilState, plan: &Plan, rng: &mut impl Rng) -> Arc
             keys.push(for_venue());
         }
         1 | 2 => {
-            let (venue, is_stolen) = (VenueId(rng.random_range(1..VENUES)), pick(rng, &[false, true]));
+            let (venue, is_stolen) =
+                (VenueId(rng.random_range(1..VENUES)), pick(rng, &[false, true]));
             orders.extend(is_stolen.then_some(Order::Suspend(Suspension::blocking(venue))));
             orders.push(Order::Rekey(venue));
             keys.push(for_venue());

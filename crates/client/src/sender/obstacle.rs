@@ -65,7 +65,8 @@ fn obstacle_in(leaf: &VenueState, batches: &[Batch]) -> Option<Error> {
     };
     let mut due = missing(leaf, batches).filter(|batch| is_due(leaf, batch)).peekable();
     if let Some(&next) = due.peek() {
-        return (!due.any(has_room)).then(|| reach(next).err().unwrap_or(Error::TooManyRuns(id(next))));
+        return (!due.any(has_room))
+            .then(|| reach(next).err().unwrap_or(Error::TooManyRuns(id(next))));
     }
     // The batch that was to use this nonce has lost another of its nonces, and so never will.
     // One that waits for it with a deadline has a final answer coming, which tells more.

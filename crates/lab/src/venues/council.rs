@@ -8,7 +8,8 @@ use tidewater_cli::testnet::Testnet;
 use tidewater_client::{Client, Cycle, Options, Sender};
 use tidewater_types::api::{Answer, Identity};
 use tidewater_types::{
-    Contribution, Decree, KeyUse, Nonce, Order, Outcome, Role, SecretKey, Suspension, Time, Transaction, VenueId,
+    Contribution, Decree, KeyUse, Nonce, Order, Outcome, Role, SecretKey, Suspension, Time,
+    Transaction, VenueId,
 };
 use tidewater_workload::{PlannedDecree, to_ms};
 use tokio::sync::mpsc::UnboundedSender;
@@ -111,7 +112,11 @@ fn new_keys(orders: &[Order], testnet: &Testnet) -> NewKeys {
             Order::Admit(venue) | Order::Rekey(venue) => {
                 let key = new_key();
                 contributions.push(offer(&key, Role::Venue));
-                robbed.extend(orders.contains(&Order::Suspend(Suspension::blocking(venue))).then_some((venue, key)));
+                robbed.extend(
+                    orders
+                        .contains(&Order::Suspend(Suspension::blocking(venue)))
+                        .then_some((venue, key)),
+                );
             }
             Order::Council { size, .. } => {
                 let keys = council.insert(Vec::from_iter((0..size).map(|_| new_key())));

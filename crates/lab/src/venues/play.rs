@@ -72,7 +72,9 @@ async fn settle(settlement: Settlement, lines: Arc<[Played]>, index: usize) {
             }
         }
         // Its own choice of nonces is proved to keep it out, which is all the answer that it can get.
-        Err(Error::TooManyRuns(_) | Error::Stranded(_) | Error::AboveCeiling { .. }) if line.first_nonce.is_some() => {
+        Err(Error::TooManyRuns(_) | Error::Stranded(_) | Error::AboveCeiling { .. })
+            if line.first_nonce.is_some() =>
+        {
             log.lock().finished = Some(Instant::now());
         }
         Err(error) => log.lock().error = Some(error.to_string()),

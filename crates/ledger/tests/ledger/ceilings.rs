@@ -86,7 +86,8 @@ impl Ledger {
     /// Passes a decree in a height with `others`, and begins any epoch that it calls for.
     fn decree(&mut self, orders: Value, free_from: Option<u64>, others: Vec<Batch>) {
         let (before, number) = (self.state.council().unwrap().clone(), self.new_key());
-        let mut decree = council::decree(&before, serde_json::from_value(orders).unwrap(), || number);
+        let mut decree =
+            council::decree(&before, serde_json::from_value(orders).unwrap(), || number);
         if let Some(id) = free_from {
             decree.contributions = vec![freeing(number, id)];
         }
@@ -149,8 +150,12 @@ impl Ledger {
         self.state.end_ids_for_export();
         let accounts_file = Some(AccountsFile { digest: Digest::default(), count: 1 });
         let protocol_version = protocol::VERSION;
-        self.genesis =
-            Genesis { accounts: Vec::new(), accounts_file, protocol_version, ..self.genesis.clone() };
+        self.genesis = Genesis {
+            accounts: Vec::new(),
+            accounts_file,
+            protocol_version,
+            ..self.genesis.clone()
+        };
         let mut listing = Listing::new(&self.genesis);
         listing.push(self.state.profiles().get(AccountId(0)).unwrap(), 100).unwrap();
         for (venue, leaf) in (0..).map(VenueId).zip(self.state.venues()) {
@@ -221,7 +226,11 @@ fn used_nonces_never_shrink_and_after_any_thiefs_batches_a_new_key_can_pay() {
             for height in 0..4 {
                 let drops = ledger.drops(&thefts(&mut dice, ceiling));
                 kept_out += drops.iter().filter(|it| **it == DropReason::AboveCeiling).count();
-                assert_keeps(&std::mem::replace(&mut before, ledger.leaf().clone()), ledger.leaf(), seed);
+                assert_keeps(
+                    &std::mem::replace(&mut before, ledger.leaf().clone()),
+                    ledger.leaf(),
+                    seed,
+                );
                 assert_eq!(ledger.leaf().ceiling, Some(ceiling), "seed {seed}");
                 if height == 2 && dice.random() {
                     // From here the thief can only bar ids, and tries those above the ceiling too.
@@ -256,7 +265,10 @@ fn used_nonces_never_shrink_and_after_any_thiefs_batches_a_new_key_can_pay() {
                 ledger.drops(&cycle);
             }
             assert!(ledger.has_used(fresh + 270104), "seed {seed}: the new key cannot pay");
-            assert_eq!(ledger.drops(&[whole(raised - 1), whole(raised)]), [DropReason::AboveCeiling]);
+            assert_eq!(
+                ledger.drops(&[whole(raised - 1), whole(raised)]),
+                [DropReason::AboveCeiling]
+            );
         }
     }
     assert!(kept_out > 1000 && full > 20, "{kept_out} met the ceiling, and {full} filled a leaf");

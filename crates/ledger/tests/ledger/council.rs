@@ -247,7 +247,8 @@ fn part_of(number: u64, index: u64, spare: u64) -> Batch {
 #[test]
 fn a_decree_frees_no_id() {
     let mut ledger = Ledger::new();
-    let orders = ledger.unsigned(json!([{"suspend": {"venue": 0, "pledgees": "block"}}, {"rekey": 0}]));
+    let orders =
+        ledger.unsigned(json!([{"suspend": {"venue": 0, "pledgees": "block"}}, {"rekey": 0}]));
     let decree = Decree { contributions: vec![freeing(FIRST_SPARE, 3)], ..orders };
     assert!(ledger.refusal(approved(decree, ledger.council())).contains("no id can be freed"));
 }

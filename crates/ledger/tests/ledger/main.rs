@@ -1,8 +1,8 @@
 //! The ledger's rules, from outside the crate.
 
+mod ceilings;
 #[path = "../common/mod.rs"]
 mod common;
-mod ceilings;
 mod council;
 mod footprint;
 mod lapses;

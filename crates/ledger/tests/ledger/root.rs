@@ -24,7 +24,14 @@ impl Model {
             let mut barred = self.barred[venue].clone();
             barred.sort_unstable();
             let (opened, barred) = (self.opened[venue], barred.try_into().unwrap());
-            layout::venue_digest(&VenueState { opened, used, open, erased, barred, ceiling: self.ceilings[venue] })
+            layout::venue_digest(&VenueState {
+                opened,
+                used,
+                open,
+                erased,
+                barred,
+                ceiling: self.ceilings[venue],
+            })
         };
         let summary = StateSummary {
             accounts: self.accounts.len() as u32,

@@ -162,10 +162,7 @@ struct Standing {
 }
 
 /// Only a state that has matched its certified root is ever exported.
-fn audit(
-    options: &Options,
-    export_to: Option<&Path>,
-) -> Result<Passed, Failure> {
+fn audit(options: &Options, export_to: Option<&Path>) -> Result<Passed, Failure> {
     export_to.map_or(Ok(()), refuse_to_replace)?;
     let chain = options.known.tell(load_chain(&options.genesis)?)?;
     let last = options.to_height.map(Height);

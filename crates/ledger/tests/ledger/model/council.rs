@@ -239,7 +239,8 @@ fn next_epoch(state: &CouncilState) -> Option<CouncilState> {
     }
     let admitted = decree.orders.iter().filter(|order| matches!(order, Order::Admit(_))).count();
     let keys = state.charter.venues.iter().zip(&next.charter.venues);
-    let renewed = keys.filter(|(old, new)| state.charter.version >= 12 && old.key != new.key).count();
+    let renewed =
+        keys.filter(|(old, new)| state.charter.version >= 12 && old.key != new.key).count();
     next.account_limit += (admitted + renewed) as u32 * state.open_quota as u32;
     Some(next)
 }
@@ -259,7 +260,8 @@ fn charter_after(now: &Charter, decree: &Decree) -> Option<Charter> {
                 next.venues.push(member(take("venue").filter(|one| one.free_from.is_none())?));
             }
             Order::Rekey(venue) => {
-                let offer = take("venue").filter(|it| it.free_from.is_none() || now.version < 12)?;
+                let offer =
+                    take("venue").filter(|it| it.free_from.is_none() || now.version < 12)?;
                 next.venues.get_mut(venue.index())?.key = offer.key.clone();
                 next.removed = next.removed.with(venue, false);
                 next.series.extend(offer.free_from.map(|from| Series {

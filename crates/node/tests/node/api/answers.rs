@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use serde_json::json;
 use tidewater_node::wall_clock;
-use tidewater_types::protocol::ceilings::FIRST_CEILING;
 use tidewater_types::api::*;
+use tidewater_types::protocol::ceilings::FIRST_CEILING;
 use tidewater_types::*;
 
 use super::network::*;
