@@ -347,7 +347,7 @@ impl Judge {
     /// Takes the reference into the epoch of `chain`, which is the record's.
     fn check_epoch(&mut self, record: &HeightRecord, chain: &Chain) -> Verdict {
         self.reference.enter_epoch(chain);
-        let (height, charter) = (record.height(), chain.charter());
+        let height = record.height();
         Promise::OneLog.holds_if(self.reference.closing_decree().is_none(), || {
             format!("height {height} comes after the last of its epoch")
         })?;

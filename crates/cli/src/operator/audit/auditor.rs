@@ -7,10 +7,8 @@ use std::fmt;
 use tidewater_ledger::{Block, State, reference};
 use tidewater_types::{
     Batch, BatchResult, Chain, Header, Height, HeightRecord, Netted, Outcome, Question, Unpacked,
-    VenueId,
 };
 
-use crate::output::Failure;
 
 /// The first thing in a log that is not as it should be.
 #[derive(Debug)]
