@@ -9,7 +9,6 @@ use tidewater_types::{
     Batch, BatchResult, Chain, Header, Height, HeightRecord, Netted, Outcome, Question, Unpacked,
 };
 
-
 /// The first thing in a log that is not as it should be.
 #[derive(Debug)]
 pub struct Difference {

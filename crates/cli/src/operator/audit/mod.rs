@@ -23,9 +23,7 @@ use tidewater_books::Time;
 use tidewater_client::{Client, Fault, LogStart, Remote};
 use tidewater_node::{load_chain, opening_state, save_accounts, survey_accounts};
 use tidewater_types::api::Code;
-use tidewater_types::{
-    AccountsFile, Chain, Digest, Epoch, Height, Timestamp, ValidatorId,
-};
+use tidewater_types::{AccountsFile, Chain, Digest, Epoch, Height, Timestamp, ValidatorId};
 
 use self::auditor::{Auditor, Difference};
 use super::contribution::api_url;
