@@ -8,7 +8,7 @@ use std::path::Path;
 use serde::Serialize;
 use tidewater_ledger::State;
 use tidewater_types::{
-    AccountId, Chain, Epoch, Height, HeightRecord, Instruction, Outcome, Position, VenueId,
+    AccountId, Height, HeightRecord, Instruction, Outcome, Position, VenueId,
 };
 
 const BUFFER_BYTES: usize = 1 << 20;
@@ -47,8 +47,7 @@ impl Export {
     }
 
     /// Writes a line for each transaction of a height, with the outcome that the validators gave.
-    pub fn add(&mut self, record: &HeightRecord, chain: &Chain) -> io::Result<()> {
-        let epoch = chain.in_epoch(record.header().epoch()).expect("the height was verified");
+    pub fn add(&mut self, record: &HeightRecord) -> io::Result<()> {
         let batches: HashMap<_, _> =
             record.batches.iter().map(|batch| (batch.digest(), batch)).collect();
         let mut earlier = None;

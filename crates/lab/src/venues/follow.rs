@@ -42,7 +42,7 @@ impl Replayer {
             let mut replay = Replay::new(chain, &watched);
             while let Some(record) = queue.blocking_recv() {
                 replay.add(&record);
-                export.as_mut().map(|export| export.add(&record, replay.chain())).transpose()?;
+                export.as_mut().map(|export| export.add(&record)).transpose()?;
             }
             export.map(|export| export.finish(replay.state())).transpose()?;
             Ok(replay)
