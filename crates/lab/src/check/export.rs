@@ -7,9 +7,7 @@ use std::path::Path;
 
 use serde::Serialize;
 use tidewater_ledger::State;
-use tidewater_types::{
-    AccountId, Height, HeightRecord, Instruction, Outcome, Position, VenueId,
-};
+use tidewater_types::{AccountId, Height, HeightRecord, Instruction, Outcome, Position, VenueId};
 
 const BUFFER_BYTES: usize = 1 << 20;
 
