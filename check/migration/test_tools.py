@@ -7,7 +7,7 @@ from http.client import HTTPConnection
 
 import pytest
 
-from consortium import ARCHIVE, EVERYONE, Consortium, until
+from consortium import ARCHIVE, EVERYONE, Consortium, release, until
 
 READER = ["--key", "w0/venue.key"]
 
@@ -31,27 +31,6 @@ def draft(chain: Consortium, plan: str) -> list[str]:
         chain.run("migrate", "report", *config(v), "--out", f"report-{v}")
     review = chain.run("migrate", "draft", *(f"report-{v}" for v in EVERYONE), "--out", plan)
     return [plan, "--agree", review["digest"]]
-
-
-def test_signers_who_split_between_two_plans_go_on_with_one(today: Consortium) -> None:
-    receipts = today.pay(0)
-    today.drain()
-    plans, copies = [draft(today, name) for name in "ab"], [f"signed-{v}" for v in EVERYONE]
-    for v in EVERYONE:
-        today.run("migrate", "sign", *plans[v % 2], *config(v), "--out", copies[v])
-
-    def comes_over(v: int) -> bool:
-        sign = ["migrate", "sign", *plans[1 - v % 2], *config(v), "--out", f"again-{v}"]
-        assert today.refusal(*sign) == "already_signed"
-        return "error" not in today.attempt(*sign, "--split", *copies)
-
-    moved = list(filter(comes_over, EVERYONE))
-    assert moved in ([0, 2], [1, 3])
-    signed = [f"again-{v}" if v in moved else copies[v] for v in EVERYONE]
-    for v in EVERYONE:
-        today.run("migrate", "apply", *signed, *config(v))
-    today.start()
-    assert today.pay(0, journal="empty-journal") == receipts
 
 
 def test_a_sealed_folder_that_is_put_back_does_not_vouch_for_the_new_epoch(today: Consortium) -> None:
@@ -154,7 +133,7 @@ def test_a_report_of_an_earlier_attempt_does_not_stand_in_for_a_holders_new_one(
     today.run(*sign, "--attempt", "second")
 
 
-def test_a_validator_that_has_signed_needs_no_report_of_this_attempt(today: Consortium) -> None:
+def test_a_validator_that_has_signed_reports_again_for_a_new_attempt(today: Consortium) -> None:
     today.pay(0)
     today.drain()
     shutil.rmtree(today.home / "v3/data")
@@ -164,9 +143,26 @@ def test_a_validator_that_has_signed_needs_no_report_of_this_attempt(today: Cons
     digest = today.run("migrate", "draft", *reports, "--give-up", "--out", "plan")["digest"]
     sign = ["migrate", "sign", "plan", "--agree", digest]
     today.run(*sign, *config(0), "--out", "signed-0")
-    (today.home / "v0").rename(today.home / "on-another-machine")
+    (today.home / "v0").rename(today.home / "elsewhere")
     assert today.refusal(*sign, *config(3), "--out", "signed-3") == "reports_missing"
-    today.run(*sign, *config(3), "--out", "signed-3", "--split", "signed-0")
+    today.run("migrate", "report", "--config", "elsewhere/config.toml", "--out", reports[0])
+    today.run(*sign, *config(3), "--out", "signed-3")
+
+
+def test_the_name_of_an_earlier_attempt_is_refused_once_the_chain_has_run(today: Consortium) -> None:
+    def report(v: int, *flags: str) -> list[str]:
+        return ["migrate", "report", *config(v), "--out", "report", *flags]
+
+    today.drain()
+    for v in (0, 1):
+        for flags in ["--attempt", "monday"], [], ["--attempt", "monday"]:
+            today.run(*report(v, *flags))
+    today.start()
+    today.kill()
+    shutil.rmtree(today.home / "v1/data")
+    for v in (0, 1):
+        today.run(*report(v, "--attempt", "tuesday"))
+        assert today.refusal(*report(v, "--attempt", "monday")) == "attempt_reused"
 
 
 def test_no_file_in_a_folder_of_reports_is_passed_over(today: Consortium) -> None:
@@ -192,7 +188,7 @@ def test_no_file_in_a_folder_of_reports_is_passed_over(today: Consortium) -> Non
 
 
 def split_beside_a_liar(chain: Consortium) -> str:
-    """Ends a split and starts. Gives an epochs file of the plan that was left, which a liar has completed."""
+    """Ends a split as release 11 did. Gives an epochs file of the left plan, which a liar has completed."""
     chain.drain()
     plans, copies = [draft(chain, name) for name in "ab"], [f"signed-{v}" for v in EVERYONE]
     for v in EVERYONE:
@@ -214,8 +210,14 @@ def split_beside_a_liar(chain: Consortium) -> str:
     return json.dumps({"hand_overs": [rival]})
 
 
-def test_a_liar_that_signed_both_plans_of_a_split_halts_no_validator(today: Consortium) -> None:
+def test_a_plan_that_an_earlier_release_left_in_a_split_halts_no_validator(programs: Consortium) -> None:
+    today, programs.program = programs, release(11)
+    today.found()
+    today.start()
     rival = split_beside_a_liar(today)
+    left = (today.home / "v0/epochs.json.left").read_bytes()
+    today.upgrade()
+    assert (today.home / "v0/epochs.json.left").read_bytes() == left
     for v in EVERYONE:
         connection = HTTPConnection("127.0.0.1", today.first_port + 3 * v + 2, 30)
         connection.request("POST", "/v1/epochs", rival, {"Content-Type": "application/json"})
@@ -224,13 +226,6 @@ def test_a_liar_that_signed_both_plans_of_a_split_halts_no_validator(today: Cons
         assert "two different hand-overs" in error["message"]
     today.pay(0)
     today.kill()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue left-plan-is-a-rival")
-def test_a_client_that_is_first_shown_the_plan_that_was_left_goes_on(today: Consortium) -> None:
-    (today.home / "rival.json").write_text(split_beside_a_liar(today))
-    answer = today.attempt("status", *READER, "--epochs", "rival.json")
-    assert "error" not in answer, "known issue left-plan-is-a-rival"
 
 
 def test_a_folder_is_converted_only_once_it_is_noted_as_forgotten(today: Consortium) -> None:

@@ -1,6 +1,6 @@
 # Signers who have split move up to the higher plan
 
-**State:** in force
+**State:** superseded by [255](255-the-council-picks-the-plan.md)
 **Area:** operations
 **Decision:** Plans are ranked by their base's position, then `gives_up`, height, number of suspensions, number of reports and digest. A signer may leave its plan for a higher one, once `n - quorum + 1` validators that have not signed its own have signed higher ones.
 **Cost:** A liar that signs both plans in secret can then complete both, and [clients then need `--trust`](../bugs/operations/left-plan-is-a-rival.md).

@@ -9,18 +9,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_types::state::CouncilState;
+use tidewater_types::state::{CouncilProof, CouncilState};
 use tidewater_types::{
     CertifiedHeader, Chain, Digest, Header, Height, Order, Plan, ProofError, ValidatorId,
 };
-use tidewater_validator::{Closing, Remains, Unlogged};
+use tidewater_validator::{Closing, Execution, Remains, Unlogged};
 
+use crate::ending::plan_at;
 use crate::fork::Sides;
 use crate::guards::Guards;
 use crate::pool::Pool;
 use crate::rebuilt::execute;
 use crate::suspensions::Suspensions;
-use crate::testimony::{Statement, Testimony, share};
+use crate::testimony::{Heard, Testimony, share};
 use crate::{Heights, Landmarks, Orders, Proposal, Rebuilt, Refusal, Report, Snapshot};
 
 /// A plan in the making. It takes one report at a time, and keeps one copy of what they share.
@@ -29,6 +30,8 @@ pub struct Draft {
     wanted: Option<Height>,
     gives_up: bool,
     reported: BTreeMap<ValidatorId, Reported>,
+    /// Only a plan that gives heights up needs what they have signed.
+    heard: Vec<Heard>,
     /// With a wanted height, the first reported header at or below it, which names a fork's side.
     chosen: Option<Header>,
     /// The best logged height so far.
@@ -55,8 +58,7 @@ pub struct Draft {
 /// What is kept of every report.
 struct Reported {
     token: Digest,
-    /// Only a plan that gives heights up needs it.
-    statement: Option<Statement>,
+    council: Option<CouncilProof>,
     last: Option<Header>,
     /// Whether its folder goes on from its own header of the wanted height.
     passes_wanted: bool,
@@ -78,6 +80,7 @@ impl Draft {
             wanted: height,
             gives_up,
             reported: BTreeMap::new(),
+            heard: Vec::new(),
             chosen: None,
             heights: Heights::default(),
             best: None,
@@ -94,18 +97,23 @@ impl Draft {
 
     /// Takes one validator's report.
     pub fn add(&mut self, report: Report) -> Result<(), Refusal> {
-        let statement = self.gives_up.then(|| Statement::of(&report, &self.chain));
+        let heard = self.gives_up.then(|| Heard::of(&report, true, &self.chain, &mut self.shared));
         if self.gives_up {
             self.sides.add_reported(&report, &self.chain);
         }
         let Report { validator, token, heights, landmarks, mut remains, unlogged, .. } = report;
         let bad = |problem: &str| Refusal::BadReport { validator, problem: problem.into() };
         if report.previous != self.chain.epoch_id() || self.chain.seat_of(validator).is_none() {
-            return Err(bad("is of another chain or epoch; check the genesis and the epochs file"));
+            return Err(bad(
+                "is of another chain or epoch; check the genesis and the epochs file. If its \
+                 validator knows a later epoch, all must first `apply` its epochs file",
+            ));
         } else if self.reported.contains_key(&validator) {
             return Err(bad("is given twice; give only its latest"));
         } else if self.gives_up && report.signature.is_none() {
             return Err(bad("is not signed; have it made again with the new program"));
+        } else if landmarks.all().len() > Landmarks::MOST {
+            return Err(bad("is false: it has more landmarks than any folder gives"));
         } else if !report.drained && !self.gives_up {
             let problem = report.problem.unwrap_or_default().escape_debug().to_string();
             return Err(Refusal::NotDrained { validator, problem });
@@ -153,17 +161,20 @@ impl Draft {
         self.pool.add_guesses(&unlogged);
         // A folder of an ended epoch may hold certificates that were given up long ago.
         report.certificates.iter().for_each(|certified| _ = self.note(certified));
-        if let Some((certified, proof)) = report.council
-            && let Ok(state) = self.note(&certified).and(proof.verify(certified.header.state))
+        if let Some((certified, proof)) = &report.council
+            && let Ok(state) = self.note(certified).and(proof.verify(certified.header.state))
         {
             self.councils.push((certified.header, state.clone()));
         }
         share(&mut remains, &mut self.shared);
+        self.heard.extend(heard);
+        let is_spaced = landmarks.are_spaced_for(heights.last());
+        let landmarks = if is_spaced { landmarks } else { Landmarks::default() };
         self.reported.insert(
             validator,
             Reported {
                 token,
-                statement,
+                council: report.council.map(|(_, proof)| proof),
                 last,
                 passes_wanted,
                 starts,
@@ -215,6 +226,9 @@ impl Draft {
     }
 
     /// The same, but it also carries out `orders`, and repeats any suspension that it would undo.
+    ///
+    /// If a decree has ended the epoch at the highest logged height, this gives that decree's
+    /// online plan instead. It carries out no `orders`, which must wait for the next hand-over.
     pub fn finish_with(mut self, mut orders: Orders) -> Result<Proposal, Refusal> {
         let (found, needed) = (self.reported.len(), self.chain.committee().quorum());
         if found < needed {
@@ -225,8 +239,14 @@ impl Draft {
         let all_reach = self.reported.iter().try_for_each(|(id, it)| self.reaches(*id, it.last));
         let all_reach = if self.gives_up { all_reach.is_ok() } else { all_reach.map(|()| true)? };
         self.check_state(&logged)?;
-        let closing = self.close().unwrap_or_default();
-        let rebuilt = self.rebuild(closing);
+        let state = self.states.first().map(|(_, it)| it);
+        let mut execution = state.and_then(|it| it.advance(&self.chain, &self.heights));
+        let last = self.heights.all().last().expect("there is a base");
+        if let Some(plan) = execution.as_ref().and_then(|it| plan_at(&self.chain, last, it)) {
+            return Ok(Proposal { state: state.cloned(), ..Proposal::new(plan, self.heights) });
+        }
+        let rebuilt = self.rebuild(self.close().unwrap_or_default(), execution.as_mut());
+        let executed = execution.and_then(|it| it.state().prove_council());
         // A folder that must go down to a chosen height may find damage on its way there.
         let needs_state = !all_reach || self.wanted.is_some();
 
@@ -272,10 +292,10 @@ impl Draft {
             self.heights.drop_batches_up_to(held);
         }
         let may_undo = leaves_out.is_some() || self.wanted.is_some();
-        let Self { chain, gives_up, reported, heights, states, receipts, sides, .. } = self;
+        let Self { chain, gives_up, reported, heard, heights, states, receipts, sides, .. } = self;
         let state = states.into_iter().next().map(|(_, it)| it).filter(|_| needs_state);
-        let signed = reported.values().filter_map(|it| Some((it.statement.as_ref()?, &it.remains)));
-        let testimony = Testimony::of(&Vec::from_iter(signed));
+        let mut proofs = executed.iter().chain(reported.values().flat_map(|it| &it.council));
+        let council = proofs.find(|it| gives_up && it.verify(base.state).is_ok()).cloned();
         let tokens = reported.into_iter().map(|(validator, it)| (validator, it.token)).collect();
         let mut plan = Plan { gives_up, tokens, charter, suspends, ..Plan::after(&chain, base) };
         plan.honours_pledges = honours_pledges;
@@ -291,12 +311,15 @@ impl Draft {
             orders,
             leaves_out,
             receipts,
-            testimony,
+            testimony: Testimony::of(&heard),
+            council,
             fork: sides.proof(&kept),
             ..Proposal::new(plan, heights)
         };
         if gives_up {
-            let undoes = may_undo || matches!(proposal.check_reports(&chain), Ok(Some(_)));
+            // A report that is at odds with the plan is named by a review.
+            proposal.drops = proposal.check_reports_and(&chain, &heard).unwrap_or_default();
+            let undoes = may_undo || proposal.drops.is_some();
             let due = Guards::of(&proposal, &chain, &sides, &[], undoes);
             let plan = &mut proposal.hand_over.plan;
             (plan.disputes_from, plan.ends_read_keys) = (due.disputes_from, due.ends_read_keys);
@@ -373,7 +396,7 @@ impl Draft {
     }
 
     /// The heights above the logged ones that anyone may have seen, as far as they can be made.
-    fn rebuild(&self, mut closing: Closing) -> Option<Rebuilt> {
+    fn rebuild(&self, mut closing: Closing, execution: Option<&mut Execution>) -> Option<Rebuilt> {
         let last = self.heights.all().last()?;
         let whole = closing.heights.iter().take_while(|it| it.batches.is_some()).count();
         // A liar may hide the votes that decided a height, so every height counts, decided or not.
@@ -381,10 +404,8 @@ impl Draft {
         let count = 1 + closing.heights[..whole].iter().rposition(is_due)?;
         closing.heights.truncate(count);
 
-        let execution =
-            self.states.first().and_then(|(_, it)| it.advance(&self.chain, &self.heights));
         let (heights, copied_from) = match execution {
-            Some(mut execution) => (execute(&mut execution, &self.chain, &closing.heights), None),
+            Some(execution) => (execute(execution, &self.chain, &closing.heights), None),
             None => self.best_copy(last.header(), &closing.heights)?,
         };
         heights.last()?;

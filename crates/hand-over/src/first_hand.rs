@@ -17,11 +17,12 @@ use tidewater_types::state::CouncilState;
 use tidewater_types::{CertifiedHeader, Chain, Header, Height, ValidatorId, ValidatorSet};
 use tidewater_validator::Remains;
 
+use crate::ending::closing_decree;
 use crate::fork::Sides;
 use crate::guards::Guards;
 use crate::pool::Pool;
 use crate::suspensions::Suspensions;
-use crate::testimony::{Statement, share};
+use crate::testimony::{Heard, Statement};
 use crate::{Proposal, Refusal, Report};
 
 /// How a signer tells that a report was made since the chain last ran.
@@ -43,14 +44,6 @@ impl Attempt {
     }
 }
 
-/// What is kept of one report.
-pub(crate) struct Heard {
-    pub said: Statement,
-    pub remains: Remains,
-    /// Whether it is of this attempt.
-    pub is_current: bool,
-}
-
 /// What a signer knows of the other folders, without the drafter's word.
 pub struct FirstHand {
     chain: Chain,
@@ -61,6 +54,8 @@ pub struct FirstHand {
     reports: Vec<Heard>,
     /// Headers that a folder holds beyond its reported heights, with its place among those.
     beyond: Vec<(usize, Header)>,
+    /// The places of the reports at whose last height a decree has ended the epoch.
+    endings: Vec<usize>,
     shared: BTreeSet<Bytes>,
     pool: Pool,
     sides: Sides,
@@ -77,6 +72,7 @@ impl FirstHand {
             heard: ValidatorSet::EMPTY,
             reports: Vec::new(),
             beyond: Vec::new(),
+            endings: Vec::new(),
             shared: BTreeSet::new(),
             pool: Pool::default(),
             sides: Sides::default(),
@@ -85,12 +81,13 @@ impl FirstHand {
     }
 
     /// Takes one report, unless it is left from another epoch.
-    pub fn add(&mut self, mut report: Report) -> Result<(), Refusal> {
+    pub fn add(&mut self, report: Report) -> Result<(), Refusal> {
         if report.previous != self.chain.epoch_id() {
             return Ok(());
         }
-        let (validator, statement) = (report.validator, Statement::of(&report, &self.chain));
-        if !statement.is_signed(&self.chain, report.token, &report.remains) {
+        let (validator, is_current) = (report.validator, self.attempt.has(&report));
+        let heard = Heard::of(&report, is_current, &self.chain, &mut self.shared);
+        if !heard.said.is_signed(&self.chain, report.token) {
             return Err(Refusal::BadReport { validator, problem: "is not signed by it".into() });
         }
         self.pool.add_reported(validator, [&report.heights, &report.stranded], &self.chain)?;
@@ -102,16 +99,18 @@ impl FirstHand {
                 certified.verify_unanchored(&self.chain).and(proof.verify(certified.header.state))
         {
             self.councils.push((certified.header, state.clone()));
+            let is_last = report.heights.last() == Some(&certified.header);
+            if is_last && closing_decree(state, &self.chain).is_some() {
+                self.endings.push(place);
+            }
         }
         let highest =
             report.passes_to.iter().filter(|it| it.verify_unanchored(&self.chain).is_ok());
         self.beyond.extend(highest.map(|it| (place, it.header)));
-        share(&mut report.remains, &mut self.shared);
-        let is_current = self.attempt.has(&report);
         if is_current {
             self.heard.insert(validator);
         }
-        self.reports.push(Heard { said: statement, remains: report.remains, is_current });
+        self.reports.push(heard);
         Ok(())
     }
 
@@ -119,10 +118,22 @@ impl FirstHand {
         self.heard == self.chain.charter().validator_set()
     }
 
-    /// Refuses unless every validator is heard or excused, and a quorum is heard. The `judges` hold
-    /// the plan to their own folders, and so need no report that is shown to be of this attempt.
-    pub(crate) fn count(&self, judges: ValidatorSet) -> Result<(), Refusal> {
-        let heard = self.heard | judges;
+    /// Refuses a plan that would be a rival of a decree's hand-over, whose base a report holds.
+    pub(crate) fn check_not_ending(&self, proposal: &Proposal) -> Result<(), Refusal> {
+        // No height follows an epoch's last, so a lower one than the base is of a fork.
+        let is_of_kept_side = |said: &&Statement| {
+            said.last.is_some_and(|last| last.height >= proposal.plan().base.height)
+                && !said.has_parted_from(proposal, &self.chain)
+        };
+        let ended = self.endings.iter().map(|at| &self.reports[*at].said).find(is_of_kept_side);
+        ended.map_or(Ok(()), |said| Err(Refusal::Ending(said.validator)))
+    }
+
+    /// Refuses unless every validator is heard or excused, and a quorum is heard. The `signer` holds
+    /// the plan to its own folder, and so needs no report of that.
+    pub(crate) fn count(&self, signer: ValidatorId) -> Result<(), Refusal> {
+        let mut heard = self.heard;
+        heard.insert(signer);
         let unheard = self.chain.charter().validator_set() - heard;
         let missing = Vec::from_iter(unheard.iter().filter(|it| !self.excused.contains(it)));
         let (found, needed) = (heard.len(), self.chain.committee().quorum());

@@ -5,8 +5,8 @@
 use tidewater_types::{AccountId, Chain};
 
 use crate::Proposal;
-use crate::first_hand::Heard;
 use crate::fork::Sides;
+use crate::testimony::Heard;
 
 /// The plan's fields of the same names.
 pub(crate) struct Guards {

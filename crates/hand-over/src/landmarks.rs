@@ -17,17 +17,22 @@ const DENSITY: u64 = 32;
 pub struct Landmarks(Vec<Arc<CertifiedHeader>>);
 
 impl Landmarks {
+    /// No folder gives more: their spacing doubles after every [`DENSITY`] of them.
+    pub(crate) const MOST: usize = (DENSITY * u64::BITS as u64) as usize;
+
     /// From the folder's lowest height up to `last`. They are at round heights, so that most reports
     /// have the same ones.
     pub(crate) fn of(folder: &Stopped, last: Height) -> Self {
-        let next = |at: &u64| {
-            let spacing = 1 << (last.0.saturating_sub(*at) / DENSITY).max(1).ilog2();
-            Some((at + 1).next_multiple_of(spacing))
-        };
-        let heights = std::iter::successors(Some(folder.retained_from().0), next);
-        let records =
-            heights.take_while(|at| *at <= last.0).filter_map(|at| folder.height(Height(at)));
+        let records = places(folder.retained_from(), last).filter_map(|at| folder.height(at));
         Self(records.map(|record| record.certified.clone()).collect())
+    }
+
+    /// Whether a folder whose heights end at `last` could have given these. A liar could otherwise
+    /// have a plan carry every header of the chain.
+    pub(crate) fn are_spaced_for(&self, last: Option<&Header>) -> bool {
+        let Some(first) = self.0.first() else { return true };
+        let mut due = places(first.header.height, last.map(|it| it.height).unwrap_or_default());
+        self.0.iter().all(|it| due.any(|height| height == it.header.height))
     }
 
     /// Adds those of `others` that are new and truly certified.
@@ -89,4 +94,13 @@ impl Landmarks {
         let from = self.0.partition_point(|it| it.header.height < height);
         self.0[from..].iter().map(|it| &it.header).take_while(move |it| it.height == height)
     }
+}
+
+/// The heights of the landmarks from `first` up to `last`.
+fn places(first: Height, last: Height) -> impl Iterator<Item = Height> {
+    let next = move |at: &u64| {
+        let spacing = 1 << (last.0.saturating_sub(*at) / DENSITY).max(1).ilog2();
+        at.checked_add(1)?.checked_next_multiple_of(spacing)
+    };
+    std::iter::successors(Some(first.0), next).take_while(move |at| *at <= last.0).map(Height)
 }

@@ -3,21 +3,26 @@
 //!
 //! 1. Each validator makes a [`Report`] of its folder: [`Seat::report`].
 //! 2. Anyone makes a [`Proposal`] from a quorum of those: [`Draft`].
-//! 3. Each validator checks it against its own folder, seals that, and signs: [`Seat::sign`].
-//! 4. With a quorum's signatures, each converts its folder: [`Seat::apply`].
+//! 3. The council, if there is one, calls on the validators to sign it: [`Proposal::approve`].
+//! 4. Each validator checks it against its own folder, seals that, and signs: [`Seat::sign`].
+//! 5. Once a quorum has, the council signs: [`Proposal::approve`] again.
+//! 6. Each validator converts its folder: [`Seat::apply`].
 //!
 //! The newest heights are in no log, so step 2 makes them again from the reports' graphs, and
-//! step 3 certifies them: see [`Rebuilt`].
+//! step 4 certifies them: see [`Rebuilt`].
 //!
-//! Nobody trusts a report or the drafter. Safety rests on step 3, and so on each receipt being
-//! held by an honest signer, or shown by a report that it has at [`FirstHand`].
+//! Nobody trusts a report or the drafter. That a receipt is kept rests on step 4, and so on its being
+//! held by an honest signer, or shown by a report that it has at [`FirstHand`]. That only one plan
+//! ends an epoch rests on step 5: see [`Notes`]. With no council, each validator signs only one.
 //!
 //! Invariant: a step that refuses has changed nothing. All I/O goes through a [`Disk`], so tests
 //! can cut the power at any point.
 //!
 //! [`Disk`]: tidewater_store::Disk
 
+mod council;
 mod draft;
+mod ending;
 mod first_hand;
 mod fork;
 mod guards;
@@ -32,10 +37,10 @@ mod refusal;
 mod report;
 mod seat;
 mod snapshot;
-mod split;
 mod suspensions;
 mod testimony;
 
+pub use council::{Approval, Notes};
 pub use draft::Draft;
 pub use first_hand::{Attempt, FirstHand};
 pub use heights::Heights;
@@ -47,5 +52,4 @@ pub use refusal::Refusal;
 pub use report::Report;
 pub use seat::{Applied, Consent, Progress, Seat};
 pub use snapshot::Snapshot;
-pub use split::Split;
 pub use testimony::Testimony;

@@ -1,16 +1,17 @@
 //! A plan on its way round the signers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_types::state::CouncilState;
+use tidewater_types::protocol::VERSION;
+use tidewater_types::state::{CouncilProof, CouncilState};
 use tidewater_types::{
-    CertifiedHeader, Chain, Claim, Digest, HandOver, Height, Kind, Plan, ProofError, PublicKey,
-    SecretKey, Signature, ValidatorId,
+    CertifiedHeader, Chain, HandOver, Height, Plan, ProofError, Signature, ValidatorId,
 };
 use tidewater_validator::{Remains, Unlogged};
 
+use crate::council::{call_for, sift};
 use crate::{Heights, Landmarks, Orders, Rebuilt, Refusal, Snapshot, Testimony};
 
 /// A plan, the signatures on it so far, and the heights that lead to its base.
@@ -18,6 +19,9 @@ use crate::{Heights, Landmarks, Orders, Rebuilt, Refusal, Snapshot, Testimony};
 pub struct Proposal {
     /// The plan, with too few signatures or enough.
     pub hand_over: HandOver,
+    /// The councillors' calls on the validators to sign it, in rising order of councillor.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub calls: Vec<(u8, Signature)>,
     /// Certified heights. They end with the base, or just below the rebuilt ones.
     pub heights: Heights,
     /// The heights up to the base that no log holds, if there are any.
@@ -36,35 +40,41 @@ pub struct Proposal {
     /// warning: each signer judges by its own folder.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub leaves_out: Option<Height>,
+    /// The highest such height that the drafter's reports could have given, so that a signer must
+    /// consent to its loss.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub drops: Option<Height>,
     /// Receipts that the plan is meant to keep, and that lie below `heights`. Only a signer whose
     /// log reaches back to one can check it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub receipts: Vec<Arc<CertifiedHeader>>,
     /// If it gives heights up, what the reporters signed.
-    #[serde(default, skip_serializing_if = "Testimony::is_empty")]
+    #[serde(default, rename = "statements", skip_serializing_if = "Testimony::is_empty")]
     pub testimony: Testimony,
     /// The certificates that showed the drafter a fork, since a signer's reports may lack them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub fork: Vec<Arc<CertifiedHeader>>,
-    /// The other plans of a [`Split`](crate::Split) that has ended at this one.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub left: BTreeSet<Digest>,
+    /// If it gives heights up, what the council had decided at the base. A councillor has no ledger.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub council: Option<CouncilProof>,
 }
 
 impl Proposal {
     pub(crate) fn new(plan: Plan, heights: Heights) -> Self {
         Self {
             hand_over: HandOver { plan, validators: Vec::new(), councillors: Vec::new() },
+            calls: Vec::new(),
             heights,
             rebuilt: None,
             state: None,
             landmarks: Landmarks::default(),
             orders: Orders::default(),
             leaves_out: None,
+            drops: None,
             receipts: Vec::new(),
             testimony: Testimony::default(),
             fork: Vec::new(),
-            left: BTreeSet::new(),
+            council: None,
         }
     }
 
@@ -88,6 +98,27 @@ impl Proposal {
         self.heights.verify(chain)?;
         self.rebuilt.iter().try_for_each(|it| it.heights.check_after(last))?;
         Ok(ending)
+    }
+
+    /// Refuses to begin on a plan of an earlier release. Its councillors signed first and kept no
+    /// notes, so it is safe only among validators who sign one plan.
+    pub(crate) fn check_version(&self) -> Result<(), Refusal> {
+        let problem = "is for an earlier protocol, and only that release's program signs it";
+        let is_current = self.plan().charter.version >= VERSION;
+        Ok(is_current.then_some(()).ok_or(ProofError::BadHandOver(problem))?)
+    }
+
+    /// The council's state at the base, if the proposal proves that.
+    pub(crate) fn council_at_base(&self) -> Option<&CouncilState> {
+        Some(self.council.as_ref()?.verify(self.plan().base.state).ok()?)
+    }
+
+    /// Checks as much of what the plan changes as one can who has no folder.
+    pub fn check_terms(&self, ending: &Chain) -> Result<(), Refusal> {
+        match self.plan().online {
+            Some(_) => self.check_ending(ending),
+            None => self.check_orders(ending, None),
+        }
     }
 
     /// Checks that the orders are allowed, and that the plan does just what they say. Whoever has
@@ -160,32 +191,17 @@ impl Proposal {
         Ok(())
     }
 
-    /// Adds a councillor's signature, and gives that councillor's number.
-    pub fn approve(&mut self, chain: &Chain, key: &SecretKey) -> Result<u8, Refusal> {
-        let ending = self.check(chain)?;
-        self.check_orders(&ending, None)?;
-        let number =
-            ending.charter().councillor_of(&key.public()).ok_or(Refusal::NotACouncillor)?;
-        let signature = self.plan().sign(chain, key);
-        merge(&mut self.hand_over.councillors, &[(number, signature)]);
-        Ok(number)
-    }
-
     /// [Checks](Self::check) a copy that has come from a signer, and drops its false signatures. A
     /// liar could otherwise spoil a hand-over for which a quorum has already sealed its folders.
     pub fn sifted(mut self, chain: &Chain) -> Result<Self, Refusal> {
         let ending = self.check(chain)?;
         let HandOver { plan, validators, councillors } = &mut self.hand_over;
-        let (digest, council) = (plan.digest(), &ending.charter().councillors);
-        let is_true = |key: Option<&PublicKey>, signature: &Signature| {
-            key.is_some_and(|key| Claim::new(Kind::HandOver, chain, digest, key, signature).holds())
-        };
-        validators.retain(|(id, signature)| is_true(ending.validator_key(*id), signature));
-        councillors.retain(|(at, signature)| {
-            is_true(council.get(usize::from(*at)).map(|member| &member.key), signature)
-        });
+        let digest = plan.digest();
+        validators.retain(|(seat, signature)| Plan::is_signed(digest, &ending, *seat, signature));
         merge(validators, &[]);
-        merge(councillors, &[]);
+        sift(councillors, &ending, digest);
+        sift(&mut self.calls, &ending, call_for(plan));
+        self.council.take_if(|proof| proof.verify(plan.base.state).is_err());
         self.rebuilt.iter_mut().for_each(|rebuilt| rebuilt.sift(&ending, plan));
         let claimed = std::mem::take(&mut self.landmarks);
         self.landmarks.merge(&claimed, chain);
@@ -203,7 +219,11 @@ impl Proposal {
         }
         merge(&mut self.hand_over.validators, &copy.hand_over.validators);
         merge(&mut self.hand_over.councillors, &copy.hand_over.councillors);
-        self.left.append(&mut copy.left);
+        merge(&mut self.calls, &copy.calls);
+        self.council = self.council.take().or(copy.council.take());
+        if self.check_orders(&self.check(chain)?, None).is_err() {
+            self.orders = std::mem::take(&mut copy.orders);
+        }
         self.landmarks.merge(&copy.landmarks, chain);
         // An honest signer's copy makes as many heights again as the plan says, and no copy makes more.
         if copy.rebuilt_count() < self.rebuilt_count() {
@@ -220,39 +240,36 @@ impl Proposal {
         Ok(())
     }
 
-    /// Has `chain` follow the hand-over, if [enough](Self::count_signers) have signed it.
+    /// Has `chain` follow the hand-over, if enough have signed it.
     pub fn enact(&self, chain: &Chain, allow_absent: bool) -> Result<(), Refusal> {
-        self.count_signers(chain, self.hand_over.validators.len(), allow_absent)?;
-        let needed = self.check(chain)?.committee().one_honest();
-        let found = self.rebuilt.as_ref().map_or(needed, |it| it.signatures.len());
-        if found < needed {
-            return Err(Refusal::TooFew { what: "signatures on its base", found, needed });
+        let (ending, HandOver { plan, validators, councillors }) =
+            (self.check(chain)?, &self.hand_over);
+        self.count_validators(&ending)?;
+        let (found, needed) = (councillors.len(), ending.charter().threshold.into());
+        // The council has signed an online plan's decree.
+        if found < needed && plan.online.is_none() {
+            return Err(Refusal::NotPicked { found, needed });
+        }
+        if !allow_absent {
+            Self::count_absent(plan, &ending, validators.len())?;
         }
         chain.follow(self.hand_over.clone().into())?;
         Ok(())
     }
 
-    /// Refuses unless so many `validators`, and the councillors who have signed, are enough.
-    ///
-    /// A plan that gives nothing up says that nothing was paid above its base. Unless the caller
-    /// will `allow_absent`, enough must sign for that to hold against `f` liars.
-    pub fn count_signers(
-        &self,
-        chain: &Chain,
-        validators: usize,
-        allow_absent: bool,
-    ) -> Result<(), Refusal> {
-        let ending = self.check(chain)?;
-        let HandOver { plan, councillors, .. } = &self.hand_over;
+    /// Refuses unless a quorum has signed the plan, and enough of those have certified its base.
+    pub(crate) fn count_validators(&self, ending: &Chain) -> Result<(), Refusal> {
+        let (committee, signers) = (ending.committee(), self.hand_over.validators.len());
+        let certifiers = self.rebuilt.as_ref().map_or(signers, |it| it.signatures.len());
         for (what, found, needed) in [
-            ("validators' signatures", validators, ending.committee().quorum()),
-            ("councillors' signatures", councillors.len(), ending.charter().threshold.into()),
+            ("validators' signatures", signers, committee.quorum()),
+            ("signatures on its base", certifiers, committee.one_honest()),
         ] {
             if found < needed {
                 return Err(Refusal::TooFew { what, found, needed });
             }
         }
-        if allow_absent { Ok(()) } else { Self::count_absent(plan, &ending, validators) }
+        Ok(())
     }
 }
 

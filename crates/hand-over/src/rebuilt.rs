@@ -15,6 +15,7 @@ use tidewater_types::{
 };
 use tidewater_validator::{Computed, Execution, Remains, Unlogged};
 
+use crate::ending::has_ended;
 use crate::proposal::merge;
 use crate::{Heights, Refusal};
 
@@ -43,12 +44,6 @@ pub(crate) fn execute(execution: &mut Execution, chain: &Chain, heights: &[Unlog
         Some(Arc::new(HeightRecord { certified, resume, batches, results: executed.results }))
     };
     heights.iter().map_while(execute).collect()
-}
-
-/// Whether a decree has ended the epoch of `chain` in this ledger.
-pub(crate) fn has_ended(execution: &Execution, chain: &Chain) -> bool {
-    let council = execution.council().filter(|it| it.hand_over == chain.epoch_id());
-    council.is_some_and(|council| council.closing_decree().is_some())
 }
 
 impl Rebuilt {

@@ -86,31 +86,50 @@ pub enum Refusal {
     )]
     ForkUnplaced { validator: ValidatorId, start: Height },
     #[error(
-        "this folder is sealed for the plan {0}, and a validator signs one plan only. Finish that \
-         plan; or, if a quorum signs another, `apply` that one. If the signers have split, give \
-         every validator's signed copy as `--split`"
+        "this folder is bound to the plan {0}, and signs no other: it is being converted, the chain \
+         has no council, or an earlier release sealed it. Finish that plan; or, if a quorum signs \
+         another, `apply` that one"
     )]
     Sealed(Digest),
     #[error(
-        "this folder is sealed for the plan {0}, which could still gain a quorum by the copies that \
-         are given. Give every validator's signed copy as `--split`, this one's too. If those are \
-         all, the others must come over to this plan. If they cannot either, see \"Hand-overs\" in \
-         docs/operators/recovering.md"
+        "you have signed the plan {0} to end this epoch, and a councillor signs one only, or the \
+         chain could fork. Pass your signed copy of that plan on to the other councillors"
     )]
-    StillOpen(Digest),
-    #[error("by the copies that are given, the plan that all must sign is {0}; sign that one")]
-    OtherWayOn(Digest),
+    Picked(Digest),
+    #[error(
+        "{found} councillors have called for this plan, and it needs {needed}. Nothing is sealed. \
+         Have the councillors `sign` it first, and then sign the copy that they give"
+    )]
+    NotCalled { found: usize, needed: usize },
+    #[error(
+        "this needs the final signatures of {needed} councillors, and has {found}. Now that a quorum \
+         of validators has signed, have the councillors `sign` those copies, and give theirs too"
+    )]
+    NotPicked { found: usize, needed: usize },
+    #[error(
+        "you signed decree {serial}, which suspends venue {venue}, and this plan does not show that \
+         suspension to be kept. Have it drafted again with a `suspend` order. If the decree never \
+         passed, resume the venue once the chain runs"
+    )]
+    DropsSuspension { venue: VenueId, serial: u64 },
+    #[error(
+        "a decree has ended the epoch in validator {0}'s folder, and any other plan would be a rival \
+         of that decree's hand-over. Start the validators, and they finish it. If they cannot, \
+         `draft --give-up` with that validator's report and no `--height` makes the plan that does. \
+         If it makes another, the report is false: leave it out, as `--absent`"
+    )]
+    Ending(ValidatorId),
     #[error(
         "this folder has forgotten what it signed, and the plan lacks its latest token, so it \
          could not help to start the new epoch. Make a new report, and draft again"
     )]
     StaleToken,
     #[error(
-        "this folder has lost data, so it needs every validator's report, and none from {ids} is shown \
-         to be of this attempt. All must give `report` and `sign` the same new `--attempt NAME`. Get \
-         the reports from their own operators, never from the drafter, and give them all as \
-         `--reports`. For one that has signed already, give its signed copy as `--split`. If \
-         they cannot report, pass `--absent {ids}`: a receipt that only they hold is then undone",
+        "a plan that gives heights up is judged by every validator's report, and none from {ids} is \
+         shown to be of this attempt. All must give `report` and `sign` the same new `--attempt NAME`. \
+         Get the reports from their own operators, never from the drafter, and give them all as \
+         `--reports`. If they cannot report, pass `--absent {ids}`: a receipt that only they hold is \
+         then undone",
         ids = Vec::from_iter(.0.iter().map(ToString::to_string)).join(",")
     )]
     Unheard(Vec<ValidatorId>),
@@ -175,13 +194,14 @@ impl Refusal {
             | Self::NeedsConsent { .. }
             | Self::Outrun { .. } => "would_give_up",
             Self::Unheard(_) => "reports_missing",
-            Self::BadOrders(_) | Self::LiftsSuspension(_) => "bad_orders",
+            Self::BadOrders(_) | Self::LiftsSuspension(_) | Self::DropsSuspension { .. } => "bad_orders",
+Self::Ending(_) => "epoch_ending",
             Self::Behind { .. } => "too_far_behind",
             Self::SideUnknown { .. } | Self::ForkUnplaced { .. } => "side_unknown",
-            Self::Sealed(_) | Self::StillOpen(_) | Self::OtherWayOn(_) => "already_signed",
+            Self::Sealed(_) | Self::Picked(_) => "already_signed",
             Self::StaleToken => "stale_token",
             Self::BadReport { .. } => "bad_report",
-            Self::TooFew { .. } => "too_few",
+            Self::TooFew { .. } | Self::NotCalled { .. } | Self::NotPicked { .. } => "too_few",
             Self::NoBase(_) | Self::NoState { .. } => "no_base",
             Self::TooManyAbsent { .. } => "too_many_absent",
             Self::BadPlan(ProofError::RivalHandOver(_)) => "forked",

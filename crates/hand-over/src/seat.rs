@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - A signature exists only once the folder is durably sealed for that plan. So a validator signs
-//!   nothing more in the epoch that it ends, and no other plan unless a [`Split`] allows that.
+//!   nothing more in the epoch that it ends, and no other plan unless a council picks among them.
 //! - Unless a plan says that it gives heights up, its signer held nothing that could have been paid
 //!   above the base.
 //! - If it does, its signer holds no payment that it leaves out, beyond a height that the operator
@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use tidewater_ledger::{Gathering, State};
 use tidewater_store::{
-    AtBase, Conversion, Disk, Options, Replayed, Stopped, StoreError, Undrained,
+    AtBase, Choice, Conversion, Disk, Options, Replayed, Stopped, StoreError, Undrained,
 };
 use tidewater_types::{Chain, Header, Height, HeightRecord, Plan, SecretKey};
 use tidewater_validator::{Execution, Remains};
@@ -23,7 +23,7 @@ use tidewater_validator::{Execution, Remains};
 use self::place::{Kept, logged_and_left_out, shown_and_left_out};
 use crate::proposal::merge;
 use crate::rebuilt::execute;
-use crate::{FirstHand, Heights, Landmarks, Proposal, Refusal, Report, Snapshot, Split};
+use crate::{FirstHand, Heights, Landmarks, Proposal, Refusal, Report, Snapshot};
 
 /// A validator syncs its log in every round, so it has served reads at about two heights that its
 /// log lacks. This allows for a slow disk.
@@ -82,7 +82,8 @@ pub enum Progress {
 }
 
 impl Seat<'_> {
-    /// Describes the folder, and gives it a new token from `random`.
+    /// Describes the folder, and gives it a new token from `random`. One that is sealed keeps its
+    /// token, so that it is current for whichever of the plans that it signs is picked.
     pub fn report(&self, random: [u8; 32]) -> Result<Report, Refusal> {
         self.report_up_to(None, random)
     }
@@ -108,9 +109,10 @@ impl Seat<'_> {
         random: [u8; 32],
     ) -> Result<Report, Refusal> {
         let (folder, chain) = (self.open_for_a_plan()?, self.chain());
-        if let Some(plan) = folder.bound_to() {
+        if let Some(plan) = folder.bound_to().filter(|_| folder.was_keeping().is_some()) {
             return Err(Refusal::Sealed(plan));
         }
+        let kept_token = folder.token()?.filter(|_| folder.has_ended_the_epoch());
         let end = folder.epoch().and_then(|epoch| chain.end_of(epoch));
         let end = end.map_or(Height(u64::MAX), |end| end.height);
         let (mut at, ..) = self.replay(&folder, end, &Heights::default(), None)?;
@@ -170,7 +172,7 @@ impl Seat<'_> {
             state,
             certificates: highest.into_iter().chain(folder.witness()?.map(|it| it.shown)).collect(),
             council,
-            token: folder.new_token(random)?,
+            token: kept_token.map_or_else(|| folder.new_token(random), Ok)?,
             attempt: None,
             folder: None,
             signature: None,
@@ -212,7 +214,7 @@ impl Seat<'_> {
             chain.in_epoch(plan.epoch()).is_some_and(|it| it.epoch_id() == plan.digest());
         let has_gone_on = chain.epoch() > plan.epoch()
             || folder.highest().is_some_and(|it| it.height() > plan.base.height);
-        Ok(if folder.sealed_for() == Some(plan.digest()) {
+        Ok(if folder.is_sealed_for(plan.digest()) {
             Progress::Bound
         } else if !is_enacted {
             Progress::Unsealed
@@ -235,7 +237,7 @@ impl Seat<'_> {
         shared_to: Option<Height>,
         leads_to_base: impl FnMut(&Header) -> Option<bool>,
     ) -> Result<(), Refusal> {
-        let (folder, ..) = self.judge(proposal, discard_to, &Split::new(&self.chain()), None)?;
+        let (folder, ..) = self.judge(proposal, discard_to, None)?;
         let (ending, plan) = (&self.chain(), proposal.plan());
         let landmarks = &proposal.vouched_landmarks(ending);
         let kept = Kept { ending, plan, heights: &proposal.heights, landmarks };
@@ -275,45 +277,33 @@ impl Seat<'_> {
         proposal: &mut Proposal,
         discard_to: Option<Height>,
     ) -> Result<Option<Height>, Refusal> {
-        self.sign_after(&Split::new(&self.chain()), proposal, discard_to)
-    }
-
-    /// The same, even if the folder is sealed for another plan, which `split` shows to have failed.
-    pub fn sign_after(
-        &self,
-        split: &Split,
-        proposal: &mut Proposal,
-        discard_to: Option<Height>,
-    ) -> Result<Option<Height>, Refusal> {
-        self.seal_and_sign(self.judge(proposal, discard_to, split, None)?, split, proposal)
+        self.seal_and_sign(self.judge(proposal, discard_to, None)?, proposal)
     }
 
     /// The same, for a plan that anyone may have drafted.
     pub fn sign_against(
         &self,
         reports: &FirstHand,
-        split: &Split,
         proposal: &mut Proposal,
         discard_to: Option<Height>,
     ) -> Result<Option<Height>, Refusal> {
-        self.seal_and_sign(self.judge(proposal, discard_to, split, Some(reports))?, split, proposal)
+        self.seal_and_sign(self.judge(proposal, discard_to, Some(reports))?, proposal)
     }
 
     fn seal_and_sign(
         &self,
         (mut folder, gives_up, is_own): (Stopped, Option<Height>, bool),
-        split: &Split,
         proposal: &mut Proposal,
     ) -> Result<Option<Height>, Refusal> {
-        // It has been sealed for another plan, and so has not run in the epoch of this one.
-        if folder.bound_to().is_some_and(|other| other != proposal.plan().digest()) {
-            folder.let_token_stand_for(proposal.plan().digest())?;
+        let (chain, digest) = (self.chain(), proposal.plan().digest());
+        if !folder.is_sealed_for(digest) {
+            proposal.count_calls(&chain)?;
         }
-        folder.seal(proposal.plan().digest())?;
+        let has_council = !chain.charter().councillors.is_empty();
+        folder.seal(digest, if has_council { Choice::CouncilPicks } else { Choice::OnePlan })?;
         let signature = proposal.plan().sign(&self.chain(), &self.key);
         let seat = self.options.chain.seat_of(self.options.validator).expect("it is a validator");
         merge(&mut proposal.hand_over.validators, &[(seat, signature)]);
-        proposal.left.extend(split.others_than(proposal.plan().digest()));
         if let Some(rebuilt) = &mut proposal.rebuilt {
             let last = proposal.heights.all().last().expect("the proposal has been checked");
             // The plan's own state may hide slices, so what follows from it must not outlive the plan.
@@ -358,7 +348,7 @@ impl Seat<'_> {
         // Converting it again would drop a seal or a witness of the new epoch.
         let may_gain_base = lacks_base
             && proposal.is_some()
-            && folder.sealed_for().is_none()
+            && !folder.is_sealed()
             && folder.witness().map_err(Refusal::from)?.is_none();
         if !folder.needs_converting() && !may_gain_base {
             return before_changing(false).map(|()| None);
@@ -409,7 +399,7 @@ impl Seat<'_> {
         let token = folder.token()?.map(|token| (self.options.validator, token));
         let has_run_on = logged.is_some()
             && token.is_none()
-            && folder.sealed_for().is_none()
+            && !folder.is_sealed()
             && first.tokens.iter().any(|(of, _)| *of == self.options.validator);
         if let Some(height) = gave_up
             && !(first.gives_up && !has_run_on || consent.give_up || folder.was_keeping().is_some())
@@ -424,7 +414,7 @@ impl Seat<'_> {
             heights: if taken.is_empty() { vec![base] } else { taken },
         });
         // A folder that took no part in the plan may be an image from any time before it.
-        let is_vouched = consent.never_ran || folder.sealed_for() == Some(latest.digest());
+        let is_vouched = consent.never_ran || folder.is_sealed_for(latest.digest());
         let is_current = (is_vouched && !folder.has_forgotten())
             || token.is_some_and(|token| latest.tokens.contains(&token));
         let last_signed = hand_overs[epoch.0 as usize..].iter().rfind(|it| {
@@ -432,11 +422,10 @@ impl Seat<'_> {
             let seat = ended.and_then(|ended| ended.seat_of(self.options.validator));
             it.validators.iter().any(|(signer, _)| Some(*signer) == seat)
         });
-        let is_current = (is_current || folder.has_token_for(latest.digest())?)
-            && (consent.never_ran || !consent.was_replaced);
+        let is_current = is_current && (consent.never_ran || !consent.was_replaced);
         // An image of a whole disk looks intact. It is an old one if it lacks that plan's seal.
         let is_old_image =
-            last_signed.is_some_and(|it| folder.sealed_for() != Some(it.plan.digest()));
+            last_signed.is_some_and(|it| !folder.is_sealed_for(it.plan.digest()));
         let is_unsigned = is_current && !is_old_image;
         // The header at which it halted as forked is of another history than its own.
         let has_forked = folder.witness()?.is_some_and(|it| it.ours.is_some());

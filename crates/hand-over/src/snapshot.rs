@@ -42,8 +42,12 @@ impl Snapshot {
         let (own, later) = heights.all()[self.place_in(heights)?..].split_first()?;
         let (manifest, pieces) = self.parts.split_first()?;
         let mut restore = Restore::of_checkpoint(chain, own.header(), manifest).ok()?;
-        for index in 0..restore.piece_count() {
-            restore.add(index, pieces.get(index as usize)?).ok()?;
+        // Spare pieces would be carried by the plan, and checked by nobody.
+        if pieces.len() != restore.piece_count() as usize {
+            return None;
+        }
+        for (index, piece) in (0..).zip(pieces) {
+            restore.add(index, piece).ok()?;
         }
         let state = restore.finish().ok()?;
         let mut execution = Execution::new(chain.latest().into(), 1, state, Some(own));

@@ -1,8 +1,10 @@
-//! What each reporter has signed of its report. A plan that gives heights up carries it all, so that
-//! a signer with an empty or stale folder can judge the plan as the reporters would.
+//! What each reporter has signed of its report. A plan that gives heights up carries those
+//! statements, which tell where each folder ends and which side of a fork it is of.
 //!
-//! Invariant: a plan counts a validator as present only with all that it reported. Only
-//! [`FirstHand`](crate::FirstHand) shows that a report is left out, or is not the latest.
+//! A statement has only a digest of its report's graph, so a liar's junk never reaches the plan.
+//! Signers judge by the graphs in the reports that they have at [`FirstHand`](crate::FirstHand).
+//!
+//! Invariant: a plan counts a validator as present only with the statement that it signed.
 
 use std::collections::BTreeSet;
 
@@ -14,7 +16,6 @@ use tidewater_types::{
 };
 use tidewater_validator::Remains;
 
-use crate::first_hand::Heard;
 use crate::{Landmarks, Proposal, Refusal, Report};
 
 const REPORT: Domain = Domain::new("tidewater/report");
@@ -23,17 +24,16 @@ const REPORT: Domain = Domain::new("tidewater/report");
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Statement {
-    validator: ValidatorId,
+    pub validator: ValidatorId,
     /// The digest of its attempt's name.
     attempt: Option<Digest>,
     intact: bool,
     /// Whether its folder goes on above the height at which it was asked to end.
     pub is_cut_short: bool,
     /// The last of its heights.
-    last: Option<Header>,
-    /// The state of the ordering there.
-    #[serde(with = "hex")]
-    resume: Vec<u8>,
+    pub last: Option<Header>,
+    /// The digest of its vertices and parcels, and of the state of the ordering at `last`.
+    graph: Digest,
     /// Its landmarks, which tell its side of a fork.
     trail: Vec<(Height, Digest)>,
     /// Where its state stands. The slices that wait follow from the heights since.
@@ -55,26 +55,12 @@ impl Statement {
             intact: report.intact,
             is_cut_short: report.passes_to.is_some(),
             last: report.heights.last().copied(),
-            resume: heights.last().map(|it| it.resume.to_vec()).unwrap_or_default(),
+            graph: graph_digest(report),
             trail: report.landmarks.digests().collect(),
             state_at: place.map(|at| heights[at].height()),
             orders_to: ordered.heights.last().map(|it| it.height),
             pays_to: ordered.heights.iter().rfind(|it| it.may_pay()).map(|it| it.height),
             signature: report.signature,
-        }
-    }
-
-    /// Whether the `graphs` give every height from this reporter's last up to `end`, whole.
-    fn leads_to(&self, end: Height, chain: &Chain, graphs: &[&Remains]) -> bool {
-        let Some(header) = self.last.filter(|_| self.orders_to >= Some(end)) else { return false };
-        let count = end.since(header.height) as usize;
-        let certified = CertifiedHeader { header, certificate: Default::default() }.into();
-        let (resume, batches, results) = (self.resume.clone().into(), Vec::new(), Vec::new());
-        let last = HeightRecord { certified, resume, batches, results };
-        // The certificate of the height after them must serve for them all.
-        count <= MAX_DESCENDANTS / 2 && {
-            let ordered = Remains::close(chain, Some(&last), graphs).heights;
-            ordered.iter().take_while(|it| it.batches.is_some()).count() >= count
         }
     }
 
@@ -84,25 +70,72 @@ impl Statement {
             || proposal.has_forked_from(&self.trail, chain)
     }
 
-    pub(crate) fn is_signed(&self, chain: &Chain, token: Digest, remains: &Remains) -> bool {
+    pub(crate) fn is_signed(&self, chain: &Chain, token: Digest) -> bool {
         let key = chain.seat_of(self.validator).and_then(|seat| chain.validator_key(seat));
         key.zip(self.signature.as_ref()).is_some_and(|(key, signature)| {
-            let digest = self.digest(chain, token, remains);
+            let digest = self.digest(chain, token);
             Claim::new(Kind::HandOver, chain, digest, key, signature).holds()
         })
     }
 
     /// What the reporter signs. Its domain keeps it from ever being a plan's digest.
-    fn digest(&self, chain: &Chain, token: Digest, remains: &Remains) -> Digest {
+    fn digest(&self, chain: &Chain, token: Digest) -> Digest {
         let mut bytes = ((chain.epoch_id(), token), (self.validator, self.last)).encode().to_vec();
         ((self.attempt, self.state_at), (self.orders_to, self.pays_to)).put(&mut bytes);
         (self.intact, self.is_cut_short).put(&mut bytes);
-        REPORT.hash(&self.resume).put(&mut bytes);
+        self.graph.put(&mut bytes);
         self.trail.put(&mut bytes);
-        for list in [&remains.vertices, &remains.parcels] {
-            Vec::from_iter(list.iter().map(|it| REPORT.hash(it))).put(&mut bytes);
-        }
         REPORT.hash(&bytes)
+    }
+}
+
+fn resume_of(report: &Report) -> Bytes {
+    report.heights.all().last().map(|it| it.resume.clone()).unwrap_or_default()
+}
+
+fn graph_digest(report: &Report) -> Digest {
+    let mut bytes = REPORT.hash(&resume_of(report)).encode().to_vec();
+    for list in [&report.remains.vertices, &report.remains.parcels] {
+        Vec::from_iter(list.iter().map(|it| REPORT.hash(it))).put(&mut bytes);
+    }
+    REPORT.hash(&bytes)
+}
+
+/// What a drafter or a signer keeps of a report that it holds.
+pub(crate) struct Heard {
+    pub said: Statement,
+    pub remains: Remains,
+    /// The state of the ordering at its last height.
+    resume: Bytes,
+    /// Whether it is of this attempt.
+    pub is_current: bool,
+}
+
+impl Heard {
+    pub(crate) fn of(
+        report: &Report,
+        is_current: bool,
+        chain: &Chain,
+        shared: &mut BTreeSet<Bytes>,
+    ) -> Self {
+        let mut remains = report.remains.clone();
+        share(&mut remains, shared);
+        Self { said: Statement::of(report, chain), remains, resume: resume_of(report), is_current }
+    }
+
+    /// Whether the `graphs` give every height from this reporter's last up to `end`, whole.
+    fn leads_to(&self, end: Height, chain: &Chain, graphs: &[&Remains]) -> bool {
+        let Statement { last, orders_to, .. } = self.said;
+        let Some(header) = last.filter(|_| orders_to >= Some(end)) else { return false };
+        let count = end.since(header.height) as usize;
+        let certified = CertifiedHeader { header, certificate: Default::default() }.into();
+        let (resume, batches, results) = (self.resume.clone(), Vec::new(), Vec::new());
+        let last = HeightRecord { certified, resume, batches, results };
+        // The certificate of the height after them must serve for them all.
+        count <= MAX_DESCENDANTS / 2 && {
+            let ordered = Remains::close(chain, Some(&last), graphs).heights;
+            ordered.iter().take_while(|it| it.batches.is_some()).count() >= count
+        }
     }
 }
 
@@ -120,76 +153,40 @@ impl Report {
     /// The same, signed with its validator's `key`.
     pub fn signed(self, chain: &Chain, key: &SecretKey) -> Self {
         let chain = &chain.latest();
-        let digest = Statement::of(&self, chain).digest(chain, self.token, &self.remains);
+        let digest = Statement::of(&self, chain).digest(chain, self.token);
         Self { signature: Some(key.sign(Kind::HandOver, chain, digest)), ..self }
     }
 }
 
-/// Every reporter's signed statement and graph.
+/// Every reporter's signed statement.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Testimony {
-    entries: Vec<Entry>,
-    /// One copy of each vertex and parcel.
-    #[serde(with = "crate::in_hex")]
-    shared: Vec<Bytes>,
-}
-
-/// A statement, and the places of its vertices and parcels among the shared ones.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Entry {
-    statement: Statement,
-    vertices: Vec<usize>,
-    parcels: Vec<usize>,
-}
+pub struct Testimony(Vec<Statement>);
 
 impl Testimony {
-    pub(crate) fn of(all: &[(&Statement, &Remains)]) -> Self {
-        let each = all.iter().flat_map(|(_, it)| it.vertices.iter().chain(&it.parcels));
-        let shared = Vec::from_iter(BTreeSet::from_iter(each.cloned()));
-        let places = |list: &[Bytes]| {
-            list.iter().map(|it| shared.partition_point(|other| other < it)).collect()
-        };
-        let entry = |&(statement, remains): &(&Statement, &Remains)| Entry {
-            statement: statement.clone(),
-            vertices: places(&remains.vertices),
-            parcels: places(&remains.parcels),
-        };
-        Self { entries: all.iter().map(entry).collect(), shared }
+    pub(crate) fn of(reports: &[Heard]) -> Self {
+        Self(reports.iter().map(|it| it.said.clone()).collect())
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.entries.is_empty()
+        self.0.is_empty()
     }
 
     /// What `validator` reported with `token`, if that is here as it was signed.
-    fn open(
-        &self,
-        chain: &Chain,
-        validator: ValidatorId,
-        token: Digest,
-    ) -> Option<(&Statement, Remains)> {
-        let Entry { statement, vertices, parcels } =
-            self.entries.iter().find(|it| it.statement.validator == validator)?;
-        let take = |places: &[usize]| -> Option<Vec<Bytes>> {
-            places.iter().map(|at| self.shared.get(*at).cloned()).collect()
-        };
-        let remains = Remains { vertices: take(vertices)?, parcels: take(parcels)? };
-        statement.is_signed(chain, token, &remains).then_some((statement, remains))
+    fn open(&self, chain: &Chain, validator: ValidatorId, token: Digest) -> Option<&Statement> {
+        self.0.iter().find(|it| it.validator == validator).filter(|it| it.is_signed(chain, token))
     }
 }
 
 impl Proposal {
     /// Holds a [checked](Self::check) plan to what its reporters signed. Gives the highest height
-    /// with payments that they hold and it leaves out.
+    /// with payments that they, or its drafter, say that it leaves out.
     ///
     /// A plan that gives nothing up needs none of this, since each of its signers has a whole folder.
     pub fn check_reports(&self, ending: &Chain) -> Result<Option<Height>, Refusal> {
         self.check_reports_and(ending, &[])
     }
 
-    /// The same, also for `more` reports that have not passed through the drafter's hands.
+    /// The same, also by the graphs of `more` reports that the caller holds.
     pub(crate) fn check_reports_and(
         &self,
         ending: &Chain,
@@ -210,9 +207,9 @@ impl Proposal {
                 .ok_or_else(|| bad(validator, "is not in the plan as that validator signed it"))
         };
         let carried: Vec<_> = self.plan().tokens.iter().map(open).collect::<Result<_, _>>()?;
-        let mut all = Vec::from_iter(more.iter().map(|it| (&it.said, &it.remains)));
-        all.retain(|(said, _)| carried.iter().all(|(other, _)| other.signature != said.signature));
-        all.extend(carried.iter().map(|(said, remains)| (*said, remains)));
+        let is_unheard = |said: &&Statement| more.iter().all(|it| it.said.signature != said.signature);
+        let mut all = Vec::from_iter(more.iter().map(|it| (&it.said, Some(it))));
+        all.extend(carried.into_iter().filter(is_unheard).map(|said| (said, None)));
 
         let last = self.heights.all().last().expect("the proposal has been checked");
         let is_of_a_fork = |own: &Header, trail| {
@@ -221,14 +218,16 @@ impl Proposal {
                     && (ending.has_lost(own) || self.has_forked_from(trail, ending))
         };
         all.retain(|&(said, _)| said.last.is_none_or(|own| !is_of_a_fork(&own, &said.trail)));
-        let graphs = Vec::from_iter(all.iter().map(|(_, remains)| *remains));
+        let held = all.iter().filter_map(|&(_, heard)| Some(&heard?.remains));
+        let graphs = Vec::from_iter(held.chain(self.rebuilt.iter().map(|it| &it.remains)));
 
         let kept = self.heights.followed_by(self.rebuilt.as_ref());
         let state = self.state.as_ref().filter(|_| self.rebuilt.is_some());
         let place = state.and_then(|it| it.place_in(&self.heights));
         let state_at = place.map(|at| self.heights.all()[at].height());
-        let (mut dropped, below) = (None, self.heights.all()[0].height() - 1);
-        for (said, own) in all.iter().filter_map(|(said, _)| Some((said, said.last?))) {
+        let (mut dropped, below) = (self.drops, self.heights.all()[0].height() - 1);
+        for (said, heard) in all {
+            let Some(own) = said.last else { continue };
             // Its folder has gone on since, or has been lost with all that led to the plan's state.
             let current = || more.iter().filter(|it| it.is_current).map(|it| &it.said);
             let is_lost = said.orders_to.max(Some(own.height)) < state_at
@@ -242,7 +241,8 @@ impl Proposal {
                 dropped = dropped.max(logged).max(said.pays_to);
             } else if own.height < below {
                 // The heights between may then be in no log.
-                dropped = dropped.max(said.leads_to(below, ending, &graphs).then_some(below));
+                let leads_there = heard.is_some_and(|it| it.leads_to(below, ending, &graphs));
+                dropped = dropped.max(leads_there.then_some(below));
             } else if !is_outdated && said.state_at.is_some_and(|own| Some(own) < state_at) {
                 let problem = "has a state below the plan's, which may hide part of a net";
                 return Err(bad(said.validator, problem));
@@ -256,7 +256,7 @@ impl Proposal {
 
     /// What its reporters have truly signed.
     pub(crate) fn statements(&self, ending: &Chain) -> impl Iterator<Item = &Statement> {
-        let open = |&(id, token): &(_, _)| Some(self.testimony.open(ending, id, token)?.0);
+        let open = |&(id, token): &(_, _)| self.testimony.open(ending, id, token);
         self.plan().tokens.iter().filter_map(open)
     }
 

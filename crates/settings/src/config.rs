@@ -25,7 +25,8 @@ pub struct NodeConfig {
     /// The opening accounts, if the genesis names a file. It is not read once there is a checkpoint.
     pub accounts_file: PathBuf,
     /// The chain's hand-overs, once it has had any. The validator writes it. It is kept
-    /// outside the data folder, so that a validator which loses that still knows its epoch.
+    /// outside the data folder, so that a validator which loses that still knows its epoch. If
+    /// this place is read only, it goes in the data folder all the same.
     pub epochs_file: PathBuf,
     /// The validator's key file. Its key says which validator of the genesis this is.
     pub key_file: PathBuf,

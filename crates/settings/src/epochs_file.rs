@@ -1,7 +1,13 @@
-//! The file of a chain's hand-overs, which holds the same JSON as `GET /v1/epochs` answers.
+//! The file of a chain's hand-overs, which holds the same JSON as `GET /v1/epochs` answers, and
+//! the notes that a validator keeps beside it.
+//!
+//! A validator writes these while it runs, and after its folder is sealed. So if the place that its
+//! config names is read only, as a mounted config folder is, they go in the data folder instead.
+//! Whoever reads one looks in both places.
 
-use std::collections::BTreeSet;
-use std::fs;
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::{fs, io};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -10,7 +16,7 @@ use tidewater_types::{
     Ancestry, Chain, Digest, Epoch, HandOver, MAX_VALIDATORS, ProofError, PublicKey, ValidatorId,
 };
 
-use crate::{FileError, FileKind, NodeConfig, load_chain, publish, sync_name};
+use crate::{FileError, FileKind, NodeConfig, create_folder, load_chain, publish, sync_name};
 
 const EPOCHS: FileKind = FileKind::new("epochs file", "bad_epochs");
 const RIVAL_EPOCHS: FileKind = FileKind::new("epochs file", "forked");
@@ -29,7 +35,8 @@ pub fn load_epochs(path: &Path, chain: &Chain) -> Result<(), FileError> {
 
 /// Durably replaces the file with every hand-over that `chain` has followed.
 pub fn save_epochs(path: &Path, chain: &Chain) -> Result<(), FileError> {
-    write(path, &Epochs { hand_overs: chain.hand_overs() })
+    let epochs = Epochs { hand_overs: chain.hand_overs() };
+    write(path, &epochs).map_err(|error| EPOCHS.error(path, error))
 }
 
 /// [`Epochs`], and what `tidewater epochs` adds to those for a verifier.
@@ -45,80 +52,108 @@ fn read(path: &Path) -> Result<EpochsFile, FileError> {
         .map_err(|why| EPOCHS.error(path, format!("it is not what /v1/epochs answers ({why})")))
 }
 
-fn write(path: &Path, value: &impl serde::Serialize) -> Result<(), FileError> {
+fn write(path: &Path, value: &impl serde::Serialize) -> io::Result<()> {
     let json = serde_json::to_vec(value).expect("it holds only text, numbers and lists");
     let draft = path.with_added_extension("draft");
     let written = fs::write(&draft, json).and_then(|()| publish(&draft, path));
-    written.map_err(|error| EPOCHS.error(path, error))
+    written.inspect_err(|_| _ = fs::remove_file(&draft))
+}
+
+/// A file that is mounted by itself cannot be replaced, and is busy.
+fn is_read_only(error: &io::Error) -> bool {
+    use ErrorKind::{PermissionDenied, ReadOnlyFilesystem, ResourceBusy};
+    matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem | ResourceBusy)
 }
 
 impl NodeConfig {
     /// The chain of its genesis, in the latest epoch of its epochs file if there is one.
     pub fn load_chain(&self) -> Result<Chain, FileError> {
-        let (mut chain, path) = (load_chain(&self.genesis)?, &self.epochs_file);
+        let mut chain = load_chain(&self.genesis)?;
         if self.is_next_program {
-            chain = chain.rehearsing_next_version().map_err(|why| EPOCHS.error(path, why))?;
+            let refuse = |why| EPOCHS.error(&self.epochs_file, why);
+            chain = chain.rehearsing_next_version().map_err(refuse)?;
         }
-        if path.try_exists().map_err(|error| EPOCHS.error(path, error))? {
-            load_epochs(path, &chain)?;
-        }
-        Ok(chain.having_left(self.load_left()?).latest())
+        self.find("")?.iter().try_for_each(|path| load_epochs(path, &chain))?;
+        Ok(chain.latest())
     }
 
-    /// Durably adds to the plans that signers [have left](Chain::having_left).
-    pub fn note_left(&self, plans: impl Iterator<Item = Digest>) -> Result<(), FileError> {
-        let known = self.load_left()?;
-        let all = BTreeSet::from_iter(plans.chain(known.iter().copied()));
-        if all == known { Ok(()) } else { write(&self.left_file(), &all) }
+    /// Durably keeps every hand-over that `chain` has followed.
+    pub fn save_epochs(&self, chain: &Chain) -> Result<(), FileError> {
+        self.keep("", |path| write(path, &Epochs { hand_overs: chain.hand_overs() }))
     }
 
-    fn load_left(&self) -> Result<BTreeSet<Digest>, FileError> {
-        let path = self.left_file();
-        if !path.try_exists().map_err(|error| EPOCHS.error(&path, error))? {
-            return Ok(BTreeSet::new());
-        }
-        serde_json::from_str(&EPOCHS.read(&path)?)
-            .map_err(|why| EPOCHS.error(&path, format!("it is not a list of digests ({why})")))
-    }
-
-    fn left_file(&self) -> PathBuf {
-        self.epochs_file.with_added_extension("left")
+    /// Fails if that would, for lack of a place. Call it before any step that cannot be undone.
+    pub fn try_saving_epochs(&self) -> Result<(), FileError> {
+        self.keep("trial", |path| fs::write(path, "").and_then(|()| fs::remove_file(path)))
     }
 
     /// Durably keeps a hand-over that [forks](Chain::is_forked_by) the chain, beside the epochs file.
     pub fn save_rival(&self, rival: Arc<HandOver>) -> Result<(), FileError> {
-        write(&self.rival_file(), &Epochs { hand_overs: vec![rival] })
+        self.keep("rival", |path| write(path, &Epochs { hand_overs: vec![rival.clone()] }))
     }
 
     /// The rival that was kept, unless a later hand-over has ended the epoch that it forked.
     pub fn load_rival(&self, chain: &Chain) -> Result<Option<Arc<HandOver>>, FileError> {
-        let path = self.rival_file();
-        if !path.try_exists().map_err(|error| EPOCHS.error(&path, error))? {
-            return Ok(None);
+        let mut kept = Vec::new();
+        for path in self.find("rival")? {
+            kept.extend(read(&path)?.hand_overs);
         }
-        Ok(read(&path)?.hand_overs.into_iter().find(|it| chain.is_forked_by(it)))
+        Ok(kept.into_iter().find(|it| chain.is_forked_by(it)))
     }
 
-    /// Durably notes, outside the data folder, that this epoch has been given a folder which does
+    /// Durably notes, beside the epochs file, that this epoch has been given a folder which does
     /// not know what the key has signed. One that was moved aside then knows that no longer either.
     pub fn note_replaced_in(&self, chain: &Chain) -> Result<(), FileError> {
-        let path = self.replaced_file(chain);
-        let noted = fs::write(&path, "").and_then(|()| sync_name(&path));
-        noted.map_err(|error| EPOCHS.error(&path, error))
+        self.keep(&replaced_in(chain), |path| fs::write(path, "").and_then(|()| sync_name(path)))
     }
 
     /// Whether that has been [noted](Self::note_replaced_in).
     pub fn was_replaced_in(&self, chain: &Chain) -> Result<bool, FileError> {
-        let path = self.replaced_file(chain);
-        path.try_exists().map_err(|error| EPOCHS.error(&path, error))
+        Ok(!self.find(&replaced_in(chain))?.is_empty())
     }
 
-    fn replaced_file(&self, chain: &Chain) -> PathBuf {
-        self.epochs_file.with_added_extension(format!("forgot-in-{}", chain.epoch()))
+    /// Durably keeps the name of each attempt at a hand-over that this validator has reported for,
+    /// with the last token that its folder had in that attempt.
+    pub fn save_attempts(&self, attempts: &BTreeMap<String, Digest>) -> Result<(), FileError> {
+        self.keep("attempts", |path| write(path, attempts))
     }
 
-    fn rival_file(&self) -> PathBuf {
-        self.epochs_file.with_added_extension("rival")
+    /// Those that were kept.
+    pub fn load_attempts(&self) -> Result<BTreeMap<String, Digest>, FileError> {
+        let mut attempts = BTreeMap::new();
+        for path in self.find("attempts")? {
+            let refuse = |why| EPOCHS.error(&path, format!("it is damaged ({why}); remove it"));
+            attempts.append(&mut serde_json::from_str(&EPOCHS.read(&path)?).map_err(refuse)?);
+        }
+        Ok(attempts)
+    }
+
+    /// Where the epochs file with this `extension` belongs, and where it goes if that is read only.
+    fn places(&self, extension: &str) -> [PathBuf; 2] {
+        [&self.epochs_file, &self.data_dir.join("epochs.json")]
+            .map(|path| path.with_added_extension(extension))
+    }
+
+    fn find(&self, extension: &str) -> Result<Vec<PathBuf>, FileError> {
+        let [named, spare] = self.places(extension);
+        let is_named = named.try_exists().map_err(|error| EPOCHS.error(&named, error))?;
+        // Whoever opens the data folder says what is wrong with it, if it cannot be read.
+        let is_spare = spare.exists();
+        Ok(is_named.then_some(named).into_iter().chain(is_spare.then_some(spare)).collect())
+    }
+
+    fn keep(
+        &self,
+        extension: &str,
+        write: impl Fn(&Path) -> io::Result<()>,
+    ) -> Result<(), FileError> {
+        let [named, spare] = self.places(extension);
+        match write(&named) {
+            Err(error) if is_read_only(&error) => create_folder(&self.data_dir, 0o700)
+                .and_then(|()| write(&spare))
+                .map_err(|error| EPOCHS.error(&spare, error)),
+            written => written.map_err(|error| EPOCHS.error(&named, error)),
+        }
     }
 
     /// The number of the validator with this key: the one that it sits under, or else the setting
@@ -129,4 +164,8 @@ impl NodeConfig {
         let set = self.number.filter(|number| number.index() < MAX_VALIDATORS);
         held.next().flatten().or(set).or_else(|| held.flatten().next())
     }
+}
+
+fn replaced_in(chain: &Chain) -> String {
+    format!("forgot-in-{}", chain.epoch())
 }

@@ -1,6 +1,8 @@
 //! The settings that an earlier release had, and this one has not.
 
-use std::io::Write;
+use std::fs;
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use toml::{Table, Value};
@@ -59,15 +61,40 @@ impl OldConfig {
         Ok(Self { config: NodeConfig::parse(path, &text)?, retired, path: path.into(), text })
     }
 
+    /// Where it was read from.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     /// Replaces the file in one step, if it has retired settings. Every other byte stays.
     pub fn comment_out(&self) -> Result<(), FileError> {
+        self.draft_and(publish)
+    }
+
+    /// Fails if that would, and changes nothing.
+    pub fn try_commenting_out(&self) -> Result<(), FileError> {
+        self.draft_and(|draft, path| {
+            fs::remove_file(draft)?;
+            // A file that is mounted by itself cannot be replaced, whatever its folder allows.
+            let folder = path.with_file_name(".").metadata()?;
+            match fs::File::options().append(true).open(path) {
+                Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => Err(error),
+                _ if path.metadata()?.dev() != folder.dev() => {
+                    Err(io::ErrorKind::ResourceBusy.into())
+                }
+                _ => Ok(()),
+            }
+        })
+    }
+
+    fn draft_and(&self, finish: impl Fn(&Path, &Path) -> io::Result<()>) -> Result<(), FileError> {
         let write = || {
             let path = self.path.canonicalize()?;
             let draft = path.with_added_extension("draft");
             let mut file = create_draft(&draft, 0o600)?;
             inherit_access(&file, &path)?;
             file.write_all(self.text.as_bytes())?;
-            publish(&draft, &path)
+            finish(&draft, &path)
         };
         if self.retired.is_empty() {
             return Ok(());

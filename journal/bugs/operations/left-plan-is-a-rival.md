@@ -1,7 +1,7 @@
 # After a split, a liar could halt the chain with the plan that was left
 
-**State:** partly mended
-**Cost:** A file beside `epochs.json`. A liar's copy can name any plan as left, and so keep validators from halting at a second migration of old images. Clients still report that.
+**State:** mended
+**Cost:** Councillors sign twice. A client of a chain that split under an earlier release may still need `--trust`.
 
 ## How it showed
 
@@ -13,10 +13,10 @@ A signature cannot be taken back, and any two hand-overs of one epoch counted as
 
 ## The fix
 
-A mover's signed copy names the plans of the split, and `apply` keeps their digests. A validator does not halt for those, since no quorum can run them.
+A first fix had `apply` note the left plans in `epochs.json.left`, which saved validators and not clients. Now [the council picks the plan](../../decisions/255-the-council-picks-the-plan.md), and a plan that it has not picked never verifies.
 
-**It is still open for clients.** One that is shown both fails as `forked`, until it is given `--trust`. One that sees the left plan first cannot tell it from a true hand-over, since the same bytes are one if nobody moved. Only a second round of signatures in every hand-over would help, or clients that take an epoch back. [Decision 165](../../decisions/165-a-split-ends-at-the-higher-plan.md) weighs both, and neither was built. A validator that applies no mover's copy needs the file from a peer.
+The old file is not read. A rival halts only validators of the epoch that it would have begun, and every such epoch is of a protocol that no longer runs.
 
 ## The test
 
-`test_a_liar_that_signed_both_plans_of_a_split_halts_no_validator` in `check/migration/test_tools.py`. The one after it is expected to fail.
+`among_liars_that_sign_everything_one_plan_verifies_and_the_rest_can_always_finish` in `crates/hand-over/tests/hand_over/picking.rs`, and `test_a_plan_that_an_earlier_release_left_in_a_split_halts_no_validator` in `check/migration/test_tools.py`.

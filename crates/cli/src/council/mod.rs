@@ -6,6 +6,7 @@
 mod decided;
 mod draft;
 mod file;
+mod notes;
 mod review;
 mod show;
 mod submit;
@@ -22,6 +23,7 @@ use tidewater_types::Digest;
 pub use self::decided::{Decided, decision_in_words};
 pub use self::draft::{load_order, read_orders};
 use self::file::Proposal;
+pub use self::notes::with_notes;
 use self::review::Review;
 pub use self::words::{member, pledgees_in_words, venue_changes};
 use crate::output::{Failure, Format};
@@ -106,6 +108,10 @@ fn sign(SignOptions { review, key, agree, out }: &SignOptions) -> Result<Signed,
         Failure::new("not_a_councillor", format!("{} is no councillor's key", key.display()))
     })?;
     secret.signing(|key| proposal.decree.sign(councillor, key))?;
+    with_notes(key, &chain, |notes| {
+        notes.add_decree(&proposal.decree, charter.epoch);
+        Ok(())
+    })?;
     proposal.save(out)?;
     let (serial, signatures) = (proposal.decree.serial, proposal.decree.signatures.len());
     let (threshold, file) = (charter.threshold, out.clone());

@@ -12,16 +12,16 @@ use std::{fmt, fs};
 
 use serde::{Deserialize, Serialize};
 use tidewater_cli::UNDER_WAY;
-use tidewater_hand_over::{Consent, Progress, Proposal};
-use tidewater_settings::{KeyFile, sync_name};
-use tidewater_types::{Header, Height, SecretKey};
+use tidewater_hand_over::{Consent, Progress, Proposal, Refusal};
+use tidewater_settings::sync_name;
+use tidewater_types::{Header, Height, Plan};
 
 use super::apply::{Converted, convert};
 use super::draft::{Asked, Terms};
-use super::files::PLAN;
+use super::files::{PLAN, try_creating};
 use super::home::{Expected, Home};
 use super::review::Review;
-use super::sign::outwait_leases;
+use super::sign::{approve, outwait_leases};
 use crate::output::{Failure, Format};
 use crate::venue::unwritable;
 
@@ -71,36 +71,72 @@ struct UnderWay {
 pub fn run(options: &Options) -> Result<Migrated, Failure> {
     let open = |config: &PathBuf| Home::open(config, &options.expected);
     let homes: Vec<Home> = options.configs.iter().map(open).collect::<Result<_, _>>()?;
-    let places = Vec::from_iter(options.configs.iter().map(|it| it.with_file_name(UNDER_WAY)));
+    let (migrated, plan) = hand_over(options, &homes)?;
+    if plan.online.is_none() {
+        return Ok(migrated);
+    }
+    // That has only finished a decree's change of epoch. What was asked for is still to be done.
+    let has_seat = Vec::from_iter(homes.into_iter().map(|it| plan.charter.validator(it.validator())));
+    let stayers = options.configs.iter().zip(has_seat).filter(|(_, seat)| seat.is_some());
+    let homes: Vec<Home> = stayers.map(|(config, _)| open(config)).collect::<Result<_, _>>()?;
+    hand_over(options, &homes).map(|(migrated, _)| migrated).map_err(|failure| {
+        let message = format!(
+            "a decree's change of epoch had to be finished first, and epoch {} has begun. Repeat \
+             this command with that epoch's validators and councillors. It failed there: {}",
+            plan.epoch(),
+            failure.message
+        );
+        Failure::new(failure.code, message)
+    })
+}
+
+fn hand_over(options: &Options, homes: &[Home]) -> Result<(Migrated, Plan), Failure> {
+    let places = [
+        Vec::from_iter(homes.iter().map(|it| it.file.path().with_file_name(UNDER_WAY))),
+        Vec::from_iter(homes.iter().map(|it| it.file.config.data_dir.join(UNDER_WAY))),
+    ]
+    .concat();
     let (asked, mut earlier) = (options.terms.asked()?, None);
     for path in places.iter().filter(|path| path.exists()) {
-        earlier = take_up(path, &asked, &homes)?.map(|it| (path, it)).or(earlier);
+        earlier = take_up(path, &asked, homes)?.map(|it| (path, it)).or(earlier);
     }
     let resumed = earlier.is_some();
-    let begin = || Ok(UnderWay { proposal: agree(options, &homes)?, asked: Some(asked) });
+    let begin = || Ok(UnderWay { proposal: agree(options, homes)?, asked: Some(asked) });
     let (path, mut under_way) = match earlier {
         Some(earlier) => earlier,
-        None => (&places[0], PLAN.save(&places[0], begin)?),
+        None => {
+            // The first config's folder may be read only, and its data folder is not.
+            let path = &places[if try_creating(&places[0]).is_ok() { 0 } else { homes.len() }];
+            (path, PLAN.save(path, begin)?)
+        }
     };
     if under_way.proposal.hand_over.validators.is_empty() {
-        for home in &homes {
+        for home in homes {
             home.seat.sign_discarding(&mut under_way.proposal, options.discard_to())?;
         }
         outwait_leases(&under_way.proposal);
+        options.approve(&mut under_way.proposal, &homes[0])?;
+        // Otherwise a repeat with too few keys would save a plan that no later one completes.
+        under_way.proposal.enact(homes[0].chain(), true)?;
         PLAN.save(path, || Ok(&under_way))?;
     }
     let consent = Consent { shared_to: options.shared_to.map(Height), ..Consent::default() };
     let (proposal, mut validators) = (under_way.proposal, Vec::new());
-    for home in &homes {
+    for home in homes {
         proposal.enact(home.chain(), true)?;
-        let ask_folders = |last: &Header| leads_to_base(last, &proposal, &homes);
+        let ask_folders = |last: &Header| leads_to_base(last, &proposal, homes);
         validators.push(convert(home, Some(&proposal), consent, ask_folders)?);
     }
     remove(path)?;
-    Ok(Migrated { review: Review::of(&proposal, homes[0].chain())?, resumed, validators })
+    let review = Review::of(&proposal, homes[0].chain())?;
+    Ok((Migrated { review, resumed, validators }, proposal.hand_over.plan))
 }
 
 impl Options {
+    fn approve(&self, proposal: &mut Proposal, home: &Home) -> Result<(), Failure> {
+        self.key.iter().try_for_each(|key| approve(proposal, key, home.chain()).map(drop))
+    }
+
     fn discard_to(&self) -> Option<Height> {
         self.discard_to.or(self.terms.height.and(Some(u64::MAX))).map(Height)
     }
@@ -116,7 +152,8 @@ fn take_up(path: &Path, asked: &Asked, homes: &[Home]) -> Result<Option<UnderWay
     let is_given = |(id, _): &(_, _)| homes.iter().any(|home| home.validator() == *id);
     let has_all = plan.tokens.iter().all(is_given);
     let was_asked = earlier.asked.clone().or_else(|| Asked::plainly(plan, homes[0].chain()));
-    let is_same = was_asked.as_ref() == Some(asked) && has_all && plan.tokens.len() == homes.len();
+    let is_same = was_asked.as_ref() == Some(asked) && has_all
+ && (plan.online.is_some() || plan.tokens.len() == homes.len());
 
     let never_began = has_all && progress.iter().all(|it| *it == Progress::Unsealed);
     let is_over = progress.iter().all(|it| *it >= Progress::Converted)
@@ -140,22 +177,20 @@ fn remove(path: &Path) -> Result<(), Failure> {
     fs::remove_file(path).and_then(|()| sync_name(path)).map_err(|why| unwritable(path, why))
 }
 
-/// A plan that the council has signed, that every one of `homes` would sign, and that would then
+/// A plan that the council has called for, that every one of `homes` would sign, and that would then
 /// have enough signatures.
 fn agree(options: &Options, homes: &[Home]) -> Result<Proposal, Failure> {
     let chain = homes[0].chain();
-    let load = |path: &PathBuf| KeyFile::load_for(path, chain);
-    let keys: Vec<SecretKey> = options.key.iter().map(load).collect::<Result<_, _>>()?;
+    homes.iter().try_for_each(Home::try_writing)?;
     let height = options.terms.height.map(Height);
     let reports = homes.iter().map(|home| match options.terms.give_up {
         true => Ok(home.seat.report_up_to(height, rand::random())?),
         false => Ok(home.seat.report_briefly(rand::random())?),
     });
     let mut proposal = options.terms.draft(chain, reports)?;
-    for key in &keys {
-        proposal.approve(chain, key)?;
+    if !options.allow_absent {
+        Proposal::count_absent(proposal.plan(), chain, homes.len())?;
     }
-    proposal.count_signers(chain, homes.len(), options.allow_absent)?;
     for home in homes {
         let ask_folders = |last: &Header| leads_to_base(last, &proposal, homes);
         home.seat.consider(
@@ -173,6 +208,13 @@ fn agree(options: &Options, homes: &[Home]) -> Result<Proposal, Failure> {
         );
         return Err(Failure::new("bad_receipt", message));
     }
+    options.approve(&mut proposal, &homes[0])?;
+    proposal.count_calls(chain).map_err(|why| match why {
+        Refusal::NotCalled { found, needed } => {
+            Refusal::TooFew { what: "councillors' keys, as `--key`", found, needed }
+        }
+        other => other,
+    })?;
     Ok(proposal)
 }
 

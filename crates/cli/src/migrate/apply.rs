@@ -6,10 +6,10 @@ use std::path::PathBuf;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use tidewater_hand_over::{Consent, Proposal};
-use tidewater_settings::{load_epochs, save_epochs};
+use tidewater_settings::load_epochs;
 use tidewater_types::{Digest, Epoch, Header, Height, ValidatorId};
 
-use super::files::PLAN;
+use super::files::{PLAN, merge_copy};
 use super::home::{Expected, Home};
 use crate::epochs::upholds;
 use crate::output::{Failure, Format};
@@ -69,16 +69,9 @@ pub fn run(options: &Options) -> Result<Converted, Failure> {
     let identity = options.caller.identity(home.chain())?;
     let mut merged: Option<Proposal> = None;
     for path in &options.signed {
-        if PLAN.load::<Outline>(path)?.hand_overs.is_some() {
-            load_epochs(path, home.chain())?;
-            continue;
-        }
-        let copy = PLAN.load::<Proposal>(path)?.sifted(home.chain());
-        let copy =
-            copy.map_err(|why| Failure::new(why.code(), format!("{}: {why}", path.display())))?;
-        match &mut merged {
-            Some(merged) => merged.merge(copy, home.chain())?,
-            None => merged = Some(copy),
+        match PLAN.load::<Outline>(path)?.hand_overs {
+            Some(_) => load_epochs(path, home.chain())?,
+            None => merge_copy(&mut merged, path, home.chain())?,
         }
     }
     if let Some(proposal) = &merged {
@@ -117,8 +110,7 @@ pub fn convert(
         if forgets || consent.never_ran {
             home.file.config.note_replaced_in(&chain)?;
         }
-        home.file.config.note_left(proposal.iter().flat_map(|it| it.left.iter().copied()))?;
-        save_epochs(&home.file.config.epochs_file, &chain)?;
+        home.file.config.save_epochs(&chain)?;
         home.file.comment_out().map_err(Failure::from)
     })?;
     if applied.is_some_and(|it| it.has_forgotten) {

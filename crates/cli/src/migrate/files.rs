@@ -4,12 +4,14 @@
 //! only their owner may read them.
 
 use std::fs;
-use std::io::Write;
-use std::path::Path;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tidewater_hand_over::Proposal;
 use tidewater_settings::{create_private, publish};
+use tidewater_types::Chain;
 
 use crate::output::Failure;
 use crate::venue::{replace_only, unreadable, unwritable};
@@ -27,6 +29,23 @@ pub const REPORT: Kind =
 pub const PLAN: Kind =
     Kind { what: "a plan from `migrate draft`", code: "bad_plan", start: br#"{"hand_over":"# };
 pub const RECEIPT: Kind = Kind { what: "a saved receipt", code: "bad_receipt", start: b"{" };
+
+/// Adds what is true of the copy of a plan at `path` to those that are `merged` already.
+pub fn merge_copy(merged: &mut Option<Proposal>, path: &Path, chain: &Chain) -> Result<(), Failure> {
+    let copy = PLAN.load::<Proposal>(path)?.sifted(chain);
+    let copy = copy.map_err(|why| Failure::new(why.code(), format!("{}: {why}", path.display())))?;
+    match merged {
+        Some(merged) => merged.merge(copy, chain)?,
+        None => *merged = Some(copy),
+    }
+    Ok(())
+}
+
+/// Gives an unused name beside `path`, under which a file has just been made and removed.
+pub fn try_creating(path: &Path) -> io::Result<PathBuf> {
+    let draft = path.with_file_name(format!(".{:016x}.new", rand::random::<u64>()));
+    create_private(&draft).and_then(|_| fs::remove_file(&draft)).map(|()| draft)
+}
 
 impl Kind {
     pub fn load<T: DeserializeOwned>(&self, path: &Path) -> Result<T, Failure> {
@@ -46,12 +65,10 @@ impl Kind {
         make: impl FnOnce() -> Result<T, Failure>,
     ) -> Result<T, Failure> {
         if path.is_dir() {
-            return Err(unwritable(path, std::io::ErrorKind::IsADirectory.into()));
+            return Err(unwritable(path, io::ErrorKind::IsADirectory.into()));
         }
         replace_only(self.what, self.start, path)?;
-        let draft = path.with_file_name(format!(".{:016x}.new", rand::random::<u64>()));
-        let tried = create_private(&draft).and_then(|_| fs::remove_file(&draft));
-        tried.map_err(|why| unwritable(path, why))?;
+        let draft = try_creating(path).map_err(|why| unwritable(path, why))?;
 
         let value = make()?;
         let json = serde_json::to_vec(&value).expect("it holds only text, numbers and lists");

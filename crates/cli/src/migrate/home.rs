@@ -48,6 +48,13 @@ impl Home {
         Ok(Self { file, seat: Seat { disk, options, key, opening: Box::new(opening) } })
     }
 
+    /// Fails if `apply` could not write one of its files outside the log. It comes after the seal,
+    /// when the old epoch can no longer run.
+    pub fn try_writing(&self) -> Result<(), Failure> {
+        self.file.config.try_saving_epochs()?;
+        Ok(self.file.try_commenting_out()?)
+    }
+
     pub fn chain(&self) -> &Chain {
         &self.seat.options.chain
     }

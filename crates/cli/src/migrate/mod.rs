@@ -27,11 +27,12 @@ pub enum Step {
     Draft(draft::Options),
     /// Checks a plan, and shows what it does and its digest.
     Review(review::Options),
-    /// Signs a plan as a validator, which seals its folder, or as a councillor.
+    /// Signs a plan as a validator, which seals its folder, or as a councillor, who does so both
+    /// before and after the validators.
     Sign(sign::Options),
     /// Converts a validator's folder, once enough have signed. If it is cut short, run it again.
     Apply(apply::Options),
-    /// Does all five steps, for validators whose folders are all on this machine.
+    /// Takes every step, for validators whose folders are all on this machine.
     All(all::Options),
 }
 

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use clap::builder::NonEmptyStringValueParser;
 use serde::Serialize;
 use tidewater_hand_over::Report;
+use tidewater_store::token_in;
 use tidewater_types::{Digest, Height, ValidatorId};
 
 use super::files::REPORT;
@@ -47,14 +48,33 @@ pub struct Summary {
 
 pub fn run(options: &Options) -> Result<Summary, Failure> {
     let home = Home::open(&options.config, &options.expected)?;
+    let config = &home.file.config;
+    let (mut attempts, last_token) = (config.load_attempts()?, token_in(&config.data_dir));
+    // An older report with that name would pass for one that was made since the chain last ran.
+    if let Some(name) = &options.attempt
+        && attempts.get(name).is_some_and(|token| Some(*token) != last_token)
+    {
+        let message = format!(
+            "this validator has reported for an attempt named {name:?} before, and has run or lost \
+             its folder since. Tell every operator, and have all report again under a new name"
+        );
+        return Err(Failure::new("attempt_reused", message));
+    }
+    config.try_saving_epochs()?;
     let Report { validator, token, drained, problem, heights, .. } =
         REPORT.save(&options.out, || {
             let report = match options.brief {
                 true => home.seat.report_briefly(rand::random())?,
                 false => home.seat.report_up_to(options.height.map(Height), rand::random())?,
             };
+            let lasting = attempts.values_mut().filter(|token| Some(**token) == last_token);
+            lasting.for_each(|token| *token = report.token);
+            attempts.extend(options.attempt.clone().map(|name| (name, report.token)));
+            if !attempts.is_empty() {
+                config.save_attempts(&attempts)?;
+            }
             // JSON cannot hold a path that is not Unicode.
-            let folder = home.file.config.data_dir.canonicalize().ok();
+            let folder = config.data_dir.canonicalize().ok();
             let folder = folder.filter(|it| it.to_str().is_some());
             let named = Report { attempt: options.attempt.clone(), folder, ..report };
             Ok(named.signed(home.chain(), &home.seat.key))

@@ -59,6 +59,9 @@ pub struct Review {
     /// How many may fail to sign before `apply` needs `--allow-absent`.
     safely_absent: usize,
     gives_up: bool,
+    /// The serial of the decree whose change of epoch it only finishes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    finishes_decree: Option<u64>,
     /// How many heights up to the base were in no log, and are made again from the graphs.
     rebuilt: u64,
     /// The highest height with payments that the drafter or the reports show to be left out.
@@ -95,7 +98,7 @@ struct Council {
 
 pub fn run(options: &Options) -> Result<Review, Failure> {
     let (proposal, chain): (Proposal, _) = (PLAN.load(&options.plan)?, options.known.load()?);
-    proposal.check_orders(&proposal.check(&chain)?, None)?;
+    proposal.check_terms(&proposal.check(&chain)?)?;
     Review::of(&proposal, &chain)
 }
 
@@ -125,9 +128,10 @@ impl Review {
             height: plan.base.height,
             header: plan.base.digest(),
             next_position: plan.base.next_position(),
-            absent: proposal.absent(&ending),
+            absent: if plan.online.is_none() { proposal.absent(&ending) } else { Vec::new() },
             safely_absent: Proposal::safely_absent(&ending),
             gives_up: plan.gives_up,
+            finishes_decree: plan.online.as_ref().map(|online| online.decree.serial),
             rebuilt: plan.rebuilt,
             bad_report: reported.as_ref().err().map(ToString::to_string),
             leaves_out: proposal.leaves_out.max(reported.unwrap_or_default()),
@@ -152,6 +156,13 @@ impl fmt::Display for Review {
             "Epoch {epoch}, in protocol {protocol_version}, goes on from height {height}."
         )?;
         writeln!(f, "  that header:   {header}\n  next position: {next_position}")?;
+        if let Some(serial) = self.finishes_decree {
+            writeln!(
+                f,
+                "It ONLY FINISHES the change of epoch that decree {serial} began. It gives nothing \
+                 up, and carries out no other order. Apply it, and then make another hand-over."
+            )?;
+        }
         if self.rebuilt > 0 {
             let count = self.rebuilt;
             writeln!(

@@ -1,24 +1,26 @@
 //! `tidewater migrate sign`.
 
 use std::fmt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use serde::Serialize;
-use tidewater_hand_over::{Proposal, Split};
+use tidewater_hand_over::{Approval, Proposal};
 use tidewater_settings::KeyFile;
 use tidewater_types::api::CONFIRMED_FOR;
-use tidewater_types::{Digest, Height, ValidatorId};
+use tidewater_types::{Chain, Digest, Height, ValidatorId};
 
-use super::files::PLAN;
+use super::files::{PLAN, merge_copy};
 use super::first_hand::Sent;
 use super::home::{Expected, Home};
 use super::review::Known;
+use crate::council::with_notes;
 use crate::output::{Failure, Format};
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// The plan. Any signatures that it has are kept.
-    plan: PathBuf,
+    /// The plan, or several copies of it. Any signatures that they have are kept.
+    #[arg(required = true)]
+    plan: Vec<PathBuf>,
     /// The config file of the validator that signs.
     #[arg(long, value_name = "FILE", required_unless_present = "key")]
     config: Option<PathBuf>,
@@ -31,11 +33,6 @@ pub struct Options {
     /// Sign although the plan undoes payments up to this height, which this validator holds.
     #[arg(long, value_name = "H", requires = "config")]
     discard_to: Option<u64>,
-    /// If the signers have split between plans: every validator's signed copy. This validator then
-    /// leaves its own plan, if they show that it cannot gain a quorum. No report is needed from a
-    /// validator that they show to have signed this plan, or one that keeps no more.
-    #[arg(long, value_name = "FILE", num_args = 1.., requires = "config")]
-    split: Vec<PathBuf>,
     #[command(flatten)]
     sent: Sent,
     /// Where to write the signed plan.
@@ -52,43 +49,59 @@ pub struct Signed {
     digest: Digest,
     validator: Option<ValidatorId>,
     councillor: Option<u8>,
+    /// Whether the councillor has only called for the plan, or has done all its part.
+    approval: Option<Approval>,
     /// The highest height with payments that the validator knows to be given up.
     given_up_height: Option<Height>,
 }
 
 pub fn run(options: &Options) -> Result<Signed, Failure> {
-    let mut proposal: Proposal = PLAN.load(&options.plan)?;
-    let mut signed = Signed { digest: proposal.plan().digest(), ..Signed::default() };
-    if !signed.digest.to_string().eq_ignore_ascii_case(options.agree.trim()) {
-        let plan = options.plan.display();
-        let message = format!("{plan} is not the plan that you agreed to; review it again");
-        return Err(Failure::new("not_agreed", message));
-    }
-    PLAN.save(&options.out, || {
-        if let Some(config) = &options.config {
+    let mut signed = Signed::default();
+    let proposal = PLAN.save(&options.out, || match (&options.config, &options.key) {
+        (Some(config), _) => {
             let home = Home::open(config, &Expected { genesis: options.known.genesis.clone() })?;
-            let mut split = Split::new(home.chain());
-            let own = (!options.split.is_empty()).then_some(&options.plan);
-            for path in options.split.iter().chain(own) {
-                let added = split.add(PLAN.load(path)?);
-                added.map_err(|why| {
-                    Failure::new(why.code(), format!("{}: {why}", path.display()))
-                })?;
-            }
+            let mut proposal = options.load(home.chain())?;
             let reports = options.sent.load(proposal.plan(), home.chain())?;
             let discard_to = options.discard_to.map(Height);
-            signed.given_up_height =
-                home.seat.sign_against(&reports, &split, &mut proposal, discard_to)?;
+            home.try_writing()?;
+            signed.given_up_height = home.seat.sign_against(&reports, &mut proposal, discard_to)?;
             outwait_leases(&proposal);
             signed.validator = Some(home.validator());
-        } else if let Some(key) = &options.key {
-            let chain = options.known.load()?;
-            let key = KeyFile::load_for(key, &chain)?;
-            signed.councillor = Some(key.signing(|key| proposal.approve(&chain, key))??);
+            Ok(proposal)
+        }
+        (None, key) => {
+            let (key, chain) = (key.as_ref().expect("one is required"), options.known.load()?);
+            let mut proposal = options.load(&chain)?;
+            let (councillor, approval) = approve(&mut proposal, key, &chain)?;
+            (signed.councillor, signed.approval) = (Some(councillor), Some(approval));
+            Ok(proposal)
+        }
+    })?;
+    Ok(Signed { digest: proposal.plan().digest(), ..signed })
+}
+
+impl Options {
+    fn load(&self, chain: &Chain) -> Result<Proposal, Failure> {
+        let mut merged = None;
+        self.plan.iter().try_for_each(|path| merge_copy(&mut merged, path, chain))?;
+        let proposal = merged.expect("a plan is required");
+        if !proposal.plan().digest().to_string().eq_ignore_ascii_case(self.agree.trim()) {
+            let plan = self.plan[0].display();
+            let message = format!("{plan} is not the plan that you agreed to; review it again");
+            return Err(Failure::new("not_agreed", message));
         }
         Ok(proposal)
-    })?;
-    Ok(signed)
+    }
+}
+
+/// Has the councillor with this key file call for the plan, or sign it.
+pub fn approve(
+    proposal: &mut Proposal,
+    key: &Path,
+    chain: &Chain,
+) -> Result<(u8, Approval), Failure> {
+    let secret = KeyFile::load_for(key, chain)?;
+    with_notes(key, chain, |notes| Ok(secret.signing(|it| proposal.approve(chain, it, notes))??))
 }
 
 /// Keeps signatures that give heights up from being saved while any client may still rely on a
@@ -104,12 +117,23 @@ impl fmt::Display for Signed {
         if let Some(validator) = self.validator {
             writeln!(f, "Signed as validator {validator}, whose folder is sealed until `apply`.")?;
         }
-        if let Some(councillor) = self.councillor {
-            writeln!(f, "Signed as councillor {councillor}.")?;
+        match self.councillor.zip(self.approval) {
+            Some((councillor, Approval::Call)) => {
+                return write!(
+                    f,
+                    "Called for the plan as councillor {councillor}. Pass this copy on to the other \
+                     councillors, and then to every operator.\nOnce a quorum of validators has \
+                     signed it, SIGN AGAIN, giving their copies."
+                );
+            }
+            Some((councillor, Approval::Final)) => {
+                writeln!(f, "Signed as councillor {councillor}. You can sign no other plan now.")?
+            }
+            None => {}
         }
         if let Some(height) = self.given_up_height {
             writeln!(f, "It GIVES UP payments up to height {height}. Tell the venues.")?;
         }
-        write!(f, "Send the signed plan to every operator.")
+        write!(f, "Send the signed plan to every operator, and to any councillors.")
     }
 }

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use tidewater_store::{Replayed, Stopped, Undrained};
+use tidewater_store::{Replayed, Stopped};
 use tidewater_types::{CertifiedHeader, Height, Plan, ProofError};
 use tidewater_validator::{Execution, Remains, Unlogged};
 
 use super::Seat;
 use super::place::{Kept, logged_and_left_out, shown_and_left_out};
-use crate::rebuilt::has_ended;
-use crate::{FirstHand, Landmarks, Proposal, Refusal, Split};
+use crate::ending::has_ended;
+use crate::{FirstHand, Landmarks, Proposal, Refusal};
 
 /// The highest heights with payments that a plan leaves out, as one folder sees them.
 #[derive(Clone, Copy, Default)]
@@ -27,19 +27,17 @@ impl Seat<'_> {
         &self,
         proposal: &Proposal,
         discard_to: Option<Height>,
-        split: &Split,
         reports: Option<&FirstHand>,
     ) -> Result<(Stopped, Option<Height>, bool), Refusal> {
         let (plan, validator, chain) = (proposal.plan(), self.options.validator, self.chain());
         let ending = proposal.check(&chain)?;
         plan.check(&chain)?;
         let folder = self.open_for_a_plan()?;
-        let has_signed = folder.bound_to() == Some(plan.digest());
-        if let Some(other) = folder.bound_to().filter(|_| !has_signed) {
-            if folder.was_keeping().is_some() {
-                return Err(Refusal::Sealed(other));
-            }
-            split.allow(other, plan.digest())?;
+        let has_signed = folder.is_sealed_for(plan.digest());
+        if let Some(only) = folder.bound_to().filter(|_| !has_signed) {
+            return Err(Refusal::Sealed(only));
+        } else if !has_signed {
+            proposal.check_version()?;
         }
         // A plan of an earlier release retires nothing, and must be finished once it is signed.
         if plan.retires_below != plan.due_to_retire(&chain) && !has_signed {
@@ -60,12 +58,24 @@ impl Seat<'_> {
         {
             return Err(Refusal::LostSide(plan.base.height));
         }
+        let logged = logged_and_left_out(&folder, &plan.base, keeps);
+        if plan.online.is_some() {
+            // It is held to no report: it gives nothing up, unless the chain has forked as well.
+            proposal.check_ending(&chain)?;
+            return match logged.filter(|it| Some(*it) > discard_to && !has_signed) {
+                Some(height) => Err(Refusal::NeedsConsent { validator, height }),
+                None => Ok((folder, logged, true)),
+            };
+        }
+        // The lost side of a fork has no say in how the kept side ends.
+        if plan.gives_up && !parts && self.has_logged_an_ending(&folder)? {
+            return Err(Refusal::Ending(validator));
+        }
         let (at, is_own) = self.reach_base(&folder, keeps, proposal)?;
         let is_at_base = at.record.as_ref().is_some_and(|it| *it.header() == plan.base);
         let council = at.execution.council().filter(|_| is_at_base);
         proposal.check_orders(&chain, council.map(|it| &**it))?;
 
-        let logged = logged_and_left_out(&folder, &plan.base, keeps);
         let is_lacking = |it: &&Arc<CertifiedHeader>| {
             let own = folder.height(it.header.height).filter(|own| own.height() <= keeps);
             own.is_some_and(|own| *own.header() != it.header)
@@ -104,6 +114,7 @@ impl Seat<'_> {
         };
         // No folder can tell that it is stale, so every signer judges by the reports as well.
         let reports = reports.filter(|_| plan.gives_up && !has_signed);
+        reports.iter().try_for_each(|it| it.check_not_ending(proposal))?;
         let reported =
             match reports.map_or_else(|| proposal.check_reports(&chain), |it| it.check(proposal)) {
                 Err(_) if has_signed => None,
@@ -124,24 +135,20 @@ impl Seat<'_> {
         if let Some(reports) = reports {
             reports.check_suspensions(proposal)?;
             reports.check_guards(proposal, &side_of(&folder, plan)?, reported.is_some())?;
-            // Two states may not fit in memory.
-            drop(at);
-            // Those that are sealed can no longer replace a report which lacks the attempt's name.
-            let mut judges = split.content_with(plan);
-            judges.insert(validator);
-            // A quorum has an honest signer that held each receipt, or would have but for its loss.
-            if let Err(missing) = reports.count(judges)
-                && !self.is_intact(&folder)?
-            {
-                return Err(missing);
-            }
+            // Even a whole folder cannot show a fork, or a suspension, that only others hold.
+            reports.count(validator)?;
         }
         Ok((folder, held.max(known), is_own))
     }
 
-    fn is_intact(&self, folder: &Stopped) -> Result<bool, Refusal> {
+    /// Whether the validator may have signed a decree's hand-over while it ran.
+    fn has_logged_an_ending(&self, folder: &Stopped) -> Result<bool, Refusal> {
+        let chain = self.chain();
+        if chain.charter().councillors.is_empty() || folder.epoch() != Some(chain.epoch()) {
+            return Ok(false);
+        }
         let (at, ..) = self.replay(folder, Height(u64::MAX), &Default::default(), None)?;
-        Ok(matches!(folder.undrained(&at)?, None | Some(Undrained::Batch(..))))
+        Ok(has_ended(&at.execution, &chain))
     }
 
     /// Why the folder cannot vouch that nothing was paid above the height of `at`, if it cannot.
@@ -200,8 +207,7 @@ impl Seat<'_> {
         let reported = plan.tokens.iter().find(|(of, _)| *of == validator).map(|(_, it)| *it);
         if reported.is_some() && reported == folder.token()? {
             return Ok(());
-        } else if folder.has_forgotten() && folder.bound_to().is_none() {
-            // One that is sealed can make no new report, and its signature may be needed.
+        } else if folder.has_forgotten() && !folder.is_sealed_for(plan.digest()) {
             return Err(Refusal::StaleToken);
         }
         reported.and(above).map_or(Ok(()), |height| Err(Refusal::Outrun { validator, height }))

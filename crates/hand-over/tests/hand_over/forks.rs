@@ -390,7 +390,8 @@ fn nobody_signs_a_plan_that_keeps_the_read_keys_after_too_many_lost_disks() {
         (1..=lost).for_each(|id| network.wipe(id));
         let mut proposal = network.draft(&[0, 1, 2, 3], true).unwrap();
         proposal.hand_over.plan.ends_read_keys = false;
-        assert_eq!(code(network.sign_against((&[], &[]), 0, &mut proposal, None)), answer);
+        let reports = [1, 2, 3].map(|id| network.report(id).unwrap());
+        assert_eq!(code(network.sign_against((&reports, &[]), 0, &mut proposal, None)), answer);
     }
 }
 
@@ -399,16 +400,31 @@ fn nobody_signs_a_plan_that_hides_the_fork_which_its_own_folder_is_of() {
     let Fork { mut network, .. } = long_fork();
     let height = network.report(0).unwrap().heights.last().map(|it| it.height);
     let mut draft = Draft::new(&network.chain, height, true);
-    for id in [1, 2, 3, 0] {
-        draft.add(network.seat(id).report_up_to(height, [0; 32]).unwrap()).unwrap();
-    }
+    let report = |id| network.seat(id).report_up_to(height, [0; 32]).unwrap();
+    let reports = [1, 2, 3, 0].map(|id| network.of_this_attempt(report(id)));
+    reports.iter().for_each(|it| draft.add(it.clone()).unwrap());
     let honest = draft.finish().unwrap();
     let mut hiding = Proposal { fork: Vec::new(), ..honest.clone() };
     hiding.hand_over.plan.disputes_from = None;
     for (mut plan, answer) in [(hiding, "bad_plan"), (honest, "ok")] {
-        let signed = network.sign_against((&[], &[]), 0, &mut plan, Some(Height(u64::MAX)));
+        let signed = network.sign_against((&reports[..3], &[]), 0, &mut plan, Some(Height(u64::MAX)));
         assert_eq!(code(signed), answer);
     }
+}
+
+/// The signer is of the kept side, so its own folder shows nothing amiss.
+#[test]
+fn a_whole_folder_needs_every_report_since_its_drafter_may_hide_a_fork() {
+    let Fork { mut network, .. } = long_fork();
+    let reports = [1, 2, 3, 0].map(|id| network.report(id).unwrap());
+    let mut draft = Draft::new(&network.chain, None, true);
+    reports[..3].iter().for_each(|it| draft.add(it.clone()).unwrap());
+    let mut hiding = draft.finish().unwrap();
+    assert_eq!(hiding.plan().disputes_from, None);
+    let mut sign =
+        |sent| code(network.sign_against((sent, &[]), 1, &mut hiding, Some(Height(u64::MAX))));
+    let sent: [&[_]; 3] = [&[], &reports[..3], &reports];
+    assert_eq!(sent.map(&mut sign), ["reports_missing", "reports_missing", "bad_plan"]);
 }
 
 /// Only one reporter is of the kept side, so nothing vouches for its landmarks.

@@ -10,6 +10,7 @@ mod giving_up;
 mod members;
 mod network;
 mod paths;
+mod picking;
 mod reaching;
 mod rebuilding;
 mod signing;

@@ -29,7 +29,6 @@ fn draft(network: &mut Network, at: Option<Height>, orders: Orders) -> Result<Pr
 }
 
 fn carry_out(network: &mut Network, mut proposal: Proposal) {
-    proposal.approve(&network.chain, &key(CHAIR)).unwrap();
     network.enact_discarding(&mut proposal, &ALL);
     let plan = proposal.plan();
     assert_eq!(Plan::decode(&plan.encode()).as_ref(), Ok(plan));
@@ -104,7 +103,7 @@ fn no_id_is_freed_whether_the_venue_or_the_drafter_asks() {
     for edit in edits {
         let mut edited = honest.clone();
         edit(&mut edited);
-        assert_ne!(code(edited.approve(&network.chain, &key(CHAIR))), "ok");
+        assert_ne!(code(edited.approve(&network.chain, &key(CHAIR), &mut Default::default())), "ok");
         assert_ne!(code(network.seat(0).sign(&mut edited)), "ok");
     }
     carry_out(&mut network, honest);
@@ -185,8 +184,8 @@ fn all_validators_can_restart_a_chain_whose_council_has_lost_its_keys() {
     drain(&mut network);
     [2, 3].into_iter().for_each(|id| network.wipe(id));
     let mut proposal = network.draft(&ALL, true).unwrap();
-    ALL.into_iter().for_each(|id| _ = network.seat(id).sign(&mut proposal).unwrap());
-    let enacted = proposal.enact(&network.chain, false);
+    let signed = ALL.into_iter().try_for_each(|id| network.seat(id).sign(&mut proposal).map(drop));
+    let enacted = signed.and_then(|()| proposal.enact(&network.chain, false));
     assert!(enacted.is_ok(), "known limit lost-council-ends-recovery");
 }
 
@@ -215,25 +214,4 @@ fn a_venue_that_a_plan_suspended_and_a_decree_resumed_can_carry_the_next_decree(
     drain(&mut network);
     let removing = draft(&mut network, None, orders(&[Order::Remove(VenueId(0))], &[])).unwrap();
     carry_out(&mut network, removing);
-}
-
-#[test]
-fn split_signers_come_to_the_plan_that_suspends_and_only_once_the_council_has_signed_it() {
-    let mut network = two_venues();
-    drain(&mut network);
-    let given =
-        [orders(&[], &[]), orders(&[Order::Suspend(Suspension::blocking(VenueId(1)))], &[])];
-    let pair = || given.clone().map(|it| draft(&mut network, None, it).unwrap());
-    let has_higher_digest =
-        |[one, other]: &[Proposal; 2]| one.plan().digest() > other.plan().digest();
-    let mut plans = std::iter::repeat_with(pair).find(has_higher_digest).unwrap();
-    ALL.into_iter()
-        .for_each(|id| _ = network.seat(id).sign(&mut plans[usize::from(id / 2)]).unwrap());
-    let mut split = tidewater_hand_over::Split::new(&network.chain);
-    plans.iter().for_each(|copy| split.add(copy.clone()).unwrap());
-    assert_eq!(code(network.seat(2).sign_after(&split, &mut plans[0], None)), "already_signed");
-    assert_eq!(code(network.seat(0).sign_after(&split, &mut plans[1], None)), "too_few");
-    plans[1].approve(&network.chain, &key(CHAIR)).unwrap();
-    split.add(plans[1].clone()).unwrap();
-    assert_eq!(code(network.seat(0).sign_after(&split, &mut plans[1], None)), "ok");
 }

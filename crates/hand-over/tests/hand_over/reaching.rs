@@ -88,17 +88,19 @@ fn an_empty_folder_refuses_a_plan_that_skips_heights_of_a_reporters_graph() {
         let mut draft = Draft::new(&network.chain, None, true);
         let lie =
             Report { heights: newest.into_iter().collect(), ..hiding(network.report(3).unwrap()) };
-        draft.add(signed(&network, lie.clone())).unwrap();
-        (0..3).for_each(|id| draft.add(network.report(id).unwrap()).unwrap());
+        let mut reports = vec![signed(&network, lie.clone())];
+        reports.extend((0..3).map(|id| network.report(id).unwrap()));
+        reports.iter().for_each(|it| draft.add(it.clone()).unwrap());
         let whole = draft.finish().ok().filter(|it| it.heights.all().len() > 1)?;
-        Some((network, whole, lie.heights))
+        Some((network, reports, whole, lie.heights))
     };
-    let (network, whole, heights) = (0..200).find_map(cut).unwrap();
+    let (network, reports, whole, heights) = (0..200).find_map(cut).unwrap();
     let state = Some(forging::snapshot(&network, network.highest()));
     let trimmed = Proposal { heights, state, ..whole.clone() };
-    assert_ne!(code(network.seat(1).sign(&mut trimmed.clone())), "ok");
-    assert_ne!(code(network.seat(1).sign(&mut Proposal { state: None, ..trimmed })), "ok");
-    assert_eq!(code(network.seat(1).sign(&mut whole.clone())), "ok");
+    let sign = |mut plan| code(network.sign_against((&reports, &[]), 1, &mut plan, None));
+    assert_ne!(sign(trimmed.clone()), "ok");
+    assert_ne!(sign(Proposal { state: None, ..trimmed }), "ok");
+    assert_eq!(sign(whole), "ok");
 }
 
 /// Validator 3 has lost an old parcel, and so its state is old, though its vertices lead to the top.
@@ -171,10 +173,10 @@ fn a_payment_that_a_report_shows_beyond_its_heights_needs_consent() {
 }
 
 #[test]
-fn an_intact_folder_needs_no_reports_for_a_base_below_its_last_height() {
+fn an_intact_folder_needs_no_consent_for_a_base_below_its_last_height() {
     let mut network = Network::drained(4);
     let mut proposal = network.draft_at(Some(network.highest() - 6), &ALL, true).unwrap();
-    assert_eq!(code(network.sign_against((&[], &[]), 0, &mut proposal, None)), "ok");
+    assert_eq!(code(network.sign(0, &mut proposal, None)), "ok");
 }
 
 #[test]

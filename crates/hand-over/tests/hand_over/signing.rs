@@ -1,8 +1,7 @@
-//! A plan that claims to give nothing up undoes no receipt, and no validator signs two.
+//! A plan that claims to give nothing up undoes no receipt, and with no council no validator signs two.
 
 use rand::RngExt;
-use tidewater_hand_over::Proposal;
-use tidewater_hand_over::{Draft, Orders, Refusal, Split};
+use tidewater_hand_over::{Draft, Orders, Proposal, Refusal};
 use tidewater_store::Disk;
 use tidewater_types::{Chain, Contribution, Genesis, KeyUse, Nonce, Order, Role, ValidatorId};
 
@@ -117,13 +116,14 @@ fn a_validator_that_holds_a_higher_height_does_not_sign() {
 }
 
 #[test]
-fn a_validator_signs_one_plan_only_and_never_runs_the_old_epoch_again() {
+fn with_no_council_a_validator_signs_one_plan_only_and_never_runs_the_old_epoch_again() {
     let mut network = Network::drained(4);
     let [mut first, mut second] = [(); 2].map(|()| network.draft(&ALL, false).unwrap());
     network.seat(0).sign(&mut first).unwrap();
     network.stop(0);
     assert_eq!(code(network.seat(0).sign(&mut second)), "already_signed");
-    assert_eq!(code(network.report(0)), "already_signed");
+    assert_eq!(code(network.report(0)), "ok");
+    assert_eq!(code(network.seat(0).sign(&mut second)), "already_signed");
     assert_eq!(code(network.open(0)), "data_folder_sealed");
     assert_eq!(code(network.seat(0).sign(&mut first)), "ok");
 }
@@ -196,10 +196,12 @@ fn a_council_must_sign_too() {
     ALL.into_iter().for_each(|id| _ = network.apply(id, &founding).unwrap());
 
     let mut proposal = network.draft(&ALL, false).unwrap();
+    network.approve(&mut proposal);
     ALL.into_iter().for_each(|id| _ = network.seat(id).sign(&mut proposal).unwrap());
     assert_eq!(code(proposal.enact(&network.chain, true)), "too_few");
-    assert_eq!(code(proposal.approve(&network.chain, &key(0))), "not_a_councillor");
-    proposal.approve(&network.chain, &key(100)).unwrap();
+    let by_a_validator = proposal.approve(&network.chain, &key(0), &mut Default::default());
+    assert_eq!(code(by_a_validator), "not_a_councillor");
+    network.approve(&mut proposal);
     assert_eq!(code(proposal.enact(&network.chain, false)), "ok");
 }
 
@@ -216,61 +218,6 @@ fn a_liars_false_signatures_do_not_spoil_those_of_a_quorum() {
     assert_eq!(code(honest.enact(&network.chain, false)), "ok");
 }
 
-/// Each operator sees any of the copies, and tries every plan. At last all see all of them.
-#[test]
-fn signers_who_split_between_plans_come_to_exactly_one() {
-    for (size, count) in [(4, 2), (4, 3), (4, 4), (6, 2), (7, 2), (7, 3)] {
-        let (mut network, ids) = (Network::drained(size), Vec::from_iter(0..size));
-        let gives_up = count == 2;
-        (0..2 * u16::from(gives_up)).for_each(|id| network.wipe(id));
-        let mut reports = Vec::from_iter(ids.iter().map(|id| network.report(*id).unwrap()));
-        let first = reports[3].token.0[0];
-        let mut plans = Vec::from_iter((0..count).map(|nth| {
-            reports[3].token.0[0] = first ^ nth as u8;
-            reports[3] = reports[3].clone().signed(&network.chain, &key(3));
-            let mut draft = Draft::new(&network.chain, None, gives_up);
-            reports.iter().for_each(|it| draft.add(it.clone()).unwrap());
-            draft.finish().unwrap()
-        }));
-        for id in &ids {
-            network.seat(*id).sign(&mut plans[usize::from(*id) % count]).unwrap();
-        }
-        for percent_seen in [50, 70, 90, 100] {
-            for (id, nth) in ids.iter().flat_map(|id| (0..count).map(move |nth| (*id, nth))) {
-                let mut split = Split::new(&network.chain);
-                for mut copy in plans.clone() {
-                    let signers = &mut copy.hand_over.validators;
-                    signers.retain(|_| network.rng.random_ratio(percent_seen, 100));
-                    split.add(copy).unwrap();
-                }
-                let signed = network.seat(id).sign_after(&split, &mut plans[nth], None);
-                assert!(["ok", "already_signed"].contains(&code(signed)));
-            }
-        }
-        plans.retain(|it| it.enact(&network.chain.afresh(), false).is_ok());
-        assert_eq!(plans.len(), 1, "{size} among {count}");
-        plans[0].enact(&network.chain, false).unwrap();
-        ids.iter().for_each(|id| network.join(*id, &plans[0]));
-        assert!(network.goes_on(), "{size} among {count}");
-    }
-}
-
-/// Validator 3 signs both, and so one of the plans may have been applied already.
-#[test]
-fn nobody_leaves_a_plan_on_the_word_of_one_who_signed_it_too_or_of_a_forger() {
-    let mut network = Network::drained(4);
-    let mut plans = [(); 2].map(|()| network.draft(&ALL, false).unwrap());
-    plans.sort_by_key(|it| it.plan().digest());
-    for (id, plan) in (0..).zip(&mut plans) {
-        network.seat(id).sign(plan).unwrap();
-        let signature = plan.plan().sign(&network.chain, &key(3));
-        plan.hand_over.validators.extend([2, 3].map(|id| (ValidatorId(id), signature)));
-    }
-    let mut split = Split::new(&network.chain);
-    plans.iter().for_each(|copy| split.add(copy.clone()).unwrap());
-    assert_eq!(code(network.seat(0).sign_after(&split, &mut plans[1], None)), "already_signed");
-}
-
 /// Validator 0 acknowledged a payment's parcel, and lost it with its disk. Nothing brings it back.
 #[test]
 fn a_folder_that_was_emptied_is_not_drained_while_it_lacks_a_payment() {
@@ -285,61 +232,4 @@ fn a_folder_that_was_emptied_is_not_drained_while_it_lacks_a_payment() {
     let report = network.report(0).unwrap();
     assert!(report.heights.last().is_none_or(|last| last.height < receipt.height()));
     assert!(!report.drained);
-}
-
-/// The emptied folders report again for each plan, so the higher plan may lack their tokens.
-#[test]
-fn emptied_folders_start_although_a_split_ends_at_the_plan_of_their_earlier_reports() {
-    let mut network = Network::drained(4);
-    [2, 3].into_iter().for_each(|id| network.wipe(id));
-    let mut pairs = std::iter::repeat_with(|| [(); 2].map(|()| network.draft(&ALL, true).unwrap()));
-    let mut plans = pairs.find(|[one, next]| one.plan().digest() > next.plan().digest()).unwrap();
-    ALL.into_iter()
-        .for_each(|id| _ = network.seat(id).sign(&mut plans[usize::from(id / 2)]).unwrap());
-    let mut split = Split::new(&network.chain);
-    plans.iter().for_each(|copy| split.add(copy.clone()).unwrap());
-    (2..4).for_each(|id| _ = network.seat(id).sign_after(&split, &mut plans[0], None).unwrap());
-    plans[0].enact(&network.chain, false).unwrap();
-    ALL.into_iter().for_each(|id| network.join(id, &plans[0]));
-    assert!(network.goes_on());
-}
-
-#[test]
-#[should_panic(expected = "known issue split-signers-stay-sealed")]
-fn a_bare_quorum_that_splits_beside_a_lost_validator_comes_to_one_plan() {
-    let mut network = Network::drained(4);
-    let mut plans = [(); 2].map(|()| network.draft(&[0, 1, 2], false).unwrap());
-    plans.sort_by_key(|it| it.plan().digest());
-    (0..3).for_each(|id| _ = network.seat(id).sign(&mut plans[usize::from(id / 2)]).unwrap());
-    let mut split = Split::new(&network.chain);
-    plans.iter().for_each(|copy| split.add(copy.clone()).unwrap());
-    let moves =
-        |id| network.seat(id).sign_after(&split, &mut plans[usize::from(id < 2)], None).is_ok();
-    assert!((0..3).any(moves), "known issue split-signers-stay-sealed");
-}
-
-#[test]
-fn a_new_attempt_counts_those_who_are_sealed_for_the_last() {
-    use tidewater_hand_over::{Attempt, Draft, FirstHand, Report};
-    let mut network = Network::drained(4);
-    [2, 3].into_iter().for_each(|id| network.wipe(id));
-    let draft = |network: &Network, reports: &[Report]| {
-        let mut draft = Draft::new(&network.chain, None, true);
-        reports.iter().for_each(|it| draft.add(it.clone()).unwrap());
-        draft.finish().unwrap()
-    };
-    let mut reports = [0, 1, 2, 3].map(|id| network.report(id).unwrap());
-    let mut first = draft(&network, &reports);
-    (0..2).for_each(|id| _ = network.seat(id).sign(&mut first).unwrap());
-
-    network.run_ms(10);
-    (2..4).for_each(|id| reports[usize::from(id)] = network.report(id).unwrap());
-    let attempt = Attempt::Named(reports[2].attempt.clone().unwrap());
-    let mut sent = FirstHand::new(&network.chain, attempt, Vec::new());
-    reports.iter().for_each(|it| sent.add(it.clone()).unwrap());
-    let (mut second, mut split) = (draft(&network, &reports), Split::new(&network.chain));
-    let mut sign = |split: &_| code(network.seat(2).sign_against(&sent, split, &mut second, None));
-    assert_eq!(sign(&split), "reports_missing");
-    split.add(first).unwrap();
-    assert_eq!(sign(&split), "ok");
 }

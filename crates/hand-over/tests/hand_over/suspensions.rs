@@ -74,7 +74,6 @@ fn suspended_and_rekeyed() -> (Network, Height, Height) {
     let contributions = vec![Contribution::sign(&key(200), KeyUse::Test, Role::Venue)];
     let orders = Orders { orders: vec![Order::Rekey(ROBBED)], contributions };
     let mut rekey = draft.finish_with(orders).unwrap();
-    rekey.approve(&network.chain, &key(COUNCILLOR)).unwrap();
     network.enact(&mut rekey, &ALL);
     ALL.into_iter().for_each(|id| network.join(id, &rekey));
     let after = network.pay(0, 1).height();
@@ -90,7 +89,6 @@ fn going_back_blocks_a_venues_new_key_only_if_that_was_suspended_too() {
         }
         network.stop_all();
         let mut back = network.draft_at(Some(before), &ALL, true).unwrap();
-        back.approve(&network.chain, &key(COUNCILLOR)).unwrap();
         network.enact_discarding(&mut back, &ALL);
         assert_eq!(Plan::decode(&back.plan().encode()).as_ref(), Ok(back.plan()));
         ALL.into_iter().for_each(|id| network.join(id, &back));
@@ -123,7 +121,6 @@ fn a_recovery_goes_on_although_its_suspensions_leave_no_venue_to_carry_a_decree(
     let contributions = vec![Contribution::sign(&key(200), KeyUse::Test, Role::Venue)];
     let orders = Orders { orders: vec![Order::Rekey(ROBBED)], contributions };
     let mut proposal = draft.finish_with(orders).unwrap();
-    proposal.approve(&network.chain, &key(COUNCILLOR)).unwrap();
     network.enact_discarding(&mut proposal, &ALL);
 }
 

@@ -26,9 +26,9 @@ use crate::side_file::{self, WITNESS};
 use crate::{CheckpointWrite, CheckpointWriter, LogWriter, Memory, Record, Retention, StoreError};
 
 /// The files beside the log that mean nothing in a new epoch. A retired key could have planted the
-/// witness, and a page may have had heights that are dropped. Only the first release wrote the last three.
+/// witness, and a page may have had heights that are dropped. Only earlier releases wrote the last four.
 const OF_THE_ENDED_EPOCH: [&str; 6] =
-    [WITNESS, PAGE_ROOTS, marks::STAND_IN, "awaited", "early-credentials", "running-time"];
+    [WITNESS, PAGE_ROOTS, "stand-in-token", "awaited", "early-credentials", "running-time"];
 
 /// How to convert a folder.
 pub struct Conversion {
@@ -55,7 +55,7 @@ pub struct AtBase {
 impl Stopped {
     /// The [`Conversion::keeps`] of a conversion to the latest epoch that was cut short.
     pub fn was_keeping(&self) -> Option<Height> {
-        self.seal?.converting.map(|converting| converting.keeps)
+        self.seal.as_ref()?.converting.map(|converting| converting.keeps)
     }
 
     /// Makes the folder one of the latest epoch, or gives one of that epoch the base that it lacks.
@@ -83,7 +83,7 @@ impl Stopped {
 
     /// Seals the folder with what must be known if the conversion is cut short.
     fn decide(&self, conversion: &Conversion) -> Result<Converting, StoreError> {
-        let unsigned_with = match (self.seal.and_then(|seal| seal.converting), self.token()?) {
+        let unsigned_with = match (self.seal.as_ref().and_then(|seal| seal.converting), self.token()?) {
             // The log no longer says what it did. No validator has started since it was asked.
             (Some(earlier), _) => earlier.unsigned_with,
             _ if !conversion.is_unsigned => None,
@@ -92,7 +92,7 @@ impl Stopped {
         };
         let converting = Converting { keeps: conversion.keeps, unsigned_with };
         let (epoch, plan) = (self.options.chain.epoch(), self.options.chain.epoch_id());
-        Seal { epoch, plan, converting: Some(converting) }.write(&*self.disk)?;
+        Seal { epoch, plan, converting: Some(converting), candidates: Vec::new() }.write(&*self.disk)?;
         Ok(converting)
     }
 

@@ -9,24 +9,38 @@
 use std::path::Path;
 use std::{fs, io};
 
-use tidewater_types::{Digest, Domain, Epoch, Height, wire_struct};
+use tidewater_types::{DecodeError, Digest, Domain, Epoch, Height, Reader, Wire, wire_struct};
 
 use crate::name::ending;
 use crate::{Disk, File, side_file};
 
 const TOKEN_FILE: &str = "token";
-/// Holds a token that counts as a plan's, though the plan has an earlier one.
-pub(super) const STAND_IN: &str = "stand-in-token";
 const TOKEN: Domain = Domain::new("tidewater/folder-token");
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Seal {
     /// The epoch that the plan begins.
     pub epoch: Epoch,
+    /// The plan that was signed last.
     pub plan: Digest,
     pub converting: Option<Converting>,
+    /// Every plan that was signed, if a council picks among them. Otherwise this is empty, takes no
+    /// bytes, and `plan` is the only one that may be signed.
+    pub candidates: Vec<Digest>,
 }
-wire_struct!(Seal { epoch, plan, converting });
+
+impl Wire for Seal {
+    fn put(&self, out: &mut Vec<u8>) {
+        (self.epoch, (self.plan, self.converting)).put(out);
+        self.candidates.iter().for_each(|plan| plan.put(out));
+    }
+
+    fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let (epoch, (plan, converting)) = reader.take()?;
+        let candidates = std::iter::from_fn(|| (!reader.is_empty()).then(|| reader.take()));
+        Ok(Self { epoch, plan, converting, candidates: candidates.collect::<Result<_, _>>()? })
+    }
+}
 
 /// What a conversion decides before it changes the files from which it decided.
 #[derive(Clone, Copy, Debug)]

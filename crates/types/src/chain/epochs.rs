@@ -370,7 +370,7 @@ impl Chain {
     }
 
     fn with(&self, terms: Arc<Terms>) -> Self {
-        let Self { id, genesis, accelerator, epochs, trusted, newest_version, left, .. } = self;
+        let Self { id, genesis, accelerator, epochs, trusted, newest_version, .. } = self;
         let (genesis, accelerator, epochs) = (genesis.clone(), accelerator.clone(), epochs.clone());
         Self {
             id: *id,
@@ -381,7 +381,6 @@ impl Chain {
             trusted: trusted.clone(),
             terms,
             newest_version: *newest_version,
-            left: left.clone(),
         }
     }
 }

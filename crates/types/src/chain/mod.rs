@@ -96,7 +96,6 @@ pub struct Chain {
     trusted: Arc<OnceLock<Digest>>,
     terms: Arc<Terms>,
     newest_version: u32,
-    left: Arc<[Digest]>,
 }
 
 impl Chain {
@@ -118,7 +117,6 @@ impl Chain {
             trusted,
             terms,
             newest_version: crate::protocol::VERSION,
-            left: Arc::default(),
         })
     }
 

@@ -46,19 +46,12 @@ impl Chain {
         })
     }
 
-    /// The same, knowing the digests of plans that signers left for a hand-over. A liar can complete
-    /// such a plan, but no quorum can run it, so it [forks](Chain::is_forked_by) nothing.
-    pub fn having_left(self, plans: impl IntoIterator<Item = Digest>) -> Self {
-        Self { left: plans.into_iter().collect(), ..self }
-    }
-
     /// Whether this is a truly signed rival of the offline hand-over that began the latest epoch.
     /// A quorum of the present validators has then signed both, so their chain has forked.
     pub fn is_forked_by(&self, other: &HandOver) -> bool {
         let latest = self.latest();
         other.plan.epoch() == latest.epoch()
             && other.plan.digest() != latest.epoch_id()
-            && !self.left.contains(&other.plan.digest())
             && latest.online().is_none()
             && self.in_epoch(latest.epoch() - 1).is_some_and(|ended| other.verify(&ended).is_ok())
     }
