@@ -14,8 +14,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::{
-    Chain, Claim, Decree, Digest, Domain, Epoch, Kind, Order, Plan, PublicKey, SecretKey,
-    Pledgees, Signature, Suspension,
+    Chain, Claim, Decree, Digest, Domain, Epoch, Kind, Order, Plan, Pledgees, PublicKey, SecretKey,
+    Signature, Suspension,
 };
 
 use crate::orders::state_in;
@@ -81,13 +81,15 @@ impl Notes {
             plan.gives_up && it.epoch >= plan.base.epoch() && !is_decided
         };
         let after = state_in(ending, at_base)?.after_hand_over(plan)?;
-        let is_kept = |&Suspended { order: Suspension { venue, pledgees }, epoch, .. }: &Suspended| {
-            let key = plan.charter.venues.get(venue.index()).map(|it| &it.key);
-            let has_new_key = ending.in_epoch(epoch).is_some_and(|it| it.venue_key(venue) != key);
-            after.suspended.contains(venue)
-                && (has_new_key || after.suspended_keys.contains(venue))
-                && (pledgees == Pledgees::Keep || !after.honours_pledges.contains(venue))
-        };
+        let is_kept =
+            |&Suspended { order: Suspension { venue, pledgees }, epoch, .. }: &Suspended| {
+                let key = plan.charter.venues.get(venue.index()).map(|it| &it.key);
+                let has_new_key =
+                    ending.in_epoch(epoch).is_some_and(|it| it.venue_key(venue) != key);
+                after.suspended.contains(venue)
+                    && (has_new_key || after.suspended_keys.contains(venue))
+                    && (pledgees == Pledgees::Keep || !after.honours_pledges.contains(venue))
+            };
         match self.suspensions.iter().filter(may_be_undone).find(|it| !is_kept(it)) {
             Some(&Suspended { order, serial, .. }) => {
                 Err(Refusal::DropsSuspension { venue: order.venue, serial })

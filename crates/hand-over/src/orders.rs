@@ -97,7 +97,10 @@ fn check(
 }
 
 /// The council's state in the epoch of `ending`, which may be later than that of the base.
-pub(crate) fn state_in(ending: &Chain, at_base: Option<&CouncilState>) -> Result<CouncilState, Flaw> {
+pub(crate) fn state_in(
+    ending: &Chain,
+    at_base: Option<&CouncilState>,
+) -> Result<CouncilState, Flaw> {
     let genesis = ending.genesis();
     let first = || CouncilState::first(genesis, &vec![0; genesis.assets.len()]);
     let Some(state) = at_base.cloned() else {

@@ -194,8 +194,10 @@ impl Refusal {
             | Self::NeedsConsent { .. }
             | Self::Outrun { .. } => "would_give_up",
             Self::Unheard(_) => "reports_missing",
-            Self::BadOrders(_) | Self::LiftsSuspension(_) | Self::DropsSuspension { .. } => "bad_orders",
-Self::Ending(_) => "epoch_ending",
+            Self::BadOrders(_) | Self::LiftsSuspension(_) | Self::DropsSuspension { .. } => {
+                "bad_orders"
+            }
+            Self::Ending(_) => "epoch_ending",
             Self::Behind { .. } => "too_far_behind",
             Self::SideUnknown { .. } | Self::ForkUnplaced { .. } => "side_unknown",
             Self::Sealed(_) | Self::Picked(_) => "already_signed",

@@ -424,8 +424,7 @@ impl Seat<'_> {
         });
         let is_current = is_current && (consent.never_ran || !consent.was_replaced);
         // An image of a whole disk looks intact. It is an old one if it lacks that plan's seal.
-        let is_old_image =
-            last_signed.is_some_and(|it| !folder.is_sealed_for(it.plan.digest()));
+        let is_old_image = last_signed.is_some_and(|it| !folder.is_sealed_for(it.plan.digest()));
         let is_unsigned = is_current && !is_old_image;
         // The header at which it halted as forked is of another history than its own.
         let has_forked = folder.witness()?.is_some_and(|it| it.ours.is_some());

@@ -207,7 +207,8 @@ impl Proposal {
                 .ok_or_else(|| bad(validator, "is not in the plan as that validator signed it"))
         };
         let carried: Vec<_> = self.plan().tokens.iter().map(open).collect::<Result<_, _>>()?;
-        let is_unheard = |said: &&Statement| more.iter().all(|it| it.said.signature != said.signature);
+        let is_unheard =
+            |said: &&Statement| more.iter().all(|it| it.said.signature != said.signature);
         let mut all = Vec::from_iter(more.iter().map(|it| (&it.said, Some(it))));
         all.extend(carried.into_iter().filter(is_unheard).map(|said| (said, None)));
 

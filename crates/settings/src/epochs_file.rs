@@ -7,9 +7,9 @@
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
-use std::{fs, io};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::{fs, io};
 
 use tidewater_types::api::Epochs;
 use tidewater_types::{

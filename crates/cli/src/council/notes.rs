@@ -29,7 +29,8 @@ pub fn with_notes<T>(
     let _lock = lock.map_err(|why| unreadable(&key, why))?;
     let path = key.with_added_extension("signed");
     let refuse = |problem: String| {
-        let message = format!("{} has the notes of what you have signed, {problem}", path.display());
+        let message =
+            format!("{} has the notes of what you have signed, {problem}", path.display());
         Failure::new("bad_notes", message)
     };
 

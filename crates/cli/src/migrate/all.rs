@@ -76,7 +76,8 @@ pub fn run(options: &Options) -> Result<Migrated, Failure> {
         return Ok(migrated);
     }
     // That has only finished a decree's change of epoch. What was asked for is still to be done.
-    let has_seat = Vec::from_iter(homes.into_iter().map(|it| plan.charter.validator(it.validator())));
+    let has_seat =
+        Vec::from_iter(homes.into_iter().map(|it| plan.charter.validator(it.validator())));
     let stayers = options.configs.iter().zip(has_seat).filter(|(_, seat)| seat.is_some());
     let homes: Vec<Home> = stayers.map(|(config, _)| open(config)).collect::<Result<_, _>>()?;
     hand_over(options, &homes).map(|(migrated, _)| migrated).map_err(|failure| {
@@ -152,8 +153,9 @@ fn take_up(path: &Path, asked: &Asked, homes: &[Home]) -> Result<Option<UnderWay
     let is_given = |(id, _): &(_, _)| homes.iter().any(|home| home.validator() == *id);
     let has_all = plan.tokens.iter().all(is_given);
     let was_asked = earlier.asked.clone().or_else(|| Asked::plainly(plan, homes[0].chain()));
-    let is_same = was_asked.as_ref() == Some(asked) && has_all
- && (plan.online.is_some() || plan.tokens.len() == homes.len());
+    let is_same = was_asked.as_ref() == Some(asked)
+        && has_all
+        && (plan.online.is_some() || plan.tokens.len() == homes.len());
 
     let never_began = has_all && progress.iter().all(|it| *it == Progress::Unsealed);
     let is_over = progress.iter().all(|it| *it >= Progress::Converted)

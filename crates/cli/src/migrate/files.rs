@@ -31,9 +31,14 @@ pub const PLAN: Kind =
 pub const RECEIPT: Kind = Kind { what: "a saved receipt", code: "bad_receipt", start: b"{" };
 
 /// Adds what is true of the copy of a plan at `path` to those that are `merged` already.
-pub fn merge_copy(merged: &mut Option<Proposal>, path: &Path, chain: &Chain) -> Result<(), Failure> {
+pub fn merge_copy(
+    merged: &mut Option<Proposal>,
+    path: &Path,
+    chain: &Chain,
+) -> Result<(), Failure> {
     let copy = PLAN.load::<Proposal>(path)?.sifted(chain);
-    let copy = copy.map_err(|why| Failure::new(why.code(), format!("{}: {why}", path.display())))?;
+    let copy =
+        copy.map_err(|why| Failure::new(why.code(), format!("{}: {why}", path.display())))?;
     match merged {
         Some(merged) => merged.merge(copy, chain)?,
         None => *merged = Some(copy),

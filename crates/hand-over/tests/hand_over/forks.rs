@@ -407,7 +407,8 @@ fn nobody_signs_a_plan_that_hides_the_fork_which_its_own_folder_is_of() {
     let mut hiding = Proposal { fork: Vec::new(), ..honest.clone() };
     hiding.hand_over.plan.disputes_from = None;
     for (mut plan, answer) in [(hiding, "bad_plan"), (honest, "ok")] {
-        let signed = network.sign_against((&reports[..3], &[]), 0, &mut plan, Some(Height(u64::MAX)));
+        let signed =
+            network.sign_against((&reports[..3], &[]), 0, &mut plan, Some(Height(u64::MAX)));
         assert_eq!(code(signed), answer);
     }
 }

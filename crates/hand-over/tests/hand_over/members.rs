@@ -103,7 +103,10 @@ fn no_id_is_freed_whether_the_venue_or_the_drafter_asks() {
     for edit in edits {
         let mut edited = honest.clone();
         edit(&mut edited);
-        assert_ne!(code(edited.approve(&network.chain, &key(CHAIR), &mut Default::default())), "ok");
+        assert_ne!(
+            code(edited.approve(&network.chain, &key(CHAIR), &mut Default::default())),
+            "ok"
+        );
         assert_ne!(code(network.seat(0).sign(&mut edited)), "ok");
     }
     carry_out(&mut network, honest);

@@ -47,7 +47,8 @@ fn decree(network: &Network, serial: u64, orders: Vec<Order>) -> Decree {
 fn begin_an_ending(network: &mut Network, carrier: u16) {
     let orders = vec![Order::Set(Parameters([("notice_s".into(), 1)].into()))];
     let passing = Transaction::Decree(decree(network, 1, orders).into());
-    let terms = BatchTerms { chain: network.chain.id(), first_nonce: Nonce(9), ..Default::default() };
+    let terms =
+        BatchTerms { chain: network.chain.id(), first_nonce: Nonce(9), ..Default::default() };
     let batch = Batch::sign(&network.chain, &key(255), terms, &[passing]).unwrap();
     network.validator(carrier).submit(Verified::vouch(batch), Duration::ZERO).unwrap();
 }
@@ -68,9 +69,10 @@ fn verified(network: &Network, plans: &[Proposal], liars: &[u16]) -> Vec<Digest>
         let copies = || all.iter().filter(|it| it.plan == plan);
         let mut validators = Vec::from_iter(copies().flat_map(|it| it.validators.clone()));
         let mut councillors = Vec::from_iter(copies().flat_map(|it| it.councillors.clone()));
-        let is_known = network.signed_online.iter().filter(|(seat, signature)| {
-            Plan::is_signed(plan.digest(), &ending, **seat, signature)
-        });
+        let is_known = network
+            .signed_online
+            .iter()
+            .filter(|(seat, signature)| Plan::is_signed(plan.digest(), &ending, **seat, signature));
         validators.extend(is_known.map(|(seat, signature)| (*seat, *signature)));
         validators.extend(liars.iter().map(|id| (ValidatorId(*id), plan.sign(&ending, &key(*id)))));
         validators.sort_by_key(|it| it.0);
@@ -105,11 +107,13 @@ fn among_liars_that_sign_everything_one_plan_verifies_and_the_rest_can_always_fi
             if seed % 2 == 0 {
                 begin_an_ending(&mut network, honest[0]);
                 let signers = network.rng.random_range(0..=usize::from(size));
-                let is_pending = |it: &Network| it.certified.iter().any(|it| it.header().next_position().0 > 1);
+                let is_pending =
+                    |it: &Network| it.certified.iter().any(|it| it.header().next_position().0 > 1);
                 assert!(network.runs_until(60_000, |it| {
                     is_pending(it) && it.signed_online.len() >= signers
                 }));
-                midway += usize::from((1..usize::from(size)).contains(&network.signed_online.len()));
+                midway +=
+                    usize::from((1..usize::from(size)).contains(&network.signed_online.len()));
             }
             network.stop_all();
             network.stall_percent = 0;
@@ -119,8 +123,10 @@ fn among_liars_that_sign_everything_one_plan_verifies_and_the_rest_can_always_fi
             let mut reports = Vec::from_iter(ids.iter().map(|id| network.report(*id).unwrap()));
             let mut plans = vec![draft(&network, &reports, true).unwrap()];
             for _ in 0..30 * size {
-                let (nth, id) =
-                    (network.rng.random_range(0..plans.len()), *ids.choose(&mut network.rng).unwrap());
+                let (nth, id) = (
+                    network.rng.random_range(0..plans.len()),
+                    *ids.choose(&mut network.rng).unwrap(),
+                );
                 match network.rng.random_range(0..10) {
                     0 if plans.len() < 4 => {
                         reports.retain(|it| it.validator.0 != id);
@@ -135,7 +141,9 @@ fn among_liars_that_sign_everything_one_plan_verifies_and_the_rest_can_always_fi
                         let (at, mut copy) = (network.rng.random_range(0..3), plans[nth].clone());
                         let notes = &mut council.0[usize::from(at)].clone();
                         let given = copy.approve(&ending, &key(COUNCILLOR + at), notes);
-                        if picked.is_none_or(|it| it == nth) || !matches!(given, Ok((_, Approval::Final))) {
+                        if picked.is_none_or(|it| it == nth)
+                            || !matches!(given, Ok((_, Approval::Final)))
+                        {
                             _ = council.approve(at, &ending, &mut plans[nth]);
                         }
                     }
@@ -316,7 +324,9 @@ fn a_councillor_calls_for_no_plan_that_drops_a_suspension_which_it_has_signed() 
         network.stop_all();
         [2, 3].into_iter().for_each(|id| network.wipe(id));
         let milder = Order::Suspend(Suspension { venue: VenueId(1), pledgees: Pledgees::Keep });
-        for (orders, answer) in [(vec![], answer), (vec![milder], answer), (vec![suspension()], "ok")] {
+        for (orders, answer) in
+            [(vec![], answer), (vec![milder], answer), (vec![suspension()], "ok")]
+        {
             let mut draft = Draft::new(&network.chain, None, true);
             ALL.into_iter().for_each(|id| draft.add(network.report(id).unwrap()).unwrap());
             let mut plan = draft.finish_with(Orders { orders, ..Orders::default() }).unwrap();

@@ -83,16 +83,18 @@ impl Stopped {
 
     /// Seals the folder with what must be known if the conversion is cut short.
     fn decide(&self, conversion: &Conversion) -> Result<Converting, StoreError> {
-        let unsigned_with = match (self.seal.as_ref().and_then(|seal| seal.converting), self.token()?) {
-            // The log no longer says what it did. No validator has started since it was asked.
-            (Some(earlier), _) => earlier.unsigned_with,
-            _ if !conversion.is_unsigned => None,
-            (None, Some(token)) => Some(token),
-            (None, None) => Some(self.new_token(conversion.random)?),
-        };
+        let unsigned_with =
+            match (self.seal.as_ref().and_then(|seal| seal.converting), self.token()?) {
+                // The log no longer says what it did. No validator has started since it was asked.
+                (Some(earlier), _) => earlier.unsigned_with,
+                _ if !conversion.is_unsigned => None,
+                (None, Some(token)) => Some(token),
+                (None, None) => Some(self.new_token(conversion.random)?),
+            };
         let converting = Converting { keeps: conversion.keeps, unsigned_with };
         let (epoch, plan) = (self.options.chain.epoch(), self.options.chain.epoch_id());
-        Seal { epoch, plan, converting: Some(converting), candidates: Vec::new() }.write(&*self.disk)?;
+        Seal { epoch, plan, converting: Some(converting), candidates: Vec::new() }
+            .write(&*self.disk)?;
         Ok(converting)
     }
 
