@@ -59,7 +59,7 @@ class Consortium:
         self.children: list[subprocess.Popen[Any]] = []
         self.claim, self.first_port = claim_ports()
 
-    def found(self, *more_founders: object) -> None:
+    def found(self, *more_founders: object, previews: Iterable[str] = ()) -> None:
         for v in EVERYONE:
             peers, api = (f"127.0.0.1:{self.first_port + 3 * v + k}" for k in (0, 1))
             self.run("keygen", "validator", f"v{v}", "--address", peers, "--api", api)
@@ -72,7 +72,11 @@ class Consortium:
         members = [f"v{v}/validator.toml" for v in EVERYONE] + ["w0/venue.toml", "w1/venue.toml"]
         self.run("genesis", "assemble", "--name", "old", "--ledger", "ledger.toml", *members, *more_founders)
         self.edit("genesis.toml", "checkpoint_heights = 4096", "checkpoint_heights = 100")
+        if previews:
+            self.edit("genesis.toml", "[protocol]", f"[protocol]\npreview = {list(previews)}")
         chain = ["--chain-id", self.run("genesis", "confirm", "genesis.toml")["chain_id"]]
+        if (self.home / "openings").exists():
+            chain += ["--accounts", "openings/accounts.csv"]
         for v in EVERYONE:
             archive = ["--archive"] * (v == ARCHIVE)
             self.run("setup", f"v{v}", "--genesis", "genesis.toml", *chain, *archive)
@@ -122,6 +126,11 @@ class Consortium:
             if (response := connection.getresponse()).status == 200:
                 return json.loads(response.read())
         return None
+
+    def post(self, v: int, path: str, body: object) -> Any:
+        connection = http.client.HTTPConnection("127.0.0.1", self.first_port + 3 * v + 2, 30)
+        connection.request("POST", path, json.dumps(body), {"Content-Type": "application/json"})
+        return json.loads(connection.getresponse().read())
 
     def start(self, validators: Iterable[int] = EVERYONE) -> None:
         """Starts validators, and waits until all that run are healthy."""
