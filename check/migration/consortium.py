@@ -19,7 +19,7 @@ from typing import Any
 EVERYONE = (0, 1, 2, 3)
 ARCHIVE = 0
 ACCOUNTS, BALANCE = 1000, 10**9
-PATIENCE_S = 180
+PATIENCE_S = int(os.environ.get("PATIENCE_S", "180"))
 
 
 def release(protocol: int) -> Path:
@@ -158,8 +158,14 @@ class Consortium:
         """Stops the validators once any parcel has been ordered or has lapsed."""
         quiet = None
         while quiet != (quiet := self.next_position()):
-            self.await_rounds(100)
+            if self.runs_a_preview():
+                time.sleep(10)  # As the manual says. Its rounds nearly stop when nothing waits.
+            else:
+                self.await_rounds(100)
         self.kill()
+
+    def runs_a_preview(self) -> bool:
+        return self.program != self.today and "preview" in (self.home / "genesis.toml").read_text()
 
     def await_rounds(self, count: int) -> None:
         last = max(self.status(v)["round"] for v in self.nodes) + count

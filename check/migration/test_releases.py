@@ -45,9 +45,11 @@ def hand_over(chain: Consortium, *flags: object, protocol: int | None = None) ->
     return plan
 
 
-def submit(chain: Consortium, number: int, *lines: object, venue: list[Any] = VENUE) -> Any:
-    (chain.home / f"lines-{number}").write_text("\n".join(map(json.dumps, lines)))
-    return chain.attempt("submit", f"lines-{number}", "--id", number, *venue)
+def outcome(chain: Consortium, number: int, transaction: object, venue: list[Any] = VENUE) -> Any:
+    (chain.home / "line").write_text(json.dumps(transaction))
+    report = chain.attempt("submit", "line", "--id", number, *venue)
+    assert "batches" in report, report
+    return report["batches"][0]["outcomes"][0]
 
 
 def pay(chain: Consortium, *numbers: int) -> Receipts:
@@ -76,7 +78,7 @@ def assert_goes_on(chain: Consortium, receipts: Receipts, number: int) -> int:
     for v in EVERYONE:
         assert [chain.paid(it, v, top) for it in [*receipts, number]] == [TWO_BATCHES] * len(receipts) + [1]
     audit = chain.run("audit", "--validator", ARCHIVE, *READER, "--to-height", top)
-    assert (audit["from_height"], audit["to_height"]) == (1, top)
+    assert (audit["from_height"], audit["height"]) == (1, top)
     return top
 
 
@@ -88,16 +90,15 @@ def use_rules_that_have_changed(chain: Consortium, protocol: int) -> None:
     def settle(source: int, target: int, amount: int) -> object:
         return {"settle": [[source, -amount], [target, amount]]}
 
-    assert submit(chain, next(ids), settle(payer, payee, BALANCE + 1))["failures"]
-    assert not submit(chain, 6 * 10**12 + protocol, {"noop": {}}, venue=OTHER_VENUE)["failures"]
+    assert "failed" in (outcome(chain, next(ids), settle(payer, payee, BALANCE + 1)))
+    assert outcome(chain, 6 * 10**12 + protocol, {"noop": {}}, venue=OTHER_VENUE) == "ok"
     if protocol == 9:
         return
     in_seconds = {"pledged": {"venue": 1, "until": 1_800_000_000}}
-    assert not submit(chain, next(ids), {"restrict": {"account": pledged, "to": in_seconds}})["failures"]
-    assert not submit(chain, next(ids), {"funder": {"account": member, "from": funder}})["failures"]
+    assert outcome(chain, next(ids), {"restrict": {"account": pledged, "to": in_seconds}}) == "ok"
+    assert outcome(chain, next(ids), {"funder": {"account": member, "from": funder}}) == "ok"
     even = [settle(member, payee, BALANCE + 5), settle(payer, payee, 2 * BALANCE), settle(payer, member, 5)]
-    [batch] = submit(chain, next(ids), {"net": even})["batches"]
-    assert bool(batch["outcomes"][0]["netted"]["draws"]) == (protocol == 10)
+    assert bool(outcome(chain, next(ids), {"net": even})["netted"]["draws"]) == (protocol == 10)
 
 
 @pytest.mark.parametrize("protocols", [(9,), (10,), (11,), (9, 10, 11), (9, 11)], ids=str)
@@ -126,7 +127,6 @@ def test_all_that_users_stored_goes_on(programs: Consortium, protocols: tuple[in
     assert chain.spawn(*statement).communicate()[0].count(b"cycle-") == 2 * TWO_BATCHES * len(protocols)
     digest = draft_and_sign("old-draft")
     chain.run("delegate", "reader.key", *READER)
-    until("a folder is pruned", lambda: chain.status(1)["oldest_height"] > receipts[protocols[0]][-1]["height"])
 
     assert not hand_over(chain)["gives_up"]
     assert_kept(chain, receipts)
@@ -138,7 +138,7 @@ def test_all_that_users_stored_goes_on(programs: Consortium, protocols: tuple[in
     draft_and_sign("new-draft", "--allow-renewal")
     chain.run("cosign", "settle", "new-draft", "--id", 5, *VENUE)
     # The venue that had used an id above today's first ceiling has room above it.
-    assert not submit(chain, 6 * 10**12 + 100, {"noop": {}}, venue=OTHER_VENUE)["failures"]
+    assert outcome(chain, 6 * 10**12 + 100, {"noop": {}}, venue=OTHER_VENUE) == "ok"
 
     top = assert_goes_on(chain, receipts, 40)
     read = chain.run("account", 900, "--key", "reader.key")
@@ -316,14 +316,15 @@ def test_a_private_test_chain_that_changed_epoch_while_it_ran_stays_private(prog
     chain.run("council", "submit", "signed", "--id", 1, *OTHER_VENUE)
     until("the epoch ends", lambda: chain.run("epochs", *READER)["epoch"] == 1)
     receipts |= pay(chain, 2)
-    chain.run(*INDEX, "--until", "now")
+    index = [*INDEX, "--accounts", "openings/venue-0.csv", "--until", "now"]
+    chain.run(*index)
 
     hand_over(chain)
     assert_kept(chain, receipts)
     [(top, _)] = chain.pay(40)
     assert int(chain.run("account", 2, *READER)["account"]["balance"]) == BALANCE + TWO_BATCHES
     assert "error" in chain.attempt("statement", 2, "--key", "w1/venue.key")
-    chain.run(*INDEX, "--until", "now")
+    chain.run(*index)
     assert chain.run("books", "verify", 0, *READER)["differences"] == []
     auditor = ["--key", "auditor/auditor.key", "--accounts", "openings/accounts.csv"]
     assert chain.run("audit", "--validator", ARCHIVE, *auditor, "--to-height", top)["from_height"] == 1

@@ -21,7 +21,7 @@ use bytes::Bytes;
 use crate::protocol::council::COUNCIL_SIGNATURE_WEIGHT;
 use crate::protocol::{
     MAX_PARCEL_WEIGHT, MIN_PARCEL_WEIGHT, PAGE_WEIGHT, POSTING_WEIGHT, SIGNATURE_WEIGHT,
-    TRANSACTION_WEIGHT, VERSION,
+    TRANSACTION_WEIGHT,
 };
 use crate::{
     Batch, Chain, Claim, DecodeError, Digest, Domain, Kind, NET_ITEM_WEIGHT, ParcelId, Reader,
@@ -45,16 +45,14 @@ pub fn weight_of(batch: &Batch) -> usize {
     weight.min(MAX_PARCEL_WEIGHT as usize)
 }
 
-/// The times after which a batch, or the decree in it, must not act. Before protocol 11 the order
-/// took no account of a decree's.
-pub fn deadlines_of(batch: &Batch, version: u32) -> impl Iterator<Item = Time> {
-    let decree = batch.decree().filter(|_| version >= 11);
-    batch.terms().deadline.into_iter().chain(decree.map(|decree| decree.deadline))
+/// The times after which a batch, or the decree in it, must not act.
+pub fn deadlines_of(batch: &Batch) -> impl Iterator<Item = Time> {
+    batch.terms().deadline.into_iter().chain(batch.decree().map(|decree| decree.deadline))
 }
 
-/// Whether a batch must travel in a parcel with a deadline, under this `version` of the protocol.
-pub fn has_deadline(batch: &Batch, version: u32) -> bool {
-    batch.terms().deadline.is_some() || version >= 11 && batch.is_decree()
+/// Whether a batch must travel in a parcel with a deadline.
+pub fn has_deadline(batch: &Batch) -> bool {
+    batch.terms().deadline.is_some() || batch.is_decree()
 }
 
 /// A signed parcel, as its carrier wrote it. Decoding checks nothing but its size.
@@ -114,7 +112,7 @@ impl Parcel {
         reader.is_empty().then_some(batches)
     }
 
-    /// The name by which the newest protocol acknowledges it, unless it is malformed, empty or too
+    /// The name by which vertices acknowledge it, unless it is malformed, empty or too
     /// heavy.
     pub fn id(&self) -> Option<ParcelId> {
         self.clone().open().map(|opened| opened.id)
@@ -122,19 +120,19 @@ impl Parcel {
 
     /// Decodes its batches, unless it is malformed, empty or too heavy. It is named as by [`Self::id`].
     pub fn open(self) -> Option<Opened> {
-        self.open_under(VERSION, None)
+        self.open_keeping(None)
     }
 
-    /// The same for a `version` of the protocol. As far as `allowance` goes, its batches keep their
+    /// The same. As far as `allowance` goes, its batches keep their
     /// transactions decoded until they are executed.
-    pub fn open_under(self, version: u32, allowance: Option<&UnpackedAllowance>) -> Option<Opened> {
+    pub fn open_keeping(self, allowance: Option<&UnpackedAllowance>) -> Option<Opened> {
         let parse = |bytes| Batch::parse_keeping(bytes, allowance);
         let batches: Vec<_> =
             self.batches()?.into_iter().map(parse).collect::<Result<_, _>>().ok()?;
         let weight = u32::try_from(batches.iter().map(weight_of).sum::<usize>()).ok()?;
         (1..=MAX_PARCEL_WEIGHT).contains(&weight).then(|| {
             let (slot, weight) = (self.slot, weight.max(MIN_PARCEL_WEIGHT));
-            let has_deadline = batches.iter().any(|batch| has_deadline(batch, version));
+            let has_deadline = batches.iter().any(has_deadline);
             let id = ParcelId { slot, weight, has_deadline, digest: digest(slot, &self.contents) };
             Opened { id, parcel: self, batches }
         })

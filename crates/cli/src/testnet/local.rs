@@ -1,7 +1,7 @@
 //! A whole test network on this machine's loopback.
 
 use std::fs::File;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
@@ -85,7 +85,7 @@ impl LocalNetwork {
         }
         let members = || testnet.chain().committee().members();
         members().chain(testnet.spares()).try_for_each(|id| testnet.install(id, &settings))?;
-        migrate_if_old(program, &Vec::from_iter(members().map(|id| testnet.config_file(id))))?;
+        migrate_if_old(program, &testnet)?;
         let (latest, mut fleet) = (latest_epoch(&testnet)?, Fleet::new()?);
         for (id, _) in latest.entries() {
             fleet.start(
@@ -117,11 +117,17 @@ fn latest_epoch(testnet: &Testnet) -> Result<Arc<Chain>> {
     Ok(latest.into())
 }
 
-/// Migrates a network that the first release left, or finishes a migration that was cut short.
-fn migrate_if_old(program: &Path, configs: &[PathBuf]) -> Result<()> {
-    let is_old = NodeConfig::load(&configs[0])?.load_chain()?.is_protocol_9();
-    if is_old || configs[0].with_file_name(UNDER_WAY).exists() {
-        let ended = Command::new(program).args(["migrate", "all"]).args(configs).status()?;
+/// Migrates a network that an earlier release left, or finishes a migration that was cut short.
+fn migrate_if_old(program: &Path, testnet: &Testnet) -> Result<()> {
+    let chain = latest_epoch(testnet)?;
+    let configs = Vec::from_iter(chain.entries().map(|(id, _)| testnet.config_file(id)));
+    if !chain.rules().can_be_run() || configs[0].with_file_name(UNDER_WAY).exists() {
+        let mut command = Command::new(program);
+        command.args(["migrate", "all"]).args(configs);
+        for number in 0..chain.charter().threshold.into() {
+            command.arg("--key").arg(testnet.save_councillor_key(number)?);
+        }
+        let ended = command.status()?;
         ensure!(
             ended.success(),
             "this network of an earlier release could not be migrated; see above. If its last \

@@ -77,6 +77,7 @@ impl Testnet {
         // A chain keeps its genesis for life, whichever protocol it has since been migrated to.
         if let Some(earlier) = &earlier {
             genesis.protocol_version = earlier.genesis().protocol_version;
+            genesis.protocol.preview = earlier.genesis().protocol.preview;
         }
         let chain = Arc::new(Chain::new(genesis)?);
 

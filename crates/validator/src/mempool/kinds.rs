@@ -23,7 +23,6 @@ impl Kind {
 /// Sorts batches into their kinds, which take turns.
 #[derive(Clone, Copy)]
 pub(crate) struct Sorter {
-    version: u32,
     /// A time that a majority's clocks had not passed when they were last read.
     pub(crate) latest: Timestamp,
     /// The kind that was carried last comes last.
@@ -31,13 +30,13 @@ pub(crate) struct Sorter {
 }
 
 impl Sorter {
-    pub(super) fn new(version: u32) -> Self {
-        Self { version, latest: Timestamp(0), turns: Kind::ALL }
+    pub(super) fn new() -> Self {
+        Self { latest: Timestamp(0), turns: Kind::ALL }
     }
 
     /// The earliest deadline of a batch. A decree must be decoded for it, so the queue keeps it.
     pub(super) fn deadline(&self, batch: &Batch) -> Option<Timestamp> {
-        deadlines_of(batch, self.version).map(|deadline| deadline.ms).min()
+        deadlines_of(batch).map(|deadline| deadline.ms).min()
     }
 
     pub(super) fn kind(&self, deadline: Option<Timestamp>) -> Kind {

@@ -52,19 +52,19 @@ impl Parcels {
     ) -> BTreeSet<ParcelId> {
         let Self { config, store, spent, unconfirmed: Unconfirmed { parcels, arrivals }, .. } =
             self;
-        let (protocol, version) = (config.chain.protocol(), config.chain.version());
+        let protocol = config.chain.protocol();
         let (mut times, mut withheld) = (BTreeMap::new(), BTreeSet::new());
         parcels.retain(|id, came_at| {
             let Some(held) = store.get(id).filter(|_| resume.is_open(id.slot)) else {
                 return false;
             };
-            if !confirms(id, round, protocol.collection_depth, version) {
+            if !confirms(id, round, protocol.collection_depth) {
                 return true;
             }
             let arrivals = arrivals.entry(id.carrier()).or_default();
             let mut is_good = true;
             for batch in held.opened.batches.iter().filter(|batch| !spent.is_dead(batch)) {
-                let open = deadlines_of(batch, version).filter(|it| *it >= spent.time());
+                let open = deadlines_of(batch).filter(|it| *it >= spent.time());
                 let Some(deadline) = open.min_by_key(|it| it.ms) else { continue };
                 if arrivals.len() == MOST_ARRIVALS {
                     arrivals.clear();

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
+use tidewater_consensus::legacy::AnyOrderer;
 use tidewater_consensus::{Commit, Draft, Graph, Layer, Orderer, Slot, Valid, Vertex};
 use tidewater_ledger::State;
 use tidewater_types::*;
@@ -25,6 +26,7 @@ pub const TWINNER: u16 = 6;
 const DICE: Domain = Domain::new("tidewater/vectors");
 
 pub static HISTORY: LazyLock<History> = LazyLock::new(|| History::play(10));
+pub static TODAYS_HISTORY: LazyLock<History> = LazyLock::new(|| History::play(12));
 
 pub struct History {
     pub chain: Arc<Chain>,
@@ -49,7 +51,7 @@ impl History {
         (protocol.extra_acks_percent, protocol.height_weight) = (15, 1 << 20);
         let chain = Arc::new(Chain::new(genesis).unwrap());
         let mut graph = Graph::new(chain.committee());
-        let mut orderer = Orderer::first(&chain);
+        let mut orderer = AnyOrderer::after(&chain, None).unwrap();
         let mut execution = Execution::new(chain.clone(), 1, State::genesis(chain.genesis()), None);
         let (cases, carriers) = (Cases::new(&chain), Carriers::new(&chain));
         let mut history =
@@ -60,10 +62,14 @@ impl History {
                 (0..twins).for_each(|twin| history.add(&mut graph, round, author, twin));
             }
             while let Some(commit) = orderer.next(&graph) {
-                history.cases.notice(&commit, &orderer, &graph, &history.carriers);
-                // As after a restart, so that the resume state must hold all that matters.
-                orderer = Orderer::resume(&history.chain, &commit.resume).unwrap();
+                if history.chain.rules().can_be_run() {
+                    let after = Orderer::resume(&history.chain, &commit.resume).unwrap();
+                    history.cases.notice(&commit, &after, &graph, &history.carriers);
+                }
                 history.certify(commit, &mut execution, orderer.collected());
+                // As after a restart, so that the resume state must hold all that matters.
+                let last = history.heights().last().map(Arc::as_ref);
+                orderer = AnyOrderer::after(&history.chain, last).unwrap();
                 graph.collect(orderer.collected());
             }
         }

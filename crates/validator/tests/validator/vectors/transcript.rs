@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde_json::json;
 use tidewater_types::{Committee, Genesis, HeightRecord, Protocol, Versioned, protocol};
 
-use super::history::{HISTORY, History};
+use super::history::{HISTORY, History, TODAYS_HISTORY};
 use super::pin_to_version;
 
 fn line(record: &Arc<HeightRecord>) -> String {
@@ -20,7 +20,7 @@ fn transcript_of_protocol_12() {
     let constants = [protocol::ceilings::CONSTANTS, protocol::notes::CONSTANTS];
     let transcript = json!({
         "constants": BTreeMap::from_iter(constants.concat()),
-        "headers": History::play(12).heights().map(line).collect::<Vec<_>>(),
+        "headers": TODAYS_HISTORY.heights().map(line).collect::<Vec<_>>(),
     });
     pin_to_version("protocol-12/transcript", Versioned::Protocol, transcript);
 }
@@ -53,7 +53,7 @@ fn transcript() {
 /// Or a change to the rule for one of these would leave the transcript as it is.
 #[test]
 fn the_transcript_goes_through_every_rare_case() {
-    let seen = &HISTORY.cases.seen;
+    let seen = &TODAYS_HISTORY.cases.seen;
     for case in [
         "direct commit",
         "direct skip",

@@ -1,7 +1,7 @@
-//! The heights that protocol 9 makes of a graph, for a migration from the first release.
+//! The heights that protocol 9 makes of a graph.
 //!
 //! Its graph, commit rule and leaders are the present ones. Only its time, and its rule for parcels
-//! with a co-signed batch, are its own. No validator runs it, and it never changes.
+//! with a co-signed batch, are its own.
 
 use std::collections::BTreeMap;
 
@@ -12,10 +12,8 @@ use tidewater_types::{
     wire_struct,
 };
 
-use super::decide::decide_at_the_end;
-use super::history::{History, first_acknowledged};
-use super::order::{order_history, through_first_commit};
 use crate::availability::{Readiness, RoundRobin};
+use crate::commit::{History, decide_at_the_end, first_acknowledged, order_history, through_first_commit};
 use crate::leaders::Schedule;
 use crate::{Citation, Commit, Decision, Graph, Load, ParcelId, Slot, Vertex, decide};
 
@@ -65,10 +63,10 @@ struct Prefix {
 }
 wire_struct!(Prefix { height, time, ordered[Protocol::MAX_COLLECTION_DEPTH as usize], schedule, round_robin, load });
 
-/// The counterpart of an [`Orderer`](super::Orderer). In its [`ParcelId`]s, `has_deadline` says
+/// The counterpart of an [`Orderer`](crate::Orderer). In its [`ParcelId`]s, `has_deadline` says
 /// that some batch is co-signed.
 #[derive(Clone, Debug)]
-pub struct Orderer9 {
+pub(super) struct Orderer9 {
     protocol: Protocol,
     prefix: Prefix,
     standstill: Standstill,
@@ -76,7 +74,7 @@ pub struct Orderer9 {
 
 impl Orderer9 {
     /// Goes on from the ordering state of a certified height.
-    pub fn resume(chain: &Chain, resume: &Bytes) -> Result<Self, DecodeError> {
+    pub(super) fn resume(chain: &Chain, resume: &Bytes) -> Result<Self, DecodeError> {
         let mut reader = Reader::new(resume);
         let prefix = reader.take()?;
         let standstill = if reader.is_empty() { Standstill::default() } else { reader.take()? };
@@ -84,17 +82,17 @@ impl Orderer9 {
     }
 
     /// The collection round.
-    pub fn collected(&self) -> Round {
+    pub(super) fn collected(&self) -> Round {
         self.prefix.schedule.after - self.protocol.collection_depth
     }
 
     /// Whether a parcel in `slot` can still be ordered.
-    pub fn is_open(&self, slot: Slot) -> bool {
+    pub(super) fn is_open(&self, slot: Slot) -> bool {
         self.prefix.round_robin.is_open(slot, self.collected())
     }
 
     /// Whether the last height leaves this batch out of its parcels.
-    pub fn has_ended(&self, batch: &Batch) -> bool {
+    pub(super) fn has_ended(&self, batch: &Batch) -> bool {
         let said = batch.part().and_then(|it| it.cycle.0.strip_prefix(&DATE_MARK)?.try_into().ok());
         let undated = batch.terms().expires_after().ms - UNDATED_LIFE_MS;
         let date = said.map_or(undated, |bytes| Timestamp(u64::from_le_bytes(bytes)));
@@ -102,13 +100,13 @@ impl Orderer9 {
     }
 
     /// The next height, if the graph decides it.
-    pub fn next(&mut self, graph: &Graph) -> Option<Commit> {
+    pub(super) fn next(&mut self, graph: &Graph) -> Option<Commit> {
         let (schedule, last) = (&self.prefix.schedule, graph.top() - 1);
         self.commit(graph, decide(graph, schedule.after + 1, last, |at| schedule.leaders_of(at)))
     }
 
     /// The next height by the closing rule.
-    pub fn next_at_the_end(&mut self, graph: &Graph) -> Option<Commit> {
+    pub(super) fn next_at_the_end(&mut self, graph: &Graph) -> Option<Commit> {
         let (schedule, last) = (&self.prefix.schedule, graph.top() - 1);
         let leaders = |round| schedule.leaders_of(round);
         self.commit(graph, decide_at_the_end(graph, schedule.after + 1, last, leaders))
