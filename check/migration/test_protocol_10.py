@@ -1,4 +1,4 @@
-"""What the release of protocol 10 stored goes on under today's program, and a hand-over raises it."""
+"""Nets keep protocol 10's rules and limits at its heights, and have today's after the migration."""
 
 import json
 from typing import Any
@@ -51,19 +51,12 @@ def test_a_chain_keeps_its_rules_until_a_hand_over_and_audits_across_it(ten: Con
     digest = chain.run("cosign", "review", "draft", "--venue", 1)["digest"]
     chain.run("index", *READER, "--until", "now")
 
-    chain.kill()
-    chain.program = chain.today
-    chain.start()
-    assert chain.run("epochs", *READER)["protocol_version"] == 10
-    assert needless_draws(chain, 110)
-    assert chain.refusal(*ring, 30) == "bad_cycle"
-    chain.run(*ring, 30, "--in-parts")
-    standby = [word if word != "journal" else "standby" for word in ring]
-    assert chain.run(*standby, 30)["run"] == "repeated"
+    chain.run(*ring, 30)
 
     assert chain.upgrade()["protocol_version"] == 12
     assert chain.run(*ring, 31, "--receipts", "new")["failures"] == []
-    assert chain.run(*ring, 30)["run"] == "repeated"
+    standby = [word if word != "journal" else "standby" for word in ring]
+    assert [chain.run(*it, 30)["run"] for it in (ring, standby)] == ["repeated"] * 2
     assert not needless_draws(chain, 120)
     for journal in ("journal", "empty-journal"):
         again = chain.run(*chain.submission(0, 1500, journal))["batches"]

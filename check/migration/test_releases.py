@@ -52,6 +52,13 @@ def outcome(chain: Consortium, number: int, transaction: object, venue: list[Any
     return report["batches"][0]["outcomes"][0]
 
 
+def decree(chain: Consortium, number: int, order: object, venue: list[Any] = OTHER_VENUE) -> None:
+    (chain.home / "orders").write_text(json.dumps(order))
+    digest = chain.run("council", "draft", "orders", *venue[:2], "--out", f"decree-{number}")["digest"]
+    chain.run("council", "sign", f"decree-{number}", *CHAIR, "--agree", digest, "--out", f"signed-{number}")
+    chain.run("council", "submit", f"signed-{number}", "--id", number, *venue)
+
+
 def pay(chain: Consortium, *numbers: int) -> Receipts:
     """Pays each of those cycles, and saves its receipts."""
     return {
@@ -99,6 +106,10 @@ def use_rules_that_have_changed(chain: Consortium, protocol: int) -> None:
     assert outcome(chain, next(ids), {"funder": {"account": member, "from": funder}}) == "ok"
     even = [settle(member, payee, BALANCE + 5), settle(payer, payee, 2 * BALANCE), settle(payer, member, 5)]
     assert bool(outcome(chain, next(ids), {"net": even})["netted"]["draws"]) == (protocol == 10)
+    if (chain.home / "chair").exists():
+        decree(chain, next(ids), {"suspend": 1}, VENUE)
+        assert chain.refusal("withdraw", "--id", 20 + protocol, *OTHER_VENUE) == "suspended"
+        decree(chain, next(ids), {"resume": 1}, VENUE)
 
 
 @pytest.mark.parametrize("protocols", [(9,), (10,), (11,), (9, 10, 11), (9, 11)], ids=str)
@@ -295,7 +306,9 @@ def test_a_chain_whose_signers_split_still_ignores_the_plan_that_they_left(progr
 @pytest.mark.parametrize(
     ("protocol", "previews"), [(10, ["core"]), (11, ["core"]), (11, ["core", "parcels", "pipeline"])], ids=str
 )
-def test_a_drained_test_chain_leaves_its_previews(programs: Consortium, protocol: int, previews: list[str]) -> None:
+def test_a_drained_test_chain_leaves_its_previews(
+    programs: Consortium, protocol: int, previews: list[str]
+) -> None:
     chain = programs
     found(chain, protocol, "--test", previews=previews)
     receipts = pay(chain, 1, 2)
@@ -310,10 +323,7 @@ def test_a_private_test_chain_that_changed_epoch_while_it_ran_stays_private(prog
     chain.run("keygen", "auditor", "auditor")
     found(chain, 11, "--test", "--private", "auditor/auditor.toml", "--notice-s", 0)
     receipts = pay(chain, 1)
-    (chain.home / "orders").write_text('{"set": {"checkpoint_heights": 128}}')
-    digest = chain.run("council", "draft", "orders", *READER, "--out", "decree")["digest"]
-    chain.run("council", "sign", "decree", *CHAIR, "--agree", digest, "--out", "signed")
-    chain.run("council", "submit", "signed", "--id", 1, *OTHER_VENUE)
+    decree(chain, 1, {"set": {"checkpoint_heights": 128}})
     until("the epoch ends", lambda: chain.run("epochs", *READER)["epoch"] == 1)
     receipts |= pay(chain, 2)
     index = [*INDEX, "--accounts", "openings/venue-0.csv", "--until", "now"]
@@ -328,3 +338,29 @@ def test_a_private_test_chain_that_changed_epoch_while_it_ran_stays_private(prog
     assert chain.run("books", "verify", 0, *READER)["differences"] == []
     auditor = ["--key", "auditor/auditor.key", "--accounts", "openings/accounts.csv"]
     assert chain.run("audit", "--validator", ARCHIVE, *auditor, "--to-height", top)["from_height"] == 1
+
+
+@pytest.mark.parametrize("protocol", [10, 11])
+def test_a_migrated_chain_seats_a_newcomer_by_decree(programs: Consortium, protocol: int) -> None:
+    """The newcomer's genesis is of the old protocol, and it has no folder to migrate."""
+    chain, new = programs, len(EVERYONE)
+    found(chain, protocol, "--notice-s", 0)
+    receipts = pay(chain, 1)
+    hand_over(chain)
+
+    peers, api, operator = (f"127.0.0.1:{chain.first_port + 3 * new + k}" for k in range(3))
+    chain.run("keygen", "validator", f"v{new}", "--address", peers, "--api", api)
+    genesis = ["--genesis", "genesis.toml", "--chain-id", chain.status(0)["chain"]]
+    chain.run("setup", f"v{new}", *genesis, "--number", new, "--archive")
+    chain.edit(f"v{new}/config.toml", "retention_mb = 16384", f"operator_listen = '{operator}'")
+    assert "epochs.json" in chain.refusal_to_start(chain.today, new)
+    (chain.home / f"v{new}/epochs.json").write_text(json.dumps(chain.run("epochs", *READER)))
+    decree(chain, 1, {"seat": new, "files": [f"v{new}/validator.toml"]})
+    chain.start([new])
+    until("it is seated", lambda: new in chain.run("epochs", *READER)["validators"])
+
+    chain.kill([1])
+    [(top, _)] = chain.pay(40)
+    assert chain.paid(1, new, top) == TWO_BATCHES
+    assert_kept(chain, receipts)
+    assert chain.run("audit", "--validator", new, *READER, "--to-height", top)["from_height"] == 1

@@ -9,7 +9,7 @@ from typing import Any
 
 import pytest
 
-from consortium import ARCHIVE, EVERYONE, Consortium, until
+from consortium import ARCHIVE, EVERYONE, Consortium, release, until
 
 CONFIGS = [f"v{v}/config.toml" for v in EVERYONE]
 
@@ -215,14 +215,17 @@ def test_a_chain_goes_on_from_a_lower_disk_if_its_base_is_lost(chain: Consortium
     assert chain.pay(1) != lost
 
 
-def test_localnet_migrates_its_old_folder_unasked(programs: Consortium) -> None:
+@pytest.mark.parametrize(("protocol", "flags"), [(9, []), (11, ["--council=2/3"])])
+def test_localnet_migrates_its_old_folder_unasked(
+    programs: Consortium, protocol: int, flags: list[str]
+) -> None:
     home, manifest = programs.home, programs.home / "net/localnet.json"
     (home / "cycle").write_text('{"settle": [[0, -5], [1, 5]]}\n')
     genesis = ["--genesis", "net/genesis.toml"]
     venue = ["--key", "net/venues/venue-0.key", "--journal", "journal", *genesis]
-    for number, program in enumerate([programs.released, programs.today, programs.today]):
+    for number, program in enumerate([release(protocol), programs.today, programs.today]):
         programs.program = program
-        network = subprocess.Popen([program, "localnet", "--validators=4", "--dir=net"], cwd=home)
+        network = subprocess.Popen([program, "localnet", "--validators=4", "--dir=net", *flags], cwd=home)
         programs.children.append(network)
         try:
             until("it is up", lambda: manifest.exists() or programs.children[-1].poll())

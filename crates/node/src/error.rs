@@ -17,13 +17,15 @@ pub enum NodeError {
     /// The config, the genesis or the key cannot be used.
     #[error(transparent)]
     File(#[from] FileError),
-    /// The chain's latest epoch has protocol 9, which this program verifies but does not run.
+    /// The chain's latest epoch has this earlier protocol, which this program only verifies.
     #[error(
-        "this chain is in protocol 9, which this program does not run; nothing has been \
-         changed. Stop the venues and then every validator, and run `tidewater migrate`; or start \
-         the earlier program again"
+        "this chain is in protocol {0}, which this program does not run; nothing has been changed. \
+         To upgrade it: (1) start the earlier program again, until no venue has sent anything for \
+         ten seconds; (2) stop every validator; (3) make a hand-over with this program's \
+         `tidewater migrate`, as CHANGELOG.md says. If the others have done that, run \
+         `tidewater migrate apply` on a peer's `epochs.json`"
     )]
-    MigrationNeeded,
+    MigrationNeeded(u32),
     /// A peer or a client has shown a hand-over that ends the validator's epoch.
     #[error(
         "a hand-over has ended this validator's epoch, and is now in the file that `epochs_file` \
@@ -89,7 +91,7 @@ impl NodeError {
     pub fn code(&self) -> &'static str {
         match self {
             Self::File(error) => error.code(),
-            Self::MigrationNeeded => "migration_needed",
+            Self::MigrationNeeded(_) => "migration_needed",
             Self::EpochEnded => "epoch_ended",
             Self::Rival(_) => "forked",
             Self::UpgradeNeeded(_) => "upgrade_needed",
