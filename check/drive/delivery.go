@@ -22,7 +22,7 @@ const (
 // sign gives a copy of a batch that is signed, and valid for so long.
 func (d *driver) sign(b wire.Batch, life time.Duration) *wire.Batch {
 	d.awaitVenues()
-	b.Chain, b.IsProtocol9, b.Deadline = d.verifier.History(), d.runsRelease(), wire.Deadline{}
+	b.Chain, b.IsProtocol9, b.Deadline = d.verifier.History(), d.runsProtocol9(), wire.Deadline{}
 	if life != forever || b.IsProtocol9 || len(b.Cosigners) > 0 {
 		setbacks := max(d.setbacks.Load(), d.verifier.FewestSetbacks())
 		b.Deadline = wire.Deadline{Set: true, Time: wire.Time{Setbacks: setbacks, Ms: uint64(time.Now().Add(life).UnixMilli())}}

@@ -112,8 +112,10 @@ func (d *driver) followHandOver() bool {
 	return true
 }
 
-// runsRelease says whether the validators still run the released program, and so protocol 9.
+// runsRelease says whether the validators still run the released program.
 func (d *driver) runsRelease() bool { return d.Released != "" && !d.isMigrated.Load() }
+
+func (d *driver) runsProtocol9() bool { return d.runsRelease() && d.verifier.Genesis.IsProtocol9() }
 
 func (d *driver) program() string {
 	if d.runsRelease() {

@@ -45,7 +45,7 @@ func (d *driver) tryLimits(ctx context.Context) {
 			l.meter = d.meterOn(l.dice.IntN(d.Validators), l.pool)
 		}
 		send(l.several(l.banks), l.several(l.brokers), l.dice.IntN(3) == 0)
-		if d.Nets && !d.runsRelease() {
+		if d.Nets && !d.runsProtocol9() {
 			trade := func() wire.Tx { return l.several(l.brokers)[0] }
 			send([]wire.Tx{{Kind: wire.Noop}}, []wire.Tx{l.net(8, trade)}, l.dice.IntN(3) == 0)
 		}

@@ -73,7 +73,7 @@ def assert_kept(chain: Consortium, receipts: Receipts) -> None:
         again = {number: chain.run(*chain.submission(number, TWO_BATCHES, journal)) for number in receipts}
         assert {number: report["batches"] for number, report in again.items()} == receipts
     (chain.home / "epochs").write_text(json.dumps(chain.run("epochs", *READER)))
-    for batch in sum(receipts.values(), []):
+    for batch in (batch for batches in receipts.values() for batch in batches):
         saved = chain.run("verify", f"saved/0-{batch['first_nonce']}.json", "--epochs", "epochs")
         assert saved["height"] == batch["height"]
 
@@ -185,6 +185,10 @@ def test_a_venue_that_keeps_paying_is_shut_out_and_loses_nothing(programs: Conso
             if ended.returncode == 0:
                 paid[len(paid)] = json.loads(ended.stdout)["batches"]
 
+    def await_payments() -> None:
+        earlier = len(paid)
+        until("it pays", lambda: len(paid) > earlier + 2)
+
     def move_the_apis(old: int, new: int) -> None:
         for v, config in enumerate(CONFIGS):
             ports = (chain.first_port + it + 3 * v + 1 for it in (old, new))
@@ -194,7 +198,7 @@ def test_a_venue_that_keeps_paying_is_shut_out_and_loses_nothing(programs: Conso
     venue.start()
     try:
         for _ in range(40):  # It is nearly always the first.
-            until("it pays", lambda since=len(paid): len(paid) > since + 2)
+            await_payments()
             chain.kill()
             chain.program = chain.today
             reports = [chain.run("migrate", "report", "--config", it, "--out", "report") for it in CONFIGS]
