@@ -85,7 +85,7 @@ def assert_goes_on(chain: Consortium, receipts: Receipts, number: int) -> int:
     for v in EVERYONE:
         assert [chain.paid(it, v, top) for it in [*receipts, number]] == [TWO_BATCHES] * len(receipts) + [1]
     audit = chain.run("audit", "--validator", ARCHIVE, *READER, "--to-height", top)
-    assert (audit["from_height"], audit["height"]) == (1, top)
+    assert (audit["from_height"], audit["heights"]) == (1, top)
     return top
 
 
@@ -143,7 +143,8 @@ def test_all_that_users_stored_goes_on(programs: Consortium, protocols: tuple[in
     assert_kept(chain, receipts)
     for protocol in protocols:
         for journal in "journal", "empty-journal":
-            assert chain.refusal(*chain.submission(20 + protocol, 1, journal)) == "withdrawn"
+            [withdrawn] = chain.attempt(*chain.submission(20 + protocol, 1, journal))["batches"]
+            assert withdrawn["answer"] == "superseded"
     assert chain.run("cosign", "review", "old-draft", "--venue", 1)["digest"] == digest
     assert "expired" in json.dumps(chain.attempt("cosign", "settle", "old-draft", "--id", 5, *VENUE))
     draft_and_sign("new-draft", "--allow-renewal")
@@ -245,7 +246,16 @@ def test_no_id_that_a_release_freed_is_paid_again(programs: Consortium, protocol
     receipts |= pay(chain, 8)
     free_from(1, protocols[1])
     hand_over(chain)
-    assert_kept(chain, receipts)
+
+    for number, batches in receipts.items():
+        assert chain.run(*chain.submission(number, TWO_BATCHES))["batches"] == batches
+        assert chain.refusal(*chain.submission(number, TWO_BATCHES, "empty-journal")) == "used_before"
+    # Protocol 10 kept no record of which freed ids had been used, so all below the ceiling now are.
+    fresh = 5 * 10**12 if 10 in protocols else 3
+    assert outcome(chain, fresh, {"noop": {}}) == "ok"
+    top = chain.run("account", 0, *READER)["height"]
+    assert [chain.paid(number, min_height=top) for number in receipts] == [TWO_BATCHES] * 3
+    assert chain.run("audit", "--validator", ARCHIVE, *READER)["from_height"] == 1
 
 
 @pytest.mark.parametrize("protocol", [10, 11])
@@ -367,4 +377,9 @@ def test_a_migrated_chain_seats_a_newcomer_by_decree(programs: Consortium, proto
     [(top, _)] = chain.pay(40)
     assert chain.paid(1, new, top) == TWO_BATCHES
     assert_kept(chain, receipts)
-    assert chain.run("audit", "--validator", new, *READER, "--to-height", top)["from_height"] == 1
+    assert (
+        chain.run("audit", "--validator", new, *READER, "--epochs", "epochs", "--to-height", top)[
+            "from_height"
+        ]
+        == 1
+    )
