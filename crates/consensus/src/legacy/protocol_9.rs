@@ -13,7 +13,9 @@ use tidewater_types::{
 };
 
 use crate::availability::{Readiness, RoundRobin};
-use crate::commit::{History, decide_at_the_end, first_acknowledged, order_history, through_first_commit};
+use crate::commit::{
+    History, decide_at_the_end, first_acknowledged, order_history, through_first_commit,
+};
 use crate::leaders::Schedule;
 use crate::{Citation, Commit, Decision, Graph, Load, ParcelId, Slot, Vertex, decide};
 
