@@ -68,7 +68,8 @@ async def test_an_id_that_was_paid_on_the_old_chain_is_repeated_on_the_new(
         with Venue(client, key, workspace.folder / "python.journal") as north:
             with pytest.raises(UsedBeforeError):
                 await north.settle(1, [Settle({0: -100, 1: 100})])
-            await north.settle(2, [Settle({0: -1, 1: 1})])
+            await north.reopen(2)
+            await north.settle(3, [Settle({0: -1, 1: 1})])
     assert paid(workspace, new) == 101
     workspace.run(f"audit {new} --accounts accounts.csv --validator 0")
 
@@ -76,7 +77,7 @@ async def test_an_id_that_was_paid_on_the_old_chain_is_repeated_on_the_new(
 # On a real chain North would send nothing to a stand-in that lacks the validator's key.
 @pytest.mark.parametrize("old", ["--test"], indirect=True)
 @pytest.mark.parametrize("ordered", [True, False])
-async def test_a_cycle_that_the_old_chain_paid_in_part_is_finished_on_the_new(
+async def test_a_cycle_that_the_old_chain_paid_in_part_gets_no_further_on_the_new(
     workspace: Workspace, old: str, ordered: bool
 ) -> None:
     # North is told that the validator has moved, to where its batches are kept. Only the first goes on.
@@ -97,8 +98,9 @@ async def test_a_cycle_that_the_old_chain_paid_in_part_is_finished_on_the_new(
     for name, amount in ("other", 2), ("same", 1):
         workspace.write(name, (json.dumps({"settle": [[0, -amount], [1, amount]]}) + "\n") * 1030)
     desk = f"{new} --journal new.journal --id 7{'' if ordered else ' --unordered'}"
-    assert workspace.error_code(f"submit other {desk}") == "id_reused"
-    assert paid(workspace, new) == 1024
-    for _ in range(2):
-        assert workspace.error_code(f"submit same {desk}") == "used_before"
-        assert paid(workspace, new) == 1030
+    assert workspace.error_code(f"submit same {desk}") == "on_hold"
+    workspace.run(f"reopen {new} --journal new.journal --id 8")
+    # The old chain may have paid or withdrawn the rest after its export.
+    for name in "other", "same", "same":
+        assert workspace.error_code(f"submit {name} {desk}") == "before_restart"
+        assert paid(workspace, new) == 1024

@@ -22,6 +22,11 @@ const (
 // sign gives a copy of a batch that is signed, and valid for so long.
 func (d *driver) sign(b wire.Batch, life time.Duration) *wire.Batch {
 	d.awaitVenues()
+	return d.signNow(b, life)
+}
+
+// signNow is the same while the venues are stopped.
+func (d *driver) signNow(b wire.Batch, life time.Duration) *wire.Batch {
 	b.Chain, b.IsProtocol9, b.Deadline = d.verifier.History(), d.runsProtocol9(), wire.Deadline{}
 	if life != forever || b.IsProtocol9 || len(b.Cosigners) > 0 {
 		setbacks := max(d.setbacks.Load(), d.verifier.FewestSetbacks())

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -89,6 +90,14 @@ func (d *driver) unknownVenue() uint64 {
 // followHandOver learns of the new epoch as a venue would, and lets the venues go on.
 func (d *driver) followHandOver() bool {
 	defer d.venuesStop.Unlock()
+	if !d.learnOfHandOver() {
+		return false
+	}
+	all := d.verifier.HandOvers()
+	return !all[len(all)-1].Restarts(all[:len(all)-1]) || d.reopen()
+}
+
+func (d *driver) learnOfHandOver() bool {
 	ended := len(d.verifier.HandOvers())
 	for _, v := range d.honest() {
 		isFollowed := d.await(func() bool {
@@ -110,6 +119,26 @@ func (d *driver) followHandOver() bool {
 		lower(&d.served[v])
 	}
 	return true
+}
+
+// Reopenings start here, above all that the loaded venues use, and below their ceilings.
+const reopeningNonce = 1 << 61
+
+// reopen lifts the hold on each loaded venue. A payment that was dropped meanwhile then commits.
+func (d *driver) reopen() bool {
+	first := reopeningNonce + wire.CycleNonces*uint64(len(d.verifier.HandOvers()))
+	postings := []wire.Posting{{Account: 0, Delta: -1}, {Account: 1, Delta: 1}}
+	early := d.signNow(wire.Batch{FirstNonce: first - 1, Txs: []wire.Tx{{Kind: wire.Settle, Postings: postings}}}, forever)
+	isAnswered := func(b *wire.Batch, holds func(wire.Answer) bool) bool {
+		return d.await(func() bool { return slices.ContainsFunc(d.submit(d.honest()[0], 0, b), holds) })
+	}
+	hasReceipt := func(a wire.Answer) bool { return a.Receipt != nil }
+	ok := isAnswered(early, func(a wire.Answer) bool { return a.Progress == "on_hold" })
+	for venue := range uint64(d.Venues) {
+		b := wire.Batch{Venue: venue, FirstNonce: first, Txs: []wire.Tx{{Kind: wire.Reopen}}}
+		ok = ok && isAnswered(d.signNow(b, forever), hasReceipt)
+	}
+	return ok && isAnswered(early, hasReceipt)
 }
 
 // runsRelease says whether the validators still run the released program.

@@ -69,7 +69,10 @@ def test_a_journal_keeps_a_bar_that_was_given_up(chain: Harbour) -> None:
         data.with_name("backup").rename(data)
     chain.migrate("--give-up", "--key", "chair/councillor.key")
     chain.start()
-    assert answer(chain, 50) == "superseded"
+    chain.reopen(60, venue=1)
+    cycle = chain.write_lines("own", [PAYMENT])
+    assert chain.refusal("submit", cycle, *chain.desk(1, 50)) == "before_restart"
+    assert chain.run("paid", *STANDBY, 50)["state"] == "withdrawn"
 
 
 def test_a_bar_ends_a_trade_for_both_signers(chain: Harbour) -> None:

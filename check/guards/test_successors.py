@@ -26,11 +26,16 @@ def successor_of(chain: Harbour, has_council: bool = True) -> Iterator[Harbour]:
         yield successor
 
 
+def reopen(successor: Harbour, *venues: int) -> None:
+    for venue in venues:
+        successor.reopen(next(successor.ids), venue)
+
+
 def rights(chain: Harbour) -> list[Any]:
     """What each venue gets when it issues, and when it debits each venue's first account."""
     issue = {"issue": {"account": 201, "amount": 1}}
     debits = [{"settle": [[account, -1], [201, 1]]} for account in (0, 100, 200)]
-    suspended = chain.refusal("submit", chain.write_lines("one", [issue]), *chain.desk(1))
+    suspended = chain.refusal("withdraw", *chain.desk(1))
     return [suspended, *(chain.outcomes(venue, [issue, *debits]) for venue in (0, 2))]
 
 
@@ -67,10 +72,15 @@ def test_a_successor_keeps_what_the_council_decided(chain: Harbour) -> None:
     with successor_of(chain) as second:
         summary = second.words("genesis", "confirm", "genesis.toml", "--accounts", "accounts.csv")
         assert "venue 1 is SUSPENDED" in summary
+        reopen(second, 0, 2)
+        second.decree([{"lift_hold": 1}])
         assert rights(second) == before
         with successor_of(second) as third:
+            third.decree([{"lift_hold": 1}])
+            reopen(third, 0, 2)
             assert rights(third) == before
             third.decree([{"resume": 1}])
+            reopen(third, 1)
             assert third.outcomes(1, [{"settle": [[101, -1], [201, 1]]}]) == ["ok"]
             third.run("audit", "--validator", 0, "--key", "w0/venue.key")
 
@@ -89,6 +99,7 @@ def test_a_removed_venues_accounts_stay_suspended_under_a_new_key(chain: Harbour
     chain.run("keygen", "venue", "w1")
     debit = [{"settle": [[100, -1], [201, 1]]}]
     with successor_of(chain) as successor:
+        reopen(successor, 1)
         assert successor.outcomes(1, debit) != ["ok"]
         successor.decree([{"resume": 1}])
         assert successor.outcomes(1, debit) == ["ok"]
@@ -148,8 +159,11 @@ def test_a_predecessors_id_is_not_paid_again_by_a_new_key(chain: Harbour) -> Non
         )
         submit = "submit", successor.write_lines("cycle", payment)
         assert successor.refusal(*submit, *successor.desk(1, 7)) == "used_before"
+        assert successor.refusal(*submit, *successor.desk(1, 9)) == "on_hold"
+        successor.reopen(8, venue=1)
+        assert successor.refusal(*submit, *successor.desk(1, 6)) == "before_restart"
         assert successor.run(*submit, *successor.desk(1, 9))["run"] == "new"
         successor.run(
             "export-accounts", "out", "--accounts", "accounts.csv", "--validator", 0, "--key", "w0/venue.key"
         )
-        assert f",{7 << 20}-{(8 << 20) - 1}," in (successor.home / "out").read_text()
+        assert f",{7 << 20}-{(10 << 20) - 1}," in (successor.home / "out").read_text()

@@ -21,6 +21,7 @@ type council struct {
 	suspended, suspendedKeys wire.Numbers
 	honoursPledges           wire.Numbers                   // the suspended venues whose pledgees keep their rights
 	administrations          map[uint64]wire.Administration // by suspended venue
+	holds                    map[uint64]wire.Option         // by held venue, the time at which its pledges stand
 	pending                  *wire.Decree                   // or nil
 	due                      uint64
 	ready                    wire.Numbers
@@ -30,7 +31,8 @@ func (s *State) foundCouncil() {
 	g := s.genesis
 	s.council = council{genesis: g, chain: g.ChainID(), handOver: g.ChainID(), charter: g.FirstCharter(), assets: g.FirstAssets(),
 		accountLimit: uint64(len(s.balances)) + g.OpenQuota*uint64(len(g.Venues)),
-		suspended:    wire.Numbers{}, suspendedKeys: wire.Numbers{}, honoursPledges: wire.Numbers{}, administrations: map[uint64]wire.Administration{}}
+		suspended:    wire.Numbers{}, suspendedKeys: wire.Numbers{}, honoursPledges: wire.Numbers{}, holds: map[uint64]wire.Option{},
+		administrations: map[uint64]wire.Administration{}}
 	supply, _ := s.Supply()
 	for asset := range s.assets {
 		s.assets[asset].Outstanding = supply[asset]
@@ -53,6 +55,10 @@ func (s *State) Enter(h *wire.HandOver) {
 	}
 	s.renewQuotas(&ended, h.Charter)
 	s.begin(ended.under(h.Charter), h.Digest())
+	if h.Restarts(s.handOvers) {
+		s.holdAll()
+	}
+	s.handOvers = append(s.handOvers, h)
 }
 
 // renewQuotas starts the quota of each venue that gets a new key afresh, if all of them fit.
@@ -78,6 +84,7 @@ func (s *State) Outstanding() (amounts []uint64) {
 func (c council) copy() council {
 	c.assets, c.suspended, c.suspendedKeys = slices.Clone(c.assets), maps.Clone(c.suspended), maps.Clone(c.suspendedKeys)
 	c.administrations, c.honoursPledges = maps.Clone(c.administrations), maps.Clone(c.honoursPledges)
+	c.holds = maps.Clone(c.holds)
 	return c
 }
 
@@ -95,7 +102,10 @@ func (c *council) digest() wire.Digest {
 		w = w.Uint(c.due).Set(c.ready).Decree(c.pending)
 	}
 	if c.charter.Version >= 12 {
-		w = w.Set(c.honoursPledges)
+		w = w.Set(c.honoursPledges).Count(len(c.holds))
+		for _, venue := range slices.Sorted(maps.Keys(c.holds)) {
+			w = w.Uint(venue).Option(c.holds[venue])
+		}
 	}
 	return wire.Hash("tidewater/state-council", w)
 }
@@ -107,7 +117,10 @@ func (c *council) suspend(venue uint64, honoursPledges bool) {
 	}
 }
 
-func (s *State) isSuspended(id uint64) bool { return s.suspended[s.profiles[id].Keeper] }
+// isSuspended is also true of a held account, for the few debits that were not dropped.
+func (s *State) isSuspended(id uint64) bool {
+	return s.suspended[s.profiles[id].Keeper] || s.isHeld(id)
+}
 
 // enact passes a decree whole, or changes nothing.
 func (s *State) enact(d *wire.Decree, now wire.Time) (outcome wire.Outcome) {
@@ -125,7 +138,9 @@ func (s *State) enact(d *wire.Decree, now wire.Time) (outcome wire.Outcome) {
 	if !after.obey(d, now.Ms) {
 		return wire.Outcome{Tag: wire.BadOrders}
 	}
+	held := s.holds
 	s.council = after
+	s.extendPledges(held)
 	for _, o := range d.Orders {
 		if o.Kind == wire.List {
 			account := s.add(o.Asset.Outstanding, &wire.Profile{Asset: asset, Keeper: o.Number})
@@ -290,6 +305,9 @@ func (c *council) obeyOrder(o wire.Order) bool {
 		delete(c.suspendedKeys, o.Number)
 		delete(c.honoursPledges, o.Number)
 		delete(c.administrations, o.Number)
+	case wire.LiftHold:
+		delete(c.holds, o.Number)
+		return isVenue && c.charter.Version >= 12
 	case wire.Administer:
 		c.administrations[o.Number] = o.Administration
 		return c.suspended[o.Number] && o.By < venues

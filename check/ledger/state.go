@@ -14,9 +14,10 @@ type State struct {
 	Venues   []wire.VenueLeaf
 	Secrets  wire.Secrets // of the last height if it is private, without its answers
 
-	nowMs    uint64 // of the height that is running
-	balances []uint64
-	profiles []*wire.Profile // shared between accounts, and never changed in place
+	nowMs     uint64           // of the height that is running
+	handOvers []*wire.HandOver // the offline ones that it has entered
+	balances  []uint64
+	profiles  []*wire.Profile // shared between accounts, and never changed in place
 
 	balanceTree, profileTree, venueTree tree
 	council                             // under the root from protocol 10 on

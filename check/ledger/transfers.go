@@ -41,7 +41,7 @@ func (t tentative) commit() {
 // isPledged says whether a pledge on the account is in force.
 func (s *State) isPledged(id uint64) bool {
 	p := s.profiles[id]
-	return p.Restriction == wire.Pledged && s.nowMs <= p.Pledge.Until && !s.administrations[p.Keeper].VoidPledges
+	return p.Restriction == wire.Pledged && s.pledgeTime(id) <= p.Pledge.Until && !s.administrations[p.Keeper].VoidPledges
 }
 
 func (s *State) controller(id uint64) uint64 {
@@ -101,7 +101,7 @@ func (s *State) allow(signers []uint64, legs []leg) wire.Outcome {
 	for _, l := range legs {
 		_, isAdministered := s.administrations[s.profiles[l.Account].Keeper]
 		isHonoured := s.isPledged(l.Account) && s.honoursPledges[s.profiles[l.Account].Keeper]
-		if l.debit && s.isSuspended(l.Account) && !((isAdministered || isHonoured) && s.controls(signers, l.Account)) {
+		if l.debit && s.isSuspended(l.Account) && !((isAdministered || isHonoured) && s.controls(signers, l.Account) && !s.isHeld(l.Account)) {
 			return naming(wire.Suspended, l.Account)
 		}
 	}

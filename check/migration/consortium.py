@@ -187,6 +187,11 @@ class Consortium:
         self.start()
         return plan
 
+    def reopen(self, number: int, venue: int = 0, *corrections: object) -> Any:
+        """Lifts the hold that a restart has put on a venue."""
+        who = ["--key", f"w{venue}/venue.key", "--journal", f"reopening-{venue}", "--timeout", PATIENCE_S]
+        return self.run("reopen", *corrections, "--id", number, *who)
+
     def submission(self, number: int, size: int, journal: str = "journal") -> list[object]:
         """The command by which venue 0 pays 1 to account `1 + number`, `size` times over."""
         line = {"settle": [[0, -1], [1 + number, 1]], "ref": f"cycle-{number}-".ljust(40, "x")}

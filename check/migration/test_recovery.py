@@ -138,12 +138,14 @@ def test_the_numbers_that_a_discarded_height_gave_out_are_retired(programs: Cons
 
     end = chain.migrate("--give-up", "--height", before)["retires_below"]
     chain.start()
+    chain.reopen(0, venue=1)
+    chain.reopen(10)
     assert outcome(chain, 1, 1, OPEN)["opened"] == end > unlogged
-    assert outcome(chain, 0, 4, {"cap": {"account": 1, "venue": 1}})["metered"] > end
-    assert "unknown_account" in str(outcome(chain, 0, 5, {"settle": [[0, -1], [account, 1]]}))
-    assert "unknown_account" in str(outcome(chain, 0, 6, {"room": {"meter": meter, "set": 9}}))
+    assert outcome(chain, 0, 11, {"cap": {"account": 1, "venue": 1}})["metered"] > end
+    assert "unknown_account" in str(outcome(chain, 0, 12, {"settle": [[0, -1], [account, 1]]}))
+    assert "unknown_account" in str(outcome(chain, 0, 13, {"room": {"meter": meter, "set": 9}}))
 
-    [(last, _)], reader = chain.pay(7), ["--key", "w0/venue.key"]
+    [(last, _)], reader = chain.pay(14), ["--key", "w0/venue.key"]
     chain.run("audit", "--validator", ARCHIVE, *reader, "--to-height", last)
     chain.run("index", *reader, "--until", f"height:{last}")
     assert chain.run("books", "verify", 0, *reader)["differences"] == []
@@ -185,4 +187,5 @@ def test_a_number_that_no_disk_remembers_goes_to_no_other_venue(programs: Consor
         shutil.move(chain.home / f"backup{v}", chain.home / f"v{v}/data")
     chain.migrate("--give-up")
     chain.start()
+    chain.reopen(0, venue=1)
     assert outcome(chain, 1, 1, OPEN)["opened"] > given_up

@@ -271,6 +271,9 @@ def test_a_chain_that_gave_up_heights_loses_no_more(programs: Consortium, protoc
     assert not hand_over(chain)["gives_up"]
     assert_kept(chain, receipts)
     assert chain.refusal("verify", f"lost/0-{3 << 20}.json", "--epochs", "epochs") == "given_up"
+    assert chain.refusal(*chain.submission(3, TWO_BATCHES)) == "on_hold"
+    chain.reopen(39)
+    assert chain.refusal(*chain.submission(3, TWO_BATCHES)) == "before_restart"
     assert chain.paid(3, min_height=assert_goes_on(chain, receipts, 40)) == 0
 
 

@@ -1,12 +1,16 @@
-"""After a `--give-up`, nothing that ran in the lost history runs again with another meaning."""
+"""After a restart, nothing old acts by itself."""
 
+import http.client
 import json
 import shutil
+import subprocess
+import time
+from contextlib import closing, suppress
 from typing import Any
 
 import pytest
 
-from consortium import ARCHIVE, BALANCE, EVERYONE, Consortium
+from consortium import ACCOUNTS, ARCHIVE, BALANCE, EVERYONE, Consortium, until
 
 OPEN = {"open": {"asset": 0}}
 READER = ["--key", "w0/venue.key"]
@@ -24,10 +28,10 @@ def pay(source: int, target: int, amount: int) -> dict[str, Any]:
     return {"settle": [[source, -amount], [target, amount]]}
 
 
-def submit(chain: Consortium, venue: int, number: int, lines: list[Any], journal: str = "journal") -> Any:
+def submit(chain: Consortium, venue: int, number: int, lines: list[Any], journal: str = "journal", wait_s: int = 120) -> Any:
     (chain.home / "cycle").write_text("\n".join(map(json.dumps, lines)))
     who = ["--key", f"w{venue}/venue.key", "--journal", f"w{venue}/{journal}"]
-    return chain.run("submit", "cycle", "--id", number, "--receipts", "saved", *who)
+    return chain.attempt("submit", "cycle", "--id", number, "--receipts", "saved", "--timeout", wait_s, *who)
 
 
 def failed(report: Any) -> list[int]:
@@ -50,26 +54,92 @@ def test_a_failed_line_that_was_sent_again_in_another_form_is_paid_once(chain: C
     chain.migrate("--give-up", "--height", before)
     chain.start()
 
+    assert submit(chain, 0, 2, again, "another")["error"]["code"] == "on_hold"
+    chain.reopen(10)
     assert failed(submit(chain, 0, 2, again, "another")) == []
-    submit(chain, 0, 3, [pay(5, 2, BALANCE)], "new")
+    assert failed(submit(chain, 0, 11, [pay(5, 2, BALANCE)], "new")) == []
+    assert submit(chain, 0, 1, first, "new")["error"]["code"] == "before_restart"
     for journal in "journal", "journal", "new":
         assert failed(submit(chain, 0, 1, first, journal)) == [2]
     assert [balance(chain, 1), balance(chain, 3)] == [BALANCE + 5, 2 * BALANCE + 9]
+    paid = chain.run("paid", "--id", 1, "--cycle", "cycle", *READER, "--journal", "new")
+    assert paid["before_restart"] and "unpaid" not in paid
     last = chain.run("verify", "saved/0-1048576.json")["height"]
     chain.run("audit", "--validator", ARCHIVE, *READER, "--to-height", last)
     chain.run("index", *READER, "--until", f"height:{last}")
     assert chain.run("books", "verify", 0, *READER)["differences"] == []
 
 
-def test_read_keys_outlast_a_give_up_only_if_too_few_disks_are_lost_to_undo_a_receipt(
-    chain: Consortium,
-) -> None:
+def test_read_keys_end_even_if_no_disk_was_lost(chain: Consortium) -> None:
     chain.run("delegate", "reader.key", *READER)
-    for lost, code in (2, None), (3, "bad_credential"):
-        chain.pay(lost)
-        chain.drain()
-        for v in [v for v in EVERYONE if v != ARCHIVE][:lost]:
-            shutil.rmtree(chain.home / f"v{v}/data")
-        assert chain.migrate("--give-up")["ends_read_keys"] == bool(code)
-        chain.start()
-        assert chain.attempt("account", 1, "--key", "reader.key").get("error", {}).get("code") == code
+    chain.drain()
+    chain.migrate("--give-up")
+    chain.start()
+    assert chain.refusal("account", 1, "--key", "reader.key") == "bad_credential"
+
+
+def mandate(account: int, allow: bool) -> dict[str, Any]:
+    return {"mandate": {"account": account, "venue": 1, "allow": allow}}
+
+
+def test_a_revocation_that_no_disk_remembers_lets_nobody_debit(chain: Consortium) -> None:
+    submit(chain, 0, 1, [mandate(4, True), mandate(5, True)])
+    chain.drain()
+    for v in EVERYONE:
+        shutil.copytree(chain.home / f"v{v}/data", chain.home / f"backup{v}")
+    chain.start()
+    assert failed(submit(chain, 0, 2, [mandate(4, False)])) == []
+    chain.kill()
+    for v in EVERYONE:
+        shutil.rmtree(chain.home / f"v{v}/data")
+        shutil.move(chain.home / f"backup{v}", chain.home / f"v{v}/data")
+    chain.migrate("--give-up")
+    chain.start()
+
+    chain.reopen(1, venue=1)
+    debits = [pay(4, ACCOUNTS, 100), pay(5, ACCOUNTS, 100)]
+    waiting = submit(chain, 1, 2, debits, wait_s=3)["error"]
+    assert waiting["code"] == "unanswered" and "on hold after a restart: 0." in waiting["message"]
+    shown = chain.run("reopen", "--show", *READER, "--journal", "w0/journal")
+    assert (shown["on_hold"], shown["highest_id"]) == (True, "2")
+    assert [(it["first"], it["last"]) for it in shown["accounts"] if it["mandates"]] == [(4, 5)]
+    assert shown["undone"] == [{"id": "2", "line": mandate(4, False)}]
+
+    port = chain.first_port + 20
+    gateway = [chain.today, "gateway", *READER, "--journal", "w0/journal", "--listen", f"127.0.0.1:{port}"]
+    chain.children.append(subprocess.Popen(gateway, cwd=chain.home))
+
+    def ask(method: str, path: str, body: object = None) -> Any:
+        with suppress(OSError), closing(http.client.HTTPConnection("127.0.0.1", port)) as connection:
+            token = (chain.home / "w0/journal.token").read_text().strip()
+            text = "" if body is None else json.dumps(body)
+            connection.request(method, path, text, {"Authorization": f"Bearer {token}"})
+            response = connection.getresponse()
+            return response.status, json.load(response)
+
+    assert until("it answers", lambda: ask("GET", "/rights"))[1]["undone"] == shown["undone"]
+    for path, status, code in ("/cycles/3", 409, "on_hold"), ("/reopenings/2", 400, "bad_id"):
+        answer = ask("PUT", path, mandate(4, False))
+        assert (answer[0], answer[1]["error"]["code"]) == (status, code)
+    assert ask("PUT", "/reopenings/10", mandate(4, False))[1]["reopened_at"] == "10"
+    assert failed(submit(chain, 1, 2, debits)) == [1]
+    assert [balance(chain, 4), balance(chain, 5)] == [BALANCE, BALANCE - 100]
+    chain.run("audit", "--validator", ARCHIVE, *READER)
+
+
+def test_a_keeper_that_reopens_late_does_not_get_its_collateral_back(chain: Consortium) -> None:
+    end_s = time.time() + 60
+    pledge = {"pledged": {"venue": 1, "until": int(end_s * 1000)}}
+    assert failed(submit(chain, 0, 1, [{"restrict": {"account": 4, "to": pledge}}])) == []
+    chain.kill()
+    chain.migrate("--give-up")
+    chain.start()
+    chain.reopen(1, venue=1)
+    assert time.time() < end_s - 10, "the restart took too long for this test"
+    time.sleep(end_s + 1 - time.time())
+    read = chain.run("account", 4, *READER)
+    assert read["on_hold"] and "pledge_lapsed" not in read
+
+    chain.reopen(2)
+    assert failed(submit(chain, 0, 3, [pay(4, 5, BALANCE)])) == [1]
+    assert failed(submit(chain, 1, 2, [pay(4, ACCOUNTS, BALANCE)])) == []

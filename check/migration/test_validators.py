@@ -205,14 +205,16 @@ def test_a_chain_goes_on_from_a_lower_disk_if_its_base_is_lost(chain: Consortium
     chain.migrate("--give-up", validators=[1, 2, 3])
     chain.start([1, 2, 3])
     chain.run("migrate", "apply", "v1/epochs.json", "--config", CONFIGS[0], "--key", "w0/venue.key")
-    lost = chain.pay(1)
+    chain.reopen(1)
+    lost = chain.pay(2)
     chain.kill()
     for v in (1, 2, 3):
         shutil.rmtree(chain.home / f"v{v}/data")
     assert chain.run("migrate", "all", *CONFIGS, "--give-up")["goes_back_to"] == 0
     chain.start()
     assert chain.pay(0, journal="empty-journal") == kept
-    assert chain.pay(1) != lost
+    chain.reopen(3)
+    assert chain.pay(2) != lost
 
 
 @pytest.mark.parametrize(("protocol", "flags"), [(9, []), (11, ["--council=2/3"])])
@@ -281,4 +283,5 @@ def test_old_copies_that_are_migrated_again_stop_at_a_receipt_of_the_first_migra
 
     chain.migrate("--give-up")
     chain.start()
-    chain.pay(1, journal="another-journal")
+    chain.reopen(1)
+    chain.pay(2, journal="another-journal")

@@ -45,6 +45,9 @@ const NewAuditors OrderKind = 13
 // SuspendKeeping is the order `suspend` under which pledgees keep their rights.
 const SuspendKeeping OrderKind = 14
 
+// LiftHold is the order `lift_hold`.
+const LiftHold OrderKind = 15
+
 // Asset is what the ledger holds about one.
 type Asset struct {
 	Name         string
@@ -264,7 +267,7 @@ func readDecree(r *Reader) *Decree {
 }
 
 func readOrder(r *Reader) Order {
-	o := Order{Kind: OrderKind(r.tag(byte(SuspendKeeping)))}
+	o := Order{Kind: OrderKind(r.tag(byte(LiftHold)))}
 	switch o.Kind {
 	case NewCouncil:
 		o.Threshold, o.Size = r.byte(), r.byte()

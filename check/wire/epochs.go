@@ -83,6 +83,14 @@ func (h *HandOver) Digest() Digest {
 	return Hash("tidewater/hand-over", w)
 }
 
+// Restarts says whether it holds every venue, given all the hand-overs before it. The first into
+// protocol 12 also does if any of those gave heights up.
+func (h *HandOver) Restarts(earlier []*HandOver) bool {
+	isUpgrade := len(earlier) > 0 && earlier[len(earlier)-1].Charter.Version < 12
+	hasGivenUp := slices.ContainsFunc(earlier, func(it *HandOver) bool { return it.GivesUp })
+	return h.Charter.Version >= 12 && h.Online == nil && (h.GivesUp || isUpgrade && hasGivenUp)
+}
+
 // ReadHandOvers reads the answer of /v1/epochs.
 func ReadHandOvers(r *Reader) []*HandOver {
 	return list(r, func(r *Reader) *HandOver {
@@ -236,7 +244,7 @@ func (v *Verifier) Follow(handOvers ...*HandOver) error {
 		}
 		v.mutex.Lock()
 		history := v.epochs[len(v.epochs)-1].history
-		if h.GivesUp && h.Charter.Version >= 11 {
+		if h.GivesUp && h.Charter.Version >= 11 || h.Restarts(v.handOvers) {
 			history = id
 		}
 		v.handOvers, v.epochs = append(v.handOvers, h), append(v.epochs, epoch{id, history, h.Charter, &h.Base, setbacks, h.Rebuilt})

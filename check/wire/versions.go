@@ -69,7 +69,7 @@ func readTradeOutcome(r *Reader) Outcome {
 
 func needsProtocol10(tx Tx) bool { return tx.Kind >= Net || tx.Restriction == Pledged }
 
-func mustBeAlone(tx Tx) bool { return tx.Kind == Net || tx.Kind == Decreed }
+func mustBeAlone(tx Tx) bool { return tx.Kind == Net || tx.Kind == Decreed || tx.Kind == Reopen }
 
 // checkKinds refuses a batch of protocol 9 that has a later transaction, or whose chain never ran that protocol.
 func (v *Verifier) checkKinds(b *Batch) error {

@@ -58,6 +58,8 @@ enum Command {
     Cosign(venue::cosign::Step),
     /// Ends an id, or closes ids that were skipped, so that nothing more can be paid under them.
     Withdraw(venue::withdraw::Options),
+    /// Lifts the hold that a restart has put on a venue, and shows its mandates and limits.
+    Reopen(venue::reopen::Options),
     /// Shows what has been paid under an id, without ending it.
     Paid(venue::paid::Options),
     /// Lets another venue debit an account, up to a cap.
@@ -124,6 +126,7 @@ fn main() -> ExitCode {
         Command::Gateway(options) => gateway::run(&options),
         Command::Cosign(step) => venue::cosign::run(&step),
         Command::Withdraw(options) => venue::withdraw::run(&options),
+        Command::Reopen(options) => venue::reopen::run(&options),
         Command::Paid(options) => venue::paid::run(&options),
         Command::Mandate(options) => venue::mandate::run(&options),
         Command::Account(options) => venue::read::account(&options),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_types::api::CouncilRead;
-use tidewater_types::state::{AssetState, CouncilState};
+use tidewater_types::state::{AssetState, CouncilState, Hold};
 use tidewater_types::{Asset, AssetId, Batch, Height, VenueId};
 
 use crate::{Client, Error, Proved, Reads, Remote};
@@ -31,6 +31,14 @@ impl Reads<'_> {
     pub async fn asset(self, id: AssetId) -> Result<Proved<Option<AssetState>>, Error> {
         let CouncilRead { certified, proof } = self.read_council().await?;
         Ok(Proved { value: proof.state.assets.get(id.index()).cloned(), certified })
+    }
+
+    /// The holds of the venues that have not reopened since a restart, in rising order of venue.
+    pub async fn holds(self) -> Result<Vec<Hold>, Error> {
+        if !self.client.chain().latest().may_have_held() {
+            return Ok(Vec::new());
+        }
+        Ok(self.read_council().await?.proof.state.holds.clone())
     }
 
     async fn read_council(self) -> Result<CouncilRead, Error> {

@@ -13,14 +13,13 @@ use std::time::{Duration, SystemTime};
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use tidewater_types::api::{Answer, Identity};
+use tidewater_types::api::Identity;
 use tidewater_types::{
     Batch, BatchTerms, Digest, Instruction, Nonce, Part, SecretKey, Signers, Slice, Time,
     Timestamp, VenueId,
 };
 
 pub(crate) use self::course::Course;
-use self::obstacle::lasts;
 pub(crate) use self::obstacle::{is_due, missing};
 use crate::{Client, Cycle, DraftError, Error, Observation, Options, Settled};
 
@@ -107,28 +106,9 @@ impl Sender {
             let cycle = Arc::new(cycle);
             let batches = sender.sign_all(cycle.clone(), cuts, first_nonce, None).await?;
             let course = Course { via: &cycle.via, news: Arc::default() };
-            sender.deliver_in_newest_history(batches, &course).await
+            sender.client().deliver_unless_blocked(&batches, &course).await
         };
         Ok(settlement.boxed())
-    }
-
-    /// Signs again the batches that were to last, and that have lapsed with their history.
-    async fn deliver_in_newest_history(
-        &self,
-        mut batches: Vec<Batch>,
-        course: &Course<'_>,
-    ) -> Result<Vec<Settled>, Error> {
-        let has_lapsed = |it: &Settled| matches!(it.answer, Answer::Expired(_)) && lasts(&it.batch);
-        loop {
-            let settled = self.client().deliver_unless_blocked(&batches, course).await?;
-            if !settled.iter().any(has_lapsed) {
-                return Ok(settled);
-            }
-            for (batch, _) in batches.iter_mut().zip(&settled).filter(|it| has_lapsed(it.1)) {
-                *batch = self.with_deadline(batch, batch.terms().deadline)?;
-                self.client().observe(Observation::Signed(std::slice::from_ref(batch)));
-            }
-        }
     }
 
     pub(crate) fn check_via(&self, cycle: &Cycle) -> Result<(), Error> {

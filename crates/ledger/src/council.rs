@@ -139,6 +139,9 @@ impl State {
         self.renew_quotas(ended.renewed_under(&plan.charter));
         let next = ended.after_hand_over(plan);
         self.take_charter(next.expect("a plan admits only venues whose accounts can be numbered"));
+        if chain.last_restart() == Some(chain.epoch()) {
+            self.hold_all();
+        }
     }
 
     /// Retires the numbers that `plan` names and that are not given out, and says how many those are.
@@ -156,7 +159,11 @@ impl State {
     pub(crate) fn enact(&mut self, decree: &Arc<Decree>, now: Time) -> Result<Outcome, Failure> {
         let before = self.council().ok_or(Failure::NotApproved)?;
         let (first_asset, account) = (before.assets.len(), AccountId(self.account_count()));
-        self.set_council(before.pass(decree, now)?);
+        let after = before.pass(decree, now)?;
+        let lifted = before.holds.iter().filter(|hold| after.hold_on(hold.venue).is_none());
+        let lifted = Vec::from_iter(lifted.copied());
+        self.set_council(after);
+        lifted.into_iter().for_each(|hold| self.extend_pledges(hold, now.ms));
         for (new, asset) in decree.listed().zip(first_asset..) {
             self.profiles.extend(1, &Profile::new(AssetId(asset as u16), new.venue));
             self.balances.extend(1, new.supply);

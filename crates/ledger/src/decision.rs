@@ -3,7 +3,7 @@
 //! Invariant: with the same accounts and keys, every venue has the same rights on both chains.
 
 use serde::{Deserialize, Serialize};
-use tidewater_types::state::CouncilState;
+use tidewater_types::state::{CouncilState, Hold};
 use tidewater_types::{
     Administration, Asset, AssetId, Genesis, Pledgees, PublicKey, Suspension, VenueId,
 };
@@ -28,6 +28,8 @@ pub enum Decision {
     Administered(Administration),
     /// This key of a venue's has been removed or replaced.
     Removed(VenueId, PublicKey),
+    /// A venue has not reopened since a restart. Its pledges outlast the move to a successor too.
+    Held(Hold),
 }
 
 impl Decision {
@@ -48,6 +50,7 @@ impl Decision {
         };
         (changed.map(|(id, asset)| Self::Asset(id, asset)))
             .chain(council.suspended.iter().map(suspension))
+            .chain(council.holds.iter().copied().map(Self::Held))
             .chain(council.administrations.iter().copied().map(Self::Administered))
             .chain(
                 council.charter.removed.iter().map(|venue| Self::Removed(venue, last_key(venue))),
@@ -104,6 +107,14 @@ impl Decision {
                 require(
                     council.suspended_keys.iter().count() < venues,
                     "every venue's key is suspended",
+                )
+            }
+            Self::Held(hold) => {
+                let is_next = council.holds.last().is_none_or(|it| it.venue < hold.venue);
+                council.holds.push(hold);
+                require(
+                    is_next && hold.venue.index() < venues && council.charter.version >= 12,
+                    "holds are of venues, come in order, and need protocol 12",
                 )
             }
             Self::Removed(_, key) => require(

@@ -19,6 +19,7 @@ impl State {
             self.clear_lapsed_pledges();
         }
         self.profiles.standing.now = now;
+        self.date_holds(now);
     }
 
     /// Clears each pledge that has lapsed at the header at which the state stands. Besides a

@@ -109,7 +109,7 @@ impl Listing {
         decision.carry_into(self.council.as_mut().ok_or("protocol 9 has no council")?)
     }
 
-    /// The state, with its root fresh.
+    /// The state, with its root fresh. A successor begins with every venue held.
     pub fn finish(mut self) -> Result<State, Unfit> {
         let count = self.profiles.count();
         if (count as usize) < self.opening.accounts() {
@@ -128,7 +128,17 @@ impl Listing {
         }
         let assets = self.council.iter_mut().flat_map(|council| &mut council.assets);
         assets.zip(self.supplies).for_each(|(asset, supply)| asset.outstanding = supply);
+        // The earlier chain may have gone on beyond its export, or lost heights before it.
+        let is_held = self.council.as_ref().is_some_and(|council| {
+            let has_past = self.venues.iter().any(|venue| venue.highest_id().is_some());
+            council.charter.version >= 12 && (has_past || !council.holds.is_empty())
+        });
         let venues = Venues::new(self.venues);
-        Ok(State::assemble(self.opening, self.balances, self.profiles, venues, self.council))
+        let mut state = State::assemble(self.opening, self.balances, self.profiles, venues, self.council);
+        if is_held {
+            state.hold_all();
+            state.root();
+        }
+        Ok(state)
     }
 }

@@ -51,12 +51,14 @@ impl From<Problem> for PyErr {
 
 fn of_library(error: &Error) -> PyErr {
     let class = match error {
-        Error::Failed(..) => "FailedError",
+        Error::Failed(..) | Error::BadCorrection { .. } => "FailedError",
         Error::Superseded(_) => "NonceTakenError",
         Error::Journal { .. } | Error::UnknownId(_) => "JournalError",
         Error::Expired(_) => "ExpiredError",
         Error::IdReused(_) => "IdReusedError",
         Error::IdInUse(_) | Error::RefusedInUse { .. } => "IdInUseError",
+        Error::OnHold(_) => "OnHoldError",
+        Error::BeforeRestart(_) => "BeforeRestartError",
         Error::UsedBefore(_) => "UsedBeforeError",
         Error::TooManyRuns(_) => "TooManyRunsError",
         Error::Forked(_) | Error::Refuted(_) | Error::RivalHandOvers(_) => "ForkedError",
@@ -70,6 +72,7 @@ fn of_library(error: &Error) -> PyErr {
         | Error::BadId(_)
         | Error::BadIds(_)
         | Error::AboveCeiling { .. }
+        | Error::TooLowToReopen { .. }
         | Error::BadPages(_)
         | Error::Malformed(..)
         | Error::BadCycle(_)

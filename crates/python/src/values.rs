@@ -13,7 +13,7 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{IntoPyDict, PyBytes, PyDict, PyList, PyRange, PyTuple};
 use serde::Serialize;
-use tidewater_client::{Cause, Client, Draft, Movement, Page, Paid, Proved, Settled};
+use tidewater_client::{Cause, Client, Draft, Movement, Page, Paid, Proved, Rights, Settled};
 use tidewater_types::api::{Answer, Lookup, NonceRead};
 use tidewater_types::state::AssetState;
 use tidewater_types::{
@@ -147,6 +147,7 @@ to_python! {
         let answers = all.iter().map(|one| make_answer(py, &one.answer, client));
         Ok(PyList::new(py, answers.collect::<PyResult<Vec<_>>>()?)?.into_any())
     };
+    Rights: |rights, py| package(py)?.getattr("Rights")?.call_method1("_parse", (json(rights),));
     Draw: |draw, py| make(py, "Draw", (draw.account.0, draw.funder.0, draw.amount));
     Proved<Option<Account>>: |read, py| {
         make(py, "AccountRead", (read.certified.to_python(py)?, read.value.to_python(py)?))

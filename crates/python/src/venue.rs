@@ -186,6 +186,15 @@ impl Venue {
         self.call_for_receipts(py, |venue| async move { venue.paid(id.0).await })
     }
 
+    fn rights(&self, py: Python<'_>) -> PyResult<Call> {
+        self.call(py, |venue| async move { venue.rights().await })
+    }
+
+    fn reopen(&self, py: Python<'_>, id: Id, corrections: &mut Transactions) -> PyResult<Call> {
+        let corrections = corrections.take();
+        self.call_for_receipts(py, |venue| async move { venue.reopen(id.0, corrections).await })
+    }
+
     fn close_ids(&self, py: Python<'_>, first: Id, last: Id) -> PyResult<Call> {
         self.call(py, |venue| async move {
             venue.close(first.0..=last.0).await?;

@@ -58,6 +58,8 @@ pub enum Order {
     Administer(Administration),
     /// Replaces all the auditors with this many, perhaps none. It takes their contributions.
     Auditors(u8),
+    /// Lets others debit the accounts of a venue that has not reopened since a restart.
+    LiftHold(VenueId),
 }
 
 /// A suspension's tag holds its choice, so that earlier decrees keep their bytes.
@@ -83,6 +85,7 @@ impl Wire for Order {
             Self::Administer(administration) => tagged(12, administration, out),
             Self::Auditors(count) => tagged(13, count, out),
             Self::Suspend(Suspension { venue, pledgees: Pledgees::Keep }) => tagged(14, venue, out),
+            Self::LiftHold(venue) => tagged(15, venue, out),
         }
     }
 
@@ -105,6 +108,7 @@ impl Wire for Order {
             12 => Self::Administer(reader.take()?),
             13 => Self::Auditors(reader.take()?),
             14 => Self::Suspend(Suspension { venue: reader.take()?, pledgees: Pledgees::Keep }),
+            15 => Self::LiftHold(reader.take()?),
             _ => return Err(DecodeError::Invalid("Order")),
         })
     }
@@ -120,6 +124,7 @@ impl Order {
                 | Self::List(_)
                 | Self::Asset { .. }
                 | Self::Administer(_)
+                | Self::LiftHold(_)
         )
     }
 

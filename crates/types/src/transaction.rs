@@ -153,6 +153,9 @@ pub enum Transaction<P: Holding = Vec<Posting>> {
     },
     /// The council's orders. It is alone in its batch.
     Decree(P::Decree),
+    /// Lifts the hold that a restart has put on its venue. It is alone in its batch, whose id is
+    /// above all that the venue has sent.
+    Reopen {},
 }
 
 /// What a `room` asks for. In JSON it is `{"meter": m, "set": n}` or `{"meter": m, "add": d}`.
@@ -231,8 +234,22 @@ impl<P: Holding> Transaction<P> {
     pub fn needs_protocol_10(&self) -> bool {
         matches!(
             self,
-            Self::Net(_) | Self::Decree(_) | Self::Restrict { to: Restriction::Pledged(_), .. }
+            Self::Net(_)
+                | Self::Decree(_)
+                | Self::Reopen {}
+                | Self::Restrict { to: Restriction::Pledged(_), .. }
         ) || self.changes_supply()
+    }
+
+    /// Whether it can change a balance. A meter's room is no balance.
+    pub fn moves_money(&self) -> bool {
+        matches!(self, Self::Settle(_) | Self::Sweep { .. } | Self::Net(_)) || self.changes_supply()
+    }
+
+    /// Whether it can change who may move an account, or by how much.
+    pub fn changes_rights(&self) -> bool {
+        self.amended_account().is_some()
+            || matches!(self, Self::Room(_) | Self::Decree(_) | Self::Reopen {})
     }
 
     /// Whether it is an `issue` or a `redeem`.
@@ -258,6 +275,7 @@ impl<P: Holding> Transaction<P> {
             Self::Settle(_) | Self::Sweep { .. } | Self::Room(_) => None,
             Self::Issue { .. } | Self::Redeem { .. } => None,
             Self::Open { .. } | Self::Noop {} | Self::Net(_) | Self::Decree(_) => None,
+            Self::Reopen {} => None,
         }
     }
 
@@ -284,6 +302,7 @@ impl<P: Holding> Transaction<P> {
             Self::Issue { account, amount } => Transaction::Issue { account, amount },
             Self::Redeem { account, amount } => Transaction::Redeem { account, amount },
             Self::Decree(_) => Transaction::Decree(()),
+            Self::Reopen {} => Transaction::Reopen {},
         }
     }
 
@@ -314,6 +333,7 @@ impl<P: Holding> Transaction<P> {
             10 => Self::Issue { account: reader.take()?, amount: reader.take()? },
             11 => Self::Redeem { account: reader.take()?, amount: reader.take()? },
             12 => Self::Decree(hold_decree(take_apart(reader)?)),
+            13 => Self::Reopen {},
             _ => return Err(UNKNOWN_KIND),
         })
     }
@@ -440,6 +460,7 @@ impl Wire for Transaction {
             Self::Issue { account, amount } => (10u8, (account, amount)).put(out),
             Self::Redeem { account, amount } => (11u8, (account, amount)).put(out),
             Self::Decree(ref decree) => (12u8, decree.clone()).put(out),
+            Self::Reopen {} => out.push(13),
         }
     }
 

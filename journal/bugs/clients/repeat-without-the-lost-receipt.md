@@ -1,7 +1,7 @@
 # A journal that lacks a given-up receipt repeats the whole cycle
 
-**State:** open
-**Cost:** none
+**State:** mended
+**Cost:** after a restart each venue runs `reopen`, and settles by its books each id that no journal can repeat
 
 ## How it showed
 
@@ -13,16 +13,12 @@ Only a journal has the lost receipt, and it has none until the id has ended. `re
 
 A drafter can also [leave `disputes_from` out](../operations/drafter-drops-a-plans-guards.md). One more gap has no fix built, and no test: a give-up of protocol 10 began no history, so a lying validator can replay its lost batches.
 
-## What is left
+## The fix
 
-Where no validator's disk has the lost height, no fix exists unless the venue tells the client more. The same goes for a number that a fork gave out twice: the repeat has the very bytes of a new payment to the kept account.
+No fix exists unless the venue tells the client more. In one run the id was paid in the lost height, with a failure, and in another it was never sent. The validators and a new journal have the same bytes in both.
 
-1. In one run the id was paid in that height, with a failure. In another it was never sent.
-2. The validators and the new journal have the same bytes in both, and are given the same cycle.
-3. In the second run every line must be tried. So it is in the first.
-
-Where a report does have that height, as after `--height` or a fork, the plan could carry its failures and the ledger enforce them. That was weighed, and not built: a report has only its last 256 heights, and every saved receipt would carry the list.
+So [the venue now says which ids are old](../../decisions/250-a-restart-holds-every-venue.md), by reopening above them. An old id is signed again only with its lost receipts, and is otherwise `before_restart`. `renew` refuses a batch of an ended history. The upgrade restarts a chain that protocol 10 gave up, which ends its lost batches.
 
 ## The test
 
-`a_given_up_failure_is_not_paid_by_a_journal_that_never_saw_it` and `a_disputed_number_is_not_paid_by_a_new_journal`, in `crates/cli/tests/following/repeats.rs`, are expected to fail.
+`a_given_up_failure_is_not_paid_by_a_journal_that_never_saw_it` and `a_disputed_number_is_not_paid_by_a_new_journal`, in `crates/cli/tests/cli/following/repeats.rs`, and the random test in `restarts.rs` beside it.

@@ -15,6 +15,7 @@ from network import OPENING_BALANCE, PROGRAM, RELEASED, Network, localnet
 from proxy import standing_in
 
 from tidewater import (
+    BeforeRestartError,
     Client,
     Cursor,
     Draft,
@@ -23,7 +24,9 @@ from tidewater import (
     Genesis,
     IdInUseError,
     InvalidError,
+    Mandate,
     Ok,
+    OnHoldError,
     Receipt,
     Record,
     TidewaterError,
@@ -115,6 +118,16 @@ async def test_its_receipt_is_refused_by_a_chain_that_has_given_that_history_up(
     with localnet(tmp_path) as network:
         async with Client(network.genesis) as client:
             with Venue(client, network.keys[0], shutil.copy(FILES / "paid.journal", tmp_path)) as north:
+                with pytest.raises(OnHoldError):
+                    await north.settle(1, [PAYMENT])
+                rights = await north.rights()
+                assert (rights.on_hold, rights.highest_id, rights.undone) == (True, 1, ())
+                await north.reopen(10, [Mandate(0, 1, True)])
+                rights = await north.rights()
+                assert (rights.reopened_at, rights.accounts[0].accounts[0]) == (10, 0)
+                assert 1 in rights.accounts[0].mandates
+                with pytest.raises(BeforeRestartError):
+                    await north.settle(2, [PAYMENT])
                 [receipt] = await north.settle(1, [PAYMENT])
             assert (receipt.header.epoch, await credited(client)) == (1, 1)
 

@@ -80,7 +80,7 @@ impl Member {
         let delegation = certificate.valid_uri_names().find_map(Delegation::from_uri)?;
         let (party, until) = (Party::Reader(delegation.venue), Some(delegation.valid_until));
         let reader = Self { party, until, revoking_id: Some(delegation.revoking_id()) };
-        let lapsed = "a hand-over that gave heights up has ended the read keys that were made without \
+        let lapsed = "a restart of the chain has ended the read keys that were made without \
                       knowing of it; have the venue delegate another";
         let reader = match delegation.has_lapsed(chain) {
             true => Err(Refusal::new(Code::BadCredential, lapsed)),

@@ -83,6 +83,7 @@ pub fn decision_in_words(decision: &Decision) -> String {
                 if *honours_pledges { ", but its pledgees keep their rights" } else { "" };
             format!("venue {venue} is SUSPENDED{pledgees}")
         }
+        Decision::Held(hold) => format!("venue {} is ON HOLD", hold.venue),
         Decision::Removed(venue, _) => format!("a key of venue {venue} was REMOVED or replaced"),
         Decision::Administered(Administration { venue, by, void_pledges }) => {
             let pledges = if *void_pledges { ", whose pledges are void" } else { "" };

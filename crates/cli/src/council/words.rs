@@ -59,6 +59,11 @@ pub fn orders(decree: &Decree, state: &CouncilState) -> Vec<String> {
             "RESUME {}, with the key that it has now and every mandate that this key has given.",
             venue(charter, id)
         ),
+        Order::LiftHold(id) => format!(
+            "LIFT THE HOLD on {}, which has not reviewed its rights. Every mandate and pledge on\n\
+             its accounts will work, EVEN IF THE RESTART UNDID ITS END.",
+            venue(charter, id)
+        ),
         Order::List(ref new) => format!(
             "LIST the asset {}, with {} decimals. It is {}.\n\
              Its whole supply, {}, goes to a new account of {}.",

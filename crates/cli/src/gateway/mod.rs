@@ -9,6 +9,7 @@ mod events;
 mod guard;
 mod monitor;
 mod openapi;
+mod reopening;
 mod reply;
 mod trades;
 
@@ -162,6 +163,8 @@ fn routes(gateway: Arc<Gateway>) -> Router {
         .route("/cycles", get(cycles::unfinished))
         .route("/cycles/{id}", get(cycles::look_up).delete(cycles::withdraw))
         .route("/cycles/{id}/receipts", get(cycles::receipts))
+        .route("/rights", get(reopening::rights))
+        .route("/reopenings/{id}", put(reopening::reopen))
         .route("/drafts/review", post(trades::review))
         .route("/accounts/{number}", get(account))
         .route("/openapi.json", get(Json(Arc::new(openapi::describe()))))

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidewater_client::{Client, Error, JournalError, Sender, Unused, Venue, parse_id};
 use tidewater_node::KeyFile;
 use tidewater_types::api::Identity;
-use tidewater_types::{Chain, Nonce, SecretKey, VenueId};
+use tidewater_types::{Chain, Height, Nonce, SecretKey, VenueId};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Genesis, with_client};
@@ -19,6 +19,8 @@ use crate::output::Failure;
 const BUSY_PAUSE: Duration = Duration::from_millis(50);
 /// Commands take turns at a journal in silence, but a gateway never gives its own up.
 const QUIET_TRIES: u32 = 40;
+/// How long a command that has run out of time waits to learn whether a hold is the cause.
+const HOLDS_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Desk {
@@ -197,6 +199,15 @@ impl Open {
         self.before_deadline(work).await
     }
 
+    /// Names the venues that a cycle may be waiting for.
+    async fn describe_holds(&self) -> Option<String> {
+        let holds = self.venue.client().at_least(Height(0)).holds();
+        let holds = timeout_at(Instant::now() + HOLDS_WAIT, holds).await.ok()?.ok()?;
+        let venues = Vec::from_iter(holds.iter().map(|hold| hold.venue.to_string())).join(", ");
+        let why = "A batch that debits their accounts waits until they have reopened";
+        (!holds.is_empty()).then(|| format!("These venues are on hold after a restart: {venues}. {why}"))
+    }
+
     /// Waits for `work`, which may need the chain whatever the journal has.
     pub async fn before_deadline<T>(
         &self,
@@ -218,7 +229,10 @@ impl Open {
                 Some(later) if later > deadline => deadline = later,
                 _ => {
                     self.venue.client().check_unforked()?;
-                    let why = self.venue.client().describe_unreachable();
+                    let why = match self.venue.client().describe_unreachable() {
+                        None => self.describe_holds().await,
+                        unreachable => unreachable,
+                    };
                     let why = why.map(|why| format!(". {why}")).unwrap_or_default();
                     return Err(Failure::new("unanswered", format!("{message}{why}")));
                 }

@@ -13,6 +13,7 @@ pub mod paid;
 pub mod proxy;
 pub mod read;
 pub mod receipt;
+pub mod reopen;
 pub mod statement;
 pub mod submit;
 pub mod verify;

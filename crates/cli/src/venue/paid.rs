@@ -24,7 +24,8 @@ pub struct Options {
     #[arg(long, value_name = "DIR")]
     receipts: Option<PathBuf>,
     /// A cycle's file. With --json, `unpaid` then has what is left of it to send under a new id:
-    /// the lines that did not commit, or that failed. It is missing until the id has ended.
+    /// the lines that did not commit, or that failed. It is missing until the id has ended, and
+    /// for an id that a restart left unfinished.
     #[arg(long, value_name = "FILE", requires = "json")]
     cycle: Option<PathBuf>,
     /// The directory whose names that file uses.
@@ -47,6 +48,9 @@ pub struct Standing {
     settled: Vec<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     unpaid: Option<Vec<Instruction>>,
+    /// Whether `unpaid` is withheld, since only the venue's books can say what an old id still owes.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    before_restart: bool,
 }
 
 #[derive(Serialize)]
@@ -73,10 +77,12 @@ fn look_up(options: &Options) -> Result<Standing, Failure> {
     signer.online(async |open| {
         let paid = open.in_time(open.venue.paid(open.id)).await?;
         let unpaid = match file.filter(|_| paid.is_final) {
-            Some(file) => open.in_time(open.venue.unpaid(open.id, &file.transactions)).await?,
-            None => None,
+            Some(file) => open.in_time(open.venue.unpaid(open.id, &file.transactions)).await,
+            None => Ok(None),
         };
-        Ok(Standing { unpaid, ..Standing::new(&open, paid, options.receipts.as_deref())? })
+        let before_restart = unpaid.as_ref().is_err_and(|why| why.code == "before_restart");
+        let unpaid = if before_restart { None } else { unpaid? };
+        Ok(Standing { unpaid, before_restart, ..Standing::new(&open, paid, options.receipts.as_deref())? })
     })
 }
 
@@ -105,6 +111,7 @@ impl Standing {
             failures,
             settled,
             unpaid: None,
+            before_restart: false,
         })
     }
 }

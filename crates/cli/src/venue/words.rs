@@ -70,6 +70,7 @@ pub fn transaction(assets: &Assets, transaction: &Transaction) -> Vec<String> {
             format!("set the restriction on account {account} to {}", to.code())
         }
         Transaction::Net(ref net) => format!("net {} trades", net.trade_count()),
+        Transaction::Reopen {} => "reopen after a restart".into(),
         Transaction::Decree(ref decree) => {
             format!("hand in the council's decree {}", decree.serial)
         }

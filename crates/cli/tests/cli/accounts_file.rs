@@ -191,7 +191,10 @@ async fn the_library_does_not_pay_an_id_of_the_old_chain_on_the_new() {
     let (venue, _new) = start(&old.read("next.csv")).await;
     assert_eq!(venue.settle(1, cycle()).await.unwrap_err().code(), "used_before");
     assert_eq!(venue.withdraw(1).await.unwrap_err().code(), "used_before");
-    venue.settle(2, cycle()).await.unwrap();
+    assert_eq!(venue.settle(3, cycle()).await.unwrap_err().code(), "on_hold");
+    venue.reopen(2, Vec::new()).await.unwrap();
+    assert_eq!(venue.settle(0, cycle()).await.unwrap_err().code(), "before_restart");
+    venue.settle(3, cycle()).await.unwrap();
     assert_eq!(venue.client().account(AccountId(3)).await.unwrap().value.unwrap().balance, 204);
 }
 

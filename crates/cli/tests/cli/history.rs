@@ -565,6 +565,9 @@ async fn history_is_restored_only_once_its_hand_overs_have_been_applied() {
     network.fleet.kill(&[ARCHIVE]);
     network.hand_over();
     OTHERS.into_iter().for_each(|id| network.restart(id, None));
+    let reopened = network.json("reopen --key venues/venue-0.key --journal journal --id 1");
+    assert_eq!(reopened["on_hold"], false, "{reopened}");
+    network.venue.client().follow_epochs().await.unwrap();
     network.pay().await;
     network.json("history export history --until now");
 

@@ -78,6 +78,11 @@ impl Network {
         assert_eq!(plan["epoch"], 1, "{plan}");
     }
 
+    fn reopen(&self, id: u64) {
+        let report = self.json(&format!("reopen --key venues/venue-0.key --journal reopening --id {id}"));
+        assert_eq!(report["on_hold"], false, "{report}");
+    }
+
     fn try_hand_over(&self, ids: &[ValidatorId], flags: &str) -> Value {
         let configs = ids.iter().map(|id| format!(" validator-{id}/config.toml"));
         self.json(&format!("migrate all --give-up{flags}{}", String::from_iter(configs)))
@@ -219,7 +224,8 @@ async fn a_receipt_that_comes_too_late_halts_the_fork_until_its_history_is_given
     assert!(refusal["error"].to_string().contains(&format!("`--discard-to {shown}`")), "{refusal}");
     network.hand_over(&IMAGES, &format!(" --discard-to {shown}"));
     network.start(&IMAGES);
-    let paid = network.json(&next_payment);
+    network.reopen(3);
+    let paid = network.json(&network.payment(4, 2, "journal"));
     assert!(paid["error"].is_null(), "{paid}");
 }
 
@@ -253,6 +259,7 @@ async fn a_repeat_from_a_forks_lost_side_pays_no_number_that_both_sides_gave_out
     network.hand_over(&all, &format!(" --height {kept}"));
     network.start(&all);
     network.until_ready().await;
+    network.reopen(4);
     let repeated = submit(&network, 2, "payer", pay);
     let failed = repeated["failures"].as_array().unwrap_or_else(|| panic!("{repeated}"));
     assert_eq!(Vec::from_iter(failed.iter().map(|it| &it["line"])), [1]);

@@ -155,13 +155,10 @@ struct Index {
     ids: BTreeMap<u64, Places>,
     /// Every `answered` entry, by its id and offset, with the `signed` entry that it refers to.
     answers: BTreeMap<(u64, u64), Option<u64>>,
-    /// Every `signed` entry that was forgotten, by its id and offset, and in which epoch.
-    forgotten: BTreeMap<(u64, u64), Epoch>,
     /// Oldest first.
     cut_offs: BTreeMap<u64, Vec<(Dated, Timestamp)>>,
     /// The ids that may have lost theirs.
     undated: BTreeSet<u64>,
-    refused: BTreeMap<u64, Vec<(Digest, Epoch)>>,
     closed: Vec<RangeInclusive<u64>>,
     hand_overs: Vec<Arc<HandOver>>,
 }
@@ -193,14 +190,10 @@ impl Index {
             }
             &Event::CutOff(cut_off) => self.date(id, Dated::Signed, cut_off),
             &Event::CutOffOf(cycle, cut_off) => self.date(id, Dated::Named(cycle), cut_off),
-            &Event::Refused(digest) => {
-                let epoch = Epoch(self.hand_overs.len() as u64);
-                self.refused.entry(id).or_default().push((digest, epoch));
-            }
             Event::Received(_) => _ = self.answers.insert((id, offset), None),
             Event::CutOffLost => _ = self.undated.insert(id),
             &Event::Closed(last) => self.closed.push(id..=last),
-            Event::Erased(..) => {}
+            Event::Erased(..) | Event::Refused(_) => {}
             Event::Answered(_) => {
                 let places = self.ids.entry(id).or_default();
                 self.answers.insert((id, offset), places.signed);
@@ -209,8 +202,6 @@ impl Index {
             }
             Event::Forgotten => {
                 let signed = self.ids.remove(&id).and_then(|places| places.signed);
-                let epoch = Epoch(self.hand_overs.len() as u64);
-                self.forgotten.extend(signed.map(|signed| ((id, signed), epoch)));
                 for (cycle, _) in self.cut_offs.get_mut(&id).into_iter().flatten() {
                     if let (Dated::Signed, Some(signed)) = (*cycle, signed) {
                         *cycle = Dated::Forgotten(signed);
@@ -279,6 +270,13 @@ impl Journal {
         by_age.into_values().collect()
     }
 
+    /// The highest id that it has signed for, has a receipt of, or has ended.
+    pub fn highest_id(&self) -> Option<u64> {
+        let Index { ids, answers, closed, .. } = &self.index;
+        let last = [ids.keys().next_back().copied(), answers.keys().next_back().map(|key| key.0)];
+        last.into_iter().flatten().chain(closed.iter().map(|ids| *ids.end())).max()
+    }
+
     /// Each finished id, with the epoch of its latest receipt.
     pub fn finished(&self) -> impl Iterator<Item = (u64, Epoch)> {
         let finished = self.index.ids.iter().filter(|(_, places)| places.answered.is_some());
@@ -293,15 +291,6 @@ impl Journal {
             recorded.takers.extend(self.read_at(id, signed, Some(answered))?.takers);
         }
         Ok(recorded)
-    }
-
-    /// Each signing that found `id` to have gone to something else, and in which epoch.
-    pub fn forgotten(&mut self, id: u64) -> Result<Vec<(Vec<Batch>, Epoch)>, JournalError> {
-        self.follow_path()?;
-        let entries = self.index.forgotten.range((id, 0)..=(id, u64::MAX));
-        let entries = Vec::from_iter(entries.map(|(&(_, signed), &epoch)| (signed, epoch)));
-        let read = |(signed, epoch)| Ok((self.read_at(id, Some(signed), None)?.signed, epoch));
-        entries.into_iter().map(read).collect()
     }
 
     fn signed(&mut self, id: u64) -> Result<Recorded, JournalError> {
@@ -404,20 +393,6 @@ impl Journal {
         }
         self.follow_path()?;
         self.append(id, Event::Received(takers.iter().map(Taker::stored).collect()))
-    }
-
-    /// Records that the transactions with this digest have been told `id_reused`.
-    pub fn refuse(&mut self, id: u64, digest: Digest) -> Result<(), JournalError> {
-        if self.refused_in(id)?.iter().any(|it| it.0 == digest) {
-            return Ok(());
-        }
-        self.append(id, Event::Refused(digest))
-    }
-
-    /// Each digest that has been refused under `id`, and in which epoch it first was.
-    pub fn refused_in(&mut self, id: u64) -> Result<Vec<(Digest, Epoch)>, JournalError> {
-        self.follow_path()?;
-        Ok(self.index.refused.get(&id).cloned().unwrap_or_default())
     }
 
     /// The hand-overs that it has recorded, from the first. They are not verified here.

@@ -242,9 +242,9 @@ fn a_copy_keeps_the_ids_that_had_ended_beyond_a_spoilt_length() {
     Journal::open(&path, OWNER).unwrap().close(10..=19).unwrap();
     File::options().write(true).open(&path).unwrap().write_all_at(&[9], HEAD_BYTES as u64).unwrap();
     let copy = copy_of(&path);
-    let mut copy = Journal::open(&copy, OWNER).unwrap();
+    let copy = Journal::open(&copy, OWNER).unwrap();
     assert!(copy.is_closed(12) && copy.unfinished() == UNFINISHED);
-    assert_eq!(copy.forgotten(7).unwrap(), [(vec![batch(7 << 20, 5)], Epoch(0))]);
+    assert_eq!(copy.stage(7), Stage::New, "it stays forgotten");
 }
 
 #[test]

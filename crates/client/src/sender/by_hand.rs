@@ -37,7 +37,14 @@ impl Sender {
 
     /// The same batch as [`Sender::sign_cycle`] would sign it now, for one that has expired or is
     /// of protocol 9. Its nonces stay, so at most one of the two commits.
+    ///
+    /// One from before a restart is [`Error::BeforeRestart`], since only your books can say whether
+    /// it is still owed.
     pub fn renew(&self, expired: &Batch) -> Result<Batch, Error> {
+        let chain = self.client().chain().latest();
+        if chain.last_restart().is_some() && expired.terms().chain != chain.history() {
+            return Err(Error::BeforeRestart(expired.terms().first_nonce.cycle()));
+        }
         self.with_deadline(expired, self.deadline_by_own_clock(None))
     }
 

@@ -103,23 +103,6 @@ impl Venue {
         }
     }
 
-    /// Fails if `recorded` is a mandate that does not wait for its cap, which has been given up.
-    pub(super) async fn refuse_uncapped(&self, id: u64, recorded: &Recorded) -> Result<(), Error> {
-        let Some((change, capped)) = Grant::unbound_in(recorded) else { return Ok(()) };
-        let any_gave_up = self.client().chain().hand_overs().iter().any(|it| it.plan.gives_up);
-        if !any_gave_up || recorded.was_withdrawn || self.have_all_of(id, &recorded.takers) {
-            return Ok(());
-        }
-        let meter = self.client().account(change.meter).await?.value;
-        if meter.and_then(|it| it.meter_of) == Some(capped) {
-            return Ok(());
-        }
-        Err(Error::BadCycle(
-            "a hand-over has given up this mandate's cap, so alone it would be unlimited. Nothing \
-             was sent. Repeat the whole grant, with both its ids",
-        ))
-    }
-
     async fn sign_mandate(
         &self,
         grant: Grant,

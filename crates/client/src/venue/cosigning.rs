@@ -111,7 +111,8 @@ impl Venue {
         let draft = if is_touched(&read, id) || is_barred || !recorded.takers.is_empty() {
             let taker = self.end(id, &trade.transactions, &recorded).await?;
             if taker.is_withdrawal() {
-                return Err(Error::Superseded(id));
+                let is_old = self.outlived_a_restart(id, [taker.header()]).await?;
+                return Err(if is_old { Error::BeforeRestart(id) } else { Error::Superseded(id) });
             }
             let whose = self.client().confined_to().unwrap_or(taker.batch.terms().venue);
             let read = self.client().nonce_read(whose).await?;
@@ -144,7 +145,8 @@ impl Venue {
     }
 
     /// Signs another venue's draft, and gives it back with that signature. This asks nobody,
-    /// unless the id is so high that the venue's ceiling must be read.
+    /// unless the id is so high that the venue's ceiling must be read, or the chain has been
+    /// restarted.
     ///
     /// **The signature lends the batch every right of this venue**, so first see that its
     /// transactions are what was agreed. The draft must use up `id`, so of all that you ever sign
@@ -195,7 +197,7 @@ impl Venue {
     ///
     /// A drafter may get `Expired`, **which is not final**: draft it again, or withdraw.
     pub async fn conclude(&self, id: u64, drafts: &[Draft]) -> Result<Settled, Error> {
-        self.client().in_one_history(|| self.conclude_as(id, drafts, false)).await
+        self.conclude_in_one_history(id, drafts, false).await
     }
 
     /// The same for a cosigner that would sign a renewal. It gets `Expired` as a drafter does, and
@@ -205,7 +207,20 @@ impl Venue {
         id: u64,
         drafts: &[Draft],
     ) -> Result<Settled, Error> {
-        self.client().in_one_history(|| self.conclude_as(id, drafts, true)).await
+        self.conclude_in_one_history(id, drafts, true).await
+    }
+
+    async fn conclude_in_one_history(
+        &self,
+        id: u64,
+        drafts: &[Draft],
+        allows_renewal: bool,
+    ) -> Result<Settled, Error> {
+        let conclude = || async {
+            let answer = self.conclude_as(id, drafts, allows_renewal).await.map(|one| vec![one]);
+            Ok(self.unless_before_restart(id, answer).await?.swap_remove(0))
+        };
+        self.client().in_one_history(conclude).await
     }
 
     async fn conclude_as(
@@ -390,7 +405,7 @@ impl Venue {
         if is_recorded || verdict.is_ok() {
             self.record_takers(id, vec![taker.clone()]).await?;
         }
-        self.noting_refusal(id, trade, verdict).await.map(|()| taker)
+        verdict.map(|()| taker)
     }
 
     /// It fills no holes: an id that is partly used is some cycle's, which may yet be finished.

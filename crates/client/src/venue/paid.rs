@@ -93,6 +93,9 @@ impl Venue {
     /// What is left of `cycle` once all that `id` has ever paid, without failing, is taken out. It is
     /// `None` until the id has ended, since any line may yet be paid under it.
     ///
+    /// It is [`Error::BeforeRestart`] for an id that a restart left unfinished, or the caller would
+    /// send both a failed line and the lost retry of that line.
+    ///
     /// It compares whole transactions, with each trade of a `net` as one, and counts repeats. So it
     /// needs no references, and `cycle` may be another file than the one that was paid.
     pub async fn unpaid(
@@ -100,8 +103,18 @@ impl Venue {
         id: u64,
         cycle: &[Instruction],
     ) -> Result<Option<Vec<Instruction>>, Error> {
-        let paid = self.paid(id).await?;
-        Ok(paid.is_final.then(|| paid.unpaid_of(cycle.to_vec())))
+        let look_up = || async {
+            let paid = self.paid(id).await?;
+            if !paid.is_final {
+                return Ok(None);
+            }
+            let takers = self.recall(id).await?.takers;
+            if self.outlived_a_restart(id, takers.iter().map(Taker::header)).await? {
+                return Err(Error::BeforeRestart(id));
+            }
+            Ok(Some(paid.unpaid_of(cycle.to_vec())))
+        };
+        self.client().in_one_history(look_up).await
     }
 
     /// Adds the takers that `id` has by now, and says whether the rest of it is barred.

@@ -55,6 +55,14 @@ impl Venue {
     pub(super) fn note_fetched(&self, id: u64) {
         self.watchers(id).iter().for_each(|progress| progress.note());
     }
+
+    /// For work that is done under no id.
+    pub(super) fn note_progress_of_all(&self) {
+        let (ById(by_id), all) = &self.0.progress;
+        let watched = by_id.lock().expect("no panic under the lock");
+        watched.values().filter_map(Weak::upgrade).for_each(|progress| progress.note());
+        all.note();
+    }
 }
 
 /// A value for each id, which lasts while somebody holds it.

@@ -1,17 +1,19 @@
-//! Repeating an id whose receipts a hand-over has given up.
+//! Repeating an id whose receipts a restart has given up.
 //!
 //! The batches that were signed before have lapsed, so only the venue can have them run again.
 //!
-//! Invariant: a repeat pays nothing but what its lost receipts show as paid. A line that had failed
-//! may have been sent again since, in any form. A line that names a number of the lost history may
-//! now mean another account or asset. Each is [struck out](Instruction::struck_out), and fails.
-//! That follows from the lost receipts alone, which the journal never drops.
+//! Invariant: an [old id](super::reopening) pays nothing but what its lost receipts show as paid,
+//! and changes no right. These lines are [struck out](Instruction::struck_out), and fail:
+//!
+//! - One that had failed, since it may have been sent again, in any form.
+//! - One that changes rights, since two machines could repeat a grant after its revocation.
+//! - One that names a number of the lost history, which may now mean another account or asset.
 
 use std::collections::BTreeSet;
 
 use tidewater_types::state::Capped;
 use tidewater_types::{
-    AccountId, Batch, BatchError, Instruction, Net, Outcome, Transaction, VenueId,
+    AccountId, Batch, BatchError, Chain, Instruction, Net, Nonce, Outcome, Transaction,
 };
 
 use super::Venue;
@@ -38,6 +40,37 @@ impl Doubts {
 }
 
 impl Venue {
+    /// Fails unless every one of `batches` may be signed for the newest history: its id is new, or
+    /// it can no longer commit, or the journal has its lost receipt.
+    ///
+    /// Call it after signing and before sending, so that it judges no older history than theirs.
+    pub(super) async fn check_repeatable(
+        &self,
+        id: u64,
+        batches: &[Batch],
+        recorded: &Recorded,
+    ) -> Result<(), Error> {
+        // A decree names its own epoch, and the council needs a carrier while every venue is held.
+        if batches.iter().all(Batch::is_decree) {
+            return Ok(());
+        }
+        let chain = self.client().chain().latest();
+        let Some(leaf) = self.leaf_if_old(id, &chain).await? else { return Ok(()) };
+        let could_commit = |batch: &&Batch| match batch.signature_count() {
+            1 => !leaf.used.overlaps(batch.nonces()),
+            _ => !leaf.used.overlaps(Nonce::all_of(id)),
+        };
+        let was_paid = |batch: &Batch| {
+            recorded.given_up.iter().any(|it| it.is_twin_of(batch) && it.was_lost_last(&chain))
+        };
+        let mut payable = batches.iter().filter(could_commit);
+        match leaf.must_reopen() {
+            true if payable.next().is_some() => Err(Error::OnHold(self.id())),
+            false if !payable.all(was_paid) => Err(Error::BeforeRestart(id)),
+            _ => Ok(()),
+        }
+    }
+
     /// The unpaid batches of a cycle, as they may be sent in the newest history.
     pub(super) async fn as_repeat(
         &self,
@@ -45,18 +78,19 @@ impl Venue {
         mut batches: Vec<Batch>,
         recorded: &Recorded,
     ) -> Result<Vec<Batch>, Error> {
+        self.check_repeatable(id, &batches, recorded).await?;
         let altered = self.strike_out(id, &batches, recorded).await?;
         let alters_a_slice = altered.iter().any(|(place, _)| batches[*place].slice().is_some());
         for (place, lines) in altered {
             batches[place] = match self.0.sender.with_lines(&batches[place], &lines) {
-                Err(Error::BadBatch(BatchError::Oversized(_))) => Err(Error::Unrepeatable(id)),
+                Err(Error::BadBatch(BatchError::Oversized(_))) => Err(Error::BeforeRestart(id)),
                 signed => signed,
             }?;
         }
         // A line that is struck out may be longer than it was.
         if alters_a_slice {
             let cycle = Cycle::new(Vec::from_iter(batches.iter().flat_map(Batch::instructions)));
-            cycle.check_size().or(Err(Error::Unrepeatable(id)))?;
+            cycle.check_size().or(Err(Error::BeforeRestart(id)))?;
         }
         Ok(batches)
     }
@@ -69,9 +103,9 @@ impl Venue {
         recorded: &Recorded,
     ) -> Result<(), Error> {
         let trade = std::slice::from_ref(trade);
-        self.refuse_again(id, trade, recorded).await?;
+        self.check_repeatable(id, trade, recorded).await?;
         let is_whole = self.strike_out(id, trade, recorded).await?.is_empty();
-        if is_whole { Ok(()) } else { Err(Error::Unrepeatable(id)) }
+        if is_whole { Ok(()) } else { Err(Error::BeforeRestart(id)) }
     }
 
     /// The place and the new lines of each batch that has any to strike out.
@@ -86,7 +120,7 @@ impl Venue {
             return Ok(Vec::new());
         }
         let doubts = self.doubts(id, &lost, batches).await?;
-        let altered = batches.iter().map(|batch| struck_out(batch, self.id(), &lost, &doubts));
+        let altered = batches.iter().map(|batch| struck_out(batch, &lost, &doubts));
         Ok(altered.enumerate().filter_map(|(place, lines)| Some((place, lines?))).collect())
     }
 
@@ -144,6 +178,26 @@ impl Venue {
     }
 }
 
+impl Taker {
+    /// Whether this lost receipt is of the history that the latest restart ended.
+    ///
+    /// An older one shows too little. Between the two restarts its id may have been withdrawn and
+    /// its lines sent under another, whose own lost receipt would pay them too.
+    pub(super) fn was_lost_last(&self, chain: &Chain) -> bool {
+        let Some(restart) = chain.last_restart() else { return false };
+        let between = self.header().epoch().0 + 1..restart.0;
+        let plans = chain.hand_overs();
+        !plans.iter().any(|it| it.plan.gives_up && between.contains(&it.plan.epoch().0))
+            && self.batch.terms().chain == chain.in_epoch(restart - 1).expect("it is known").history()
+    }
+
+    /// Whether it is a signing of `ours`, perhaps with lines struck out.
+    fn is_twin_of(&self, ours: &Batch) -> bool {
+        let has_same_place = ours.signature_count() > 1 || self.batch.nonces() == ours.nonces();
+        has_same_place && self.is_of(ours) && !self.is_withdrawal() && have_same_lines(&self.batch, ours)
+    }
+}
+
 /// Whether two batches have the same lines, but for any that either has struck out.
 pub(super) fn have_same_lines(one: &Batch, other: &Batch) -> bool {
     let lines = |batch: &Batch| Vec::from_iter(batch.instructions().flat_map(items));
@@ -159,14 +213,11 @@ pub(super) fn have_same_lines(one: &Batch, other: &Batch) -> bool {
 /// The lines of `batch`, if any must be struck out.
 fn struck_out(
     batch: &Batch,
-    venue: VenueId,
     lost: &[&Taker],
     doubts: &Doubts,
 ) -> Option<Vec<Instruction>> {
-    let is_twin =
-        |it: &&&Taker| batch.signature_count() > 1 || it.nonces_of(venue) == batch.nonces();
     let mut failed = BTreeSet::new();
-    for twin in lost.iter().filter(is_twin) {
+    for twin in lost.iter().filter(|it| it.is_twin_of(batch)) {
         let answers = outcomes(&twin.batch, &twin.receipt).into_iter().enumerate();
         failed.extend(answers.filter(|(_, (_, has_settled))| !has_settled).map(|(at, _)| at));
     }
@@ -174,7 +225,8 @@ fn struck_out(
     for line in batch.instructions() {
         let mut items = items(line.clone());
         for item in &mut items {
-            if failed.contains(&place) || doubts.touch(&item.transaction) {
+            let line = &item.transaction;
+            if failed.contains(&place) || line.changes_rights() || doubts.touch(line) {
                 *item = item.struck_out();
             }
             place += 1;

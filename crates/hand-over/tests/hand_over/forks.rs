@@ -261,14 +261,13 @@ fn images_from_a_hand_over_wait_for_its_silent_signers_and_for_no_others() {
 }
 
 #[test]
-#[should_panic(expected = "known issue give-up-revives-a-read-key")]
 fn a_plan_from_old_images_ends_the_read_keys() {
     let [mut network, mut images] = [(); 2].map(|()| Network::drained(4));
     (0..4).for_each(|id| network.start(id));
     let lost = network.pay(0, 9);
     let proposal = images.draft(&[0, 1, 2, 3], true).unwrap();
     assert!(proposal.plan().base.next_position() < lost.header().next_position());
-    assert!(proposal.plan().ends_read_keys, "known issue give-up-revives-a-read-key");
+    assert!(proposal.plan().restarts(&images.chain));
 }
 
 /// The plan's digest does not cover its landmarks, and those of both sides are truly certified.

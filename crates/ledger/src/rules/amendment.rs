@@ -54,6 +54,7 @@ impl Register<'_> {
             | Transaction::Issue { .. }
             | Transaction::Redeem { .. }
             | Transaction::Decree(())
+            | Transaction::Reopen {}
             | Transaction::Noop {} => unreachable!("it is an amendment"),
         }
     }

@@ -1,10 +1,10 @@
-//! Who may move an account at one height: keepers, mandates, pledges, suspensions and
+//! Who may move an account at one height: keepers, mandates, pledges, suspensions, holds and
 //! administrators.
 //!
 //! Invariant: a [`Standing`] is the same throughout a height, so the answers depend only on an
 //! account's profile and a batch's signers.
 
-use tidewater_types::state::{CouncilState, Pledge, Profile, Restriction, VenueSet};
+use tidewater_types::state::{CouncilState, Hold, Pledge, Profile, Restriction, VenueSet};
 use tidewater_types::{AccountId, Administration, Failure, Signers, Timestamp, VenueId};
 
 /// What the rules need of a height's time and of the council's state.
@@ -12,10 +12,13 @@ use tidewater_types::{AccountId, Administration, Failure, Signers, Timestamp, Ve
 pub struct Standing {
     pub(crate) now: Timestamp,
     version: u32,
+    /// The venues whose accounts are suspended or held.
     suspended: VenueSet,
     honours_pledges: VenueSet,
     /// In rising order of venue.
     administrations: Vec<Administration>,
+    /// In rising order of venue.
+    holds: Vec<Hold>,
 }
 
 /// The right on which an account's actor moves it.
@@ -53,7 +56,11 @@ impl Bar {
 impl Standing {
     pub(crate) fn follow(&mut self, council: &CouncilState) {
         self.version = council.charter.version;
-        self.suspended = council.suspended.clone();
+        // Nearly every debit that meets a hold is dropped with its batch. The rest, whose right or
+        // funder is only as old as this height, fail as under a suspension.
+        let held = council.holds.iter().map(|hold| hold.venue);
+        self.suspended = council.suspended.iter().chain(held).collect();
+        self.holds = council.holds.clone();
         self.honours_pledges = council.honours_pledges.clone();
         self.administrations = council.administrations.clone();
     }
@@ -63,7 +70,27 @@ impl Standing {
         !self.suspended.is_empty()
     }
 
-    /// Whether the account's keeper is suspended.
+    pub(crate) fn has_holds(&self) -> bool {
+        !self.holds.is_empty()
+    }
+
+    /// Whether the account's keeper is held.
+    pub(crate) fn is_held(&self, profile: &Profile) -> bool {
+        self.hold_on(profile.venue).is_some()
+    }
+
+    fn hold_on(&self, venue: VenueId) -> Option<Hold> {
+        self.holds.binary_search_by_key(&venue, |hold| hold.venue).ok().map(|at| self.holds[at])
+    }
+
+    /// Whether `venue` keeps or administers the account, or is named in its mandates or its pledge.
+    pub(crate) fn has_claim(&self, venue: VenueId, profile: &Profile) -> bool {
+        profile.may_be_debited_by(venue)
+            || profile.restriction.pledge().is_some_and(|pledge| { pledge.venue } == venue)
+            || self.administration(profile).is_some_and(|one| one.by == venue)
+    }
+
+    /// Whether the account's keeper is suspended or held.
     #[inline]
     pub(super) fn is_suspended(&self, profile: &Profile) -> bool {
         self.suspended.contains(profile.venue)
@@ -82,8 +109,8 @@ impl Standing {
 
     /// Whether a pledge of one of `keeper`'s accounts has run out. Nothing else judges that.
     #[inline]
-    pub(crate) fn has_lapsed(&self, _keeper: VenueId, pledge: Pledge) -> bool {
-        pledge.has_lapsed_at(self.now)
+    pub(crate) fn has_lapsed(&self, keeper: VenueId, pledge: Pledge) -> bool {
+        pledge.has_lapsed_at(self.hold_on(keeper).map_or(self.now, |it| it.pledge_time(self.now)))
     }
 
     /// The account's restriction, where a pledge that is not in force counts as none.
@@ -122,6 +149,7 @@ impl Standing {
     fn outlasts_suspension(&self, right: Right, profile: &Profile) -> bool {
         let is_administered = self.administration(profile).is_some();
         match right {
+            _ if self.is_held(profile) => false,
             Right::Control => is_administered,
             Right::Pledge => is_administered || self.honours_pledges.contains(profile.venue),
             Right::Mandate(_) => false,

@@ -5,6 +5,7 @@ mod ceilings;
 mod common;
 mod council;
 mod footprint;
+mod holds;
 mod lapses;
 mod limits;
 mod listing;

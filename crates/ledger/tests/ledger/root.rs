@@ -31,6 +31,7 @@ impl Model {
                 erased,
                 barred,
                 ceiling: self.ceilings[venue],
+reopening: None,
             })
         };
         let summary = StateSummary {

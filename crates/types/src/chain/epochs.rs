@@ -214,7 +214,7 @@ impl Chain {
         let (charter, online) = (hand_over.plan.charter.clone(), hand_over.plan.online.as_ref());
         let entries = ending.entries_after(charter.validator_set(), online.map(|it| &*it.decree));
         let restarted_at = online.map_or(hand_over.plan.base.height, |_| ending.restarted_at());
-        let history = if hand_over.plan.begins_history() { id } else { ending.history() };
+        let history = if hand_over.plan.begins_history(&ending) { id } else { ending.history() };
         let hand_over = Some(hand_over);
         let terms = Terms {
             id,

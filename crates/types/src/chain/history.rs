@@ -4,14 +4,27 @@
 //! or an account's number. No validator need know which. So from protocol 11 on it
 //! begins a new *history*, and every earlier batch lapses.
 //! See `journal/decisions/195-a-give-up-begins-a-history.md`.
+//!
+//! From protocol 12 on such a hand-over is a *restart*, which also ends every read key and
+//! [holds](crate::state::Hold) every venue.
 
 use super::Chain;
-use crate::{BatchTerms, Digest, Header, Plan, Time};
+use crate::{BatchTerms, Digest, Epoch, Header, Plan, Time};
 
 impl Plan {
-    /// Whether the batches that were signed before it lapse.
-    pub fn begins_history(&self) -> bool {
-        self.gives_up && self.charter.version >= 11
+    /// Whether the batches that were signed before it lapse. It ends the epoch of `ending`.
+    pub fn begins_history(&self, ending: &Chain) -> bool {
+        self.gives_up && self.charter.version >= 11 || self.restarts(ending)
+    }
+
+    /// Whether it is a restart of the chain whose epoch `ending` stands for.
+    ///
+    /// So is the upgrade to protocol 12 of a chain that has ever given heights up, though it loses
+    /// nothing. That chain may have revived rights and ids which no venue has looked at.
+    pub fn restarts(&self, ending: &Chain) -> bool {
+        let has_given_up =
+            || ending.hand_overs().iter().take(ending.epoch().0 as usize).any(|it| it.plan.gives_up);
+        self.charter.version >= 12 && self.online.is_none() && (self.gives_up || ending.version() < 12 && has_given_up())
     }
 }
 
@@ -20,6 +33,21 @@ impl Chain {
     /// [began a history](Plan::begins_history), or else the chain id.
     pub fn history(&self) -> Digest {
         self.terms.history
+    }
+
+    /// The epoch that the last [restart](Plan::restarts) up to this epoch began.
+    pub fn last_restart(&self) -> Option<Epoch> {
+        let known = self.known();
+        let first = known.iter().find(|it| it.history == self.history())?;
+        Some(first.charter.epoch).filter(|&epoch| epoch > Epoch(0) && first.charter.version >= 12)
+    }
+
+    /// Whether its venues may have been held by this epoch. Only the state says whether a chain
+    /// that began with a file of accounts is a successor.
+    pub fn may_have_held(&self) -> bool {
+        let genesis = self.genesis();
+        self.last_restart().is_some()
+            || genesis.accounts_file.is_some() && genesis.protocol_version >= 12
     }
 
     /// The last time of `history`, if a known hand-over has ended it.
@@ -37,7 +65,11 @@ impl Chain {
     /// Whether the read keys that were made in `history` still work in the newest known epoch.
     pub fn keeps_read_keys_of(&self, history: Digest) -> bool {
         let last = self.known().iter().rposition(|it| it.history == history);
-        last.is_some_and(|last| !self.hand_overs()[last..].iter().any(|it| it.plan.ends_read_keys))
+        let restart = self.latest().last_restart().unwrap_or_default();
+        last.is_some_and(|last| {
+            last as u64 >= restart.0
+                && !self.hand_overs()[last..].iter().any(|it| it.plan.ends_read_keys)
+        })
     }
 
     /// The deadline of a batch, or the end of its history if that is known to come first.
@@ -57,7 +89,7 @@ impl Chain {
                 shared = shared.min(match plan.disputes_from {
                     Some(first) => next.fewest_accounts().min(first.0.into()),
                     // Protocol 10 retired no number.
-                    None if is_of_a_fork || !plan.begins_history() => {
+                    None if is_of_a_fork || plan.charter.version < 11 => {
                         self.genesis().account_count()
                     }
                     None => next.fewest_accounts(),

@@ -21,7 +21,7 @@ use crate::protocol::council::{
     MAX_ASSETS, MAX_COUNCILLORS, MAX_NAME_BYTES, MAX_PARAMETERS, MAX_SERIES,
 };
 use crate::protocol::{MAX_BATCH_BYTES, MAX_VALIDATORS};
-use crate::state::{StateSummary, VenueSet};
+use crate::state::{Hold, StateSummary, VenueSet};
 use crate::{
     Administration, Asset, AssetKind, Chain, Charter, Committee, DecodeError, Decree, Digest,
     Domain, Epoch, Failure, Flaw, Genesis, Note, Plan, Pledgees, ProofError, Reader, Suspension,
@@ -105,6 +105,9 @@ pub struct CouncilState {
     /// The suspended venues whose pledgees keep their rights. There are none before protocol 12.
     #[serde(default, skip_serializing_if = "VenueSet::is_empty")]
     pub honours_pledges: VenueSet,
+    /// The venues that have not reopened since a restart, in rising order. Protocol 11 holds none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub holds: Vec<Hold>,
 }
 
 /// The charter's version says whether the fields of protocol 12 follow.
@@ -120,6 +123,7 @@ impl Wire for CouncilState {
         self.pending.put(out);
         if self.charter.version >= 12 {
             self.honours_pledges.put(out);
+            self.holds.put(out);
         }
     }
 
@@ -138,9 +142,11 @@ impl Wire for CouncilState {
             administrations: reader.take()?,
             pending: reader.take()?,
             honours_pledges: VenueSet::default(),
+            holds: Vec::new(),
         };
         if state.charter.version >= 12 {
             state.honours_pledges = reader.take()?;
+            state.holds = reader.list(1 << u16::BITS, "holds")?;
         }
         Ok(state)
     }
@@ -173,6 +179,7 @@ impl CouncilState {
             administrations: Vec::new(),
             pending: None,
             honours_pledges: VenueSet::default(),
+            holds: Vec::new(),
         }
     }
 
@@ -180,7 +187,7 @@ impl CouncilState {
     pub fn max_bytes(genesis: &Genesis, venues: usize) -> usize {
         /// Enough for a member, a parameter, a series or an asset: a name, a key and some numbers.
         const ENTRY: usize = MAX_NAME_BYTES + 48;
-        let members = MAX_VALIDATORS + MAX_COUNCILLORS + crate::MAX_AUDITORS + venues;
+        let members = MAX_VALIDATORS + MAX_COUNCILLORS + crate::MAX_AUDITORS + 2 * venues;
         let entries = members + MAX_PARAMETERS + MAX_SERIES + MAX_ASSETS;
         // Nothing bounds the name of an asset of the genesis.
         let names: usize = genesis.assets.iter().map(|asset| asset.name.len()).sum();
@@ -343,7 +350,7 @@ impl CouncilProof {
     /// The council's part of the state that has `state_root`.
     pub fn verify(&self, state_root: Digest) -> Result<&Arc<CouncilState>, ProofError> {
         // In JSON an older state could claim a field that its digest does not cover.
-        let is_covered = self.state.charter.version >= 12 || self.state.honours_pledges.is_empty();
+        let is_covered = self.state.charter.version >= 12 || self.state.honours_pledges.is_empty() && self.state.holds.is_empty();
         if self.summary.root() != state_root {
             Err(ProofError::Mismatch("state summary"))
         } else if Some(self.state.digest()) != self.summary.council || !is_covered {

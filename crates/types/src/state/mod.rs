@@ -7,6 +7,7 @@ mod account;
 mod barred;
 mod ceiling;
 mod council;
+mod hold;
 pub mod layout;
 mod nonces;
 mod orders;
@@ -18,6 +19,7 @@ pub use account::{Account, Capped, Meter, Metering, Pledge, Profile, ProfileRun,
 pub use barred::Barred;
 pub use ceiling::LAST_CEILING;
 pub use council::{AssetState, CouncilProof, CouncilState, Pending};
+pub use hold::{Hold, Reopening};
 pub use nonces::{UsedNonces, VenueState};
 pub use pages::{PageLeaves, PagesProof};
 pub use proof::{AccountLeaves, AccountProof, NonceProof, StateSummary};

@@ -68,7 +68,7 @@ impl CouncilState {
     fn obey(&mut self, order: &Order) -> Result<(), Problem> {
         let charter = &*self.charter;
         let [first, second] = match *order {
-            Order::Rekey(venue) | Order::Remove(venue) => [Some(venue), None],
+            Order::Rekey(venue) | Order::Remove(venue) | Order::LiftHold(venue) => [Some(venue), None],
             Order::Suspend(Suspension { venue, .. }) | Order::Resume(venue) => [Some(venue), None],
             Order::List(NewAsset { venue, issuer, .. }) => [Some(venue), issuer],
             Order::Asset { issuer, .. } => [issuer, None],
@@ -99,6 +99,10 @@ impl CouncilState {
             }
             Order::Suspend(suspension) => self.suspend(suspension),
             Order::Resume(venue) => self.resume(venue),
+            Order::LiftHold(_) if charter.version < 12 => {
+                return Err("lifts a hold, which needs protocol 12".into());
+            }
+            Order::LiftHold(venue) => self.lift_hold(venue),
             Order::Administer(Administration { venue, .. }) if !self.suspended.contains(venue) => {
                 return Err(format!("administers venue {venue}, which must be suspended first"));
             }

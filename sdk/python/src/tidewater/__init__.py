@@ -9,6 +9,7 @@ from .batch import Batch, Part
 from .client import Client
 from .draft import Draft
 from .errors import (
+    BeforeRestartError,
     ExpiredError,
     FailedError,
     ForkedError,
@@ -20,6 +21,7 @@ from .errors import (
     NotAdmittedError,
     NotCurrentError,
     NotHeldError,
+    OnHoldError,
     TidewaterError,
     TooLateError,
     TooManyRunsError,
@@ -45,6 +47,7 @@ from .receipt import (
     Superseded,
     Swept,
 )
+from .rights import AccountRights, Limit, Rights
 from .sender import Sender
 from .state import Account, AccountRead, AccountsRead, Asset, AssetRead, Capped, Cursor, Header, NonceRead
 from .transactions import (
@@ -70,12 +73,14 @@ from .venue import Venue
 __all__ = [
     "Account",
     "AccountRead",
+    "AccountRights",
     "AccountsRead",
     "AddRoom",
     "Answer",
     "Asset",
     "AssetRead",
     "Batch",
+    "BeforeRestartError",
     "Cap",
     "Capped",
     "Client",
@@ -96,6 +101,7 @@ __all__ = [
     "Issue",
     "JournalError",
     "Key",
+    "Limit",
     "Mandate",
     "Metered",
     "Movement",
@@ -109,6 +115,7 @@ __all__ = [
     "NotCurrentError",
     "NotHeldError",
     "Ok",
+    "OnHoldError",
     "Open",
     "Opened",
     "Other",
@@ -121,6 +128,7 @@ __all__ = [
     "Redeem",
     "Restrict",
     "Result",
+    "Rights",
     "RoomChanged",
     "Sender",
     "SetRoom",

@@ -73,6 +73,14 @@ class UsedBeforeError(TidewaterError):
     """The id was used at a height that n - f say they lack. That means NEITHER PAID NOR UNPAID."""
 
 
+class OnHoldError(TidewaterError):
+    """The chain has been restarted. Check `Venue.rights`, call `Venue.reopen`, and repeat the id."""
+
+
+class BeforeRestartError(TidewaterError):
+    """This journal cannot repeat an id from before a restart. Withdraw it, and send what your books owe."""
+
+
 class FailedError(TidewaterError):
     """A transaction on which a further step depends has committed and failed, which used up its id."""
 

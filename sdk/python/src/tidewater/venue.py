@@ -16,6 +16,7 @@ from .client import Client
 from .draft import Draft
 from .errors import InvalidError
 from .receipt import Answer, Netting, Paid, Receipt, receipts_of
+from .rights import Rights
 from .transactions import Given, gathered, gathered_in_turns
 
 
@@ -181,7 +182,8 @@ class Venue:
         which commits when the drafter chooses, and a second draft under the id, which is a new option at
         the old price. Only the journal knows that a draft is the second.
 
-        This asks nobody. The deadline must also be within `longest_s` by this machine's clock.
+        This asks nobody, unless the chain has been restarted. The deadline must also be within `longest_s`
+        by this machine's clock.
         """
         consent = longest_s, bool(allow_after), bool(allow_renewal)
         return await wait(self._native.cosign(trade_id, draft, *consent))
@@ -207,6 +209,18 @@ class Venue:
         trade may call this, and it needs nothing from the journal.
         """
         return await wait(self._native.withdraw(ended_id))
+
+    async def rights(self) -> Rights:
+        """Its mandates, limits and pledges. This reads every account, so it is slow on a large chain."""
+        return await wait(self._native.rights())
+
+    async def reopen(self, above_all_ids: int | str, corrections: Iterable[Given] = ()) -> list[Receipt]:
+        """Lifts the hold that a restart has put on this venue. First check `rights`.
+
+        The id must be above every one that any of your machines has ever sent, and new cycles take higher
+        ones. `corrections` set the rights that are wrong. If one fails, the hold stays and the id is ended.
+        """
+        return receipts_of(await wait(self._native.reopen(above_all_ids, gathered(corrections))))
 
     async def close_ids(self, first_id: int | str, last_id: int | str) -> None:
         """Uses up what is left of these two ids and all between, and does not say what had been paid.

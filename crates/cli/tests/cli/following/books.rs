@@ -86,7 +86,7 @@ async fn no_payment_falls_between_two_statements_at_a_height_that_was_used_again
         let (stage, old) = Stage::start().await;
         old.pay(1).idle(5);
         stage.succeeds("index --until 8").await;
-        stage.serve(&old.hand_over_at(5, gives_up).idle(1).pay(2).idle(2));
+        stage.serve(&old.hand_over_at(5, gives_up).idle(1).reopen().pay(2).idle(1));
         stage.succeeds("index --until 8").await;
         let lines = async |span: &str| {
             let statement = stage.succeeds(&format!("books statement 0 {span}")).await;

@@ -11,7 +11,7 @@ use tidewater_types::{
 };
 
 use super::in_time;
-use super::stage::{Role, Stage, payment};
+use super::stage::{REOPENED_AT, Role, Stage, payment};
 
 async fn settle(venue: &Venue, id: u64) -> Result<Header, Error> {
     let settled = in_time(venue.settle(id, Cycle::new(vec![payment()]))).await?;
@@ -26,7 +26,7 @@ async fn look_up(client: &Client, id: u64) -> Result<Header, Error> {
 #[tokio::test]
 async fn a_near_liar_and_a_sleeper_cannot_hide_a_hand_over() {
     let (stage, old) = Stage::start().await;
-    stage.serve(&old.pay(1).hand_over_at(2, true).idle(1).pay(1));
+    stage.serve(&old.pay(1).hand_over_at(2, true).reopen().pay(1));
     stage.cast(0, Role::Serves(old.clone()));
     stage.cast(1, Role::Serves(old));
     assert_eq!(look_up(&stage.client().await, 1).await.unwrap().epoch(), Epoch(1));
@@ -52,7 +52,7 @@ async fn a_journal_keeps_the_receipts_that_stand_and_pays_a_given_up_id_once_mor
     let base = old.idle(300).height();
     settle(&venue, 2).await.unwrap();
     drop(venue);
-    let new = old.hand_over_at(base, true);
+    let new = old.hand_over_at(base, true).reopen();
     stage.serve(&new);
     stage.cast(0, Role::Serves(old.clone()));
 
@@ -60,7 +60,7 @@ async fn a_journal_keeps_the_receipts_that_stand_and_pays_a_given_up_id_once_mor
     assert_eq!(venue.unfinished().await, [2]);
     let paid = settle(&venue, 2).await.unwrap();
     assert_eq!((paid.epoch(), settle(&venue, 1).await.unwrap()), (Epoch(1), kept));
-    assert_eq!(new.height(), base + 1);
+    assert_eq!(new.height(), base + 2);
     drop(venue);
 
     // The journal now has the hand-over, so not even all the validators can hide it.
@@ -73,7 +73,7 @@ async fn a_journals_receipt_that_seems_new_does_not_vouch_for_its_own_epoch() {
     let (stage, old) = Stage::start().await;
     old.run_ahead(1900);
     settle(&stage.venue().await, 1).await.unwrap();
-    stage.serve(&old.hand_over_at(2, true));
+    stage.serve(&old.hand_over_at(2, true).reopen());
     assert_eq!(settle(&stage.venue().await, 1).await.unwrap().epoch(), Epoch(1));
 }
 
@@ -83,7 +83,7 @@ async fn a_running_venue_stops_giving_a_receipt_once_it_is_given_up() {
     let venue = stage.venue().await;
     old.idle(50);
     settle(&venue, 1).await.unwrap();
-    stage.serve(&old.hand_over_at(2, true));
+    stage.serve(&old.hand_over_at(2, true).reopen());
     venue.client().ask_for_hand_overs().await.unwrap();
     assert_eq!(venue.client().verified_height(), Height(2));
     stage.cast(0, Role::Serves(old));
@@ -107,7 +107,7 @@ async fn a_read_from_above_the_base_does_not_take_a_hand_over_for_pruning() {
 async fn a_receipt_from_the_other_side_of_a_fork_below_the_base_does_not_count() {
     let (stage, lost) = Stage::start().await;
     settle(&stage.venue().await, 1).await.unwrap();
-    stage.serve(&lost.fork_at(2).idle(600).hand_over_at(600, true));
+    stage.serve(&lost.fork_at(2).idle(600).hand_over_at(600, true).reopen());
     stage.cast(0, Role::Serves(lost.idle(600)));
     let venue = stage.venue().await;
     assert_eq!(settle(&venue, 1).await.unwrap().epoch(), Epoch(1));
@@ -128,13 +128,14 @@ async fn a_lookup_outlasts_its_timeout_while_it_walks_down_to_an_old_receipt() {
 #[tokio::test]
 async fn rival_hand_overs_stop_a_client_unless_it_trusts_one() {
     let (stage, old) = Stage::start().await;
-    let [one, other] = [1, 2].map(|base| old.hand_over_at(base, true));
+    let [one, other] = [1, 2].map(|base| old.hand_over_at(base, true).reopen());
+    let id = REOPENED_AT + 1;
     stage.serve(&one);
     let venue = stage.venue().await;
-    let paid = settle(&venue, 1).await.unwrap();
+    let paid = settle(&venue, id).await.unwrap();
     stage.serve(&other);
-    assert_eq!(settle(&venue, 2).await.unwrap_err().code(), "forked");
-    assert_eq!(settle(&venue, 1).await.unwrap_err().code(), "forked");
+    assert_eq!(settle(&venue, id + 1).await.unwrap_err().code(), "forked");
+    assert_eq!(settle(&venue, id).await.unwrap_err().code(), "forked");
 
     let trusting = async || {
         let chain = stage.chain();
@@ -142,9 +143,9 @@ async fn rival_hand_overs_stop_a_client_unless_it_trusts_one() {
         Client::connect(chain, Options::default()).await
     };
     assert!(matches!(trusting().await, Err(Error::UnknownHandOver(_))));
-    other.pay(1);
+    other.pay(id);
     stage.cast(3, Role::Serves(one.clone()));
-    assert_eq!(look_up(&trusting().await.unwrap(), 1).await.unwrap(), paid);
+    assert_eq!(look_up(&trusting().await.unwrap(), id).await.unwrap(), paid);
 }
 
 #[tokio::test]
@@ -158,9 +159,9 @@ async fn a_log_goes_back_over_empty_heights_and_stops_at_a_given_up_payment() {
         log
     };
     let (mut before, mut after) = (read_to(23).await, read_to(24).await);
-    stage.serve(&old.hand_over_at(5, true).pay(3));
+    stage.serve(&old.hand_over_at(5, true).reopen());
     assert!(matches!(in_time(after.next()).await, Err(Error::GivenUp(Height(24)))));
-    let next_payment = async {
+    let next_transaction = async {
         loop {
             match *before.next().await.unwrap().header() {
                 header if header.transactions > 0 => return (header.epoch(), header.height),
@@ -168,7 +169,7 @@ async fn a_log_goes_back_over_empty_heights_and_stops_at_a_given_up_payment() {
             }
         }
     };
-    assert_eq!(in_time(next_payment).await, (Epoch(1), Height(6)));
+    assert_eq!(in_time(next_transaction).await, (Epoch(1), Height(6)));
 }
 
 /// Opens an account, which gets this number, and pays into it. Account 2 holds asset 1.
@@ -184,7 +185,7 @@ async fn no_statement_or_draft_describes_an_account_by_an_opening_that_was_given
     let client = stage.client().await;
     let mut statement = client.statement(VenueId(0), Height(3));
     statement.next().await.unwrap();
-    let new = old.fork_at(3).idle(2).hand_over_at(5, true).commit(2, &open(4, 1));
+    let new = old.fork_at(3).idle(2).hand_over_at(5, true).reopen().commit(2, &open(4, 1));
     stage.serve(&new);
     client.ask_for_hand_overs().await.unwrap();
 

@@ -45,7 +45,7 @@ async fn verify_says_where_a_receipt_stands_among_the_epochs() {
     old.pay(1).idle(3).pay(2);
     stage.succeeds(&format!("nonce 0 {} --save early.json", NONCES[0])).await;
     stage.succeeds(&format!("nonce 0 {} --save lost.json", NONCES[1])).await;
-    let new = old.hand_over_at(6, true).pay(3);
+    let new = old.hand_over_at(6, true).reopen().pay(3);
     stage.serve(&new);
     stage.succeeds(&format!("nonce 0 {} --save again.json", NONCES[0])).await;
     stage.succeeds(&format!("nonce 0 {} --save new.json", NONCES[2])).await;
@@ -91,8 +91,8 @@ async fn books_exports_and_cursors_drop_empty_heights_above_the_base_and_go_on()
         stage.succeeds("history export log --until 5").await;
         stage.succeeds("history export log --until 23").await;
         stage.succeeds("statement 0 --cursor cursor --until 23").await;
-        stage
-            .serve(&old.hand_over_at(4, gives_up).pay(2).hand_over_at(5, gives_up).pay(3).idle(17));
+        let second = old.hand_over_at(4, gives_up).reopen().pay(2);
+        stage.serve(&second.hand_over_at(6, gives_up).reopen().pay(3).idle(15));
         stage.cast(0, Role::Serves(old));
 
         stage.succeeds(&index("old.db", 23)).await;
@@ -104,7 +104,7 @@ async fn books_exports_and_cursors_drop_empty_heights_above_the_base_and_go_on()
         }
         for source in ["--history log", "--validator 1"] {
             let audit = stage.succeeds(&format!("audit {source} --to-height 23")).await;
-            assert_eq!(json!([audit["transactions"], audit["epoch"]]), json!([3, 2]));
+            assert_eq!(json!([audit["transactions"], audit["epoch"]]), json!([5, 2]));
         }
         stage.fails("audit --validator 0 --to-height 23", "false_log").await;
         let early = stage.succeeds("audit --history log --to-height 3").await;

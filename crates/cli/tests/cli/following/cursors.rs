@@ -68,12 +68,12 @@ async fn readers_learn_that_a_hand_over_has_gone_back_into_an_earlier_epoch() {
     stage.succeeds("index --books lost.db --until 6").await;
     stage.succeeds("history export log --until 6").await;
 
-    stage.serve(&second.hand_over_at(4, true).pay(3).pay(4).idle(4));
+    stage.serve(&second.hand_over_at(4, true).reopen().pay(3).pay(4).idle(3));
     assert_eq!(in_time(log.next()).await.unwrap_err().code(), "given_up");
     stage.fails("index --books lost.db --until 10", "given_up").await;
     stage.succeeds("index --books kept.db --until 10").await;
     stage.succeeds("history export log --until 10").await;
-    assert_eq!(stage.succeeds("audit --history log").await["transactions"], 3);
+    assert_eq!(stage.succeeds("audit --history log").await["transactions"], 4);
 }
 
 #[tokio::test]
@@ -82,7 +82,7 @@ async fn a_command_that_resumes_by_a_bare_height_skips_no_payment() {
         let (stage, old) = Stage::start().await;
         old.idle(20);
         assert_eq!(stage.succeeds("statement 0 --until 20").await["cursor"], 21);
-        stage.serve(&old.hand_over_at(4, gives_up).pay(1).idle(30));
+        stage.serve(&old.hand_over_at(4, gives_up).reopen().pay(1).idle(30));
 
         stage.fails("statement 0 --from 21 --until 30", "bad_cursor").await;
         let resumed = stage.run("statement 0 --from 21 --epoch 0 --until 30").await;
@@ -142,12 +142,12 @@ async fn a_cursor_below_a_base_that_gave_heights_up_skips_no_payment() {
     let (stage, old) = Stage::start().await;
     old.pay(1).idle(1);
     stage.succeeds("statement 0 --cursor cursor --until 4").await;
-    stage.serve(&old.pay(2).idle(3).hand_over_at(8, true).pay(3));
-    assert_eq!(stage.succeeds("statement 0 --cursor cursor --until 9").await["movements"], 4);
+    stage.serve(&old.pay(2).idle(3).hand_over_at(8, true).reopen().pay(3));
+    assert_eq!(stage.succeeds("statement 0 --cursor cursor --until 10").await["movements"], 4);
 
     // An earlier release's cursor cannot tell the sides of a fork apart, so its reader is asked.
     fs::write(stage.path("bare"), "5\n").unwrap();
-    let refusal = stage.run("statement 0 --cursor bare --until 9").await;
+    let refusal = stage.run("statement 0 --cursor bare --until 10").await;
     assert!(refusal.to_string().contains("`--from 5 --epoch 1`"), "{refusal}");
 }
 

@@ -192,7 +192,7 @@ async fn a_paid_cycle_that_has_lost_its_cut_off_is_not_sent_again_after_a_give_u
     let bytes = spoilt(&whole, entries(&whole).swap_remove(0));
     let venue = open(&client, &copy_of(&stage, &client, &bytes)).unwrap();
     in_time(venue.settle(1, payments(1))).await.unwrap();
-    stage.serve(&old.hand_over_at(2, true).idle(1));
+    stage.serve(&old.hand_over_at(2, true).reopen());
     client.ask_for_hand_overs().await.unwrap();
     assert_eq!(in_time(venue.settle(1, payments(1))).await.unwrap_err().code(), "damaged_journal");
 }

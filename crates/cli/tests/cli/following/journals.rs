@@ -5,13 +5,12 @@ use std::time::Duration;
 use tidewater_client::{Cycle, Error, JournalError, Options, Settled, Stage as Progress, Venue};
 use tidewater_node::wall_clock;
 use tidewater_settings::{KeyFile, KeyUse};
-use tidewater_types::api::Answer;
 use tidewater_types::{
     AccountId, Epoch, Header, Height, Instruction, RoomChange, Transaction, VenueId,
 };
 
 use super::in_time;
-use super::stage::{Role, Stage, payment, venue_key};
+use super::stage::{REOPENED_AT, Role, Stage, payment, venue_key};
 
 #[tokio::test]
 async fn a_cycle_is_paid_with_its_cut_off_whichever_attempt_gave_that() {
@@ -46,14 +45,13 @@ async fn every_given_up_id_is_unfinished_again_and_resuming_repeats_a_withdrawal
     assert!(in_time(venue.paid(1)).await.unwrap().is_final);
     assert!(in_time(venue.withdraw(2)).await.unwrap().is_empty());
 
-    stage.serve(&old.hand_over_at(2, true).idle(1));
+    stage.serve(&old.hand_over_at(2, true).reopen());
     venue.client().ask_for_hand_overs().await.unwrap();
     assert_eq!(venue.unfinished().await, [1, 2]);
     assert!(venue.stage(1).await != Progress::Finished, "the journal itself must know");
-    let resumed = in_time(venue.resume(2)).await.unwrap();
-    assert!(matches!(resumed[..], [Settled { answer: Answer::Superseded(_), .. }]));
+    assert_eq!(in_time(venue.resume(2)).await.unwrap_err().code(), "before_restart");
     assert!(in_time(venue.paid(2)).await.unwrap().is_withdrawn);
-    assert_eq!(in_time(venue.settle(1, payments(2))).await.unwrap_err().code(), "id_reused");
+    assert_eq!(in_time(venue.settle(1, payments(2))).await.unwrap_err().code(), "before_restart");
     in_time(venue.settle(1, Cycle::new(vec![payment()]))).await.unwrap();
     assert!(venue.unfinished().await.is_empty());
 }
@@ -72,7 +70,7 @@ async fn receipts_below_the_base_outlive_pruning_and_only_the_given_up_batch_is_
         let (stage, old) = Stage::start().await;
         let cycle = || Cycle { not_after, ..payments(2049) };
         let before = headers(in_time(stage.venue().await.settle(1, cycle())).await);
-        let new = old.hand_over_at(4, true).idle(5);
+        let new = old.hand_over_at(4, true).reopen().idle(4);
         new.prune_below(8);
         stage.serve(&new);
         for _ in 0..2 {
@@ -96,7 +94,7 @@ async fn receipts_below_the_base_outlive_pruning_and_only_the_given_up_batch_is_
 async fn a_receipt_from_the_lost_side_of_a_pruned_fork_is_refuted_by_the_leaf() {
     let (stage, lost) = Stage::start().await;
     headers(in_time(stage.venue().await.settle(1, payments(1))).await);
-    let new = lost.fork_at(2).idle(10).hand_over_at(12, true).idle(1);
+    let new = lost.fork_at(2).idle(10).hand_over_at(12, true).reopen();
     new.prune_below(8);
     stage.serve(&new);
     assert_eq!(stage.venue().await.unfinished().await, [1]);
@@ -109,7 +107,7 @@ async fn a_receipt_from_the_lost_side_of_a_pruned_fork_is_refuted_by_the_leaf() 
 async fn the_leaf_refutes_such_a_receipt_although_the_kept_side_has_paid_more() {
     let (stage, lost) = Stage::start().await;
     headers(in_time(stage.venue().await.settle(1, payments(1))).await);
-    let new = lost.fork_at(2).pay(2).pay(3).idle(8).hand_over_at(12, true).idle(1);
+    let new = lost.fork_at(2).pay(2).pay(3).idle(8).hand_over_at(12, true).reopen();
     new.prune_below(8);
     stage.serve(&new);
     let paid = headers(in_time(stage.venue().await.settle(1, payments(1))).await);
@@ -155,12 +153,12 @@ async fn a_cycle_that_waits_through_a_hand_over_returns_no_receipt_that_was_undo
         let venue = stage.venue().await;
         let hand_over = async {
             super::commands::until(|| venue.client().verified_height() == Height(3)).await;
-            stage.serve(&old.hand_over_at(2, gives_up));
+            stage.serve(&old.hand_over_at(2, gives_up).reopen());
         };
         let cycle = Cycle { ordered: false, ..payments(1025) };
         let (settled, ()) = tokio::join!(in_time(venue.settle(1, cycle)), hand_over);
         if gives_up {
-            assert!(headers(settled).iter().all(|header| header.epoch() == Epoch(1)));
+            assert_eq!(settled.unwrap_err().code(), "before_restart");
         } else {
             assert_eq!(settled.unwrap_err().code(), "forked");
         }
@@ -182,27 +180,34 @@ async fn a_receipt_that_refutes_a_plain_hand_over_is_a_fork_until_a_later_one_gi
     }
     assert_eq!(new.height(), 3);
     new.hand_over(true);
+    new.reopen();
     let paid = headers(in_time(stage.venue().await.resume(1)).await);
     assert_eq!(paid[0].epoch(), Epoch(2));
 }
 
 #[tokio::test]
-async fn a_mandate_whose_cap_was_given_up_commits_only_behind_a_new_cap() {
+async fn a_mandate_whose_cap_was_given_up_is_not_granted_again() {
     let (stage, old) = Stage::start().await;
     let venue = stage.venue().await;
-    let grant = || in_time(venue.grant_capped([1, 2], AccountId(0), VenueId(1), 500));
-    assert_eq!(grant().await.unwrap(), AccountId(3));
+    let grant = |ids| in_time(venue.grant_capped(ids, AccountId(0), VenueId(1), 500));
+    assert_eq!(grant([1, 2]).await.unwrap(), AccountId(3));
     // A validator has kept the mandate's batch, and the cap's id goes to something else.
-    assert!(!old.hand_over_at(2, true).pay(1).tries(old.batch()));
+    assert!(!old.hand_over_at(2, true).reopen().pay(1).tries(old.batch()));
 
     // Another account takes the meter's number, and only the mandate's id is resumed.
     let open = Transaction::Open { asset: tidewater_types::AssetId(0) };
-    stage.serve(&old.hand_over_at(2, true).commit(9, &[open]));
+    let new = old.hand_over_at(2, true).reopen().commit(9, &[open]);
+    stage.serve(&new);
     venue.client().ask_for_hand_overs().await.unwrap();
-    headers(in_time(venue.resume(2)).await);
-    let meter = in_time(venue.client().at_least(Height(0)).account(AccountId(4))).await;
-    assert_eq!(meter.unwrap().value.unwrap().balance, 500);
-    assert_eq!(grant().await.unwrap(), AccountId(4));
+    assert_eq!(in_time(venue.resume(2)).await.unwrap_err().code(), "unknown_account");
+    assert_eq!(grant([1, 2]).await.unwrap_err().code(), "unknown_account");
+    assert!(mandates(&venue).await.is_empty());
+    assert_eq!(grant([REOPENED_AT + 1, REOPENED_AT + 2]).await.unwrap(), AccountId(4));
+}
+
+async fn mandates(venue: &Venue) -> Vec<VenueId> {
+    let read = in_time(venue.client().at_least(Height(0)).account(AccountId(0))).await;
+    read.unwrap().value.unwrap().mandates
 }
 
 #[tokio::test]
@@ -217,13 +222,14 @@ async fn a_journal_alone_does_not_promise_that_nothing_will_ever_be_paid() {
 async fn a_cycle_whose_withdrawal_was_given_up_is_withdrawn_again_and_not_paid() {
     let (stage, old) = Stage::start().await;
     assert!(in_time(stage.venue().await.withdraw(1)).await.unwrap().is_empty());
-    stage.serve(&old.hand_over_at(2, true).idle(1));
-    let settled = in_time(stage.venue().await.settle(1, payments(1))).await.unwrap();
-    assert!(matches!(settled[0].answer, tidewater_types::api::Answer::Superseded(_)));
+    stage.serve(&old.hand_over_at(2, true).reopen());
+    let venue = stage.venue().await;
+    assert_eq!(in_time(venue.settle(1, payments(1))).await.unwrap_err().code(), "before_restart");
+    assert!(in_time(venue.paid(1)).await.unwrap().is_withdrawn);
 }
 
 #[tokio::test]
-async fn a_mandate_that_waits_for_no_cap_is_not_resumed_once_the_cap_is_given_up() {
+async fn a_mandate_that_waits_for_no_cap_is_struck_out_once_the_cap_is_given_up() {
     let (stage, old) = Stage::start().await;
     let (venue, account, holder) = (stage.venue().await, AccountId(0), VenueId(1));
     let room = Transaction::Room(RoomChange::set(AccountId(3), 500));
@@ -231,24 +237,20 @@ async fn a_mandate_that_waits_for_no_cap_is_not_resumed_once_the_cap_is_given_up
     for (id, cycle) in [(1, vec![Transaction::Cap { account, venue: holder }]), (2, mandate)] {
         headers(in_time(venue.settle(id, Cycle::new(cycle))).await);
     }
-    let new = old.hand_over_at(2, true);
-    new.run_ahead(600_000);
-    stage.serve(&new.idle(1));
+    stage.serve(&old.hand_over_at(2, true).reopen());
     venue.client().ask_for_hand_overs().await.unwrap();
-    assert_eq!(in_time(venue.resume(2)).await.unwrap_err().code(), "bad_cycle");
-    assert_eq!(new.height(), 3);
-    new.commit(9, &[Transaction::Open { asset: tidewater_types::AssetId(0) }]);
-    let meter = in_time(venue.grant_capped([1, 2], account, holder, 500)).await;
-    assert_eq!(meter.unwrap(), AccountId(4));
+    headers(in_time(venue.resume(2)).await);
+    assert!(mandates(&venue).await.is_empty());
 }
 
 #[tokio::test]
 async fn an_id_of_a_range_whose_withdrawal_was_given_up_is_withdrawn_again() {
     let (stage, old) = Stage::start().await;
     in_time(stage.venue().await.close(1..=9)).await.unwrap();
-    stage.serve(&old.hand_over_at(2, true).idle(1));
-    let settled = in_time(stage.venue().await.settle(5, payments(1))).await.unwrap();
-    assert!(matches!(settled[..], [Settled { answer: Answer::Superseded(_), .. }]));
+    stage.serve(&old.hand_over_at(2, true).reopen());
+    let venue = stage.venue().await;
+    assert_eq!(in_time(venue.settle(5, payments(1))).await.unwrap_err().code(), "before_restart");
+    assert!(in_time(venue.paid(5)).await.unwrap().is_withdrawn);
 }
 
 #[tokio::test]
@@ -372,10 +374,10 @@ async fn a_signed_cycle_that_lost_its_id_does_not_get_it_back_by_a_give_up() {
         let refusal = async || in_time(venue.settle(8, payments(1))).await.unwrap_err().code();
         assert_eq!(refusal().await, "id_reused");
 
-        stage.serve(&old.hand_over_at(2, true).idle(1));
+        stage.serve(&old.hand_over_at(2, true).reopen());
         venue.client().ask_for_hand_overs().await.unwrap();
         assert!(in_time(venue.resume(8)).await.is_err());
-        assert_eq!(refusal().await, "id_reused");
+        assert_eq!(refusal().await, "before_restart");
     }
 }
 
@@ -392,9 +394,10 @@ async fn a_range_stays_withdrawn_though_its_call_was_killed_after_the_commit() {
         _ = venue.close(1..=9) => panic!("it reads its leaf after the commit"),
         () = has_committed => drop(venue),
     }
-    stage.serve(&old.hand_over_at(2, true).idle(1));
-    let settled = in_time(stage.venue().await.settle(5, payments(1))).await.unwrap();
-    assert!(matches!(settled[..], [Settled { answer: Answer::Superseded(_), .. }]));
+    stage.serve(&old.hand_over_at(2, true).reopen());
+    let venue = stage.venue().await;
+    assert_eq!(in_time(venue.settle(5, payments(1))).await.unwrap_err().code(), "before_restart");
+    assert!(in_time(venue.paid(5)).await.unwrap().is_withdrawn);
 }
 
 #[tokio::test]

@@ -21,7 +21,7 @@ async fn a_venue_gives_no_given_up_receipt_once_the_signers_have_waited() {
     let venue = stage.venue().await;
     assert_eq!(settle(&venue, 1).await, (Epoch(0), true));
     std::thread::sleep(CONFIRMED_FOR);
-    stage.serve(&old.hand_over_at(2, true));
+    stage.serve(&old.hand_over_at(2, true).reopen());
     assert_eq!(settle(&venue, 1).await, (Epoch(1), true));
 }
 
@@ -49,6 +49,7 @@ async fn a_venue_that_is_cut_off_from_a_quorum_knows_that_its_receipt_is_not_anc
     venue.client().ask_for_hand_overs().await.unwrap();
     assert_eq!(in_time(venue.resume(1)).await.unwrap_err().code(), "forked");
     real.hand_over(true);
+    real.reopen();
     venue.client().ask_for_hand_overs().await.unwrap();
     assert_eq!(settle(&venue, 1).await, (Epoch(2), true));
 }

@@ -14,6 +14,7 @@ mod narrow_links;
 mod near_liars;
 mod patience;
 mod repeats;
+mod restarts;
 mod stage;
 mod traces;
 

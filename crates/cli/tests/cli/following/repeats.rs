@@ -6,7 +6,7 @@ use tidewater_types::api::Answer;
 use tidewater_types::{AccountId, Epoch, Instruction, Nonce, Plan, Transaction, VenueId};
 
 use super::in_time;
-use super::stage::{Branch, Stage, payment, venue_key};
+use super::stage::{Branch, REOPENED_AT, Stage, payment, venue_key};
 
 fn pay(from: u32, to: u32, amount: i64) -> Value {
     json!({"settle": [[from, -amount], [to, amount]]})
@@ -35,6 +35,11 @@ async fn settle(venue: &Venue, id: u64, lines: &[Value]) -> Vec<&'static str> {
     codes(in_time(venue.settle(id, Cycle::new(lines))).await)
 }
 
+async fn refusal(venue: &Venue, id: u64, lines: &[Value]) -> &'static str {
+    let lines: Vec<Instruction> = serde_json::from_value(lines.into()).unwrap();
+    in_time(venue.settle(id, Cycle::new(lines))).await.unwrap_err().code()
+}
+
 async fn with_another_journal(stage: &Stage) -> Venue {
     Venue::open(stage.client().await, VenueId(0), venue_key(), &stage.path("another")).unwrap()
 }
@@ -48,7 +53,7 @@ fn balance(branch: &Branch, account: u32) -> u64 {
 async fn give_up(stage: &Stage, kept: &Branch, venue: &Venue, retires_below: u32) {
     let retires_below = Some(AccountId(retires_below));
     kept.hand_over_by(|plan| Plan { gives_up: true, retires_below, ..plan });
-    stage.serve(&kept.idle(1));
+    stage.serve(&kept.reopen());
     venue.client().ask_for_hand_overs().await.unwrap();
 }
 
@@ -97,8 +102,8 @@ async fn of_two_equal_lines_a_repeat_pays_the_one_that_was_paid() {
 async fn a_repeat_pays_no_account_whose_number_a_forks_kept_side_gave_to_another() {
     let (stage, lost) = Stage::start().await;
     let (venue, kept) = (stage.venue().await, lost.fork_at(2).commit(9, &[transaction(open())]));
-    let mandate = json!({"mandate": {"account": 3, "venue": 1, "allow": true}});
-    let lines = [pay(0, 3, 5), mandate, pay(0, 1, 7)];
+    let sweep = json!({"sweep": {"from": 1, "to": 3, "keep": 999}});
+    let lines = [pay(0, 3, 5), sweep, pay(0, 1, 7)];
     settle(&venue, 1, &[open()]).await;
     assert_eq!(settle(&venue, 2, &lines).await, ["ok"; 3]);
 
@@ -123,25 +128,27 @@ async fn a_repeat_pays_an_account_from_below_the_base_and_no_number_that_was_not
 }
 
 #[tokio::test]
-async fn clients_that_have_not_heard_of_a_give_up_sign_again_but_for_batches_given_by_hand() {
+async fn clients_that_have_not_heard_of_a_restart_sign_nothing_old_again() {
     let (stage, old) = Stage::start().await;
     let sender = async |nonce| Sender::new(stage.client().await, VenueId(0), venue_key(), nonce);
     let (venue, by_hand) = (stage.venue().await, sender(Nonce(0)).await.unwrap());
     let sender = sender(Nonce(1)).await.unwrap();
     let signed = by_hand.sign_cycle(Cycle::new(vec![payment()]), Nonce(0)).unwrap();
-    for client in [venue.client(), sender.client(), by_hand.client()] {
+    let other = with_another_journal(&stage).await;
+    for client in [venue.client(), other.client(), sender.client(), by_hand.client()] {
         client.follow_epochs().await.unwrap();
     }
-    stage.serve(&old.hand_over_at(2, true).idle(1));
+    stage.serve(&old.hand_over_at(2, true).reopen());
 
-    assert_eq!(settle(&venue, 1, &[pay(0, 1, 5)]).await, ["ok"]);
-    assert_eq!(codes(in_time(sender.settle(Cycle::new(vec![payment()])).unwrap()).await), ["ok"]);
-    let lapsed = in_time(by_hand.client().submit(&signed)).await.unwrap();
-    assert!(
-        matches!(&lapsed[0].answer, Answer::Expired(it) if it.certified.header.epoch() == Epoch(1))
-    );
-    let renewed = [by_hand.renew(&signed[0]).unwrap()];
-    assert_eq!(codes(in_time(by_hand.client().submit(&renewed)).await), ["ok"]);
+    assert_eq!(refusal(&venue, 1, &[pay(0, 1, 5)]).await, "before_restart");
+    assert_eq!(settle(&other, REOPENED_AT + 1, &[pay(0, 1, 5)]).await, ["ok"]);
+    let sent = in_time(sender.settle(Cycle::new(vec![payment()])).unwrap()).await.unwrap();
+    for lapsed in [sent, in_time(by_hand.client().submit(&signed)).await.unwrap()] {
+        assert!(
+            matches!(&lapsed[0].answer, Answer::Expired(it) if it.certified.header.epoch() == Epoch(1))
+        );
+    }
+    assert_eq!(by_hand.renew(&signed[0]).unwrap_err().code(), "before_restart");
 }
 
 #[tokio::test]
@@ -156,29 +163,24 @@ async fn a_repeat_pays_no_disputed_number_that_another_had_opened() {
 
         let retires_below = Some(AccountId(7));
         kept.hand_over_by(|plan| Plan { gives_up: true, retires_below, disputes_from, ..plan });
-        stage.serve(&kept.idle(1));
+        stage.serve(&kept.reopen());
         venue.client().ask_for_hand_overs().await.unwrap();
         assert_eq!(settle(&venue, 1, &lines).await, ["unknown_account", "ok"]);
     }
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue repeat-without-the-lost-receipt")]
 async fn a_given_up_failure_is_not_paid_by_a_journal_that_never_saw_it() {
     let (stage, lost) = Stage::start().await;
     let lines = [pay(0, 1, 1500)];
     assert_eq!(settle(&stage.venue().await, 1, &lines).await, ["insufficient_funds"]);
     let other = with_another_journal(&stage).await;
     give_up(&stage, &lost.fork_at(2).commit(2, &[transaction(pay(1, 0, 900))]), &other, 7).await;
-    assert_ne!(
-        settle(&other, 1, &lines).await,
-        ["ok"],
-        "known issue repeat-without-the-lost-receipt"
-    );
+    assert_eq!(refusal(&other, 1, &lines).await, "before_restart");
 }
 
 #[tokio::test]
-async fn a_repeat_pays_no_opened_account_after_a_give_up_of_protocol_10() {
+async fn the_upgrade_repeats_nothing_that_protocol_10_gave_up() {
     let (stage, lost) = Stage::of_protocol("released", 10).await;
     let (venue, lines) = (stage.venue().await, [pay(0, 3, 5), pay(0, 1, 7)]);
     lost.commit(9, &[transaction(open())]);
@@ -189,9 +191,10 @@ async fn a_repeat_pays_no_opened_account_after_a_give_up_of_protocol_10() {
         plan.charter.version = 10;
         Plan { gives_up: true, ..plan }
     });
-    stage.serve(&kept.commit(8, &[transaction(open())]));
+    kept.commit(8, &[transaction(open())]).hand_over(false);
+    stage.serve(&kept.reopen());
     venue.client().ask_for_hand_overs().await.unwrap();
-    assert_eq!(settle(&venue, 1, &lines).await, ["unknown_account", "ok"]);
+    assert_eq!(refusal(&venue, 1, &lines).await, "before_restart");
 }
 
 #[tokio::test]
@@ -199,7 +202,7 @@ async fn a_saved_batch_gets_its_receipt_from_a_client_that_has_not_heard_of_its_
     let (stage, old) = Stage::start().await;
     let client = stage.client().await;
     client.follow_epochs().await.unwrap();
-    let new = old.hand_over_at(2, true).pay(1);
+    let new = old.hand_over_at(2, true).reopen().pay(1);
     stage.serve(&new);
     assert_eq!(codes(in_time(client.submit(&[new.batch()])).await), ["ok"]);
 }
@@ -213,18 +216,117 @@ async fn a_net_that_striking_out_would_make_too_heavy_is_refused() {
     let venue = stage.venue().await;
     venue.settle(1, Cycle { in_parts: true, ..cycle.clone() }).await.unwrap();
     give_up(&stage, &lost.fork_at(2), &venue, 7).await;
-    assert_eq!(in_time(venue.settle(1, cycle)).await.unwrap_err().code(), "given_up");
+    assert_eq!(in_time(venue.settle(1, cycle)).await.unwrap_err().code(), "before_restart");
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue repeat-without-the-lost-receipt")]
 async fn a_disputed_number_is_not_paid_by_a_new_journal() {
     let (stage, lost) = Stage::start().await;
     let (kept, lines) = (lost.fork_at(2).commit(8, &[transaction(open())]), [pay(0, 3, 5)]);
     lost.commit(9, &[transaction(open())]);
     assert_eq!(settle(&stage.venue().await, 1, &lines).await, ["ok"]);
     kept.hand_over_by(|plan| Plan { gives_up: true, disputes_from: Some(AccountId(3)), ..plan });
+    stage.serve(&kept.reopen());
+    assert_eq!(refusal(&with_another_journal(&stage).await, 1, &lines).await, "before_restart");
+    assert_eq!(balance(&kept, 3), 0);
+}
+
+#[tokio::test]
+async fn two_machines_that_repeat_a_grant_after_its_revocation_change_no_right() {
+    let (stage, lost) = Stage::start().await;
+    let (venue, other) = (stage.venue().await, with_another_journal(&stage).await);
+    let mandate = |allow| json!({"mandate": {"account": 0, "venue": 1, "allow": allow}});
+    let (grant, revocation) = ([mandate(true), pay(0, 1, 5)], [mandate(false)]);
+    assert_eq!(settle(&venue, 1, &grant).await, ["ok"; 2]);
+    assert_eq!(settle(&other, 2, &revocation).await, ["ok"]);
+
+    let kept = lost.fork_at(2);
+    give_up(&stage, &kept, &venue, 7).await;
+    other.client().ask_for_hand_overs().await.unwrap();
+    assert_eq!(settle(&other, 2, &revocation).await, ["unknown_account"]);
+    assert_eq!(settle(&venue, 1, &grant).await, ["unknown_account", "ok"]);
+}
+
+#[tokio::test]
+async fn a_receipt_from_before_an_earlier_restart_repeats_nothing() {
+    let (stage, first) = Stage::start().await;
+    let (venue, other) = (stage.venue().await, with_another_journal(&stage).await);
+    let lines = [pay(0, 1, 5)];
+    settle(&venue, 1, &lines).await;
+    let second = first.fork_at(2);
+    give_up(&stage, &second, &other, 7).await;
+    assert!(in_time(other.withdraw(1)).await.unwrap().is_empty());
+    settle(&other, REOPENED_AT + 1, &lines).await;
+
+    let third = second.fork_at(3);
+    give_up(&stage, &third, &other, 7).await;
+    venue.client().ask_for_hand_overs().await.unwrap();
+    assert_eq!(settle(&other, REOPENED_AT + 1, &lines).await, ["ok"]);
+    assert_eq!(refusal(&venue, 1, &lines).await, "before_restart");
+    assert_eq!(balance(&third, 0), 995);
+}
+
+#[tokio::test]
+async fn an_old_id_that_has_been_withdrawn_since_is_neither_superseded_nor_unpaid() {
+    let (stage, lost) = Stage::start().await;
+    let (venue, other) = (stage.venue().await, with_another_journal(&stage).await);
+    let (lines, cycle) = ([pay(0, 1, 5)], [Instruction::from(payment())]);
+    assert!(in_time(venue.withdraw(1)).await.unwrap().is_empty());
+    let kept = lost.fork_at(3);
+    settle(&venue, 2, &lines).await;
+    give_up(&stage, &kept, &venue, 7).await;
+    for id in [2, REOPENED_AT + 1] {
+        assert!(in_time(other.withdraw(id)).await.unwrap().is_empty());
+    }
+    for venue in [&venue, &other] {
+        assert_eq!(refusal(venue, 2, &lines).await, "before_restart");
+        assert_eq!(in_time(venue.unpaid(2, &cycle)).await.unwrap_err().code(), "before_restart");
+        // One had ended before the restart, and the other is new.
+        for id in [1, REOPENED_AT + 1] {
+            let settled = in_time(venue.settle(id, Cycle::new(cycle.to_vec()))).await.unwrap();
+            assert!(matches!(settled[0].answer, Answer::Superseded(_)));
+            assert_eq!(in_time(venue.unpaid(id, &cycle)).await.unwrap().unwrap(), cycle);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_held_venue_signs_nothing_until_it_has_reopened_above_all_its_ids() {
+    let (stage, lost) = Stage::start().await;
+    let (venue, lines) = (stage.venue().await, [pay(0, 1, 5)]);
+    let reopen = async |id, corrections: &[Value]| {
+        let corrections = serde_json::from_value(corrections.into()).unwrap();
+        in_time(venue.reopen(id, corrections)).await.map(drop).map_err(|why| why.code())
+    };
+    lost.keep_time();
+    assert_eq!(reopen(9, &[]).await, Err("bad_cycle"), "no restart has held it");
+    settle(&venue, 1, &lines).await;
+    let kept = lost.fork_at(lost.height()).keep_time();
+    settle(&venue, 5, &lines).await;
+    kept.hand_over(true);
     stage.serve(&kept.idle(1));
-    settle(&with_another_journal(&stage).await, 1, &lines).await;
-    assert_eq!(balance(&kept, 3), 0, "known issue repeat-without-the-lost-receipt");
+    venue.client().ask_for_hand_overs().await.unwrap();
+
+    assert_eq!(settle(&with_another_journal(&stage).await, 1, &lines).await, ["ok"]);
+    for id in [5, 6] {
+        assert_eq!(refusal(&venue, id, &lines).await, "on_hold");
+    }
+    assert_eq!((kept.held_count(), venue.unfinished().await), (0, vec![5]));
+    let revoke = |account| json!({"mandate": {"account": account, "venue": 1, "allow": false}});
+    assert_eq!(reopen(5, &[]).await, Err("bad_id"), "only the journal knows of it");
+    assert_eq!(reopen(6, &lines).await, Err("bad_cycle"));
+    assert_eq!(reopen(6, &[revoke(0), revoke(99)]).await, Err("bad_correction"));
+    assert_eq!(refusal(&venue, 5, &lines).await, "on_hold");
+    assert_eq!(reopen(6, &[revoke(0)]).await, Err("bad_id"));
+    for _ in 0..2 {
+        assert_eq!(reopen(7, &[revoke(0)]).await, Ok(()));
+    }
+    assert_eq!(refusal(&venue, 4, &lines).await, "before_restart");
+    assert_eq!([settle(&venue, 5, &lines).await, settle(&venue, 8, &lines).await], [["ok"]; 2]);
+    assert_eq!(balance(&kept, 0), 985);
+
+    // The same command, given again after another restart, would leave the id 8 above N.
+    kept.hand_over(true);
+    kept.idle(1);
+    assert_eq!(reopen(7, &[revoke(0)]).await, Err("bad_id"));
 }

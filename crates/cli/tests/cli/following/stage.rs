@@ -1,6 +1,7 @@
 //! Histories that are made to order, and four stand-in validators that serve whichever they are told.
 
 use std::collections::HashMap;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -17,7 +18,7 @@ use hyper_util::service::TowerToHyperService;
 use serde_json::Value;
 use tempfile::TempDir;
 use tidewater_client::{Client, Options, Venue};
-use tidewater_ledger::{Block, State, reference};
+use tidewater_ledger::{Block, Executed, State, reference};
 use tidewater_node::{save_genesis, wall_clock};
 use tidewater_types::api::*;
 use tidewater_types::*;
@@ -26,12 +27,19 @@ use tokio::net::TcpListener;
 /// Validator 0 answers at once, and the others after this. So clients ask validator 0 first.
 const DISTANCE: Duration = Duration::from_millis(40);
 
+/// The id with which [`Branch::reopen`] reopens in epoch 1.
+pub const REOPENED_AT: u64 = 100;
+
 fn key(number: u8) -> SecretKey {
     SecretKey::from_seed([number; 32])
 }
 
 pub fn venue_key() -> SecretKey {
     key(100)
+}
+
+pub fn other_key() -> SecretKey {
+    key(101)
 }
 
 pub fn payment() -> Transaction {
@@ -51,6 +59,9 @@ struct Heights {
     is_awaited: bool,
     ahead_ms: u64,
     gives_paths: bool,
+    keeps_time: bool,
+    /// Why each batch that it was sent was dropped, if it was.
+    drops: Vec<DropReason>,
 }
 
 impl Branch {
@@ -66,6 +77,8 @@ impl Branch {
             is_awaited,
             ahead_ms: 0,
             gives_paths: false,
+            keeps_time: false,
+            drops: Vec::new(),
         };
         Self(Arc::new(heights.into()))
     }
@@ -89,7 +102,7 @@ impl Branch {
 
     /// Adds empty heights.
     pub fn idle(&self, count: usize) -> Self {
-        (0..count).for_each(|_| self.lock().add(Vec::new()));
+        (0..count).for_each(|_| _ = self.lock().add(Vec::new()));
         self.clone()
     }
 
@@ -97,12 +110,33 @@ impl Branch {
     pub fn idle_from(&self, first: Time, count: u64) {
         let mut heights = self.lock();
         let chain = heights.chain.latest();
-        (0..count).for_each(|step| heights.add_at(&chain, first + step, Vec::new()));
+        (0..count).for_each(|step| _ = heights.add_at(&chain, first + step, Vec::new()));
     }
 
     /// Adds a height with one payment, under this id.
     pub fn pay(&self, id: u64) -> Self {
         self.commit(id, &[payment()])
+    }
+
+    /// Adds a height in which the venue reopens, above every id that a test has sent.
+    pub fn reopen(&self) -> Self {
+        let id = REOPENED_AT * self.lock().chain.latest().epoch().0;
+        self.commit(id, &[Transaction::Reopen {}])
+    }
+
+    /// Has it add an empty height for anyone who waits for the present.
+    pub fn keep_time(&self) -> Self {
+        self.lock().keeps_time = true;
+        self.clone()
+    }
+
+    pub fn records(&self) -> Vec<HeightRecord> {
+        self.lock().records.clone()
+    }
+
+    /// How many of the batches that it was sent have met a hold.
+    pub fn held_count(&self) -> usize {
+        self.lock().drops.iter().filter(|&&reason| reason == DropReason::OnHold).count()
     }
 
     /// A proof of an account, at the last height.
@@ -196,12 +230,13 @@ impl Branch {
 }
 
 impl Heights {
-    fn add(&mut self, batches: Vec<Batch>) {
+    fn add(&mut self, batches: Vec<Batch>) -> Option<DropReason> {
         // As on a real chain, a height's time is before that of any client that starts after it.
-        self.add_at(&self.chain.latest(), (wall_clock() + self.ahead_ms - 1).into(), batches);
+        self.add_at(&self.chain.latest(), (wall_clock() + self.ahead_ms - 1).into(), batches)
     }
 
-    fn add_at(&mut self, chain: &Chain, time: Time, batches: Vec<Batch>) {
+    /// Says why it dropped a batch, if it did.
+    fn add_at(&mut self, chain: &Chain, time: Time, batches: Vec<Batch>) -> Option<DropReason> {
         let last = self.records.last().map(HeightRecord::header);
         self.state.enter_epoch(chain);
         let extension = chain.extension_after(last, self.state.leave_header(last));
@@ -209,7 +244,7 @@ impl Heights {
             extension.map(|it| Extension { setbacks: it.setbacks.max(time.setbacks), ..it });
         let first_position = last.map(Header::next_position).unwrap_or_default();
         let block = Block { time, first_position, batches: &batches };
-        let results = reference::execute(&mut self.state, block).results;
+        let Executed { results, dropped } = reference::execute(&mut self.state, block);
         let header = Header {
             height: Height(self.records.len() as u64 + 1),
             previous: last.map_or(chain.id(), Header::digest),
@@ -228,6 +263,7 @@ impl Heights {
             Certificate { descendants: Vec::new(), signatures: [0, 1].map(sign).into() };
         let certified = Arc::new(CertifiedHeader { header, certificate });
         self.records.push(HeightRecord { certified, resume: Bytes::new(), batches, results });
+        dropped.first().map(|it| it.1)
     }
 
     fn account(&self, id: u32) -> AccountRead {
@@ -249,42 +285,51 @@ impl Heights {
         self.records.get(height.checked_sub(1)? as usize).filter(|_| height >= self.pruned_below)
     }
 
-    /// `Some(None)` if the nonce is used, and its receipt is pruned.
-    fn receipt(&self, nonce: Nonce) -> Option<Option<Receipt>> {
+    /// `Some(None)` if one of the nonces is used, and its receipt is pruned.
+    fn receipt(&self, venue: VenueId, nonces: RangeInclusive<Nonce>) -> Option<Option<Receipt>> {
         self.records.iter().find_map(|record| {
-            let index = record.results.iter().position(|it| it.took(VenueId(0), nonce..=nonce))?;
+            let index = record.results.iter().position(|it| it.took(venue, nonces.clone()))?;
             let receipt = record.receipt(&HeightRecord::results_tree(&record.results), index);
             Some(self.record(record.height().0).map(|_| receipt))
         })
     }
 
-    fn expiry(&mut self) -> Answer {
+    fn expiry(&mut self, venue: VenueId) -> Answer {
         if self.records.last().unwrap().header().epoch() < self.chain.latest().epoch() {
             self.add(Vec::new());
         }
+        Answer::Expired(self.leaf(venue))
+    }
+
+    fn leaf(&self, venue: VenueId) -> NonceRead {
         let certified = self.records.last().unwrap().certified.clone();
-        Answer::Expired(NonceRead {
-            certified,
-            proof: self.state.prove_nonces(VenueId(0)).unwrap(),
-        })
+        NonceRead { certified, proof: self.state.prove_nonces(venue).unwrap() }
     }
 
     fn submit(&mut self, batches: Vec<Batch>) -> Vec<u8> {
         let (mut encoder, mut out) = (ReplyEncoder::default(), Vec::new());
         for (index, batch) in batches.into_iter().enumerate() {
-            let (nonce, digest) = (batch.terms().first_nonce, batch.digest());
-            if self.receipt(nonce).is_none() {
+            let (venue, nonces, digest) = (batch.terms().venue, batch.nonces(), batch.digest());
+            if self.receipt(venue, nonces.clone()).is_none() {
                 if self.records.len() as u64 >= self.stalls_at {
                     encoder.put(index, Reply::NotFinal(Progress::Pending), &mut out);
                     continue;
                 }
                 if batch.check_history(&self.chain.latest()).is_err() {
-                    encoder.put(index, Reply::Final(self.expiry()), &mut out);
+                    encoder.put(index, Reply::Final(self.expiry(venue)), &mut out);
                     continue;
                 }
-                self.add(vec![batch]);
+                if let Some(reason) = self.add(vec![batch]) {
+                    self.drops.push(reason);
+                    let reply = match reason {
+                        DropReason::Expired => Reply::Final(self.expiry(venue)),
+                        _ => Reply::NotFinal(Progress::Dropped(reason)),
+                    };
+                    encoder.put(index, reply, &mut out);
+                    continue;
+                }
             }
-            let answer = self.receipt(nonce).flatten().map(|it| Answer::from_receipt(it, digest));
+            let answer = self.receipt(venue, nonces).flatten().map(|it| Answer::from_receipt(it, digest));
             encoder.put(
                 index,
                 answer.map_or(Reply::NotFinal(Progress::NotHeld), Reply::Final),
@@ -303,8 +348,14 @@ impl Heights {
         body: &Bytes,
     ) -> Option<Vec<u8>> {
         let number = |name: &str| query[name].parse::<u64>().unwrap();
+        let is_ahead = |heights: &Self| {
+            query.contains_key("min_height") && number("min_height") > heights.records.len() as u64
+        };
+        if self.keeps_time && (query.contains_key("fresh") || is_ahead(self)) {
+            self.add(Vec::new());
+        }
         let latest = self.records.last().map(|record| record.certified.clone());
-        if query.contains_key("min_height") && number("min_height") > self.records.len() as u64 {
+        if is_ahead(self) {
             return None;
         }
         Some(match Vec::from_iter(path.split('/').skip(2))[..] {
@@ -343,13 +394,15 @@ impl Heights {
                 records.for_each(|record| put_frame(record, &mut out));
                 out
             }
-            ["venues", _, "nonces"] => {
-                let proof = self.state.prove_nonces(VenueId(0))?;
-                NonceRead { certified: latest?, proof }.encode().into()
+            ["venues", venue, "nonces"] => self.leaf(VenueId(venue.parse().ok()?)).encode().into(),
+            ["venues", venue, "nonces", nonce] => {
+                let (venue, nonce) = (VenueId(venue.parse().ok()?), Nonce(nonce.parse().ok()?));
+                match self.receipt(venue, nonce..=nonce) {
+                    Some(receipt) => Lookup::Committed(receipt?).encode().into(),
+                    None => Lookup::Unused(self.leaf(venue)).encode().into(),
+                }
             }
-            ["venues", _, "nonces", nonce] => {
-                Lookup::Committed(self.receipt(Nonce(nonce.parse().ok()?))??).encode().into()
-            }
+            ["council"] => CouncilRead { certified: latest?, proof: self.state.prove_council()? }.encode().into(),
             ["accounts", id] => self.account(id.parse().ok()?).encode().into(),
             ["batches"] => self.submit(Wire::decode(body).unwrap()),
             _ => return None,
@@ -457,6 +510,13 @@ impl Stage {
     }
 
     pub async fn of_protocol(name: &str, protocol_version: u32) -> (Self, Branch) {
+        let ledger = "assets = ['USD', 'EUR']\nvenues = 2\nopen_quota = 2\n\
+                      [[accounts]]\ncount = 2\nvenue = 0\nasset = 0\nbalance = 1000\n\
+                      [[accounts]]\ncount = 1\nvenue = 0\nasset = 1\nbalance = 1000";
+        Self::of_ledger(name, protocol_version, ledger).await
+    }
+
+    pub async fn of_ledger(name: &str, protocol_version: u32, ledger: &str) -> (Self, Branch) {
         let (roles, mut validators) = (Arc::new(Mutex::new(vec![Role::Silent; 4])), Vec::new());
         for id in 0..4 {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -465,14 +525,11 @@ impl Stage {
             validators.push(ValidatorEntry { key: key(id).public(), address, api });
             tokio::spawn(serve(listener, id.into(), roles.clone()));
         }
-        let ledger = "assets = ['USD', 'EUR']\nvenues = 2\nopen_quota = 2\n\
-                      [[accounts]]\ncount = 2\nvenue = 0\nasset = 0\nbalance = 1000\n\
-                      [[accounts]]\ncount = 1\nvenue = 0\nasset = 1\nbalance = 1000";
         let folder = TempDir::new().unwrap();
         std::fs::write(folder.path().join("ledger.toml"), ledger).unwrap();
         let ledger = tidewater_node::load_ledger(&folder.path().join("ledger.toml")).unwrap();
         let genesis =
-            ledger.test_genesis(name, vec![venue_key().public(), key(101).public()], validators);
+            ledger.test_genesis(name, vec![venue_key().public(), other_key().public()], validators);
         let genesis = Genesis { protocol_version, ..genesis };
         save_genesis(&folder.path().join("genesis.toml"), &genesis).unwrap();
         let (branch, stage) = (Branch::new(&genesis).idle(2), Self { genesis, roles, folder });

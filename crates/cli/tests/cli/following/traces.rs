@@ -22,9 +22,9 @@ async fn a_cycle_that_was_refused_beside_an_unfinished_one_stays_refused_after_a
     assert!(old.tries(rival.batch()));
     let refusal = async |count| in_time(venue.settle(8, payments(count))).await.unwrap_err().code();
     assert_eq!([refusal(3).await, refusal(1).await], ["id_reused"; 2]);
-    stage.serve(&old.hand_over_at(2, true).idle(1));
+    stage.serve(&old.hand_over_at(2, true).reopen());
     venue.client().ask_for_hand_overs().await.unwrap();
-    assert_eq!(refusal(3).await, "id_reused");
+    assert_eq!(refusal(3).await, "before_restart");
 }
 
 #[tokio::test]

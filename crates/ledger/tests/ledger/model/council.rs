@@ -283,6 +283,7 @@ fn charter_after(now: &Charter, decree: &Decree) -> Option<Charter> {
             Order::Set(set) => next.parameters.0.extend(set.0),
             Order::Version(version) => next.version = version,
             Order::Suspend(_) | Order::Resume(_) | Order::List(_) | Order::Asset { .. } => {}
+            Order::LiftHold(_) => {}
             Order::Administer(_) => {}
         }
     }

@@ -282,7 +282,7 @@ impl Model {
                 require(!is_checked || !has_lapsed, Failure::PledgeLapsed(account))?;
                 self.accounts[account.index()].restriction = to;
             }
-            Transaction::Noop {} | Transaction::Decree(()) => {}
+            Transaction::Noop {} | Transaction::Decree(()) | Transaction::Reopen {} => {}
         }
         Ok(Outcome::Ok)
     }

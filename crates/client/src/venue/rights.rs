@@ -1,0 +1,186 @@
+//! What a venue reviews before it reopens: who may move its accounts, as the chain now has it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use futures_util::{StreamExt, stream};
+use serde::Serialize;
+use tidewater_types::protocol::PAGE_ACCOUNTS;
+use tidewater_types::state::{Reopening, Restriction};
+use tidewater_types::{
+    Account, AccountId, Chain, Epoch, Height, Instruction, Position, VenueId, amount,
+};
+
+use super::Venue;
+use super::paid::outcomes;
+use crate::Error;
+
+/// On a private chain each read is of one page, and waits for a commit.
+const READS_AT_ONCE: usize = 16;
+
+/// A venue's rights, at `height` or a little later.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Rights {
+    /// Nothing here is older than this height.
+    pub height: Height,
+    /// Whether the venue has yet to reopen.
+    pub on_hold: bool,
+    /// The id with which it has reopened since the latest restart.
+    #[serde(serialize_with = "optional_id")]
+    pub reopened_at: Option<u64>,
+    /// The highest id that the chain or this journal knows. Another journal may have a higher one.
+    #[serde(serialize_with = "optional_id")]
+    pub highest_id: Option<u64>,
+    /// Every account that it keeps, and on an open chain every one that is pledged to it.
+    pub accounts: Vec<AccountRights>,
+    /// Its meters.
+    pub limits: Vec<Limit>,
+    /// The changes of rights that this journal saw succeed, and that the latest restart has undone.
+    pub undone: Vec<Undone>,
+}
+
+/// Consecutive accounts with the same rights.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct AccountRights {
+    /// The first of them.
+    pub first: AccountId,
+    /// The last, which may be the same.
+    pub last: AccountId,
+    /// Their keeper.
+    pub venue: VenueId,
+    /// The other venues that may debit them. One that has no [`Limit`] may take everything.
+    pub mandates: Vec<VenueId>,
+    /// The account that covers their shortfalls.
+    pub funder: Option<AccountId>,
+    /// Which movements they refuse.
+    pub restriction: Restriction,
+}
+
+/// How much another venue may still take from an account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Limit {
+    /// The number under which the room is held.
+    pub meter: AccountId,
+    /// The account.
+    pub account: AccountId,
+    /// The other venue.
+    pub venue: VenueId,
+    /// How much.
+    #[serde(with = "amount")]
+    pub room: u64,
+}
+
+/// A change of rights that no repeat will make again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Undone {
+    /// The id of its cycle.
+    #[serde(with = "amount")]
+    pub id: u64,
+    /// The line itself.
+    pub line: Instruction,
+}
+
+/// An id is text in JSON, as in every report.
+fn optional_id<S: serde::Serializer>(id: &Option<u64>, to: S) -> Result<S::Ok, S::Error> {
+    id.map(|id| id.to_string()).serialize(to)
+}
+
+impl Venue {
+    /// Its mandates, limits and pledges. This reads every account, so it is slow on a large chain.
+    pub async fn rights(&self) -> Result<Rights, Error> {
+        let client = self.client();
+        let read_all = || async {
+            let now = client.latest_header().await?.header;
+            let reads = client.at_least(now.height);
+            let leaf = reads.nonce_read(self.id()).await?.proof.leaf;
+            let mut rights = Rights {
+                height: now.height,
+                on_hold: leaf.must_reopen(),
+                reopened_at: match leaf.reopening {
+                    Some(Reopening::At(id)) => Some(id),
+                    Some(Reopening::Due) | None => None,
+                },
+                highest_id: leaf.highest_id().max(self.0.journal.lock().await.highest_id()),
+                accounts: Vec::new(),
+                limits: Vec::new(),
+                undone: self.undone().await?,
+            };
+            let pages = pages_in_use(&client.chain().latest(), now.next_position());
+            let groups = Vec::from_iter(pages.chunks(client.pages_at_once()).map(<[u32]>::to_vec));
+            let read = |pages: Vec<u32>| async move { reads.pages(&pages).await };
+            // A read of 64 pages is large, and takes a single round trip.
+            let at_once = if client.pages_at_once() == 1 { READS_AT_ONCE } else { 1 };
+            let mut answers = stream::iter(groups).map(read).buffered(at_once);
+            while let Some(accounts) = answers.next().await {
+                self.note_progress_of_all();
+                accounts?.value.into_iter().for_each(|(id, it)| rights.add(self.id(), id, it));
+            }
+            Ok(rights)
+        };
+        client.in_one_history(read_all).await
+    }
+
+    /// In the order in which they had run.
+    async fn undone(&self) -> Result<Vec<Undone>, Error> {
+        let (chain, mut undone) = (self.client().chain().latest(), BTreeMap::new());
+        for id in self.unfinished().await {
+            let lost = self.recall(id).await?.given_up;
+            for taker in lost.iter().filter(|it| it.was_lost_last(&chain)) {
+                let lines = outcomes(&taker.batch, &taker.receipt).into_iter().enumerate();
+                for (place, (line, has_succeeded)) in lines {
+                    if has_succeeded && line.transaction.changes_rights() {
+                        let position = taker.receipt.result.first_position;
+                        undone.insert((position, id, place), Undone { id, line });
+                    }
+                }
+            }
+        }
+        Ok(undone.into_values().collect())
+    }
+}
+
+impl Rights {
+    /// Accounts must come in rising order.
+    fn add(&mut self, own: VenueId, id: AccountId, account: Account) {
+        let Account { venue, mut mandates, funder, restriction, .. } = account;
+        if let Some(capped) = account.meter_of {
+            // A retired number is a meter of venue 0 that caps venue 0.
+            if venue == own && capped.venue != own {
+                let room = account.balance;
+                self.limits.push(Limit { meter: id, account: capped.account, venue: capped.venue, room });
+            }
+        } else if venue == own || restriction.pledge().is_some_and(|it| { it.venue } == own) {
+            mandates.retain(|&holder| holder != venue);
+            let next = AccountRights { first: id, last: id, venue, mandates, funder, restriction };
+            match self.accounts.last_mut() {
+                Some(run) if run.is_continued_by(&next) => run.last = id,
+                _ => self.accounts.push(next),
+            }
+        }
+    }
+}
+
+impl AccountRights {
+    fn is_continued_by(&self, next: &Self) -> bool {
+        self.last.0 + 1 == next.first.0
+            && (self.venue, &self.mandates, self.funder, self.restriction)
+                == (next.venue, &next.mandates, next.funder, next.restriction)
+    }
+}
+
+/// The pages that can hold an account which was opened before `position`.
+///
+/// A private chain does not say how many accounts there are, and a restart retires millions.
+fn pages_in_use(chain: &Chain, position: Position) -> Vec<u32> {
+    let retired = |epoch: u64| -> Option<Range<u64>> {
+        let (ending, base) = (chain.in_epoch(Epoch(epoch))?, chain.end_of(Epoch(epoch))?);
+        let end = chain.hand_overs()[epoch as usize].plan.retires_below?;
+        Some(ending.most_accounts(base.next_position())..end.0.into())
+    };
+    let retired = Vec::from_iter((0..chain.epoch().0).filter_map(retired));
+    let size = PAGE_ACCOUNTS as u64;
+    let is_retired =
+        |page: u64| retired.iter().any(|it| it.start <= page * size && (page + 1) * size <= it.end);
+    let pages = 0..chain.most_accounts(position).min(1 << u32::BITS).div_ceil(size);
+    pages.filter(|&page| !is_retired(page)).map(|page| page as u32).collect()
+}

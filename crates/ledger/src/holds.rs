@@ -1,0 +1,99 @@
+//! [Holds](Hold): how they begin, which batches they keep out, and how they end.
+//!
+//! A batch that meets a hold is dropped whole, and can be sent again. If its lines failed instead,
+//! every repeat that came before its counterparty's `reopen` would fail for good.
+//!
+//! Invariant: no account of a held venue is debited, and no pledge on one lapses.
+
+use tidewater_types::state::{CouncilState, Hold, Pledge, Profile, Reopening, Restriction};
+use tidewater_types::{AccountId, Batch, Posting, Signers, Timestamp, Transaction, VenueId};
+
+use crate::venues::Venues;
+use crate::{Profiles, State};
+
+impl State {
+    /// Holds every venue, as a restart or a successor chain does.
+    pub(crate) fn hold_all(&mut self) {
+        self.change_council(CouncilState::hold_all);
+        for venue in (0..=u16::MAX).map(VenueId).take(self.venues.all().len()) {
+            let leaf = self.venues.get_mut(venue).expect("numbers are dense");
+            leaf.reopening = Some(Reopening::Due);
+            // A `reopen` needs an id above all the others.
+            leaf.raise_ceiling();
+        }
+    }
+
+    /// Brings each hold's time down to `now`, the timestamp of the height that is about to run.
+    pub(crate) fn date_holds(&mut self, now: Timestamp) {
+        let dated = |hold: &Hold| Hold { since: Some(hold.pledge_time(now)), ..*hold };
+        if self.council().is_some_and(|council| council.holds.iter().any(|it| dated(it) != *it)) {
+            self.change_council(|council| council.holds = council.holds.iter().map(dated).collect());
+        }
+    }
+
+    /// Carries out the `reopen` of a batch that has committed at a height with the timestamp `now`.
+    pub(crate) fn reopen(&mut self, batch: &Batch, now: Timestamp) {
+        let (venue, id) = (batch.terms().venue, *batch.ids().start());
+        self.venues.get_mut(venue).expect("it has committed").reopening = Some(Reopening::At(id));
+        if let Some(hold) = self.council().and_then(|council| council.hold_on(venue)) {
+            self.change_council(|council| council.lift_hold(venue));
+            self.extend_pledges(hold, now);
+        }
+    }
+
+    /// Gives the pledgees of a venue whose hold has just been lifted time to take their collateral.
+    pub(crate) fn extend_pledges(&mut self, hold: Hold, now: Timestamp) {
+        let (held_at, until) = (hold.pledge_time(now), hold.pledges_last_until(now));
+        self.profiles.rewrite_pledges(|keeper, pledge| {
+            let is_extended = keeper == hold.venue
+                && !pledge.has_lapsed_at(held_at)
+                && pledge.has_lapsed_at(until);
+            Restriction::Pledged(if is_extended { Pledge { until, ..pledge } } else { pledge })
+        });
+    }
+
+    fn change_council(&mut self, change: impl FnOnce(&mut CouncilState)) {
+        let mut council = CouncilState::clone(self.council().expect("protocol 12 has one"));
+        change(&mut council);
+        self.set_council(council);
+    }
+}
+
+/// Whether `batch` is dropped as `on_hold`. The profiles are as they were before its height.
+pub(crate) fn meets_hold(batch: &Batch, venues: &Venues, profiles: &Profiles) -> bool {
+    let leaf = |venue| venues.get(venue).expect("every signer is a venue");
+    let own = leaf(batch.terms().venue);
+    if batch.is_reopening() {
+        return own.highest_id() > Some(*batch.ids().start());
+    }
+    let is_refused = match batch.signature_count() {
+        1 => own.must_reopen() && batch.transactions().any(|it| it.moves_money()),
+        _ => batch.signers().iter().any(|signer| leaf(signer).must_reopen()),
+    };
+    is_refused || profiles.standing.has_holds() && debits_a_held_account(batch, profiles)
+}
+
+fn debits_a_held_account(batch: &Batch, profiles: &Profiles) -> bool {
+    let signers = batch.signers();
+    let waits = |account| waits_for_a_hold(account, &signers, profiles);
+    let any_waits = |postings: &[Posting]| postings.iter().any(|it| it.delta < 0 && waits(it.account));
+    batch.transactions().any(|transaction| match transaction {
+        Transaction::Settle(postings) => any_waits(&postings),
+        Transaction::Net(net) => any_waits(net.postings()),
+        Transaction::Sweep { from: account, .. } | Transaction::Redeem { account, .. } => {
+            waits(account)
+        }
+        _ => false,
+    })
+}
+
+/// A debit with no claim to the account fails as ever, so that a stranger learns nothing from it.
+fn waits_for_a_hold(account: AccountId, signers: &Signers, profiles: &Profiles) -> bool {
+    let standing = &profiles.standing;
+    let Some(profile) = profiles.get(account) else { return false };
+    let is_held_funder =
+        |funder: &Profile| standing.is_held(funder) && funder.may_be_debited_by(profile.venue);
+    let is_held = standing.is_held(profile)
+        || profile.funder.and_then(|funder| profiles.get(funder)).is_some_and(is_held_funder);
+    is_held && signers.iter().any(|signer| standing.has_claim(signer, profile))
+}

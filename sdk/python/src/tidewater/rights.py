@@ -1,0 +1,70 @@
+"""What a venue reviews before it reopens. See docs/venues/after-a-restart.md."""
+
+import json
+from dataclasses import dataclass
+from typing import Any, Self
+
+from .transactions import Pledge, Restriction, Transaction, from_json
+
+
+@dataclass(frozen=True)
+class AccountRights:
+    """Consecutive accounts of the keeper `venue`. A mandate that has no `Limit` is unlimited."""
+
+    accounts: range
+    venue: int
+    mandates: tuple[int, ...]
+    funder: int | None
+    restriction: Restriction
+
+
+@dataclass(frozen=True)
+class Limit:
+    """`venue` may still take `room` from `account`."""
+
+    meter: int
+    account: int
+    venue: int
+    room: int
+
+
+@dataclass(frozen=True)
+class Rights:
+    """Every account that a venue keeps, and on an open chain every one that is pledged to it.
+
+    `highest_id` is the highest that the chain or this journal knows. `undone` has each change of rights that
+    this journal saw succeed and the latest restart undid, with its id.
+    """
+
+    height: int
+    on_hold: bool
+    reopened_at: int | None
+    highest_id: int | None
+    accounts: tuple[AccountRights, ...]
+    limits: tuple[Limit, ...]
+    undone: tuple[tuple[int, Transaction], ...]
+
+    @classmethod
+    def _parse(cls, text: str) -> Self:
+        form = json.loads(text)
+        return cls(
+            int(form["height"]),
+            form["on_hold"],
+            _id(form["reopened_at"]),
+            _id(form["highest_id"]),
+            tuple(map(_account_rights, form["accounts"])),
+            tuple(Limit(it["meter"], it["account"], it["venue"], int(it["room"])) for it in form["limits"]),
+            tuple((int(it["id"]), from_json(it["line"])) for it in form["undone"]),
+        )
+
+
+def _id(text: str | None) -> int | None:
+    return None if text is None else int(text)
+
+
+def _account_rights(form: dict[str, Any]) -> AccountRights:
+    restriction = form["restriction"]
+    if isinstance(restriction, dict):
+        restriction = Pledge(restriction["pledged"]["venue"], int(restriction["pledged"]["until"]))
+    accounts = range(form["first"], form["last"] + 1)
+    return AccountRights(accounts, form["venue"], tuple(form["mandates"]), form["funder"], restriction)
