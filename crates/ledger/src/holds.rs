@@ -27,7 +27,9 @@ impl State {
     pub(crate) fn date_holds(&mut self, now: Timestamp) {
         let dated = |hold: &Hold| Hold { since: Some(hold.pledge_time(now)), ..*hold };
         if self.council().is_some_and(|council| council.holds.iter().any(|it| dated(it) != *it)) {
-            self.change_council(|council| council.holds = council.holds.iter().map(dated).collect());
+            self.change_council(|council| {
+                council.holds = council.holds.iter().map(dated).collect()
+            });
         }
     }
 
@@ -76,7 +78,8 @@ pub(crate) fn meets_hold(batch: &Batch, venues: &Venues, profiles: &Profiles) ->
 fn debits_a_held_account(batch: &Batch, profiles: &Profiles) -> bool {
     let signers = batch.signers();
     let waits = |account| waits_for_a_hold(account, &signers, profiles);
-    let any_waits = |postings: &[Posting]| postings.iter().any(|it| it.delta < 0 && waits(it.account));
+    let any_waits =
+        |postings: &[Posting]| postings.iter().any(|it| it.delta < 0 && waits(it.account));
     batch.transactions().any(|transaction| match transaction {
         Transaction::Settle(postings) => any_waits(&postings),
         Transaction::Net(net) => any_waits(net.postings()),

@@ -134,7 +134,8 @@ impl Listing {
             council.charter.version >= 12 && (has_past || !council.holds.is_empty())
         });
         let venues = Venues::new(self.venues);
-        let mut state = State::assemble(self.opening, self.balances, self.profiles, venues, self.council);
+        let mut state =
+            State::assemble(self.opening, self.balances, self.profiles, venues, self.council);
         if is_held {
             state.hold_all();
             state.root();

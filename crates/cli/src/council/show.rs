@@ -79,7 +79,11 @@ impl fmt::Display for Shown {
             None => words::venue(charter, id),
         };
         for hold in &self.council.holds {
-            writeln!(f, "On hold    {}, which has not reopened", words::venue(charter, hold.venue))?;
+            writeln!(
+                f,
+                "On hold    {}, which has not reopened",
+                words::venue(charter, hold.venue)
+            )?;
         }
         let venues = Vec::from_iter(suspended.iter().map(in_words));
         write!(

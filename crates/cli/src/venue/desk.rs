@@ -205,7 +205,8 @@ impl Open {
         let holds = timeout_at(Instant::now() + HOLDS_WAIT, holds).await.ok()?.ok()?;
         let venues = Vec::from_iter(holds.iter().map(|hold| hold.venue.to_string())).join(", ");
         let why = "A batch that debits their accounts waits until they have reopened";
-        (!holds.is_empty()).then(|| format!("These venues are on hold after a restart: {venues}. {why}"))
+        (!holds.is_empty())
+            .then(|| format!("These venues are on hold after a restart: {venues}. {why}"))
     }
 
     /// Waits for `work`, which may need the chain whatever the journal has.

@@ -82,7 +82,11 @@ fn look_up(options: &Options) -> Result<Standing, Failure> {
         };
         let before_restart = unpaid.as_ref().is_err_and(|why| why.code == "before_restart");
         let unpaid = if before_restart { None } else { unpaid? };
-        Ok(Standing { unpaid, before_restart, ..Standing::new(&open, paid, options.receipts.as_deref())? })
+        Ok(Standing {
+            unpaid,
+            before_restart,
+            ..Standing::new(&open, paid, options.receipts.as_deref())?
+        })
     })
 }
 

@@ -72,17 +72,25 @@ impl fmt::Display for Report {
         let Self { venue, rights } = self;
         rights.accounts.iter().try_for_each(|run| self.accounts(f, run))?;
         for Limit { meter, account, venue, room } in &rights.limits {
-            writeln!(f, "meter {meter}: venue {venue} may take {room} units from account {account}")?;
+            writeln!(
+                f,
+                "meter {meter}: venue {venue} may take {room} units from account {account}"
+            )?;
         }
         for Undone { id, line } in &rights.undone {
             let line = serde_json::to_string(line).or(Err(fmt::Error))?;
-            writeln!(f, "The restart UNDID this line of the id {id}, and no repeat makes it again: {line}")?;
+            writeln!(
+                f,
+                "The restart UNDID this line of the id {id}, and no repeat makes it again: {line}"
+            )?;
         }
         write!(f, "At height {} (verified), venue {venue} ", rights.height)?;
         match (rights.reopened_at, rights.highest_id) {
             (Some(id), _) => write!(f, "has reopened. New cycles take ids above {id}."),
             _ if !rights.on_hold => write!(f, "is not on hold."),
-            (None, None) => write!(f, "is ON HOLD. Reopen with an id above all that you have sent."),
+            (None, None) => {
+                write!(f, "is ON HOLD. Reopen with an id above all that you have sent.")
+            }
             (None, Some(id)) => write!(
                 f,
                 "is ON HOLD. Reopen with an id above {id}, and above all that your other machines \

@@ -79,7 +79,8 @@ impl Network {
     }
 
     fn reopen(&self, id: u64) {
-        let report = self.json(&format!("reopen --key venues/venue-0.key --journal reopening --id {id}"));
+        let report =
+            self.json(&format!("reopen --key venues/venue-0.key --journal reopening --id {id}"));
         assert_eq!(report["on_hold"], false, "{report}");
     }
 

@@ -53,7 +53,8 @@ impl Venue {
             let _turn = self.turn(id).await;
             self.check_reopening(id).await?;
             let first_nonce = *Nonce::all_of(id).start();
-            let signing = self.0.sender.sign_all(cycle.clone(), cuts.clone(), first_nonce, Some(digest));
+            let signing =
+                self.0.sender.sign_all(cycle.clone(), cuts.clone(), first_nonce, Some(digest));
             let batches = signing.await?;
             let (reopen, corrections) = batches.split_last().expect("the `reopen` is one");
             if reopen.terms().chain != history {
@@ -97,7 +98,9 @@ impl Venue {
                 Answer::Superseded(_) => return Err(Error::Superseded(id)),
                 Answer::Expired(_) => return Err(Error::Expired(id)),
             };
-            for (line, outcome) in (receipt.result.first_nonce.0..).zip(receipt.result.outcomes.iter()) {
+            for (line, outcome) in
+                (receipt.result.first_nonce.0..).zip(receipt.result.outcomes.iter())
+            {
                 if let Outcome::Failed(failure) = outcome {
                     self.use_up(id..=id).await?;
                     let line = Nonce(line).since(*Nonce::all_of(id).start()) as usize;
@@ -135,7 +138,8 @@ impl Venue {
             Some(Reopening::At(from)) => from,
             None => 0,
         };
-        *self.0.new_ids_from.lock().expect("no panic under the lock") = Some((chain.history(), from));
+        *self.0.new_ids_from.lock().expect("no panic under the lock") =
+            Some((chain.history(), from));
         Ok((id < from).then_some(read.proof.leaf))
     }
 

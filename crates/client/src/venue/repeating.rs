@@ -188,13 +188,17 @@ impl Taker {
         let between = self.header().epoch().0 + 1..restart.0;
         let plans = chain.hand_overs();
         !plans.iter().any(|it| it.plan.gives_up && between.contains(&it.plan.epoch().0))
-            && self.batch.terms().chain == chain.in_epoch(restart - 1).expect("it is known").history()
+            && self.batch.terms().chain
+                == chain.in_epoch(restart - 1).expect("it is known").history()
     }
 
     /// Whether it is a signing of `ours`, perhaps with lines struck out.
     fn is_twin_of(&self, ours: &Batch) -> bool {
         let has_same_place = ours.signature_count() > 1 || self.batch.nonces() == ours.nonces();
-        has_same_place && self.is_of(ours) && !self.is_withdrawal() && have_same_lines(&self.batch, ours)
+        has_same_place
+            && self.is_of(ours)
+            && !self.is_withdrawal()
+            && have_same_lines(&self.batch, ours)
     }
 }
 
@@ -211,11 +215,7 @@ pub(super) fn have_same_lines(one: &Batch, other: &Batch) -> bool {
 }
 
 /// The lines of `batch`, if any must be struck out.
-fn struck_out(
-    batch: &Batch,
-    lost: &[&Taker],
-    doubts: &Doubts,
-) -> Option<Vec<Instruction>> {
+fn struck_out(batch: &Batch, lost: &[&Taker], doubts: &Doubts) -> Option<Vec<Instruction>> {
     let mut failed = BTreeSet::new();
     for twin in lost.iter().filter(|it| it.is_twin_of(batch)) {
         let answers = outcomes(&twin.batch, &twin.receipt).into_iter().enumerate();

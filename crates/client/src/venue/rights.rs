@@ -147,7 +147,12 @@ impl Rights {
             // A retired number is a meter of venue 0 that caps venue 0.
             if venue == own && capped.venue != own {
                 let room = account.balance;
-                self.limits.push(Limit { meter: id, account: capped.account, venue: capped.venue, room });
+                self.limits.push(Limit {
+                    meter: id,
+                    account: capped.account,
+                    venue: capped.venue,
+                    room,
+                });
             }
         } else if venue == own || restriction.pledge().is_some_and(|it| { it.venue } == own) {
             mandates.retain(|&holder| holder != venue);

@@ -91,7 +91,9 @@ impl Run {
         let answer = |batch: &Batch| {
             let result = executed.results.iter().find(|it| it.batch == batch.digest());
             let is_held = executed.dropped.contains(&(batch.digest(), DropReason::OnHold));
-            result.map_or(if is_held { "on_hold" } else { "dropped" }, |it| it.outcomes.get(0).unwrap().code())
+            result.map_or(if is_held { "on_hold" } else { "dropped" }, |it| {
+                it.outcomes.get(0).unwrap().code()
+            })
         };
         batches.iter().map(answer).collect()
     }

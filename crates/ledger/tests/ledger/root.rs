@@ -31,7 +31,7 @@ impl Model {
                 erased,
                 barred,
                 ceiling: self.ceilings[venue],
-reopening: None,
+                reopening: None,
             })
         };
         let summary = StateSummary {

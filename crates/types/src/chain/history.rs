@@ -22,9 +22,12 @@ impl Plan {
     /// So is the upgrade to protocol 12 of a chain that has ever given heights up, though it loses
     /// nothing. That chain may have revived rights and ids which no venue has looked at.
     pub fn restarts(&self, ending: &Chain) -> bool {
-        let has_given_up =
-            || ending.hand_overs().iter().take(ending.epoch().0 as usize).any(|it| it.plan.gives_up);
-        self.charter.version >= 12 && self.online.is_none() && (self.gives_up || ending.version() < 12 && has_given_up())
+        let has_given_up = || {
+            ending.hand_overs().iter().take(ending.epoch().0 as usize).any(|it| it.plan.gives_up)
+        };
+        self.charter.version >= 12
+            && self.online.is_none()
+            && (self.gives_up || ending.version() < 12 && has_given_up())
     }
 }
 

@@ -350,7 +350,8 @@ impl CouncilProof {
     /// The council's part of the state that has `state_root`.
     pub fn verify(&self, state_root: Digest) -> Result<&Arc<CouncilState>, ProofError> {
         // In JSON an older state could claim a field that its digest does not cover.
-        let is_covered = self.state.charter.version >= 12 || self.state.honours_pledges.is_empty() && self.state.holds.is_empty();
+        let is_covered = self.state.charter.version >= 12
+            || self.state.honours_pledges.is_empty() && self.state.holds.is_empty();
         if self.summary.root() != state_root {
             Err(ProofError::Mismatch("state summary"))
         } else if Some(self.state.digest()) != self.summary.council || !is_covered {

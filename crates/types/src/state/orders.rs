@@ -68,7 +68,9 @@ impl CouncilState {
     fn obey(&mut self, order: &Order) -> Result<(), Problem> {
         let charter = &*self.charter;
         let [first, second] = match *order {
-            Order::Rekey(venue) | Order::Remove(venue) | Order::LiftHold(venue) => [Some(venue), None],
+            Order::Rekey(venue) | Order::Remove(venue) | Order::LiftHold(venue) => {
+                [Some(venue), None]
+            }
             Order::Suspend(Suspension { venue, .. }) | Order::Resume(venue) => [Some(venue), None],
             Order::List(NewAsset { venue, issuer, .. }) => [Some(venue), issuer],
             Order::Asset { issuer, .. } => [issuer, None],

@@ -74,12 +74,14 @@ fn items(line: Instruction) -> Vec<Instruction> {
 
 /// Each line or netted trade of a batch, and whether it succeeded.
 fn fates(batch: &Batch, outcomes: &Outcomes) -> Vec<(Instruction, bool)> {
-    let succeeded = Vec::from_iter(outcomes.items().iter().map(|it| !matches!(it, Outcome::Failed(_))));
+    let succeeded =
+        Vec::from_iter(outcomes.items().iter().map(|it| !matches!(it, Outcome::Failed(_))));
     batch.instructions().flat_map(items).zip(succeeded).collect()
 }
 
 fn succeeded(settled: &[Settled]) -> BTreeSet<String> {
-    let paid = settled.iter().filter_map(|it| Some(fates(&it.batch, &it.receipt()?.result.outcomes)));
+    let paid =
+        settled.iter().filter_map(|it| Some(fates(&it.batch, &it.receipt()?.result.outcomes)));
     paid.flatten().filter(|it| it.1).map(|it| reference(&it.0)).collect()
 }
 
@@ -144,7 +146,8 @@ impl Run {
         self.owed[venue].pop().unwrap_or_else(|| {
             let keeper = if self.rng.random_ratio(1, 6) { 1 - venue } else { venue };
             let from = 2 * keeper + self.rng.random_range(0..2);
-            let (to, amount) = ((from + self.rng.random_range(1..4)) % 4, self.rng.random_range(1..1500));
+            let (to, amount) =
+                ((from + self.rng.random_range(1..4)) % 4, self.rng.random_range(1..1500));
             self.line(json!({"settle": [[from, -amount], [to, amount]]}))
         })
     }
@@ -182,7 +185,8 @@ impl Run {
     }
 
     async fn send(&mut self, job: Job) {
-        let (own, other) = (self.any_machine_of(job.venue).await, self.any_machine_of(1 - job.venue).await);
+        let (own, other) =
+            (self.any_machine_of(job.venue).await, self.any_machine_of(1 - job.venue).await);
         let sending = async {
             let Some(theirs) = job.theirs else {
                 return own.settle(job.id, Cycle::new(job.lines.clone())).await;
@@ -211,7 +215,8 @@ impl Run {
                 for one in &settled {
                     let is_repeat = one.answer.certified().header.epoch() > job.begun_in;
                     assert!(!is_repeat || one.receipt().is_some(), "an old id is superseded");
-                    let kind = if job.theirs.is_some() { "repeated a trade" } else { "repeated a cycle" };
+                    let kind =
+                        if job.theirs.is_some() { "repeated a trade" } else { "repeated a cycle" };
                     self.seen.extend(is_repeat.then_some(kind));
                 }
                 self.note_end(&job, &settled);
@@ -240,8 +245,12 @@ impl Run {
     async fn step(&mut self) {
         let venue = self.rng.random_range(0..2);
         // Half of the repeats are of the latest jobs, which a restart is most likely to have lost.
-        let recent = self.jobs.len().saturating_sub(*[8, usize::MAX].get(self.rng.random_range(0..2)).unwrap());
-        let old = (!self.jobs.is_empty()).then(|| self.jobs[self.rng.random_range(recent..self.jobs.len())].clone());
+        let recent = self
+            .jobs
+            .len()
+            .saturating_sub(*[8, usize::MAX].get(self.rng.random_range(0..2)).unwrap());
+        let old = (!self.jobs.is_empty())
+            .then(|| self.jobs[self.rng.random_range(recent..self.jobs.len())].clone());
         let most_new = if self.epoch == Epoch(0) { 14 } else { 6 };
         match (self.rng.random_range(0..20), old) {
             (0..9, _) if self.is_held[venue] => {
@@ -285,8 +294,10 @@ impl Run {
                         Transaction::Settle(postings) => {
                             assert!(paid.insert(reference(&line)), "{line:?} is paid twice");
                             let debited = postings.iter().filter(|it| it.delta < 0);
-                            let signers = Vec::from_iter(batch.signers().iter().map(|it| it.index()));
-                            let mut venues = debited.map(|it| it.account.index() / 2).chain(signers);
+                            let signers =
+                                Vec::from_iter(batch.signers().iter().map(|it| it.index()));
+                            let mut venues =
+                                debited.map(|it| it.account.index() / 2).chain(signers);
                             assert!(venues.all(|it| !is_held[it]), "{line:?} passes a hold");
                         }
                         Transaction::Mandate { .. } => {

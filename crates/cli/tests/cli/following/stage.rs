@@ -329,7 +329,8 @@ impl Heights {
                     continue;
                 }
             }
-            let answer = self.receipt(venue, nonces).flatten().map(|it| Answer::from_receipt(it, digest));
+            let answer =
+                self.receipt(venue, nonces).flatten().map(|it| Answer::from_receipt(it, digest));
             encoder.put(
                 index,
                 answer.map_or(Reply::NotFinal(Progress::NotHeld), Reply::Final),
@@ -402,7 +403,9 @@ impl Heights {
                     None => Lookup::Unused(self.leaf(venue)).encode().into(),
                 }
             }
-            ["council"] => CouncilRead { certified: latest?, proof: self.state.prove_council()? }.encode().into(),
+            ["council"] => CouncilRead { certified: latest?, proof: self.state.prove_council()? }
+                .encode()
+                .into(),
             ["accounts", id] => self.account(id.parse().ok()?).encode().into(),
             ["batches"] => self.submit(Wire::decode(body).unwrap()),
             _ => return None,

@@ -17,7 +17,8 @@ fn line(record: &Arc<HeightRecord>) -> String {
 
 #[test]
 fn transcript_of_protocol_12() {
-    let constants = [protocol::ceilings::CONSTANTS, protocol::holding::CONSTANTS, protocol::notes::CONSTANTS];
+    let constants =
+        [protocol::ceilings::CONSTANTS, protocol::holding::CONSTANTS, protocol::notes::CONSTANTS];
     let transcript = json!({
         "constants": BTreeMap::from_iter(constants.concat()),
         "headers": TODAYS_HISTORY.heights().map(line).collect::<Vec<_>>(),
