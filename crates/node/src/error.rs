@@ -28,8 +28,8 @@ pub enum NodeError {
     MigrationNeeded(u32),
     /// A peer or a client has shown a hand-over that ends the validator's epoch.
     #[error(
-        "a hand-over has ended this validator's epoch, and is now in the file that `epochs_file` \
-         names; run `tidewater migrate apply` with that file. If this machine was restored from \
+        "a hand-over has ended this validator's epoch, and is now in its `epochs.json`, or wherever \
+         the config's `epochs_file` says; run `tidewater migrate apply` with that file. If this machine was restored from \
          an image, empty its data folder first"
     )]
     EpochEnded,

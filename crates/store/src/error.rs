@@ -39,7 +39,7 @@ pub enum StoreError {
     /// A known hand-over has ended the epoch in which the folder was last written.
     #[error(
         "the data folder is of epoch {0}, which has ended; run `tidewater migrate apply` with the \
-         file that `epochs_file` names"
+         validator's `epochs.json`, or the file that the config's `epochs_file` names"
     )]
     EpochEnded(Epoch),
     /// Set-up was asked to overwrite a log.

@@ -206,7 +206,11 @@ impl World {
             let batch = match self.rng.random_range(0..4) {
                 3 => super::revocation(venue, id * CYCLE_NONCES, [self.rng.random_range(0..9); 32]),
                 more => {
-                    let json = BatchJson::from(&super::withdrawal(venue, id..=id + more));
+                    let mut json = BatchJson::from(&super::withdrawal(venue, id..=id + more));
+                    // One that skips the first nonces can meet a number that is open.
+                    if let Some(part) = json.part.as_mut().filter(|_| id % 3 == 1) {
+                        (json.first_nonce, part.spare) = (json.first_nonce + 8, part.spare - 8);
+                    }
                     // Under another `signing` it bars numbers all the same, but passes no bar.
                     let signing = Some(1).filter(|_| id % 3 == 0).or(json.signing);
                     BatchJson { signing, ..json }.try_into().unwrap()
