@@ -13,10 +13,10 @@ by_tests() {
 }
 
 by_simulator() {
-    cargo build --quiet --profile sim --package tidewater-lab --features remember-verdicts \
+    cargo build --quiet --profile checked --package tidewater-lab --features remember-verdicts \
         2> build.log || { cat build.log >&2; return 2; }
     # A fault that stalls the chain makes every seed long, hence the limit.
-    (target/sim/tidewater-lab sim --seeds "${SEEDS:-0..500}" --threads "${THREADS:-0}" \
+    (target/checked/tidewater-lab sim --seeds "${SEEDS:-0..500}" --threads "${THREADS:-0}" \
         --stop-after-s 60 2> /dev/null || true) | python3 -c '
 import collections, json, sys
 
