@@ -237,7 +237,8 @@ impl Sender {
         };
         let _turn = self.turn_to_sign().await;
         let mut shares = cuts.chunks(SIGNED_TOGETHER).map(signer);
-        let ours = shares.next();
+        // A device would block this thread, and with it every connection of a program that has one.
+        let ours = if self.shared.key.is_in_memory() { shares.next() } else { None };
         let others: Vec<_> = shares.map(tokio::task::spawn_blocking).collect();
         let mut batches = ours.map_or(Ok(Vec::new()), |sign| sign())?;
         for other in others {

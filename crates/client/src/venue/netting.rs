@@ -50,7 +50,7 @@ impl Cycle {
             }
             slices.last_mut().expect("there is one now").push(trade).map_err(malformed)?;
         }
-        Ok(Self::new(slices.into_iter().map(Transaction::from).collect()))
+        Ok(Self { joins_nets: true, ..Self::new(slices.into_iter().map(Transaction::from).collect()) })
     }
 
     /// The place of the transaction at `index` among consecutive nets, if they are netted as one.
@@ -63,7 +63,7 @@ impl Cycle {
     }
 
     fn is_tied(&self, one: &Instruction) -> bool {
-        !self.in_parts && matches!(one.transaction, Transaction::Net(_))
+        self.joins_nets && !self.in_parts && matches!(one.transaction, Transaction::Net(_))
     }
 
     fn sliced_nets(&self) -> impl Iterator<Item = &[Instruction]> {
@@ -271,6 +271,13 @@ mod tests {
         assert!(larger.check_size().unwrap_err().to_string().contains("100,000 trades"));
         let in_parts = Cycle { in_parts: true, ..larger };
         assert!(in_parts.check_size().is_ok() && in_parts.slice_at(1).is_none());
+    }
+
+    #[test]
+    fn lines_that_are_nets_stay_apart_however_many_are_adjacent() {
+        let net = Cycle::netting(&[trade(2, 1, "")]).unwrap().transactions.remove(0);
+        let cycle = Cycle::new(vec![net; MAX_SLICES + 1]);
+        assert!(cycle.check_size().is_ok() && cycle.slice_at(1).is_none());
     }
 
     #[test]

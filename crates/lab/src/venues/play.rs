@@ -48,6 +48,7 @@ fn cycle_of(line: &Line) -> Option<Cycle> {
         not_after: None,
         transactions: line.transactions().ok().filter(|transactions| !transactions.is_empty())?,
         ordered: line.ordered,
+        joins_nets: true,
         in_parts: false,
         max_batch: line.max_batch,
         first_nonce: line.first_nonce,
