@@ -50,7 +50,10 @@ impl Cycle {
             }
             slices.last_mut().expect("there is one now").push(trade).map_err(malformed)?;
         }
-        Ok(Self { joins_nets: true, ..Self::new(slices.into_iter().map(Transaction::from).collect()) })
+        Ok(Self {
+            joins_nets: true,
+            ..Self::new(slices.into_iter().map(Transaction::from).collect())
+        })
     }
 
     /// The place of the transaction at `index` among consecutive nets, if they are netted as one.
