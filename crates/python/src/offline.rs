@@ -12,7 +12,7 @@ use crate::arguments::{Decoded, Id, Number, bytes_of, decode};
 use crate::errors::{Problem, invalid};
 use crate::files::{Genesis, Key};
 use crate::transactions::Transactions;
-use crate::values::{Object, ToPython, json, make_receipt};
+use crate::values::{Object, ToPython, json, make_receipt, mark_unanchored};
 
 /// An id is a number. As text it is digits, which single underscores may group.
 #[pyfunction]
@@ -147,24 +147,31 @@ fn refusal(code: &str, why: ProofError) -> PyErr {
     invalid(why.hand_over_code().unwrap_or(code), why)
 }
 
-/// `digest` is the `previous` of a verified header, which anchors the record if it names it.
+/// `next` has the `previous` of a verified header, and whether that is anchored. If so, it anchors
+/// the record that it names.
 #[pyfunction]
 pub fn verify_record<'py>(
     genesis: &Genesis,
     encoded: &Bound<'py, PyAny>,
-    digest: Option<[u8; 32]>,
+    next: Option<([u8; 32], bool)>,
 ) -> Object<'py> {
     let (py, record) = (encoded.py(), decode::<HeightRecord>(encoded, "bad_record")?);
     let verified = py.detach(|| {
-        match digest.map(Digest) {
-            None => record.verify(&genesis.0)?,
-            Some(it) if it == record.header().digest() => record.verify_unanchored(&genesis.0)?,
-            Some(_) => return Err(ProofError::Mismatch("chain of headers")),
-        }
-        record.verify_results()
+        let is_anchored = match next {
+            Some((named, _)) if Digest(named) != record.header().digest() => {
+                return Err(ProofError::Mismatch("chain of headers"));
+            }
+            Some((_, true)) => record.verify_unanchored(&genesis.0).map(|()| true)?,
+            _ => record.verify(&genesis.0)?.anchored,
+        };
+        record.verify_results().map(|()| is_anchored)
     });
-    verified.map_err(|why| refusal("bad_record", why))?;
-    record.to_python(py)
+    let is_anchored = verified.map_err(|why| refusal("bad_record", why))?;
+    let record = record.to_python(py)?;
+    if !is_anchored {
+        mark_unanchored(&record.getattr("header")?)?;
+    }
+    Ok(record)
 }
 
 /// The fields of each movement of a record that has been verified.

@@ -100,7 +100,7 @@ impl<T: Read> ToPython for Marked<T> {
 }
 
 /// A `Header` is frozen, so this is only for one that no caller has yet.
-fn mark_unanchored(header: &Bound<'_, PyAny>) -> PyResult<()> {
+pub fn mark_unanchored(header: &Bound<'_, PyAny>) -> PyResult<()> {
     header.getattr("__dict__")?.set_item("anchored", false)
 }
 

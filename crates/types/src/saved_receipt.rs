@@ -23,14 +23,14 @@ pub struct SavedReceipt {
     pub anchor: Option<Anchor>,
 }
 
-/// Where a verified receipt lies among the epochs that the verifier knows of.
+/// Where a verified receipt or record lies among the epochs that the verifier knows of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Placement {
     /// The epoch in which it committed.
     pub epoch: Epoch,
     /// Whether a known hand-over has ended that epoch.
     pub epoch_ended: bool,
-    /// False if that epoch has ended, and nothing shows that the chain went on from the receipt.
+    /// False if that epoch has ended, and nothing shows that the chain went on from its header.
     pub anchored: bool,
 }
 
@@ -42,8 +42,8 @@ impl SavedReceipt {
         self.receipt.check_formats(chain)?;
         self.receipt.verify_path()?;
         let header = &self.receipt.certified.header;
-        let epoch = header.epoch();
-        let is_proved = chain.vouches_for(header);
+        let placement = chain.placement_of(header);
+        let (epoch, is_proved) = (placement.epoch, placement.anchored);
         let bases = || self.hand_overs.iter().map(|it| it.plan.base);
         let anchored = match (chain.end_of(epoch), &self.anchor) {
             (_, None) => is_proved,
@@ -52,7 +52,7 @@ impl SavedReceipt {
             (_, Some(anchor)) if bases().any(|base| anchor.joins(header, &base)) => is_proved,
             _ => return Err(ProofError::Mismatch("anchor")),
         };
-        Ok(Placement { epoch, epoch_ended: chain.end_of(epoch).is_some(), anchored })
+        Ok(Placement { anchored, ..placement })
     }
 }
 

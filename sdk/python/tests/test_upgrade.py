@@ -169,6 +169,15 @@ async def test_records_and_cursors_of_a_lost_history_are_refused(tmp_path: Path)
     assert Record.verify(network.genesis, kept[2].encoded, before=again[3].header) == kept[2]
 
 
+async def test_a_record_of_an_ended_epoch_is_marked_unless_something_anchors_it(network: Network) -> None:
+    async with Client(network.genesis) as client:
+        first, second, third = [record async for record in client.log(after=0, until=3)]
+    alone = Record.verify(network.genesis, second.encoded)
+    assert (alone, alone.header.anchored) == (second, False)
+    assert not Record.verify(network.genesis, first.encoded, before=alone.header).header.anchored
+    assert Record.verify(network.genesis, second.encoded, before=third.header).header.anchored
+
+
 @pytest.mark.parametrize("by", ["resuming", "repeating"])
 async def test_a_journal_finishes_its_cycles(network: Network, by: str) -> None:
     async with Client(network.genesis) as client:

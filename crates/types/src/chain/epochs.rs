@@ -294,9 +294,10 @@ impl Chain {
         self.terms.history_from
     }
 
-    /// Fails if `header` [needs an anchor](Chain::anchor_needed).
+    /// Fails if `header` [needs an anchor](Chain::anchor_needed), and no known ancestry is one.
     pub fn refuse_unanchored(&self, header: &Header) -> Result<(), ProofError> {
-        self.anchor_needed(header).map_or(Ok(()), |_| Err(ProofError::Unanchored(header.epoch())))
+        let lacks_one = self.anchor_needed(header).is_some() && !self.vouches_for(header);
+        if lacks_one { Err(ProofError::Unanchored(header.epoch())) } else { Ok(()) }
     }
 
     /// The extension of this epoch's header that follows `last`, where `frontier` is of the headers

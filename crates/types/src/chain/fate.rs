@@ -6,7 +6,7 @@
 //! Invariant: a hand-over's claim to give nothing up is checked against the mark, and not trusted.
 
 use super::Chain;
-use crate::{Digest, Epoch, Header, Height, Position, wire_struct};
+use crate::{Placement, Digest, Epoch, Header, Height, Position, wire_struct};
 
 /// What a reader keeps of a header that it has verified.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,7 +77,14 @@ impl Chain {
 
     /// Whether a verified header is anchored although it comes with no [anchor](crate::Anchor).
     pub fn vouches_for(&self, header: &Header) -> bool {
-        self.anchor_needed(header).is_none() && self.leads_on(header.into()) == Some(true)
+        self.leads_on(header.into()) == Some(true)
+    }
+
+    /// Where a verified header lies among the known epochs, if it comes with no anchor.
+    pub fn placement_of(&self, header: &Header) -> Placement {
+        let epoch = header.epoch();
+        let epoch_ended = self.end_of(epoch).is_some();
+        Placement { epoch, epoch_ended, anchored: self.vouches_for(header) }
     }
 
     /// What has become of a header that was certified. It asks nobody, and checks no signature.
@@ -87,8 +94,7 @@ impl Chain {
         };
         let base = &ending.plan.base;
         if self.leads_on(mark) != Some(false) {
-            let is_named_by_base = base.height.since(mark.height) <= 1;
-            let is_sure = is_named_by_base || !self.needs_anchors(mark.epoch, &ending.plan);
+            let is_sure = self.leads_on(mark).is_some() || !self.needs_anchors(mark.epoch, &ending.plan);
             return if is_sure { Fate::Stands } else { Fate::Unknown };
         }
         let adds_nothing = mark.height > base.height

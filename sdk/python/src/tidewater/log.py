@@ -42,11 +42,12 @@ class Record:
     def verify(genesis: _native.Genesis, encoded: bytes, *, before: Header | None = None) -> "Record":
         """Verifies a saved record offline.
 
-        Signatures are not enough if a hand-over says that its epoch may have forked. It then fails as
-        `unanchored`, unless `before` is the verified header of the next height. So verify such records
-        downwards, from the epoch's last.
+        An epoch that has ended may have forked, so signatures are not enough. Unless `before` is the anchored
+        header of the next height, or the genesis's `epochs` prove this one, `header.anchored` is false. If a
+        hand-over gave heights up or a validator has left, it fails as `unanchored` instead. So verify such
+        records downwards, from the epoch's last.
         """
-        return _native.verify_record(genesis, encoded, before.previous if before else None)
+        return _native.verify_record(genesis, encoded, (before.previous, before.anchored) if before else None)
 
     def movements(self) -> Iterator[Movement]:
         return starmap(Movement, _native.record_movements(self.encoded))

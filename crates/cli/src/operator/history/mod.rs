@@ -129,6 +129,15 @@ fn export_known_epochs(
         booking: None,
     };
     let anchored = feed.pour(&mut writer, Duration::from_secs(options.file_seconds))?;
+    if let Some(When::At(until @ Moment::HeightIn(height, epoch))) = options.until
+        && let Some(ending) = chain.ending_of(epoch)
+        && ending.plan.gives_up
+        && ending.plan.base.height < height
+    {
+        let base = ending.plan.base.height;
+        let message = format!("a hand-over has given up {until}, and gone on from height {base}");
+        return Err(Failure::new("given_up", message));
+    }
     let height = if writer.is_empty() { Height(0) } else { writer.next() - 1 };
     // Only a height from the validators would have shown which side the folder is on.
     let leads_on = match stored.filter(|_| writer.next() == first) {

@@ -3,6 +3,7 @@
 use std::fs;
 
 use tidewater_client::Cycle;
+use tidewater_types::Height;
 
 use super::cursors::after_an_unnoticed_fork;
 use super::stage::{Branch, Role, Stage, payment};
@@ -199,4 +200,43 @@ async fn an_index_up_to_a_height_that_was_given_up_fails_and_leaves_the_books_op
     stage.fails("index --until height:6@0", "given_up").await;
     stage.succeeds("books statement 0 --to height:5@0").await;
     stage.succeeds("index --until height:5@0").await;
+}
+
+#[tokio::test]
+async fn an_export_up_to_a_height_that_was_given_up_fails_and_keeps_what_stands() {
+    let (stage, old) = Stage::start().await;
+    stage.serve(&old.idle(3).pay(1).hand_over_at(5, true).idle(9));
+    for _ in 0..2 {
+        stage.fails("history export log --until height:6@0", "given_up").await;
+    }
+    assert_eq!(stage.succeeds("history export log --until height:5@0").await["height"], 5);
+}
+
+#[tokio::test]
+async fn ancestry_anchors_a_receipt_that_was_saved_before_a_give_up() {
+    let (stage, _) = after_an_unnoticed_fork(true).await;
+    for (lowest, anchored) in [(600, false), (3, true)] {
+        save(&stage, &format!("epochs --ancestry-from {lowest}")).await;
+        assert_eq!(stage.succeeds("verify kept.json --epochs epochs").await["anchored"], anchored);
+    }
+    stage.fails("verify lost.json --epochs epochs", "given_up").await;
+}
+
+#[tokio::test]
+async fn a_bare_receipt_or_record_of_an_ended_epoch_is_marked_until_ancestry_proves_it() {
+    let (stage, old) = Stage::start().await;
+    let venue = stage.venue().await;
+    let settled = venue.settle(1, Cycle::new(vec![payment()])).await.unwrap();
+    let (client, receipt) = (venue.client(), settled[0].receipt().unwrap());
+    let record = client.log(receipt.certified.header.height.into()).next().await.unwrap();
+    let marks = || {
+        let chain = client.chain();
+        [receipt.verify(chain), record.verify(chain)].map(|it| it.unwrap().anchored)
+    };
+    assert_eq!(marks(), [true; 2]);
+    stage.serve(&old.idle(20).hand_over_at(20, false).idle(1));
+    client.follow_epochs().await.unwrap();
+    assert_eq!(marks(), [false; 2]);
+    client.fetch_ancestry(Height(1)).await.unwrap();
+    assert_eq!(marks(), [true; 2]);
 }

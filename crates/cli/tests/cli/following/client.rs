@@ -211,8 +211,8 @@ async fn no_proof_from_the_lost_side_of_a_fork_verifies_offline() {
     let nonces = client.latest_nonce_read(VenueId(0)).await.unwrap();
     let verdicts = |chain| {
         [
-            record.verify(chain),
-            receipt.verify(chain),
+            record.verify(chain).map(drop),
+            receipt.verify(chain).map(drop),
             Answer::Committed(receipt.clone()).verify(chain, &lost.batch()),
             nonces.verify(chain, VenueId(0)).map(drop),
             lost.account(0).verify(chain, AccountId(0)).map(drop),

@@ -34,7 +34,7 @@ fn pin_a_height(name: &str, genesis: Genesis) {
         [(0, drawn), (2, net)].map(|(nonce, txs)| batch(&chain, nonce, 20_000, None, txs));
     let (record, state) =
         first_height_of(&chain, vec![drawn, net, cosigned(&chain, &trade, venue_key(0))]);
-    assert_eq!(record.verify(&chain), Ok(()));
+    assert_eq!(record.verify(&chain).map(drop), Ok(()));
 
     let tree = record.tree();
     let of_venue = |venue| {

@@ -89,7 +89,7 @@ fn its_answers_and_reads_prove_what_they_did() {
 #[test]
 fn its_height_replays_to_the_same_results_and_state() {
     let (chain, record) = (chain(), record());
-    assert_eq!(record.verify(&chain), Ok(()));
+    assert_eq!(record.verify(&chain).map(drop), Ok(()));
     let mut state = State::genesis(chain.genesis());
     assert_eq!(reference::execute(&mut state, Block::of(&record)).results, record.results);
     assert_eq!(state.root(), record.header().state);
