@@ -99,3 +99,21 @@ def test_a_venue_whose_ids_were_above_the_first_ceiling_goes_on_with_them(chain:
     assert not upgrade(chain).get("ids")
     numbers = high, high + 1, high + IDS_FOR_A_KEY, high + IDS_FOR_A_KEY + 1
     assert [answer(submit(chain, number, 1)) for number in numbers] == [*["committed"] * 3, "bad_id"]
+
+
+def test_a_venue_without_room_is_named_in_time_to_free_the_thiefs_ids(chain: Consortium) -> None:
+    assert answer(submit(chain, 1, 1)) == "committed"
+    chain.run("withdraw", *desk(LAST_ID, "thief"))
+    chain.drain()
+    chain.program = chain.today
+    for v in range(4):
+        chain.run("migrate", "report", "--config", f"v{v}/config.toml", "--out", f"report-{v}")
+    chain.run("migrate", "draft", *(f"report-{v}" for v in range(4)), "--out", "plan")
+    named = chain.run("migrate", "review", "plan")["ids"]
+    assert [(it["venue"], it["is_exhausted"]) for it in named] == [(0, True)]
+
+    chain.program = release(11)
+    chain.start()
+    free_from(chain, 2)
+    assert upgrade(chain)["ids"] == [{"venue": 0, "first_fresh_id": 2, "ceiling": CEILING, "is_exhausted": False}]
+    assert [answer(submit(chain, number, 2)) for number in (2, LAST_ID)] == ["committed", "bad_id"]

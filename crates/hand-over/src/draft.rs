@@ -22,7 +22,7 @@ use crate::pool::Pool;
 use crate::rebuilt::execute;
 use crate::suspensions::Suspensions;
 use crate::testimony::{Heard, Testimony, share};
-use crate::{Heights, Landmarks, Orders, Proposal, Rebuilt, Refusal, Report, Snapshot};
+use crate::{Heights, Landmarks, Orders, Proposal, Rebuilt, Refusal, Report, Room, Snapshot};
 
 /// A plan in the making. It takes one report at a time, and keeps one copy of what they share.
 pub struct Draft {
@@ -59,6 +59,7 @@ pub struct Draft {
 struct Reported {
     token: Digest,
     council: Option<CouncilProof>,
+    rooms: Vec<Room>,
     last: Option<Header>,
     /// Whether its folder goes on from its own header of the wanted height.
     passes_wanted: bool,
@@ -175,6 +176,7 @@ impl Draft {
             Reported {
                 token,
                 council: report.council.map(|(_, proof)| proof),
+                rooms: report.rooms,
                 last,
                 passes_wanted,
                 starts,
@@ -296,6 +298,7 @@ impl Draft {
         let state = states.into_iter().next().map(|(_, it)| it).filter(|_| needs_state);
         let mut proofs = executed.iter().chain(reported.values().flat_map(|it| &it.council));
         let council = proofs.find(|it| gives_up && it.verify(base.state).is_ok()).cloned();
+        let rooms = Room::agreed(reported.values().map(|it| &it.rooms[..]), &chain);
         let tokens = reported.into_iter().map(|(validator, it)| (validator, it.token)).collect();
         let mut plan = Plan { gives_up, tokens, charter, suspends, ..Plan::after(&chain, base) };
         plan.honours_pledges = honours_pledges;
@@ -313,6 +316,7 @@ impl Draft {
             receipts,
             testimony: Testimony::of(&heard),
             council,
+            rooms,
             fork: sides.proof(&kept),
             ..Proposal::new(plan, heights)
         };

@@ -12,7 +12,7 @@ use tidewater_types::{
 use tidewater_validator::{Remains, Unlogged};
 
 use crate::council::{call_for, sift};
-use crate::{Heights, Landmarks, Orders, Rebuilt, Refusal, Snapshot, Testimony};
+use crate::{Heights, Landmarks, Orders, Rebuilt, Refusal, Room, Snapshot, Testimony};
 
 /// A plan, the signatures on it so far, and the heights that lead to its base.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,6 +57,9 @@ pub struct Proposal {
     /// If it gives heights up, what the council had decided at the base. A councillor has no ledger.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub council: Option<CouncilProof>,
+    /// The venues whose ids the upgrade to protocol 12 restricts. It is only a warning.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rooms: Vec<Room>,
 }
 
 impl Proposal {
@@ -75,6 +78,7 @@ impl Proposal {
             testimony: Testimony::default(),
             fork: Vec::new(),
             council: None,
+            rooms: Vec::new(),
         }
     }
 

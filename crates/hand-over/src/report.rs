@@ -8,7 +8,7 @@ use tidewater_types::state::CouncilProof;
 use tidewater_types::{CertifiedHeader, Digest, Height, Signature, ValidatorId};
 use tidewater_validator::Remains;
 
-use crate::{Heights, Landmarks, Snapshot};
+use crate::{Room, Heights, Landmarks, Snapshot};
 
 /// What one stopped validator says of its folder. Nobody trusts it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,6 +61,9 @@ pub struct Report {
     /// What the council had decided at the highest height that it can replay.
     #[serde(default)]
     pub council: Option<(Arc<CertifiedHeader>, CouncilProof)>,
+    /// What the upgrade to protocol 12 leaves to the venues whose ids it restricts.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rooms: Vec<Room>,
     /// Binds what it holds to its token: see [`Testimony`](crate::Testimony).
     #[serde(default)]
     pub signature: Option<Signature>,

@@ -23,7 +23,7 @@ use tidewater_validator::{Execution, Remains};
 use self::place::{Kept, logged_and_left_out, shown_and_left_out};
 use crate::proposal::merge;
 use crate::rebuilt::execute;
-use crate::{FirstHand, Heights, Landmarks, Proposal, Refusal, Report, Snapshot};
+use crate::{Room, FirstHand, Heights, Landmarks, Proposal, Refusal, Report, Snapshot};
 
 /// A validator syncs its log in every round, so it has served reads at about two heights that its
 /// log lacks. This allows for a slow disk.
@@ -125,6 +125,7 @@ impl Seat<'_> {
 
         let last = at.record.as_deref();
         let council = last.map(|it| it.certified.clone()).zip(at.execution.state().prove_council());
+        let rooms = Room::of_note(at.execution.state(), &chain);
         let (end_record, mut unlogged) = (at.record.clone(), Heights::default());
         if problem.is_none() {
             let closing = Remains::close(&chain, last, &[&remains]);
@@ -154,6 +155,7 @@ impl Seat<'_> {
         let earlier = earlier.filter_map(|at| folder.height(Height(at)));
         let heights = Heights::from_iter(earlier.chain(heights.all().iter().cloned()));
         let report = Report {
+            rooms,
             validator: self.options.validator,
             previous: chain.epoch_id(),
             drained: problem.is_none(),

@@ -5,7 +5,7 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 
 use serde::Serialize;
-use tidewater_hand_over::Proposal;
+use tidewater_hand_over::{Proposal, Room};
 use tidewater_settings::{load_chain, load_epochs};
 use tidewater_types::{
     AccountId, Chain, Digest, Epoch, Height, Member, Position, Suspension, ValidatorId,
@@ -85,6 +85,9 @@ pub struct Review {
     parameters: BTreeMap<String, u64>,
     /// What it does to the venues, in words.
     venues: Vec<String>,
+    /// The venues whose ids the upgrade to protocol 12 restricts.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    ids: Vec<Room>,
     /// The new council and the new auditors, each if it changes.
     council: Option<Council>,
     auditors: Option<Vec<Member>>,
@@ -142,6 +145,7 @@ impl Review {
             ends_read_keys: plan.ends_read_keys,
             parameters,
             venues: suspensions.chain(venue_changes(old, new)).collect(),
+            ids: proposal.rooms.clone(),
             council: (!keeps_council).then_some(council),
             auditors: (new.auditors != old.auditors).then(|| new.auditors.clone()),
         })
@@ -182,6 +186,23 @@ impl fmt::Display for Review {
             auditors.iter().try_for_each(|one| writeln!(f, "  {} {:?}", one.key, one.name))?;
         }
         self.venues.iter().try_for_each(|words| writeln!(f, "{}", words.replace('\n', "\n  ")))?;
+        for Room { venue, first_fresh_id, ceiling, is_exhausted } in &self.ids {
+            if *is_exhausted {
+                let left = ceiling.saturating_sub(*first_fresh_id);
+                writeln!(
+                    f,
+                    "Venue {venue} is LEFT WITHOUT ROOM: only {left} ids are above those that it has \
+                     used, and no new key gives it more. If a thief used the highest, free them \
+                     before the upgrade, with the earlier release's `--free-from`."
+                )?;
+            } else {
+                writeln!(
+                    f,
+                    "Venue {venue}'s freed ids become used. Its fresh ones go from {first_fresh_id} \
+                     up to its ceiling, {ceiling}."
+                )?;
+            }
+        }
         if !self.absent.is_empty() {
             let absent = Vec::from_iter(self.absent.iter().map(ToString::to_string)).join(", ");
             writeln!(f, "These validators gave no report: {absent}.")?;
