@@ -235,7 +235,7 @@ async fn a_bare_receipt_or_record_of_an_ended_epoch_is_marked_until_ancestry_pro
     };
     assert_eq!(marks(), [true; 2]);
     stage.serve(&old.idle(20).hand_over_at(20, false).idle(1));
-    client.follow_epochs().await.unwrap();
+    client.ask_for_hand_overs().await.unwrap();
     assert_eq!(marks(), [false; 2]);
     client.fetch_ancestry(Height(1)).await.unwrap();
     assert_eq!(marks(), [true; 2]);

@@ -54,6 +54,8 @@ async fn verify_says_where_a_receipt_stands_among_the_epochs() {
     let keys =
         ["epoch", "digest", "protocol_version", "validators", "pending", "first_height", "current"];
     assert_eq!(json!(keys.map(|key| &epochs[key])), expected);
+    let bare = stage.succeeds("epochs --ancestry-from 6").await;
+    fs::write(stage.path("bare.json"), bare.to_string()).unwrap();
     stage.serve(&old.hand_over_at(7, true));
     save_epochs(&stage, "rival.json").await;
 
@@ -63,7 +65,8 @@ async fn verify_says_where_a_receipt_stands_among_the_epochs() {
         ("new.json", json!([1, false, true])),
         ("again.json", json!([0, true, true])),
         ("early.json", json!([0, false, true])),
-        ("early.json --epochs epochs.json", json!([0, true, false])),
+        ("early.json --epochs bare.json", json!([0, true, false])),
+        ("early.json --epochs epochs.json", json!([0, true, true])),
         (&format!("new.json --epochs rival.json {trust}"), json!([1, false, true])),
     ] {
         let report = stage.succeeds(&format!("verify {arguments}")).await;
@@ -242,7 +245,8 @@ async fn a_receipt_that_is_anchored_to_a_lost_base_is_true_and_no_longer_anchore
     stage.serve(&second);
     stage.succeeds(&format!("nonce 0 {} --save old.json", NONCES[0])).await;
     stage.serve(&second.hand_over_at(5, true).idle(1));
-    save_epochs(&stage, "epochs.json").await;
+    let bare = stage.succeeds("epochs --ancestry-from 5").await;
+    fs::write(stage.path("epochs.json"), bare.to_string()).unwrap();
     let verified = stage.succeeds("verify old.json --epochs epochs.json").await;
     assert_eq!(placement(&verified), json!([0, true, false]));
     let resumed = stage.run("statement 0 --from 7 --epoch 0").await;

@@ -191,7 +191,7 @@ async fn a_receipt_from_far_down_the_lost_side_of_an_unnoticed_fork_fails_offlin
         let mut epochs = stage.succeeds("epochs").await;
         fs::write(stage.path("epochs"), epochs.to_string()).unwrap();
         stage.fails("verify lost.json --epochs epochs", code).await;
-        assert_eq!(stage.succeeds("verify kept.json --epochs epochs").await["anchored"], !gives_up);
+        assert_eq!(stage.succeeds("verify kept.json --epochs epochs").await["anchored"], true);
 
         let mut proof = epochs["ancestry"][0].as_str().unwrap().to_owned();
         proof.replace_range(200..208, "00000000");

@@ -68,25 +68,26 @@ fn headers(settled: Result<Vec<Settled>, Error>) -> Vec<Header> {
 async fn receipts_below_the_base_outlive_pruning_and_only_the_given_up_batch_is_paid_again() {
     for not_after in [None, Some(wall_clock() + 3_600_000)] {
         let (stage, old) = Stage::start().await;
-        let cycle = || Cycle { not_after, ..payments(2049) };
+        let cycle = || Cycle { not_after, ..payments(3073) };
         let before = headers(in_time(stage.venue().await.settle(1, cycle())).await);
-        let new = old.hand_over_at(4, true).reopen().idle(4);
-        new.prune_below(8);
+        let new = old.hand_over_at(5, true).reopen().idle(4);
+        new.prune_below(9);
         stage.serve(&new);
         for _ in 0..2 {
             let venue = stage.venue().await;
             let after = headers(in_time(venue.settle(1, cycle())).await);
-            assert_eq!((&after[..2], after[2].epoch()), (&before[..2], Epoch(1)));
+            assert_eq!((&after[..3], after[3].epoch()), (&before[..3], Epoch(1)));
             let marks = Vec::from_iter(after.iter().map(|it| venue.client().is_anchored(it)));
-            assert_eq!(marks, [false, true, true]);
+            // The base names its parent, and nothing joins the first.
+            assert_eq!(marks, [false, true, true, true]);
             let paid = in_time(venue.paid(1)).await.unwrap();
-            assert_eq!((paid.batches.len(), paid.is_final, paid.is_anchored), (3, true, false));
-            assert_eq!((new.height(), venue.unfinished().await), (10, vec![]));
+            assert_eq!((paid.batches.len(), paid.is_final, paid.is_anchored), (4, true, false));
+            assert_eq!((new.height(), venue.unfinished().await), (11, vec![]));
         }
         std::fs::remove_file(stage.path("journal")).unwrap();
         let forgetful = in_time(stage.venue().await.settle(1, cycle())).await;
         assert!(matches!(forgetful, Err(Error::UsedBefore(1))));
-        assert_eq!(new.height(), 10);
+        assert_eq!(new.height(), 11);
     }
 }
 

@@ -1,5 +1,6 @@
 //! A venue's commands, against real validator processes.
 
+mod ceilings;
 mod council;
 mod privacy;
 mod progress;

@@ -38,7 +38,7 @@ impl Desk {
         Relay::new(chain.clone(), ValidatorId(0), identity).unwrap()
     }
 
-    async fn of_three_venues(private: bool) -> Self {
+    pub(super) async fn of_three_venues(private: bool) -> Self {
         let (folder, ledger) = (TempDir::new().unwrap(), toml::from_str(LEDGER).unwrap());
         let protocol = Protocol { checkpoint_heights: 8, ..Protocol::default() };
         let founding = Founding { council: "2/3".parse().ok(), private, ..protocol.into() };
