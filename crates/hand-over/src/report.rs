@@ -8,7 +8,7 @@ use tidewater_types::state::CouncilProof;
 use tidewater_types::{CertifiedHeader, Digest, Height, Signature, ValidatorId};
 use tidewater_validator::Remains;
 
-use crate::{Room, Heights, Landmarks, Snapshot};
+use crate::{Heights, Landmarks, Room, Snapshot};
 
 /// What one stopped validator says of its folder. Nobody trusts it.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -30,7 +30,8 @@ impl Room {
         let rooms = leaves.filter(|(_, leaf)| leaf.ceiling.is_none()).map(|(venue, leaf)| {
             let mut leaf = leaf.clone();
             leaf.set_first_ceiling(venue, charter);
-            let (first_fresh_id, ceiling) = (leaf.first_fresh_id(), leaf.ceiling.expect("it is set"));
+            let (first_fresh_id, ceiling) =
+                (leaf.first_fresh_id(), leaf.ceiling.expect("it is set"));
             let is_exhausted = ceiling - first_fresh_id < IDS_FOR_A_KEY;
             Self { venue, first_fresh_id, ceiling, is_exhausted }
         });
@@ -39,7 +40,10 @@ impl Room {
     }
 
     /// Those that some honest reporter has given.
-    pub(crate) fn agreed<'a>(reports: impl Iterator<Item = &'a [Self]>, chain: &Chain) -> Vec<Self> {
+    pub(crate) fn agreed<'a>(
+        reports: impl Iterator<Item = &'a [Self]>,
+        chain: &Chain,
+    ) -> Vec<Self> {
         let mut givers = BTreeMap::<Self, Vec<usize>>::new();
         for (reporter, rooms) in reports.enumerate() {
             rooms.iter().for_each(|&room| givers.entry(room).or_default().push(reporter));

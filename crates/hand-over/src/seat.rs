@@ -23,7 +23,7 @@ use tidewater_validator::{Execution, Remains};
 use self::place::{Kept, logged_and_left_out, shown_and_left_out};
 use crate::proposal::merge;
 use crate::rebuilt::execute;
-use crate::{Room, FirstHand, Heights, Landmarks, Proposal, Refusal, Report, Snapshot};
+use crate::{FirstHand, Heights, Landmarks, Proposal, Refusal, Report, Room, Snapshot};
 
 /// A validator syncs its log in every round, so it has served reads at about two heights that its
 /// log lacks. This allows for a slow disk.

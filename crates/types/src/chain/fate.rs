@@ -6,7 +6,7 @@
 //! Invariant: a hand-over's claim to give nothing up is checked against the mark, and not trusted.
 
 use super::Chain;
-use crate::{Placement, Digest, Epoch, Header, Height, Position, wire_struct};
+use crate::{Digest, Epoch, Header, Height, Placement, Position, wire_struct};
 
 /// What a reader keeps of a header that it has verified.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,7 +94,8 @@ impl Chain {
         };
         let base = &ending.plan.base;
         if self.leads_on(mark) != Some(false) {
-            let is_sure = self.leads_on(mark).is_some() || !self.needs_anchors(mark.epoch, &ending.plan);
+            let is_sure =
+                self.leads_on(mark).is_some() || !self.needs_anchors(mark.epoch, &ending.plan);
             return if is_sure { Fate::Stands } else { Fate::Unknown };
         }
         let adds_nothing = mark.height > base.height

@@ -67,13 +67,22 @@ async fn every_command_on_a_private_chain_refuses_an_id_at_the_ceiling_and_keeps
     let desk = Desk::of_three_venues(true).await;
     desk.write("pay", PAYMENT);
     let (ours, theirs) = (signer(0, FIRST_CEILING), signer(1, FIRST_CEILING));
-    for command in ["submit pay", "submit pay --net", "withdraw", "cosign draft pay --cosigner 1:1 --out draft"] {
+    for command in [
+        "submit pay",
+        "submit pay --net",
+        "withdraw",
+        "cosign draft pay --cosigner 1:1 --out draft",
+    ] {
         assert_eq!(desk.answer(&format!("{command} {ours}")), "bad_id", "{command}");
     }
-    let draft = format!("cosign draft pay --cosigner 1:{FIRST_CEILING} --valid-for 600 --out draft");
+    let draft =
+        format!("cosign draft pay --cosigner 1:{FIRST_CEILING} --valid-for 600 --out draft");
     let digest = desk.json(&format!("{draft} {}", signer(0, 1)))["digest"].take();
     let consent = format!("--agree {} --max-valid-for 700", digest.as_str().unwrap());
-    assert_eq!(desk.answer(&format!("cosign sign draft {consent} --out signed {theirs}")), "bad_id");
+    assert_eq!(
+        desk.answer(&format!("cosign sign draft {consent} --out signed {theirs}")),
+        "bad_id"
+    );
 
     desk.json(&format!("withdraw {}", signer(0, 1)));
     let highest = desk.json(&format!("submit pay {}", signer(0, FIRST_CEILING - 1)));
