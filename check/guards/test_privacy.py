@@ -1,7 +1,6 @@
 """Private chains, and their open bugs. Only `pytest.fail` shows a bug, so a failed assertion still fails CI."""
 
 import json
-import subprocess
 from typing import Any
 
 import pytest
@@ -16,7 +15,7 @@ def found_private(chain: Harbour, *accounts: str) -> None:
     """Each account is given by its fields, and is of asset 0."""
     listed = ", ".join(f"{{ count = 1, asset = 0, {fields} }}" for fields in accounts)
     ledger, opening = f"{ASSETS}accounts = [{listed}]", ["--accounts", "openings/accounts.csv"]
-    chain.set_up(chain.assemble(ledger, "--test", "--private"), *opening)
+    chain.set_up(chain.assemble(ledger, "--private"), *opening)
 
 
 def read(chain: Harbour, venue: int, account: int) -> Any:
@@ -73,7 +72,7 @@ def test_a_mandate_does_not_show_a_pledge_to_another_venue(empty: Harbour) -> No
 
 @pytest.mark.parametrize("hand_overs", [0, 1])
 def test_a_newcomer_waits_for_its_seat(empty: Harbour, hand_overs: int) -> None:
-    chain_id = empty.assemble(f"{ASSETS}accounts = []", "--test", "--private")
+    chain_id = empty.assemble(f"{ASSETS}accounts = []", "--private")
     opening, new = ["--accounts", "openings/accounts.csv"], len(EVERYONE)
     empty.set_up(chain_id, *opening)
     empty.start()
@@ -86,15 +85,11 @@ def test_a_newcomer_waits_for_its_seat(empty: Harbour, hand_overs: int) -> None:
     empty.set_up(chain_id, *opening, "--number", new, validators=[new])
     epochs = empty.run("epochs", "--key", "w0/venue.key")
     (empty.home / f"v{new}/epochs.json").write_text(json.dumps(epochs))
-    command = [str(empty.program), "node", "--config", f"v{new}/config.toml"]
-    with open(empty.home / "new.log", "w") as log:
-        empty.children.append(node := subprocess.Popen(command, cwd=empty.home, stderr=log))
+    empty.launch(new)
 
     def is_waiting() -> bool:
+        assert empty.nodes[new].poll() is None, (empty.home / f"v{new}.log").read_text()
         status = empty.get(new, "/v1/status") or {}
         return (status.get("phase"), status.get("epoch")) == ("unseated", hand_overs)
 
-    until("it waits or stops", lambda: node.poll() is not None or is_waiting())
-    if node.poll() is not None:
-        assert "data_folder_epoch_ended" in (empty.home / "new.log").read_text()
-        pytest.fail("it has stopped")
+    until("it waits", is_waiting)

@@ -97,15 +97,17 @@ class Consortium:
 
     def spawn(self, *words: object) -> subprocess.Popen[bytes]:
         command = [self.program, *map(str, words), "--json"]
-        self.children.append(subprocess.Popen(command, cwd=self.home, stdout=subprocess.PIPE))
-        return self.children[-1]
+        child = subprocess.Popen(command, cwd=self.home, stdout=subprocess.PIPE)
+        self.children.append(child)
+        return child
 
     def attempt(self, *words: object) -> Any:
         return json.loads(self.spawn(*words).communicate(timeout=2 * PATIENCE_S)[0])
 
     def run(self, *words: object) -> Any:
-        answer = self.attempt(*words)
-        assert self.children[-1].returncode == 0, (words, answer)
+        child = self.spawn(*words)
+        answer = json.loads(child.communicate(timeout=2 * PATIENCE_S)[0])
+        assert child.returncode == 0, (words, answer)
         return answer
 
     def refusal(self, *words: object) -> str:
@@ -135,11 +137,14 @@ class Consortium:
     def start(self, validators: Iterable[int] = EVERYONE) -> None:
         """Starts validators, and waits until all that run are healthy."""
         for v in validators:
-            with open(self.home / f"v{v}.log", "a") as log:
-                command = [self.program, "node", "--config", f"v{v}/config.toml"]
-                self.nodes[v] = subprocess.Popen(command, cwd=self.home, stderr=log)
-                self.children.append(self.nodes[v])
+            self.launch(v)
         until("all are healthy", lambda: all(map(self.is_healthy, self.nodes)))
+
+    def launch(self, v: int) -> None:
+        with open(self.home / f"v{v}.log", "a") as log:
+            command = [self.program, "node", "--config", f"v{v}/config.toml"]
+            self.nodes[v] = subprocess.Popen(command, cwd=self.home, stderr=log)
+            self.children.append(self.nodes[v])
 
     def is_healthy(self, v: int) -> bool:
         assert self.nodes[v].poll() is None, (self.home / f"v{v}.log").read_text()[-2000:]

@@ -1,7 +1,7 @@
 # A validator's key cannot be replaced
 
-**State:** open
-**Cost:** none
+**State:** mended
+**Cost:** Protocol 12. It needs a council and a chain that still runs, since an offline hand-over keeps the validators.
 
 ## How it showed
 
@@ -9,14 +9,12 @@ A review of the design noted it. A lost or stolen validator key counts among the
 
 ## The cause
 
-Only the preview of epochs changes validators. An offline hand-over keeps them.
+Only the preview of epochs changed validators. An offline hand-over keeps them.
 
-## Why it is open
+## The fix
 
-Changing validators on a real chain is a feature. It brings retired keys, against which every old receipt would need an anchor.
-
-No tool can do it alone. Every verifier refuses an offline hand-over that changes the validators, so a fix changes the protocol. None was built.
+[Epochs run on the default core](../../decisions/231-epochs-on-the-default-core.md), so one decree unseats the old key and seats a new one.
 
 ## The test
 
-`a_hand_over_replaces_a_validators_stolen_key` in `crates/hand-over/tests/hand_over/members.rs`. It is expected to fail.
+`test_a_private_chain_changes_its_members_under_load` in `check/guards/test_epochs.py` does that on a real chain.

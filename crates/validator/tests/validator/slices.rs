@@ -8,15 +8,16 @@ use tidewater_validator::Execution;
 use crate::network::{Network, venue_key};
 
 /// A net of `count` slices, from `first_nonce` on.
-fn slices(network: &Network, first_nonce: u64, count: u8) -> Vec<Batch> {
+pub fn slices(chain: &Chain, first_nonce: u64, count: u8) -> Vec<Batch> {
     let posting = |(account, delta)| Posting { account: AccountId(account), delta };
     let trade = Instruction::from(Transaction::Settle([(0, -1), (1, 1)].map(posting).into()));
     let net = [Transaction::from(Net::try_from(vec![trade]).unwrap())];
     let slice = |index: u8| {
-        let plain = *network.batch(first_nonce + u64::from(index), u64::MAX, &net).terms();
-        let terms = BatchTerms { after: (index > 0).then(|| plain.first_nonce - 1), ..plain };
+        let first_nonce = Nonce(first_nonce + u64::from(index));
+        let after = (index > 0).then(|| first_nonce - 1);
+        let terms = BatchTerms { chain: chain.id(), first_nonce, after, ..Default::default() };
         let place = (None, Some(Slice { index, count }));
-        Batch::of_slice(0, &network.chain, &venue_key(), terms, place, &[], &net).unwrap()
+        Batch::of_slice(0, chain, &venue_key(), terms, place, &[], &net).unwrap()
     };
     (0..count).map(slice).collect()
 }
@@ -33,7 +34,7 @@ fn slices_that_wait_through_restarts_absences_and_checkpoints_commit_in_one_heig
             let counts = network.records(0).map(|record| record.results.len());
             Vec::from_iter(counts.filter(|&count| count > 0))
         };
-        let slices = slices(&network, 3 * net as u64, 3);
+        let slices = slices(&network.chain, 3 * net as u64, 3);
         for (turn, slice) in slices.iter().rev().cycle().enumerate() {
             assert!(turn < 12, "net {net} has not committed");
             network.link(3, turn != 0 || net % 2 == 0);
@@ -59,7 +60,7 @@ fn slices_that_are_each_sent_once_wait_through_many_checkpoints() {
     let protocol = Protocol { checkpoint_heights: 8, ..Protocol::default() };
     let mut network = Network::with_protocol(4, protocol);
     (0..4).for_each(|id| network.start(id));
-    for slice in slices(&network, 0, 3) {
+    for slice in slices(&network.chain, 0, 3) {
         network.submit(0, &slice, 0);
         network.run_ms(3000);
     }
@@ -83,7 +84,7 @@ fn a_net_that_gains_a_slice_every_500_heights_commits_whatever_causes_checkpoint
         let (network, mut execution) = execution(protocol);
         let mut order = |batch| execution.execute(Time::default(), vec![batch], Bytes::new());
         let mut others = (100..).map(|it| network.batch(it, u64::MAX, &[Transaction::Noop {}]));
-        let committed = slices(&network, 0, 10).into_iter().map(|slice| {
+        let committed = slices(&network.chain, 0, 10).into_iter().map(|slice| {
             others.by_ref().take(499).for_each(|other| drop(order(other)));
             order(slice).executed.results.len()
         });
@@ -97,7 +98,7 @@ fn an_abandoned_net_leaves_the_log_and_its_venue_is_told() {
         let (network, mut execution) =
             execution(Protocol { checkpoint_heights, ..Protocol::default() });
         let mut order = |batches| execution.execute(Time::default(), batches, Bytes::new());
-        let slice = slices(&network, 0, 2).remove(0);
+        let slice = slices(&network.chain, 0, 2).remove(0);
         assert_eq!(order(vec![slice.clone()]).executed.dropped, []);
         let dropped = Vec::from_iter((0..1024).flat_map(|_| order(Vec::new()).executed.dropped));
         assert_eq!(dropped, [(slice.digest(), DropReason::AfterUnused)]);
@@ -110,7 +111,7 @@ fn checkpoints_that_a_load_causes_do_not_keep_an_abandoned_net() {
     let (network, mut execution) =
         execution(Protocol { checkpoint_transactions: 200, ..Protocol::default() });
     let mut order = |batch| execution.execute(Time::default(), vec![batch], Bytes::new());
-    order(slices(&network, 0, 2).remove(0));
+    order(slices(&network.chain, 0, 2).remove(0));
     let others = (100..1124).map(|it| network.batch(it, u64::MAX, &[Transaction::Noop {}]));
     assert_eq!(others.flat_map(|other| order(other).executed.dropped).count(), 1);
 }

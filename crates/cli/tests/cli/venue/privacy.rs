@@ -9,8 +9,11 @@ use tempfile::TempDir;
 use tidewater_cli::testnet::{Founding, LocalNetwork};
 use tidewater_client::{Client, Options, Relay};
 use tidewater_node::{KeyFile, NodeConfig};
-use tidewater_types::api::{Awaited, Code};
-use tidewater_types::{Chain, Height, Protocol, ValidatorId, VenueId, Wire};
+use tidewater_types::api::{Awaited, Code, Progress, Reply};
+use tidewater_types::{
+    Batch, BatchTerms, Chain, DropReason, Height, Instruction, Nonce, Protocol, Slice, ValidatorId,
+    VenueId, Wire,
+};
 
 use super::council::signer;
 use super::{Desk, PROGRAM};
@@ -290,6 +293,31 @@ async fn a_private_chain_lets_a_venue_await_only_its_own_answers_without_submitt
         let answered = relay.send(request.unwrap()).await.unwrap().status();
         assert_eq!(answered, status);
     }
+}
+
+/// No height lists that slice, so only the request shows that it is the caller's own.
+#[tokio::test]
+async fn a_venue_is_told_of_a_slice_that_a_change_of_epoch_lets_go() {
+    let desk = Desk::of_three_venues(true).await;
+    let (testnet, venue) = (&desk.network.testnet, VenueId(1));
+    let (chain, key) = (testnet.chain(), testnet.venue_key(venue));
+    let net: Instruction =
+        serde_json::from_str(r#"{"net": [{"settle": [[2, -1], [3, 1]]}]}"#).unwrap();
+    let terms =
+        BatchTerms { chain: chain.id(), venue, first_nonce: Nonce(0), ..Default::default() };
+    let place = (None, Some(Slice { index: 0, count: 2 }));
+    let slice = Batch::of_slice(0, chain, &key, terms, place, &[], &[net]).unwrap();
+    let options = Options { identity: Some(testnet.reader(venue)), ..Options::default() };
+    let carrier = Client::unsurveyed(chain.clone(), options).unwrap().validator(ValidatorId(0));
+
+    desk.approve("decree", r#"{"set": {"notice_s": 1}}"#);
+    let submitted = carrier.submit(vec![slice], Duration::ZERO, Duration::from_secs(30));
+    let mut replies = submitted.await.unwrap();
+    desk.json(&format!("council submit decree.0 decree.2 {}", signer(0, 1)));
+    let (_, reply) = replies.next().await.unwrap().unwrap();
+    let let_go = Progress::Dropped(DropReason::AfterUnused);
+    assert!(matches!(reply, Reply::NotFinal(progress) if progress == let_go), "{reply:?}");
+    assert_eq!(desk.json("epochs --key auditor.key")["epoch"], 1);
 }
 
 #[tokio::test]
