@@ -106,4 +106,4 @@ def test_a_private_chain_changes_its_members_under_load(empty: Harbour) -> None:
     chain.migrate("--give-up", *COUNCIL, "--receipt", last, validators=seated)
     chain.start(seated)
     payer.check_balance()
-    chain.run("audit", "--validator", 5, *AUDITOR, *OPENING)
+    chain.run("audit", "--validator", 2, *AUDITOR, *OPENING)

@@ -79,11 +79,6 @@ impl Acknowledgements {
         }
     }
 
-    /// Forgets the parcels at or below `round` that only liars may have acknowledged.
-    pub fn forget_unattested(&mut self, round: Round) {
-        let is_junk = |id: &ParcelId, _: &mut _| !self.attested.contains(id);
-        self.authors.extract_if(..ParcelId::after(round), is_junk).for_each(drop);
-    }
 
     /// Forgets the parcels at or below `round`.
     pub fn collect(&mut self, round: Round) {

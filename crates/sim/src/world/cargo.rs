@@ -1,4 +1,4 @@
-//! Coverage counts for the attacks on the released core's bound on history.
+//! Coverage counts for the attacks on the bound on history.
 
 use tidewater_types::ValidatorId;
 use tidewater_validator::{Hinted, Message};

@@ -1,4 +1,4 @@
-//! Wrong clocks, liars and stalls, on both cores. The judge knows which promises each plan must keep.
+//! Wrong clocks, liars and stalls. The judge knows which promises each plan must keep.
 
 use tidewater_sim::Count::{self, *};
 use tidewater_sim::Fault::{self, Skew};

@@ -58,11 +58,6 @@ impl Committee {
         self.size / 2 + 1
     }
 
-    /// How many must acknowledge a batch with a deadline in time, in that `version` of the protocol.
-    /// If most validators are honest and have right clocks, any majority has one of them.
-    pub fn timely_acks(&self, version: u32) -> usize {
-        if version < 11 { self.one_honest() } else { self.majority() }
-    }
 
     /// Whether `set` is a quorum.
     pub fn is_quorum(&self, set: ValidatorSet) -> bool {

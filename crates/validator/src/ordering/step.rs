@@ -56,7 +56,6 @@ impl Ordering {
             resume: &self.resume,
             acks: self.acks(),
             cited_acks: self.cited_acks(),
-            rounds_to_count: 1,
             top: self.top(),
             proposed: self.proposed(),
         };
