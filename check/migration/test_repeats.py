@@ -28,7 +28,9 @@ def pay(source: int, target: int, amount: int) -> dict[str, Any]:
     return {"settle": [[source, -amount], [target, amount]]}
 
 
-def submit(chain: Consortium, venue: int, number: int, lines: list[Any], journal: str = "journal", wait_s: int = 120) -> Any:
+def submit(
+    chain: Consortium, venue: int, number: int, lines: list[Any], journal: str = "journal", wait_s: int = 120
+) -> Any:
     (chain.home / "cycle").write_text("\n".join(map(json.dumps, lines)))
     who = ["--key", f"w{venue}/venue.key", "--journal", f"w{venue}/{journal}"]
     return chain.attempt("submit", "cycle", "--id", number, "--receipts", "saved", "--timeout", wait_s, *who)
