@@ -7,8 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, HeightRecord, MAX_VALIDATORS, Question, Reader, Secrets, ValidatorId, wire,
-    wire_enum,
+    Digest, HeightRecord, MAX_VALIDATORS, Question, Reader, Secrets, ValidatorId, wire, wire_enum,
 };
 
 /// Begins a list of notes. It is a padded integer, with which no other encoding begins.
@@ -31,23 +30,27 @@ impl Note {
     /// The most of one author's that a height takes. It passes over any later ones.
     pub const MAX_IN_HEIGHT: usize = crate::protocol::notes::MAX_IN_HEIGHT;
 
-
-
     /// A height's ordering state, with its notes and their authors' numbers at its head.
     pub fn add_to_resume(notes: &[(ValidatorId, Self)], resume: Bytes) -> Bytes {
-        if notes.is_empty() { return resume; }
-let mut bytes = MARK.to_vec();
-wire::put_list(notes, &mut bytes);
-bytes.extend_from_slice(&resume);
-bytes.into()
+        if notes.is_empty() {
+            return resume;
+        }
+        let mut bytes = MARK.to_vec();
+        wire::put_list(notes, &mut bytes);
+        bytes.extend_from_slice(&resume);
+        bytes.into()
     }
 
     /// The notes of a height, and its ordering state.
     pub fn split_resume(resume: &Bytes) -> (Vec<(ValidatorId, Self)>, Bytes) {
         let bytes = Secrets::split_resume(resume).1;
-let Some(mut reader) = bytes.strip_prefix(&MARK).map(Reader::of_slice) else { return (Vec::new(), bytes); };
-let notes = reader.list(MAX_VALIDATORS * Self::MAX_IN_HEIGHT, "number of notes");
-notes.map(|notes| (notes, bytes.slice(bytes.len() - reader.remaining()..))).unwrap_or_default()
+        let Some(mut reader) = bytes.strip_prefix(&MARK).map(Reader::of_slice) else {
+            return (Vec::new(), bytes);
+        };
+        let notes = reader.list(MAX_VALIDATORS * Self::MAX_IN_HEIGHT, "number of notes");
+        notes
+            .map(|notes| (notes, bytes.slice(bytes.len() - reader.remaining()..)))
+            .unwrap_or_default()
     }
 }
 

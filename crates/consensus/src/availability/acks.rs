@@ -79,7 +79,6 @@ impl Acknowledgements {
         }
     }
 
-
     /// Forgets the parcels at or below `round`.
     pub fn collect(&mut self, round: Round) {
         self.authors = self.authors.split_off(&ParcelId::after(round));

@@ -58,7 +58,6 @@ impl Committee {
         self.size / 2 + 1
     }
 
-
     /// Whether `set` is a quorum.
     pub fn is_quorum(&self, set: ValidatorSet) -> bool {
         set.len() >= self.quorum()
