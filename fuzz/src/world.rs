@@ -133,6 +133,7 @@ fn graph(chain: &Chain, parcels: &[Parcel]) -> Graph {
                 timestamp: Timestamp(round.0),
                 salt: SALT,
                 ticket: None,
+                notes: Vec::new(),
                 layers: layers.clone(),
                 accusations: ValidatorSet::default(),
                 convicts: ValidatorSet::default(),
