@@ -250,3 +250,8 @@ def test_a_private_chain_gives_a_venue_only_its_own(chain: Chain, tmp_path: Path
         assert list(payee.ok("GET", "/accounts?numbers=0,200")["accounts"]) == ["200"]
     finally:
         private.stop()
+
+
+def test_rights_are_described_as_they_are_given(south: Gateway) -> None:
+    south.ok("PUT", "/cycles/990", b'{"cap": {"account": 299, "venue": 0}}')
+    assert [(it["account"], it["room"]) for it in south.ok("GET", "/rights")["limits"]] == [(299, "0")]

@@ -32,6 +32,11 @@ def pay(payer: int, payee: int, amount: int, ref: str = "T") -> bytes:
     return json.dumps({"settle": [[payer, -amount], [payee, amount]], "ref": ref}).encode() + b"\n"
 
 
+def closed(schema: dict[str, Any]) -> dict[str, Any]:
+    """A description lets later releases add fields, but this release must declare all of its own."""
+    return schema | {"additionalProperties": False} if schema.get("additionalProperties") is True else schema
+
+
 @dataclass
 class Answer:
     status: int
@@ -93,7 +98,7 @@ class Gateway:
         assert self.process.stdout
         self.port = int(self.process.stdout.readline().rsplit(":", 1)[1])
         self.token = (chain.folder / f"{journal}.token").read_text().strip()
-        self.description = json.load(self.send("GET", "/openapi.json").getresponse())
+        self.description = json.load(self.send("GET", "/openapi.json").getresponse(), object_hook=closed)
 
     def send(self, method: str, path: str, body: bytes = b"", **headers: str) -> http.client.HTTPConnection:
         connection = http.client.HTTPConnection("127.0.0.1", self.port, timeout=200)
@@ -107,7 +112,7 @@ class Gateway:
             return Answer(200, response.read())
         answer = Answer(response.status, json.load(response))
         components = self.description["components"]
-        promised = components["responses"]["Refusal"]
+        promised = self.description["paths"]["/cycles"]["get"]["responses"]["default"]
         for route, methods in self.description["paths"].items():
             is_called = re.fullmatch(re.sub(r"{\w+}", "[^/]+", route), path.split("?")[0])
             if is_called and answer.status == 200:

@@ -3,43 +3,27 @@
 
 use axum::body::Body;
 use axum::response::Response;
+use schemars::JsonSchema;
 use serde::Deserialize;
 use tidewater_types::Reader;
 use tidewater_types::api::{Awaited, Code, MAX_REQUEST_BATCHES, MAX_WAIT_MS};
 use tokio::time::Instant;
-use utoipa::IntoParams;
 
 use super::extract::{Format, Query, millis};
-use super::openapi::{Refusals, schema};
 use super::party::Party;
 use super::submit::{hold_share, receive, respond};
 use super::waiting::Waiting;
 use super::{Api, Refusal};
 
-#[derive(Default, Deserialize, IntoParams)]
+#[derive(Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
 pub(super) struct Options {
     /// How long to wait for final answers. With 0, only those that exist already are given.
-    #[param(maximum = 30_000, required = false)]
+    #[schemars(range(max = 30_000))]
     wait_ms: u64,
 }
 
-/// Await answers
-///
-/// Replies in binary as a submission of the named batches would, and submits nothing.
-#[utoipa::path(
-    post,
-    path = "/v1/answers",
-    tag = "venues",
-    params(Options),
-    request_body(content = schema::Binary, content_type = "application/octet-stream"),
-    responses(
-        (status = OK, description = "A reply for each batch", body = schema::Binary, content_type = "application/octet-stream"),
-        (status = PAYLOAD_TOO_LARGE, description = "`oversized_request`", body = schema::Error),
-        Refusals,
-    ),
-)]
+/// `POST /v1/answers`
 pub(super) async fn answers(
     api: Api,
     Query(options): Query<Options>,

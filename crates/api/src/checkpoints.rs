@@ -7,20 +7,9 @@ use tidewater_types::{Height, Wire};
 use super::extract::{Path, binary};
 use super::history::weight_of_height;
 use super::limits::SEEK_WEIGHT;
-use super::openapi::{Refusals, schema};
 use super::{Api, Refusal};
 
-/// Read the newest checkpoint's header and manifest
-#[utoipa::path(
-    get,
-    path = "/v1/checkpoints/latest",
-    tag = "venues",
-    responses(
-        (status = OK, description = "A certified header, and the manifest of its state",
-            body = schema::Binary, content_type = "application/octet-stream"),
-        Refusals,
-    ),
-)]
+/// `GET /v1/checkpoints/latest`
 pub(super) async fn latest_checkpoint(api: Api) -> Result<Response, Refusal> {
     let store = api.node.store().clone();
     let read = move || {
@@ -32,21 +21,7 @@ pub(super) async fn latest_checkpoint(api: Api) -> Result<Response, Refusal> {
     found.map(binary).ok_or_else(|| Refusal::not_held("a checkpoint"))
 }
 
-/// Read a piece of a checkpoint
-#[utoipa::path(
-    get,
-    path = "/v1/checkpoints/{height}/pieces/{index}",
-    tag = "venues",
-    params(
-        ("height" = u64, Path, maximum = 18_446_744_073_709_551_615u64),
-        ("index" = u32, Path, maximum = 4_294_967_295u32),
-    ),
-    responses(
-        (status = OK, description = "Some accounts or venues, which the manifest proves",
-            body = schema::Binary, content_type = "application/octet-stream"),
-        Refusals,
-    ),
-)]
+/// `GET /v1/checkpoints/{height}/pieces/{index}`
 pub(super) async fn checkpoint_piece(
     api: Api,
     Path((height, index)): Path<(Height, u32)>,

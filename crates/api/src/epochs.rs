@@ -1,28 +1,26 @@
 //! The handlers that serve hand-overs, confirm the newest epoch, and anchor an ended epoch's heights.
 
 use axum::response::Response;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tidewater_types::api::{Epochs, MAX_ANCESTORS};
 use tidewater_types::{Digest, Epoch, Height, Paging, Wire};
-use utoipa::IntoParams;
 
 use super::extract::{Format, Path, Query, json_read};
 use super::history::weight_of_height;
 use super::limits::{CHECK_WEIGHT, SEEK_WEIGHT};
-use super::openapi::{Refusals, schema};
 use super::{Api, Refusal};
 
-#[derive(Default, Deserialize, IntoParams)]
+#[derive(Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
 pub(super) struct Known {
     /// Gives only the hand-overs after the one with this digest. If there is none, gives all.
-    #[param(value_type = Option<String>, nullable = false, pattern = "^[0-9a-fA-F]{64}$")]
     after: Option<Digest>,
 }
 
-#[derive(Serialize)]
-struct EpochsAnswer {
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "Epochs")]
+pub(super) struct EpochsAnswer {
     epoch: Epoch,
     digest: Digest,
     protocol_version: u32,
@@ -30,21 +28,7 @@ struct EpochsAnswer {
     epochs: Epochs,
 }
 
-/// Read the hand-overs
-///
-/// Each begins an epoch, and proves itself to one who has the genesis and those before it.
-/// A binary answer ends once it has 1 MiB, so ask again after its last.
-#[utoipa::path(
-    get,
-    path = "/v1/epochs",
-    tag = "venues",
-    params(Known),
-    responses(
-        (status = OK, description = "The hand-overs, oldest first", content(
-            (schema::Epochs = "application/json"), (schema::Binary = "application/octet-stream"))),
-        Refusals,
-    ),
-)]
+/// `GET /v1/epochs`
 pub(super) async fn epochs(
     api: Api,
     Query(Known { after }): Query<Known>,
@@ -62,30 +46,14 @@ pub(super) async fn epochs(
     json_read(&api.quota, bytes, EpochsAnswer { epoch, digest, protocol_version, epochs }).await
 }
 
-#[derive(Default, Deserialize, IntoParams)]
+#[derive(Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
 pub(super) struct Options {
     /// How many headers to give. It is at least 1, and at most 256, which is the default.
-    #[param(nullable = false, maximum = 18_446_744_073_709_551_615u64)]
     limit: Option<u64>,
 }
 
-/// Read a header and those before it
-///
-/// They go down from the height, and have no certificates: each is vouched for by the `previous` of
-/// the one above. It is `not_held` unless all of them are held.
-#[utoipa::path(
-    get,
-    path = "/v1/ancestors/{height}",
-    tag = "venues",
-    params(("height" = u64, Path, maximum = 18_446_744_073_709_551_615u64), Options),
-    responses(
-        (status = OK, description = "The headers, highest first", content(
-            (Vec<schema::Header> = "application/json"), (schema::Binary = "application/octet-stream"))),
-        Refusals,
-    ),
-)]
+/// `GET /v1/ancestors/{height}`
 pub(super) async fn ancestors(
     api: Api,
     Path(top): Path<Height>,
@@ -100,32 +68,16 @@ pub(super) async fn ancestors(
     Ok(format.respond(&api.quota, headers).await)
 }
 
-#[derive(Deserialize, IntoParams)]
+#[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
 pub(super) struct Challenge {
     /// 32 random bytes, drawn for this round of questions.
-    #[param(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
     challenge: Digest,
     /// The digest of the newest hand-over that you have.
-    #[param(value_type = Option<String>, nullable = false, pattern = "^[0-9a-fA-F]{64}$")]
     after: Option<Digest>,
 }
 
-/// Confirm the newest epoch
-///
-/// A quorum's signatures on one challenge show that their epoch had not ended when you drew it.
-#[utoipa::path(
-    get,
-    path = "/v1/epochs/confirmation",
-    tag = "venues",
-    params(Challenge),
-    responses(
-        (status = OK, description = "Any later hand-overs, and the signature", content(
-            (schema::Confirmation = "application/json"), (schema::Binary = "application/octet-stream"))),
-        Refusals,
-    ),
-)]
+/// `GET /v1/epochs/confirmation`
 pub(super) async fn confirmation(
     api: Api,
     Query(Challenge { challenge, after }): Query<Challenge>,
@@ -136,24 +88,7 @@ pub(super) async fn confirmation(
     format.respond(&api.quota, api.quota.work(CHECK_WEIGHT, sign).await).await
 }
 
-/// Anchor a height of an ended epoch
-///
-/// Gives the digests of the page of 256 headers that has the height, and their path to the
-/// `history` of the epoch's last header. On a long chain only an archive has it.
-#[utoipa::path(
-    get,
-    path = "/v1/epochs/{epoch}/history/{height}",
-    tag = "venues",
-    params(
-        ("epoch" = u64, Path, maximum = 18_446_744_073_709_551_615u64),
-        ("height" = u64, Path, maximum = 18_446_744_073_709_551_615u64),
-    ),
-    responses(
-        (status = OK, description = "The page", content(
-            (schema::HistoryPage = "application/json"), (schema::Binary = "application/octet-stream"))),
-        Refusals,
-    ),
-)]
+/// `GET /v1/epochs/{epoch}/history/{height}`
 pub(super) async fn history_page(
     api: Api,
     Path((epoch, height)): Path<(Epoch, Height)>,

@@ -61,7 +61,7 @@ pub(super) fn millis(name: &str, value: u64, max: u64) -> Result<Duration, Refus
     Ok(Duration::from_millis(value))
 }
 
-/// The form of a response: JSON, unless the request accepts binary by name.
+/// The form of a response: JSON, unless the request names binary and prefers it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Format {
     Json,
@@ -73,11 +73,24 @@ impl<S: Sync> FromRequestParts<S> for Format {
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {
         let accept = parts.headers.get(ACCEPT).and_then(|accept| accept.to_str().ok());
-        Ok(if accept.is_some_and(|all| all.contains(BINARY)) { Self::Binary } else { Self::Json })
+        Ok(Self::preferred_by(accept.unwrap_or_default()))
     }
 }
 
 impl Format {
+    /// A generated Java client names both forms, and can read only JSON.
+    fn preferred_by(accept: &str) -> Self {
+        let weight = |wanted: &str| {
+            let mut offers = accept.split(',').map(|offer| offer.split(';').map(str::trim));
+            let weight = offers.find_map(|mut parts| {
+                parts.next().filter(|name| name.eq_ignore_ascii_case(wanted))?;
+                Some(parts.find_map(|it| it.strip_prefix("q=")?.parse().ok()).unwrap_or(1.0))
+            });
+            weight.unwrap_or(0.0_f32)
+        };
+        if weight(BINARY) > weight("application/json") { Self::Binary } else { Self::Json }
+    }
+
     pub async fn respond(
         self,
         quota: &Quota,
@@ -234,6 +247,20 @@ mod tests {
     use crate::limits::MEMBERS;
     use crate::party::Party;
     use crate::quota::Class;
+
+    #[test]
+    fn only_a_caller_that_prefers_binary_gets_it() {
+        for (accept, is_binary) in [
+            ("*/*", false),
+            ("application/octet-stream", true),
+            ("application/octet-stream, */*", true),
+            ("application/octet-stream;q=0", false),
+            ("application/json, application/octet-stream", false),
+            ("application/json; q=0.5, Application/Octet-Stream", true),
+        ] {
+            assert_eq!(Format::preferred_by(accept) == Format::Binary, is_binary, "{accept}");
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_stream_whose_time_runs_out_fails_only_inside_a_frame() {

@@ -54,7 +54,7 @@ pub use self::handle::{Backend, Handle, Reply, Stopped};
 pub use self::headers::{charset_of, check_headers};
 pub use self::ledger_news::LedgerNews;
 pub use self::lingering::Lingering;
-pub use self::openapi::schemas;
+pub use self::openapi::{Document, Operation};
 pub use self::operator::retention;
 use self::party::{Party, Policy};
 use self::quota::{Class, Quota};

@@ -9,18 +9,17 @@ use axum::response::Response;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::iter;
+use schemars::JsonSchema;
 use serde::Deserialize;
 use tidewater_types::api::{Code, MAX_WAIT_MS};
 use tidewater_types::{Height, Position, VenueId};
 use tokio::time::{Instant, timeout, timeout_at};
-use utoipa::IntoParams;
 
 use super::access::Sight;
 use super::containment::has_commit_of;
 use super::extract::{Format, Path, Query, millis, stream, written_json};
 use super::history::weight_of_height;
 use super::limits::Pool;
-use super::openapi::{Refusals, schema};
 use super::pieces::{Lens, Piece, weight_of_frame};
 use super::{Api, Refusal};
 use crate::Certified;
@@ -31,36 +30,21 @@ const STREAM_TIME: Duration = Duration::from_millis(MAX_WAIT_MS);
 const PAGE_HEIGHTS: usize = 256;
 const PAGE_BYTES: usize = 1 << 20;
 
-#[derive(Default, Deserialize, IntoParams)]
+#[derive(Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
 pub(super) struct Options {
     /// Start at this height. The default is the oldest that is held.
-    #[param(nullable = false, maximum = 18_446_744_073_709_551_615u64)]
     from_height: Option<u64>,
     /// Start at the height that holds this position instead.
-    #[param(nullable = false, maximum = 18_446_744_073_709_551_615u64)]
     from_position: Option<u64>,
     /// The most heights to give.
-    #[param(nullable = false, maximum = 18_446_744_073_709_551_615u64)]
     limit: Option<u64>,
     /// In binary, follow the log for this long. In JSON, wait this long for the first height.
-    #[param(maximum = 30_000, required = false)]
+    #[schemars(range(max = 30_000))]
     wait_ms: u64,
 }
 
-/// Read the header of a height
-#[utoipa::path(
-    get,
-    path = "/v1/headers/{height}",
-    tag = "venues",
-    params(("height" = u64, Path, maximum = 18_446_744_073_709_551_615u64)),
-    responses(
-        (status = OK, description = "The header and its certificate", content(
-            (schema::CertifiedHeader = "application/json"), (schema::Binary = "application/octet-stream"))),
-        Refusals,
-    ),
-)]
+/// `GET /v1/headers/{height}`
 pub(super) async fn header(
     api: Api,
     Path(height): Path<Height>,
@@ -70,20 +54,7 @@ pub(super) async fn header(
     Ok(format.respond(&api.quota, found).await)
 }
 
-/// Read the committed log
-///
-/// Gives consecutive heights, each of which proves itself. To go on, ask from the next height.
-#[utoipa::path(
-    get,
-    path = "/v1/log",
-    tag = "venues",
-    params(Options),
-    responses(
-        (status = OK, description = "A page of heights in JSON, or a stream of them in binary", content(
-            (schema::LogPage = "application/json"), (schema::Binary = "application/octet-stream"))),
-        Refusals,
-    ),
-)]
+/// `GET /v1/log`
 pub(super) async fn log(
     api: Api,
     Query(options): Query<Options>,
@@ -92,21 +63,7 @@ pub(super) async fn log(
     serve(api, None, options, format).await
 }
 
-/// Read a venue's views
-///
-/// Gives consecutive heights, as the log does. Of a private height it gives only the batches that
-/// the venue signed and the movements on its accounts, with proof that there are no more.
-#[utoipa::path(
-    get,
-    path = "/v1/venues/{venue}/views",
-    tag = "venues",
-    params(("venue" = u16, Path, maximum = 65_535), Options),
-    responses(
-        (status = OK, description = "A page of heights in JSON, or a stream of them in binary", content(
-            (schema::ViewsPage = "application/json"), (schema::Binary = "application/octet-stream"))),
-        Refusals,
-    ),
-)]
+/// `GET /v1/venues/{venue}/views`
 pub(super) async fn views(
     api: Api,
     Path(venue): Path<VenueId>,

@@ -7,6 +7,7 @@ use std::time::Duration;
 use axum::Extension;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Json, Response};
+use schemars::JsonSchema;
 use serde::Serialize;
 use tidewater_settings::NodeConfig;
 use tidewater_store::{Retention, StoreReader};
@@ -15,7 +16,6 @@ use tidewater_validator::{Phase, Status};
 use tokio::time::timeout;
 
 use super::extract::{json, to_json, weighed, written_json};
-use super::openapi::schema;
 use super::{Api, Refusal};
 
 /// A validator is behind if its peers are this many heights ahead.
@@ -43,8 +43,9 @@ fn archive_ailment(store: &StoreReader, retention: Retention) -> Option<String> 
     ))
 }
 
-#[derive(Serialize)]
-struct StatusJson {
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "Status")]
+pub(super) struct StatusJson {
     chain: Digest,
     versions: Versions,
     incompatible_peers: Vec<IncompatiblePeer>,
@@ -54,31 +55,23 @@ struct StatusJson {
     status: Arc<Status>,
 }
 
-#[derive(Serialize)]
-struct EvidenceJson {
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "Evidence")]
+pub(super) struct EvidenceJson {
     validator: ValidatorId,
     round: Round,
     proof: String,
 }
 
-#[derive(Serialize)]
-struct Health {
+#[derive(Serialize, JsonSchema)]
+pub(super) struct Health {
     height: Height,
     setbacks: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
     warning: Option<String>,
 }
 
-/// Read this validator's status
-#[utoipa::path(
-    get,
-    path = "/v1/status",
-    tag = "operators",
-    responses(
-        (status = OK, description = "Its own view, which proves nothing", body = schema::Status),
-        (status = SERVICE_UNAVAILABLE, description = "`not_ready`", body = schema::Error),
-    ),
-)]
+/// `GET /v1/status`
 pub(super) async fn status(api: Api) -> Result<Response, Refusal> {
     let (chain, status) = (api.node.chain().id(), ask_status(&api).await?);
     let oldest_height = api.node.store().retained().map(|held| *held.start());
@@ -87,16 +80,7 @@ pub(super) async fn status(api: Api) -> Result<Response, Refusal> {
     Ok(json(&api.quota, usize::MAX, answer).await)
 }
 
-/// List proofs of equivocation
-#[utoipa::path(
-    get,
-    path = "/v1/evidence",
-    tag = "operators",
-    responses(
-        (status = OK, description = "The latest against each offender", body = Vec<schema::Evidence>),
-        (status = SERVICE_UNAVAILABLE, description = "`not_ready`", body = schema::Error),
-    ),
-)]
+/// `GET /v1/evidence`
 pub(super) async fn evidence(api: Api) -> Result<Response, Refusal> {
     let status = ask_status(&api).await?;
     let write = move || {
@@ -110,21 +94,7 @@ pub(super) async fn evidence(api: Api) -> Result<Response, Refusal> {
     Ok(written_json(api.quota.work(usize::MAX, write).await))
 }
 
-/// Check this validator's health
-///
-/// Fails while it is starting, serves no reads, is behind its peers, or has certified nothing for 5 s,
-/// or whatever time its operator has set. It also fails once it has held batches for twice as long
-/// with none being ordered, and while an archive lacks history. A wrong clock gives only a warning,
-/// since the validator still works.
-#[utoipa::path(
-    get,
-    path = "/health",
-    tag = "operators",
-    responses(
-        (status = OK, description = "It proposes, certifies and serves reads", body = schema::Health),
-        (status = SERVICE_UNAVAILABLE, description = "`not_ready` or `forked`, and why", body = schema::Error),
-    ),
-)]
+/// `GET /health`
 pub(super) async fn health(
     api: Api,
     Extension(retention): Extension<Retention>,
@@ -181,16 +151,7 @@ fn ailment(
     })
 }
 
-/// Read the metrics
-#[utoipa::path(
-    get,
-    path = "/metrics",
-    tag = "operators",
-    responses(
-        (status = OK, description = "For Prometheus", body = String, content_type = "application/openmetrics-text"),
-        (status = SERVICE_UNAVAILABLE, description = "`not_ready`", body = schema::Error),
-    ),
-)]
+/// `GET /metrics`
 pub(super) async fn metrics(api: Api) -> Result<Response, Refusal> {
     let (status, node) = (ask_status(&api).await?, api.node);
     let text = api.quota.work(usize::MAX, move || weighed(node.metrics(&status).into())).await;

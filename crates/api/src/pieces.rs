@@ -8,9 +8,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, stream};
+use schemars::JsonSchema;
 use serde::Serialize;
 use tidewater_types::api::BatchJson;
-use tidewater_types::{Height, HeightRecord, Keepers, VenueId, View, Wire};
+use tidewater_types::{
+    BatchResult, CertifiedHeader, Decree, Height, HeightRecord, Keepers, Line, MerklePath, Outcome,
+    Salt, VenueId, View, Wire,
+};
 use tokio::sync::oneshot;
 
 use super::extract::Format;
@@ -161,6 +165,56 @@ fn cut_parts(
 fn put_json(before: &str, value: &impl Serialize, out: &mut Vec<u8>) {
     out.extend(before.bytes());
     serde_json::to_writer(out, value).expect("every key in our JSON is a string");
+}
+
+/// The JSON of the log and of views is written in pieces, by [`put_part`] and [`put_view_part`]. These
+/// four types say what they write.
+#[derive(JsonSchema)]
+#[schemars(description = "Consecutive heights.")]
+#[expect(dead_code, reason = "it only describes")]
+pub(super) struct LogPage {
+    heights: Vec<RecordJson>,
+}
+
+/// A venue's part of consecutive heights.
+#[derive(JsonSchema)]
+#[expect(dead_code, reason = "it only describes")]
+pub(super) struct ViewsPage {
+    heights: Vec<ViewJson>,
+}
+
+/// One height, with everything that its header commits to but the state.
+#[derive(JsonSchema)]
+#[schemars(rename = "HeightRecord")]
+#[expect(dead_code, reason = "it only describes")]
+struct RecordJson {
+    certified: CertifiedHeader,
+    /// The ordering state, in hexadecimal.
+    resume: String,
+    /// The ordered batches, dropped ones included.
+    batches: Vec<BatchJson>,
+    /// The results of those that committed.
+    results: Vec<BatchResult>,
+}
+
+/// A venue's part of a private height. An open height is whole, as in the log, and has no `lines`.
+#[derive(JsonSchema)]
+#[schemars(rename = "View")]
+#[serde(untagged)]
+#[expect(dead_code, reason = "it only describes")]
+enum ViewJson {
+    Open(RecordJson),
+    Private {
+        certified: CertifiedHeader,
+        venue: VenueId,
+        salt: Salt,
+        path: MerklePath,
+        batches: Vec<BatchJson>,
+        results: Vec<BatchResult>,
+        /// Each decree that passed, with its outcome.
+        decrees: Vec<(Decree, Outcome)>,
+        lines: Vec<Line>,
+    },
 }
 
 /// A view has two parts: up to the end of its certificate, and the rest.

@@ -16,26 +16,10 @@ use tokio::time::timeout;
 
 use super::extract::JSON_EXPANSION;
 use super::limits::{CHECK_WEIGHT, SEEK_WEIGHT};
-use super::openapi::{Refusals, schema};
 use super::submit::{media_type, receive};
 use super::{Api, Handle, Refusal};
 
-/// Show a certified header
-///
-/// Show the highest that you hold on each new connection, before anything else. A validator whose
-/// disk has been rolled back then signs nothing that contradicts it, and one that already has halts.
-#[utoipa::path(
-    post,
-    path = "/v1/witness",
-    tag = "venues",
-    request_body(content((schema::CertifiedHeader = "application/json"), (schema::Binary = "application/octet-stream"))),
-    responses(
-        (status = OK, description = "What the validator makes of it", body = schema::Shown),
-        (status = PAYLOAD_TOO_LARGE, description = "`oversized_request`", body = schema::Error),
-        (status = UNSUPPORTED_MEDIA_TYPE, description = "`unsupported_media_type`", body = schema::Error),
-        Refusals,
-    ),
-)]
+/// `POST /v1/witness`
 pub(super) async fn show(api: Api, headers: HeaderMap, body: Body) -> Result<Response, Refusal> {
     let (body, _reserved) = receive(&api, body).await?;
     let estimate = body.len() * JSON_EXPANSION;
@@ -63,22 +47,7 @@ pub(super) async fn show(api: Api, headers: HeaderMap, body: Body) -> Result<Res
     answer(if was_awaited { Standing::Awaited } else { Standing::NotCompared })
 }
 
-/// Show hand-overs
-///
-/// Show them if a witness is refused. A validator whose epoch they end saves them, and stops.
-/// So does one whose epoch began with a rival of one of them.
-#[utoipa::path(
-    post,
-    path = "/v1/epochs",
-    tag = "venues",
-    request_body(content((schema::HandOvers = "application/json"), (schema::Binary = "application/octet-stream"))),
-    responses(
-        (status = NO_CONTENT, description = "They are true"),
-        (status = PAYLOAD_TOO_LARGE, description = "`oversized_request`", body = schema::Error),
-        (status = UNSUPPORTED_MEDIA_TYPE, description = "`unsupported_media_type`", body = schema::Error),
-        Refusals,
-    ),
-)]
+/// `POST /v1/epochs`
 pub(super) async fn show_hand_overs(
     api: Api,
     headers: HeaderMap,

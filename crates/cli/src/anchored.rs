@@ -2,11 +2,12 @@
 
 use std::fmt;
 
+use schemars::JsonSchema;
 use serde::Serialize;
 
 /// Whether an answer [is anchored](tidewater_client::Client::is_anchored). Reports show it only
 /// when it is false: in JSON as a field, and in text as a line of its own.
-#[derive(Clone, Copy, Serialize)]
+#[derive(Clone, Copy, Serialize, JsonSchema)]
 pub struct Anchored(pub bool);
 
 impl Anchored {

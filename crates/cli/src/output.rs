@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::io::{self, Write};
 use std::process::ExitCode;
 
+use schemars::JsonSchema;
 use serde::Serialize;
 use tidewater_node::{FileError, printable};
 use tidewater_store::StoreError;
@@ -18,7 +19,8 @@ pub struct Format {
 }
 
 /// Why a command could not do its job.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, JsonSchema)]
+#[schemars(rename = "Reason")]
 pub struct Failure {
     /// A name that will not change.
     pub code: &'static str,

@@ -6,7 +6,9 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use schemars::JsonSchema;
 use serde::Serialize;
+use tidewater_types::schema::Amount;
 use tidewater_types::{
     AccountId, AssetId, Cause, CertifiedHeader, Fate, HeightRecord, Line, Nonce, Outcome, Position,
     Reference, Seen, Trade, Transaction, VenueId, View, amount, for_each_movement_by_trade,
@@ -16,7 +18,7 @@ use crate::keepers::Keepers;
 use crate::{Client, Cursor, Error, LogStart, Views};
 
 /// One change to one balance.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, JsonSchema)]
 pub struct Movement {
     /// The position of its transaction.
     pub position: Position,
@@ -34,6 +36,7 @@ pub struct Movement {
     pub asset: AssetId,
     /// Negative for a debit.
     #[serde(serialize_with = "amount::serialize")]
+    #[schemars(with = "Amount")]
     pub delta: i128,
     /// What moved it.
     pub cause: Cause,
@@ -43,7 +46,7 @@ pub struct Movement {
 }
 
 /// A transaction, or a trade of a `net`, that committed and failed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, JsonSchema)]
 pub struct Failed {
     /// The position of its transaction.
     pub position: Position,

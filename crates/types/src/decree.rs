@@ -3,6 +3,7 @@
 //! It names the chain, its serial and the latest hand-over, so it can pass in one place only, and
 //! once. Any venue may carry it, alone in a batch. `docs/reference/ledger.md` gives the rules.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::council::{MAX_COUNCILLORS, MAX_ORDERS, MAX_PARAMETERS};
@@ -145,7 +146,7 @@ impl Order {
 }
 
 /// Who acts in a suspended keeper's place, until that is resumed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Administration {
     /// The suspended venue.
@@ -190,7 +191,7 @@ impl NewAsset {
 }
 
 /// Some orders, and the councillors' signatures on them. It passes whole or not at all.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Decree {
     /// The chain id.

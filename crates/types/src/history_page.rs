@@ -7,12 +7,13 @@
 
 use std::ops::Range;
 
+use schemars::JsonSchema;
 use serde::Serialize;
 
 use crate::{Chain, Digest, Header, Height, MerklePath, MerkleTree, ProofError, wire_struct};
 
 /// The digests of consecutive headers, and the path from their subtree to a base's `history`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, JsonSchema)]
 pub struct HistoryPage {
     /// The digests, lowest height first.
     pub digests: Vec<Digest>,

@@ -3,12 +3,16 @@
 use std::fmt;
 use std::ops::{Add, Sub};
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{DecodeError, Reader, Wire};
 
 macro_rules! number {
-    ($(#[$doc:meta])* $name:ident($int:ty) $(, #[$json:meta])?) => {
+    ($(#[$doc:meta])* $name:ident($int:ty)) => {
+        number!($(#[$doc])* #[derive(JsonSchema)] $name($int),);
+    };
+    ($(#[$doc:meta])* $name:ident($int:ty), $(#[$json:meta])?) => {
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
         #[derive(Serialize, Deserialize)]

@@ -6,6 +6,7 @@
 use std::fmt;
 use std::sync::Arc;
 
+use schemars::JsonSchema;
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{self, DeserializeSeed, IntoDeserializer, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -76,7 +77,7 @@ pub(crate) fn take_reference<'a>(reader: &mut Reader<'a>) -> Result<Option<&'a s
 }
 
 /// A transaction and its reference. In JSON that is a second key: `{"noop": {}, "ref": "T-4711"}`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, JsonSchema)]
 pub struct Instruction {
     /// What the ledger is to do.
     #[serde(flatten)]

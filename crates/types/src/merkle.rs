@@ -3,6 +3,7 @@
 //! Neighbours are paired level by level, and an odd one out moves up unchanged. Leaves must come
 //! from a hashing domain of their own, so that a node cannot pass for one.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{Digest, Domain, wire_struct};
@@ -51,7 +52,7 @@ impl MerkleTree {
 }
 
 /// The siblings on the way from a leaf to the root.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct MerklePath {
     /// Bit `i` is set when sibling `i` is on the left.

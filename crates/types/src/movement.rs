@@ -1,11 +1,12 @@
 //! The changes that a transaction made to balances, given its outcome.
 
+use schemars::JsonSchema;
 use serde::Serialize;
 
 use crate::{AccountId, Draw, Outcome, Posting, Transaction};
 
 /// What moved a balance.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
     /// A posting of a `settle`, or of a trade in a `net`.

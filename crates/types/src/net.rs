@@ -3,6 +3,7 @@
 //! Protocol 9 has none. `docs/reference/ledger.md` has the rules, and
 //! `journal/decisions/094-netting-in-one-commit.md` what they gain.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::instruction::{put_reference, take_reference};
@@ -34,7 +35,7 @@ pub struct Net {
 }
 
 /// One trade of a [`Net`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, JsonSchema)]
 pub struct Trade<'a> {
     /// What moves, all or nothing.
     #[serde(rename = "settle")]
@@ -176,8 +177,9 @@ impl Wire for Net {
 }
 
 /// What a `net` did.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(try_from = "NettedJson")]
+#[schemars(!try_from)]
 pub struct Netted {
     /// Each trade's outcome, which is one that a `settle` can have.
     pub trades: Outcomes,

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::PAGE_ACCOUNTS;
@@ -18,7 +19,7 @@ use crate::{
 const ANSWER: Domain = Domain::new("tidewater/answer");
 
 /// What a venue asks of one account.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Question {
     /// Drawn at random by the validator that asks. It hides the question and its answer.
@@ -34,7 +35,7 @@ pub struct Question {
 wire_struct!(Question { salt, venue, account, kind });
 
 /// The kinds of question.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Asked {
     /// All that the venue may know of the account.
@@ -48,7 +49,7 @@ pub enum Asked {
 wire_enum!(Asked { 0 => Account, 1 => Label, 2 => Page });
 
 /// An answer to a question.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Told {
     /// It is `None` if the venue may know nothing, whether or not the account exists.
@@ -59,7 +60,7 @@ pub enum Told {
 wire_enum!(Told { 0 => Account(account), 1 => Page(runs[PAGE_ACCOUNTS]) });
 
 /// Consecutive accounts with one profile.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, JsonSchema)]
 pub struct KeptRun {
     /// The number of the first.
     pub first: AccountId,
@@ -67,6 +68,7 @@ pub struct KeptRun {
     pub profile: Profile,
     /// What each holds.
     #[serde(serialize_with = "amounts")]
+    #[schemars(with = "Vec<crate::schema::Amount>")]
     pub balances: Vec<u64>,
 }
 wire_struct!(KeptRun { first, profile, balances[PAGE_ACCOUNTS] });
@@ -113,7 +115,7 @@ impl Question {
 }
 
 /// A question's answer at one height.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, JsonSchema)]
 pub struct Answered {
     /// The height that ordered the question.
     pub certified: Arc<CertifiedHeader>,

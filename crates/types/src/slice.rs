@@ -1,6 +1,7 @@
 //! What ties the batches of a net that is too large for one, so that they commit together or not
 //! at all. Protocol 10 has none. See `journal/decisions/151-slices-wait-beside-the-ledger.md`.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::slices::MAX_SLICES;
@@ -10,7 +11,7 @@ use crate::{BatchTerms, DecodeError, Reader, Wire, wire_struct};
 const SLICE_MARK: [u8; 3] = [0, 0, 1];
 
 /// The place of a batch's `net` among those that are netted as one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Slice {
     /// How many slices come before it. They have the nonces just before its own.

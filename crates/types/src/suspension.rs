@@ -1,5 +1,6 @@
 //! The council's order to suspend a venue, and its choice about that venue's pledgees.
 
+use schemars::JsonSchema;
 use serde::de::{self, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -19,7 +20,7 @@ pub struct Suspension {
 }
 
 /// Whether the pledgees of a suspended venue can still take their collateral.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Pledgees {
     /// They keep their rights, as a defaulter's creditors must.

@@ -2,6 +2,7 @@
 
 use std::ops::Add;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{Timestamp, wire_struct};
@@ -11,7 +12,18 @@ use crate::{Timestamp, wire_struct};
 /// Times compare by `setbacks` first, so a chain's time never falls even when `ms` does. A deadline
 /// that has passed therefore stays passed, and a setback ends every earlier deadline.
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    JsonSchema,
 )]
 #[serde(from = "(u64, Timestamp)", into = "(u64, Timestamp)")]
 pub struct Time {

@@ -3,9 +3,11 @@
 use std::fmt;
 use std::sync::Arc;
 
+use schemars::JsonSchema;
 use serde::de::{self, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::schema::Amount;
 use crate::{
     AccountId, AssetId, DecodeError, Decree, MAX_POSTINGS, Net, Reader, Restriction, VenueId, Wire,
     wire, wire_struct,
@@ -16,7 +18,7 @@ pub(crate) const SETTLE_TAG: u8 = 0;
 pub(crate) const UNKNOWN_KIND: DecodeError = DecodeError::Invalid("kind of transaction");
 
 /// One change to one balance. In JSON it is `[account, delta]`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(from = "PostingJson", into = "PostingJson")]
 pub struct Posting {
     /// Whose balance.
@@ -26,8 +28,13 @@ pub struct Posting {
 }
 wire_struct!(Posting { account, delta });
 
-#[derive(Serialize, Deserialize)]
-struct PostingJson(AccountId, #[serde(with = "amount")] i64);
+#[derive(Serialize, Deserialize, JsonSchema)]
+struct PostingJson(
+    AccountId,
+    #[serde(with = "amount")]
+    #[schemars(with = "Amount")]
+    i64,
+);
 
 impl From<PostingJson> for Posting {
     fn from(PostingJson(account, delta): PostingJson) -> Self {
@@ -74,12 +81,13 @@ impl<'a> Holding for &'a [Posting] {
 }
 
 /// One change to the ledger. All but a `net` are all or nothing. `P` is how the postings are held.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 #[serde(bound(serialize = "P: Serialize, P::Net: Serialize, P::Decree: Serialize"))]
 #[serde(bound(
     deserialize = "P: Deserialize<'de>, P::Net: Deserialize<'de>, P::Decree: Deserialize<'de>"
 ))]
+#[schemars(bound = "P: JsonSchema, P::Net: JsonSchema, P::Decree: JsonSchema")]
 pub enum Transaction<P: Holding = Vec<Posting>> {
     /// Adds each delta to its account.
     Settle(P),
@@ -91,6 +99,7 @@ pub enum Transaction<P: Holding = Vec<Posting>> {
         to: AccountId,
         /// What stays behind. Never negative.
         #[serde(with = "amount")]
+        #[schemars(with = "Amount")]
         keep: i64,
     },
     /// Opens the next account number, kept by the signer.
@@ -141,6 +150,7 @@ pub enum Transaction<P: Holding = Vec<Posting>> {
         account: AccountId,
         /// How much. More than zero.
         #[serde(with = "amount")]
+        #[schemars(with = "Amount")]
         amount: i64,
     },
     /// Destroys some of an asset whose issuer is the signer.
@@ -149,6 +159,7 @@ pub enum Transaction<P: Holding = Vec<Posting>> {
         account: AccountId,
         /// How much. More than zero.
         #[serde(with = "amount")]
+        #[schemars(with = "Amount")]
         amount: i64,
     },
     /// The council's orders. It is alone in its batch.
@@ -159,7 +170,7 @@ pub enum Transaction<P: Holding = Vec<Posting>> {
 }
 
 /// What a `room` asks for. In JSON it is `{"meter": m, "set": n}` or `{"meter": m, "add": d}`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(try_from = "RoomJson", into = "RoomJson")]
 pub struct RoomChange {
     /// A meter on an account that the signer keeps.
@@ -183,13 +194,15 @@ impl RoomChange {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct RoomJson {
     meter: AccountId,
     #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "Option<Amount>")]
     set: Option<AmountJson>,
     #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "Option<Amount>")]
     add: Option<AmountJson>,
 }
 

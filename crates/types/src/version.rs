@@ -5,6 +5,7 @@
 
 use std::fmt;
 
+use schemars::JsonSchema;
 use serde::Serialize;
 
 use crate::protocol;
@@ -15,7 +16,7 @@ const LINKS: u32 = 7;
 const DATA_FOLDER: u32 = 5;
 
 /// What a program speaks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, JsonSchema)]
 pub struct Versions {
     /// Everything that decides a header: see [`protocol`]. A program that runs several versions
     /// names the newest.
@@ -37,7 +38,7 @@ impl Versions {
 }
 
 /// Something that has a version.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Versioned {
     /// [`Versions::protocol`].
@@ -66,7 +67,7 @@ impl fmt::Display for Versioned {
 }
 
 /// A peer that was refused when it last connected, because it has another version.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, JsonSchema)]
 pub struct IncompatiblePeer {
     /// The peer.
     pub validator: crate::ValidatorId,
@@ -76,7 +77,7 @@ pub struct IncompatiblePeer {
 }
 
 /// A peer or a file has another version than this program.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, thiserror::Error, JsonSchema)]
 #[error("version {theirs} of {of}, and this program has version {ours}")]
 pub struct VersionMismatch {
     /// What differs.

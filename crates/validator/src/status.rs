@@ -2,13 +2,14 @@
 //! ledger do not apply to it.
 
 use bytes::Bytes;
+use schemars::JsonSchema;
 use serde::Serialize;
 use tidewater_types::{Epoch, Height, Round, Slot, Timestamp, ValidatorId, ValidatorSet};
 
 use crate::Fork;
 
 /// A snapshot of one validator's view.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, JsonSchema)]
 pub struct Status {
     /// Which validator this is.
     pub validator: ValidatorId,
@@ -112,7 +113,7 @@ impl Status {
 }
 
 /// What a validator is doing.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Phase {
     /// Waiting for a quorum to say what it last signed.
@@ -131,7 +132,7 @@ pub enum Phase {
 }
 
 /// One validator's standing with this one.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, JsonSchema)]
 pub struct PeerStatus {
     /// Which validator.
     pub validator: ValidatorId,
@@ -154,7 +155,7 @@ pub struct PeerStatus {
 }
 
 /// One round of the graph.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, JsonSchema)]
 pub struct RoundStatus {
     /// Which round.
     pub round: Round,

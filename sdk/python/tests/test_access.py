@@ -135,6 +135,8 @@ def test_the_local_proxy_serves_only_one_who_has_its_whole_url(chain: Path) -> N
             url = proxy.stdout.readline().strip()
             header = http.get(f"{url}v1/headers/latest?min_height=1").raise_for_status().json()
             assert http.post(f"{url}v1/witness", json=header).json()["standing"] == "held"
+            part = {"Content-Range": "bytes 0-9/99"}
+            assert http.post(f"{url}v1/witness", json=header, headers=part).status_code == 400
             assert http.get(f"{url}nothing").json()["code"] == "unknown_path"
             root = url.rsplit("/", 2)[0]
             for guess in (root, f"{root}/", f"{root}/{'0' * 32}", url[:-2]):

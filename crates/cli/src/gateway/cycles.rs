@@ -3,8 +3,8 @@
 use axum::Json;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use serde::Deserialize;
-use serde_json::{Value, json};
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
 use tidewater_client::{Cycle, Paid, Stage};
 
 use super::Shared;
@@ -16,12 +16,16 @@ use crate::venue::receipt::ReceiptFile;
 use crate::venue::submit::{self, Telling, parse_cut_off};
 
 /// A misspelt `net` must not settle the cycle gross.
-#[derive(Default, Deserialize)]
+#[derive(Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Manner {
+    /// Settles the lines on their net positions.
     net: bool,
+    /// Lets a cycle that is too large for one net be netted in parts.
     in_parts: bool,
+    /// Lets batches of 1,024 run in any order.
     unordered: bool,
+    /// A cut-off, such as 2027-01-04T18:45:00Z. A late cycle is withdrawn, and is `too_late`.
     not_after: Option<String>,
 }
 
@@ -68,9 +72,15 @@ pub async fn receipts(open: Open) -> Result<Json<Vec<ReceiptFile>>, Failure> {
     Ok(Json(files.collect()))
 }
 
-pub async fn unfinished(gateway: Shared) -> Json<Value> {
+#[derive(Serialize, JsonSchema)]
+pub struct Unfinished {
+    /// Ids, the oldest first.
+    unfinished: Vec<String>,
+}
+
+pub async fn unfinished(gateway: Shared) -> Json<Unfinished> {
     let ids = gateway.venue.unfinished().await;
-    Json(json!({"unfinished": Vec::from_iter(ids.iter().map(u64::to_string))}))
+    Json(Unfinished { unfinished: ids.iter().map(u64::to_string).collect() })
 }
 
 async fn paid(open: &Open) -> Result<Paid, Failure> {

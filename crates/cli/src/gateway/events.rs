@@ -7,6 +7,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use axum::Json;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tidewater_client::{Client, Cursor, Failed, Movement, Page, Statement};
 use tidewater_types::{Height, Position, Timestamp};
@@ -68,14 +69,17 @@ impl Drop for Borrowed<'_> {
     }
 }
 
-#[derive(Default, Deserialize)]
+#[derive(Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Wanted {
+    /// A page's cursor, a height or `now`. By default 0. A height that a hand-over has made ambiguous
+    /// needs its epoch, as EPOCH-HEIGHT.
     after: String,
+    /// How long to wait for an event, up to 20,000.
     wait_ms: u32,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
 pub struct Events {
     events: Vec<Event>,
     cursor: String,
@@ -88,7 +92,7 @@ pub struct Events {
     anchored: Anchored,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
 struct Event {
     height: Height,
     timestamp: Timestamp,
@@ -99,7 +103,7 @@ struct Event {
     kind: Kind,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
 #[serde(tag = "type", rename_all = "snake_case")]
 enum Kind {
     Movement(Movement),

@@ -23,6 +23,7 @@ use axum::extract::{DefaultBodyLimit, State};
 use axum::middleware::{from_extractor, from_fn_with_state};
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
+use schemars::JsonSchema;
 use tidewater_client::{Client, Sender, Venue};
 use tidewater_node::start_logging;
 use tidewater_types::api::Identity;
@@ -164,7 +165,6 @@ fn routes(gateway: Arc<Gateway>) -> Router {
         .route("/cycles/{id}", get(cycles::look_up).delete(cycles::withdraw))
         .route("/cycles/{id}/receipts", get(cycles::receipts))
         .route("/rights", get(reopening::rights))
-        .route("/reopenings/{id}", put(reopening::reopen))
         .route("/drafts/review", post(trades::review))
         .route("/accounts/{number}", get(account))
         .route("/openapi.json", get(Json(Arc::new(openapi::describe()))))
@@ -175,6 +175,7 @@ fn routes(gateway: Arc<Gateway>) -> Router {
         .route("/trades/{id}/draft", put(trades::draft))
         .route("/trades/{id}/signature", put(trades::sign))
         .route("/trades/{id}", put(trades::settle))
+        .route("/reopenings/{id}", put(reopening::reopen))
         .route("/accounts", get(many_accounts))
         .route("/events", get(events::page))
         // Probes and scrapers add parameters of their own.
@@ -194,9 +195,10 @@ async fn account(gateway: Shared, Segment(text): Segment) -> Result<Json<Account
     account_report(gateway.venue.client(), AccountId(number)).await.map(Json)
 }
 
-#[derive(serde::Deserialize)]
+#[derive(serde::Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct Wanted {
+    /// Such as `0-999,4711`, in at most 64 pages of 1,024.
     numbers: String,
 }
 

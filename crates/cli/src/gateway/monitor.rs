@@ -13,11 +13,14 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
-use serde_json::{Value, json};
+use schemars::JsonSchema;
+use serde::Serialize;
 use tidewater_client::Client;
+use tidewater_types::Height;
 use tokio::sync::Mutex;
 
 use super::Shared;
+use super::reply::Refusal;
 use crate::output::Failure;
 
 /// Anyone may ask for `/health`, so they share one verdict for this long, and cannot use up what
@@ -30,7 +33,12 @@ pub struct Monitor {
     verdict: Mutex<Option<(Instant, Verdict)>>,
 }
 
-type Verdict = (StatusCode, Json<Value>);
+type Verdict = Result<Json<Present>, (StatusCode, Json<Refusal>)>;
+
+#[derive(Clone, Serialize, JsonSchema)]
+pub struct Present {
+    height: Height,
+}
 
 /// No label holds a caller's own text, so their number is bounded.
 #[derive(Clone, Debug, Hash, PartialEq, Eq, EncodeLabelSet)]
@@ -86,7 +94,7 @@ pub async fn health(gateway: Shared) -> Verdict {
 /// The gateway is healthy if it can verify that the chain commits now.
 async fn judge(client: &Client) -> Verdict {
     match client.latest_header().await {
-        Ok(latest) => (StatusCode::OK, Json(json!({"height": latest.header.height}))),
-        Err(why) => (StatusCode::SERVICE_UNAVAILABLE, Json(json!({"error": Failure::from(why)}))),
+        Ok(latest) => Ok(Json(Present { height: latest.header.height })),
+        Err(why) => Err((StatusCode::SERVICE_UNAVAILABLE, Json(Refusal::from(Failure::from(why))))),
     }
 }

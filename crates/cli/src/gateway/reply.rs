@@ -11,9 +11,9 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use encoding_rs::{Encoding, UTF_8};
+use schemars::JsonSchema;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde_json::json;
 use tidewater_api::{charset_of, check_headers};
 use tidewater_client::parse_id;
 use tidewater_types::api::Code;
@@ -24,6 +24,21 @@ use crate::output::Failure;
 use crate::venue::desk::Open;
 use crate::venue::submit::Fate;
 
+/// The body of every error. With `superseded` or `expired` it also has the report that a 200 would.
+#[derive(Clone, Serialize, JsonSchema)]
+#[schemars(rename = "Refusal")]
+pub struct Refusal<T = ()> {
+    error: Failure,
+    #[serde(flatten)]
+    report: Option<T>,
+}
+
+impl From<Failure> for Refusal {
+    fn from(error: Failure) -> Self {
+        Self { error, report: None }
+    }
+}
+
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
         // A 400 would pass for "unpaid".
@@ -32,7 +47,7 @@ impl IntoResponse for Failure {
             false => status_of(self.code),
         };
         let scheme = (status == StatusCode::UNAUTHORIZED).then_some([(WWW_AUTHENTICATE, "Bearer")]);
-        (status, scheme, Json(json!({"error": self}))).into_response()
+        (status, scheme, Json(Refusal::from(self))).into_response()
     }
 }
 
@@ -71,18 +86,12 @@ fn status_of(code: &str) -> StatusCode {
 
 /// A report, which is an error too if one of its batches did not commit.
 pub fn unless_lost(report: impl Serialize, lost: Option<&Fate>) -> Response {
-    #[derive(Serialize)]
-    struct Lost<T> {
-        error: Failure,
-        #[serde(flatten)]
-        report: T,
-    }
     let error = match lost {
         None | Some(Fate::Committed(_)) => return Json(report).into_response(),
         Some(fate @ Fate::Superseded { .. }) => Failure::new("superseded", fate),
         Some(fate @ Fate::Expired { .. }) => Failure::new("expired", fate),
     };
-    (status_of(error.code), Json(Lost { error, report })).into_response()
+    (status_of(error.code), Json(Refusal { error, report: Some(report) })).into_response()
 }
 
 /// Does `work` to its end even if the caller hangs up, so that no cycle is left partly paid.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::response::Response;
 use bytes::Bytes;
+use schemars::JsonSchema;
 use serde::Deserialize;
 use tidewater_client::{Consent, Draft, Error};
 use tidewater_types::Wire;
@@ -17,27 +18,34 @@ use crate::venue::cosign::review::Review;
 use crate::venue::desk::Open;
 use crate::venue::submit::Fate;
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Offer {
+    /// Each venue with its own id, as in `1:42,5:17`.
     cosigners: String,
+    /// Seconds for which it can commit.
     valid_for: Option<u64>,
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Agreement {
+    /// The review's digest.
     agree: String,
+    /// The longest option to give, in seconds.
     max_valid_for: Option<u64>,
+    /// Signs a batch that waits for another.
     #[serde(default)]
     allow_after: bool,
+    /// Lets the drafter renew an expired draft.
     #[serde(default)]
     allow_renewal: bool,
 }
 
-#[derive(Default, Deserialize)]
+#[derive(Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Ending {
+    /// Lets the drafter renew an expired draft.
     allow_renewal: bool,
 }
 

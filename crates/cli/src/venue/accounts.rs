@@ -5,6 +5,7 @@ use std::fmt;
 use std::process::ExitCode;
 use std::str::FromStr;
 
+use schemars::JsonSchema;
 use serde::Serialize;
 use tidewater_client::Client;
 use tidewater_types::protocol::PAGE_ACCOUNTS;
@@ -52,7 +53,8 @@ impl FromStr for Numbers {
     }
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "Accounts")]
 pub struct Report {
     height: Height,
     #[serde(skip_serializing_if = "Anchored::holds")]

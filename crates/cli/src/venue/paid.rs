@@ -4,6 +4,7 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use schemars::JsonSchema;
 use serde::Serialize;
 use tidewater_client::{Paid, Settled};
 use tidewater_types::{Instruction, Outcome, Transaction, VenueId};
@@ -35,7 +36,7 @@ pub struct Options {
     format: Format,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
 pub struct Standing {
     venue: VenueId,
     id: String,
@@ -53,7 +54,7 @@ pub struct Standing {
     before_restart: bool,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 enum State {
     /// More may commit.

@@ -99,6 +99,14 @@ async fn pass_on(State(proxy): State<Arc<Proxy>>, asked: Parts, body: Bytes) -> 
         return (StatusCode::FORBIDDEN, Json(ApiError::new(Code::NotPermitted, advice)))
             .into_response();
     };
+    // Such a header is not passed on, so the validator could not refuse it.
+    if let Err(refusal) = tidewater_api::check_headers(&asked.method, &asked.headers) {
+        let status = match refusal.code {
+            Code::UnsupportedMediaType => StatusCode::UNSUPPORTED_MEDIA_TYPE,
+            _ => StatusCode::BAD_REQUEST,
+        };
+        return (status, PAGE_HEADERS, Json(refusal)).into_response();
+    }
     let request = Request::builder().method(asked.method).uri(format!("/{path}")).body(body);
     let mut request = request.expect("the end of a path is a path");
     *request.headers_mut() = media_types(&asked.headers);

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::{fmt, fs, io};
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tidewater_client::Client;
 use tidewater_settings::sync_name;
@@ -25,7 +26,7 @@ const SHOWN_OUTCOMES: usize = 10;
 /// A receipt names its batch by digest, so it is best kept with the batch itself.
 ///
 /// The receipt's fields are repeated here because `#[serde(flatten)]` passes over unknown keys.
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ReceiptFile {
     certified: Arc<CertifiedHeader>,
@@ -80,7 +81,7 @@ pub fn sync(path: &Path) -> Result<(), Failure> {
 }
 
 /// What a verified receipt says.
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
 pub struct Summary {
     height: Height,
     pub timestamp: Timestamp,
@@ -103,7 +104,7 @@ pub struct Summary {
 type Item = (Place, Outcome, Option<Instruction>);
 
 /// A transaction or a trade that committed, and its outcome.
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
 pub struct Placed {
     #[serde(flatten)]
     pub place: Place,
@@ -111,7 +112,7 @@ pub struct Placed {
 }
 
 /// All that a person can find a transaction by.
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
 pub struct Place {
     line: Option<usize>,
     #[serde(rename = "ref")]

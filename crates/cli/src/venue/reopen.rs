@@ -4,6 +4,7 @@ use std::fmt;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use schemars::JsonSchema;
 use serde::Serialize;
 use tidewater_client::{AccountRights, Limit, Rights, Undone};
 use tidewater_types::state::Restriction;
@@ -35,7 +36,8 @@ pub struct Options {
 const ID_HELP: &str = "An id above every one that any of your machines has ever sent. This uses it \
                        up, and your new cycles take higher ones";
 
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "VenueRights")]
 pub struct Report {
     venue: VenueId,
     #[serde(flatten)]
@@ -45,7 +47,7 @@ pub struct Report {
 pub fn run(options: &Options) -> ExitCode {
     options.format.finish(options.desk.load().and_then(|signer| {
         let read = |path| CycleFile::read(path, options.directory.as_deref(), &signer);
-        let file = options.corrections.as_deref().map(read).transpose()?;
+        let file = signer.prepare(|| options.corrections.as_deref().map(read).transpose())?;
         let corrections = file.map(|file| file.transactions).unwrap_or_default();
         signer.online(async |open| match options.show {
             true => show(&open).await,

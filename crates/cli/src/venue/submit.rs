@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use std::{fmt, fs};
 
 use futures_util::future::join_all;
+use schemars::JsonSchema;
 use serde::Serialize;
 use serde_json::Value;
 use tidewater_books::Moment;
@@ -68,7 +69,8 @@ pub struct Options {
     format: Format,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "CycleReport")]
 pub struct Report {
     venue: VenueId,
     id: String,
@@ -94,7 +96,7 @@ pub struct Report {
 }
 
 /// What this run had to do, as far as the journal and the receipts show.
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 enum Run {
     New,
@@ -102,7 +104,7 @@ enum Run {
     Repeated,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
 #[serde(tag = "answer", rename_all = "snake_case")]
 #[allow(clippy::large_enum_variant, reason = "nearly every batch commits")]
 pub enum Fate {

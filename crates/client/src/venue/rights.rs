@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use futures_util::{StreamExt, stream};
+use schemars::JsonSchema;
 use serde::Serialize;
 use tidewater_types::protocol::PAGE_ACCOUNTS;
+use tidewater_types::schema::Amount;
 use tidewater_types::state::{Reopening, Restriction};
 use tidewater_types::{
     Account, AccountId, Chain, Epoch, Height, Instruction, Position, VenueId, amount,
@@ -19,7 +21,7 @@ use crate::Error;
 const READS_AT_ONCE: usize = 16;
 
 /// A venue's rights, at `height` or a little later.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, JsonSchema)]
 pub struct Rights {
     /// Nothing here is older than this height.
     pub height: Height,
@@ -27,9 +29,11 @@ pub struct Rights {
     pub on_hold: bool,
     /// The id with which it has reopened since the latest restart.
     #[serde(serialize_with = "optional_id")]
+    #[schemars(with = "Option<String>")]
     pub reopened_at: Option<u64>,
     /// The highest id that the chain or this journal knows. Another journal may have a higher one.
     #[serde(serialize_with = "optional_id")]
+    #[schemars(with = "Option<String>")]
     pub highest_id: Option<u64>,
     /// Every account that it keeps, and on an open chain every one that is pledged to it.
     pub accounts: Vec<AccountRights>,
@@ -40,7 +44,7 @@ pub struct Rights {
 }
 
 /// Consecutive accounts with the same rights.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, JsonSchema)]
 pub struct AccountRights {
     /// The first of them.
     pub first: AccountId,
@@ -57,7 +61,7 @@ pub struct AccountRights {
 }
 
 /// How much another venue may still take from an account.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, JsonSchema)]
 pub struct Limit {
     /// The number under which the room is held.
     pub meter: AccountId,
@@ -67,14 +71,16 @@ pub struct Limit {
     pub venue: VenueId,
     /// How much.
     #[serde(with = "amount")]
+    #[schemars(with = "Amount")]
     pub room: u64,
 }
 
 /// A change of rights that no repeat will make again.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, JsonSchema)]
 pub struct Undone {
     /// The id of its cycle.
     #[serde(with = "amount")]
+    #[schemars(with = "Amount")]
     pub id: u64,
     /// The line itself.
     pub line: Instruction,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{Chain, Claim, Digest, HandOver, Kind, SecretKey, Signature, ValidatorId, wire_struct};
@@ -15,7 +16,8 @@ pub const MAX_ANCESTORS: u64 = 256;
 /// Consecutive hand-overs, oldest first: the answer of `/v1/epochs`, and the file that `--epochs`
 /// names. Other keys of the JSON are passed over, since only [`crate::Chain::follow_all`] decides
 /// what is believed.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[schemars(rename = "HandOvers")]
 pub struct Epochs {
     /// The hand-overs.
     pub hand_overs: Vec<Arc<HandOver>>,
@@ -27,7 +29,7 @@ wire_struct!(Epochs { hand_overs[MAX_HAND_OVERS] });
 pub const CONFIRMED_FOR: Duration = Duration::from_secs(10);
 
 /// One validator's answer to a challenge: its newest epoch, signed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, JsonSchema)]
 pub struct Confirmation {
     /// One page of the hand-overs that the caller lacks, oldest first.
     pub hand_overs: Vec<Arc<HandOver>>,

@@ -1,11 +1,12 @@
 //! Refusals: a code for programs, and a message for people.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::BatchError;
 
 /// Why a request was refused. The names will not change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Code {
     /// The path, the query or the body cannot be read.
@@ -47,8 +48,9 @@ pub enum Code {
 }
 
 /// The body of every refusal. It is always JSON.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error, JsonSchema)]
 #[error("{message}")]
+#[schemars(rename = "Error")]
 pub struct ApiError {
     /// What kind of refusal.
     pub code: Code,

@@ -6,6 +6,7 @@
 
 use std::sync::{Arc, RwLock, RwLockReadGuard};
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::Chain;
@@ -56,7 +57,7 @@ impl Terms {
 }
 
 /// Proof that a header is an ancestor of a later one. It rests on hashes alone, and on no key.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Anchor {
     /// The path from the header's digest to the later header's `history`.

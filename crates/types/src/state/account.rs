@@ -5,8 +5,10 @@
 
 use std::sync::Arc;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+use crate::schema::Amount;
 use crate::state::VenueSet;
 use crate::{
     AccountId, AssetId, DecodeError, Reader, Timestamp, VenueId, Wire, amount, wire_enum,
@@ -14,10 +16,11 @@ use crate::{
 };
 
 /// Everything that the ledger holds about one account.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Account {
     /// What it holds, or a meter's room. Below 2^63.
     #[serde(with = "amount")]
+    #[schemars(with = "Amount")]
     pub balance: u64,
     /// What it is an account of.
     pub asset: AssetId,
@@ -37,7 +40,7 @@ pub struct Account {
 wire_struct!(Account { balance, asset, venue, funder, mandates, restriction, meters, meter_of });
 
 /// Which movements an account refuses.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Restriction {
     /// None.
@@ -54,7 +57,7 @@ wire_enum!(Restriction { 0 => None, 1 => Debits, 2 => All, 3 => Pledged(pledge) 
 
 /// Reserves all that an account holds for one venue. It is packed, since every profile has room
 /// for one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 #[repr(Rust, packed)]
 pub struct Pledge {
@@ -102,7 +105,7 @@ impl Restriction {
 }
 
 /// One venue's meter on an account.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Meter {
     /// Whose room.
@@ -113,7 +116,7 @@ pub struct Meter {
 wire_struct!(Meter { venue, meter });
 
 /// What a meter caps: one venue's use of one account.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Capped {
     /// The account.
@@ -129,7 +132,7 @@ impl Capped {
 }
 
 /// What an account has to do with meters.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Metering {
     /// It has these on it: one or more, in rising order of venue.
@@ -140,7 +143,7 @@ pub enum Metering {
 wire_enum!(Metering { 0 => Meters(meters), 1 => MeterOf(capped) });
 
 /// All of an account but its balance.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Profile {
     /// What it is an account of.
@@ -221,7 +224,7 @@ impl Profile {
 }
 
 /// Consecutive accounts with one profile.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ProfileRun {
     /// How many accounts.

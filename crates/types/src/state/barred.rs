@@ -9,6 +9,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::VenueState;
@@ -17,7 +18,7 @@ use crate::protocol::barring::MAX_BARRED;
 use crate::{Batch, DecodeError, Digest, Nonce, Reader, Transaction, UsedNonces, Wire};
 
 /// Ranges of ids, in rising order, that do not overlap. In JSON each is `[first, last]`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(try_from = "Vec<(u64, u64)>")]
 pub struct Barred(Vec<(u64, u64)>);
 

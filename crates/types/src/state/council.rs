@@ -15,12 +15,14 @@
 
 use std::sync::Arc;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::council::{
     MAX_ASSETS, MAX_COUNCILLORS, MAX_NAME_BYTES, MAX_PARAMETERS, MAX_SERIES,
 };
 use crate::protocol::{MAX_BATCH_BYTES, MAX_VALIDATORS};
+use crate::schema::Amount;
 use crate::state::{Hold, StateSummary, VenueSet};
 use crate::{
     Administration, Asset, AssetKind, Chain, Charter, Committee, DecodeError, Decree, Digest,
@@ -35,8 +37,9 @@ const RENEWAL_LIMIT: u64 = 1 << 31;
 const COUNCIL: Domain = Domain::new("tidewater/state-council");
 
 /// What the ledger holds about one asset.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
+#[schemars(rename = "Asset")]
 pub struct AssetState {
     /// What people call it.
     pub name: String,
@@ -48,6 +51,7 @@ pub struct AssetState {
     pub issuer: Option<VenueId>,
     /// The sum of its balances. Below 2^63.
     #[serde(with = "amount")]
+    #[schemars(with = "Amount")]
     pub outstanding: u64,
 }
 wire_struct!(AssetState { name, decimals, kind, issuer, outstanding });
@@ -61,7 +65,7 @@ impl AssetState {
 }
 
 /// A decree that has passed, and whose charter is waiting for the validators.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Pending {
     /// When its notice ends. This is no [`Time`], or a setback would end every notice at once.
@@ -74,7 +78,7 @@ pub struct Pending {
 wire_struct!(Pending { due, ready, decree });
 
 /// What the council has decided so far.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CouncilState {
     /// The chain id.
@@ -336,7 +340,7 @@ impl Chain {
 }
 
 /// Shows the whole [`CouncilState`] under a state root.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CouncilProof {
     /// What the state root is the digest of.

@@ -12,6 +12,7 @@
 //! The hold guards the venue's accounts, and is in the council's state, where every member can see
 //! it. [`Reopening`] guards what the venue signs, and is in its own leaf.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{CouncilState, VenueState};
@@ -19,7 +20,7 @@ use crate::protocol::holding::MOST_GRACE_MS;
 use crate::{Timestamp, VenueId, wire_enum, wire_struct};
 
 /// Nobody may debit this venue's accounts, and its pledges do not lapse.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Hold {
     /// The keeper of the accounts.
@@ -45,7 +46,7 @@ impl Hold {
 }
 
 /// What a venue has said about its ids since the latest restart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Reopening {
     /// Nothing yet, so no batch that it signs can move money.

@@ -3,6 +3,7 @@
 //! A page's balances are a subtree of the balance tree, so they need one path between them. That
 //! is about ten bytes for each account, where an [`crate::AccountProof`] takes 2,500.
 
+use schemars::JsonSchema;
 use serde::Serialize;
 
 use crate::state::layout::{self, ARITY, LEAF_ACCOUNTS, PAGE_ACCOUNTS, PROFILE_DEPTH};
@@ -10,7 +11,7 @@ use crate::state::{Account, ProfileRun, StateSummary};
 use crate::{AccountId, Digest, ProofError, wire_struct};
 
 /// Shows every account of some pages. It names none: the verifier's own question does.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, JsonSchema)]
 pub struct PagesProof {
     /// Its count of accounts shows which pages exist.
     pub summary: StateSummary,
@@ -20,7 +21,7 @@ pub struct PagesProof {
 wire_struct!(PagesProof { summary, pages[PagesProof::MAX_PAGES] });
 
 /// What the two trees hold of one page.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, JsonSchema)]
 pub struct PageLeaves {
     /// One for each of its accounts.
     pub balances: Vec<u64>,

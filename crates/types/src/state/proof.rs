@@ -5,6 +5,7 @@
 //! On a private chain each path ends with a salt. It blinds the root of the balance tree or the
 //! profile tree, and each leaf of the venue tree, so a venue's proof shows nothing of the others.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::state::layout::{self, LEAF_ACCOUNTS, PAGE_ACCOUNTS};
@@ -12,7 +13,7 @@ use crate::state::{Account, ProfileRun, UsedNonces, VenueState};
 use crate::{AccountId, DecodeError, Digest, ProofError, Reader, VenueId, Wire, wire_struct};
 
 /// What the state root is the digest of.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct StateSummary {
     /// How many accounts there are.
@@ -60,7 +61,7 @@ impl StateSummary {
 }
 
 /// Shows what an account holds, or that it does not exist.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct AccountProof {
     /// Its count of accounts is enough to prove absence.
@@ -71,11 +72,12 @@ pub struct AccountProof {
 wire_struct!(AccountProof { summary, leaves });
 
 /// The two leaves that hold an account, and their paths.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct AccountLeaves {
     /// The leaf of balances, as it is hashed.
     #[serde(with = "hex")]
+    #[schemars(with = "String")]
     pub balances: [u8; 8 * LEAF_ACCOUNTS],
     /// Its siblings, lowest first, and left to right in each level.
     pub balance_path: Vec<Digest>,
@@ -115,7 +117,7 @@ impl AccountLeaves {
 }
 
 /// Shows exactly which nonces a venue has used.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NonceProof {
     /// What the state root is the digest of.

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{DecodeError, Reader, VenueId, Wire};
 
 /// A set of venues: a bitmap whose last byte is not zero. In JSON it is a list.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(from = "Vec<VenueId>", into = "Vec<VenueId>")]
 pub struct VenueSet(Bitmap);
 

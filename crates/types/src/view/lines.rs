@@ -5,7 +5,9 @@
 use bytes::Bytes;
 
 use crate::instruction::{put_reference, take_reference};
+use crate::schema::Amount;
 use crate::{AccountId, AssetId, Cause, DecodeError, Position, Reader, Reference, VenueId, Wire};
+use schemars::JsonSchema;
 
 /// The bits of a line's last fixed byte, above its cause.
 const JOINED: u8 = 1 << 4;
@@ -16,7 +18,7 @@ const SAME_REFERENCE: u8 = 1 << 7;
 
 /// One change to one balance, as its keeper sees it. It has no nonce, which would show the
 /// payer's id.
-#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, JsonSchema)]
 pub struct Line {
     /// The position of its transaction.
     pub position: Position,
@@ -34,6 +36,7 @@ pub struct Line {
     pub asset: AssetId,
     /// Negative for a debit.
     #[serde(serialize_with = "crate::amount::serialize")]
+    #[schemars(with = "Amount")]
     pub delta: i64,
     /// What moved it.
     pub cause: Cause,

@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use schemars::JsonSchema;
 use serde::Serialize;
 use tidewater_store::KeptWitness;
 use tidewater_types::{
@@ -74,7 +75,7 @@ impl Witness {
 }
 
 /// Two headers of one height, of which at least the one that was shown is certified.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, JsonSchema, thiserror::Error)]
 #[error(
     "this validator has halted, since the chain has forked: at height {height} it has the header \
      {ours}, and was shown a certificate for {shown}; keep its data folder, and see \"A fork\" in \

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
+use schemars::JsonSchema;
 use serde::Serialize;
 use tidewater_books::Time;
 use tidewater_client::{Draft, DraftError};
@@ -21,7 +22,7 @@ use super::totals::{Stake, Total, is_pledged_to, totals};
 use crate::venue::assets::Assets;
 use crate::venue::words;
 
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
 pub struct Review {
     digest: Digest,
     /// The reader's id that the batch uses up.
@@ -46,7 +47,8 @@ pub struct Review {
     assets: Assets,
 }
 
-#[derive(Clone, Copy, Serialize)]
+#[derive(Clone, Copy, Serialize, JsonSchema)]
+#[schemars(rename = "Kept")]
 struct Described {
     asset: AssetId,
     venue: VenueId,
@@ -58,8 +60,9 @@ struct Described {
 }
 
 /// When a batch can no longer commit. Nothing in it comes from this machine's clock.
-#[derive(Serialize)]
+#[derive(Serialize, JsonSchema)]
 pub struct Deadline {
+    #[schemars(with = "String")]
     expires_at: Time,
     /// The most time that can be left until then, if the draft proves that.
     life_ms: Option<u64>,

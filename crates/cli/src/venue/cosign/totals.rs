@@ -5,7 +5,9 @@
 
 use std::collections::BTreeMap;
 
+use schemars::JsonSchema;
 use serde::Serialize;
+use tidewater_types::schema::Amount;
 use tidewater_types::{
     Account, AccountId, AssetId, Batch, Posting, Signers, Transaction, VenueId, amount,
 };
@@ -46,21 +48,24 @@ pub fn is_pledged_to(reader: VenueId, account: &Account) -> bool {
     account.restriction.pledge().is_some_and(|pledge| { pledge.venue } == reader)
 }
 
-#[derive(Default, Serialize)]
+#[derive(Default, Serialize, JsonSchema)]
 pub struct Total {
     /// `None` for accounts that the draft does not prove, whose amounts may be of several assets.
     pub asset: Option<AssetId>,
     #[serde(with = "amount")]
+    #[schemars(with = "Amount")]
     pub pay: i128,
     /// Whether a sweep can take any amount beside that.
     pub swept: bool,
     /// What it can release beside that, if other signers' accounts are under its control by then.
     #[serde(with = "amount")]
+    #[schemars(with = "Amount")]
     pub pay_if_pledged: i128,
     /// Whether a sweep can take any amount from those accounts.
     pub swept_if_pledged: bool,
     /// Without what sweeps bring in.
     #[serde(with = "amount")]
+    #[schemars(with = "Amount")]
     pub get: i128,
 }
 
