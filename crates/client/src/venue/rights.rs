@@ -99,6 +99,8 @@ impl Venue {
             let now = client.latest_header().await?.header;
             let reads = client.at_least(now.height);
             let leaf = reads.nonce_read(self.id()).await?.proof.leaf;
+            // `undone` takes this lock too, so it must be free by then.
+            let journals_highest = self.0.journal.lock().await.highest_id();
             let mut rights = Rights {
                 height: now.height,
                 on_hold: leaf.must_reopen(),
@@ -106,7 +108,7 @@ impl Venue {
                     Some(Reopening::At(id)) => Some(id),
                     Some(Reopening::Due) | None => None,
                 },
-                highest_id: leaf.highest_id().max(self.0.journal.lock().await.highest_id()),
+                highest_id: leaf.highest_id().max(journals_highest),
                 accounts: Vec::new(),
                 limits: Vec::new(),
                 undone: self.undone().await?,
