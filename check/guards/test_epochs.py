@@ -27,9 +27,7 @@ class Payer:
     def pay(self) -> None:
         desk = self.chain.desk(1, self.paid + 1)
         words = ["submit", "payment", *desk, "--receipts", "receipts", "--timeout", PATIENCE_S]
-        submission = self.chain.spawn(*words)
-        report = json.loads(submission.communicate()[0])
-        assert submission.returncode == 0 and report["failures"] == [], report
+        assert self.chain.run(*words)["failures"] == []
         self.paid += 1
 
     @contextmanager

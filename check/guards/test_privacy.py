@@ -1,4 +1,4 @@
-"""Private chains, and their open bugs. Only `pytest.fail` shows a bug, so a failed assertion still fails CI."""
+"""Private chains. Only `pytest.fail` shows an open bug, so a failed assertion still fails CI."""
 
 import json
 from typing import Any

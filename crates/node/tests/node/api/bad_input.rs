@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde_json::{Value, json};
+use tidewater_types::api::Awaited;
 use tidewater_types::api::*;
 use tidewater_types::*;
 
@@ -154,4 +155,13 @@ async fn a_refusal_does_not_quote_a_long_input_back() {
     let (status, refusal) = network.post_json("/v1/batches", &body).await;
     assert_eq!(status, 422);
     assert!(refusal["message"].as_str().unwrap().len() < 1100);
+}
+
+#[tokio::test]
+async fn a_garbled_request_for_answers_is_refused_with_the_reason() {
+    let network = Network::start().await;
+    let batch = network.sign(network.terms(0), &[pay(0, 1, 1)]);
+    let trailing = (vec![Awaited::of(&batch)], 0u8).encode();
+    let (status, refusal) = network.http(0, "POST /v1/answers", BINARY, &trailing).await;
+    assert!(status == 400 && refusal.to_string().contains("must name up to"), "{refusal}");
 }
