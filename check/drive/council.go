@@ -57,15 +57,16 @@ func (d *driver) govern(ctx context.Context) {
 		carry(func(it *wire.Decree) { it.HandOver[0]++ }, 2, suspend)
 		carry(func(it *wire.Decree) { it.Deadline.Ms = 1 }, 3, suspend)
 		carry(asItIs, 2, suspend, wire.Order{Kind: wire.Unseat, Number: 255})
-		// This begins an epoch.
+		// This begins an epoch, which another reader may follow before the receipt comes.
+		ended := len(d.verifier.HandOvers())
 		pass(wire.Order{Kind: wire.Set, Parameters: map[string]uint64{"notice_s": serial % 2}})
-		epoch = d.awaitEpoch()
+		epoch = d.awaitEpoch(ended)
 	}
 }
 
-// awaitEpoch follows the next hand-over as soon as a validator shows it, and gives its digest.
-func (d *driver) awaitEpoch() (digest wire.Digest) {
-	ended, honest, turn := len(d.verifier.HandOvers()), d.honest(), 0
+// awaitEpoch follows the hand-over that ends an epoch as soon as a validator shows it, and gives its digest.
+func (d *driver) awaitEpoch(ended int) (digest wire.Digest) {
+	honest, turn := d.honest(), 0
 	d.await(func() bool {
 		turn++
 		all, err := wire.Decode(d.get(record.Exchange{Ask: record.Epochs, Validator: honest[turn%len(honest)]}).Body, wire.ReadHandOvers)

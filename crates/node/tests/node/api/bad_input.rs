@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde_json::{Value, json};
-use tidewater_types::api::Awaited;
 use tidewater_types::api::*;
 use tidewater_types::*;
 
