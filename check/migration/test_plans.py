@@ -91,6 +91,37 @@ def test_a_bare_quorum_that_has_split_goes_on_with_the_councils_plan(
     assert chain.pay(0, journal="empty-journal") == receipts
 
 
+def test_a_folder_that_an_earlier_release_has_sealed_signs_no_second_plan(programs: Consortium) -> None:
+    """That release's councillors signed first, and kept no notes."""
+    chain = found(programs, release(11))
+    chain.start()
+    chain.drain()
+    old = ["migrate", "sign", "old", *draft(chain, "old", EVERYONE)]
+    chain.run(*old, *config(0), "--out", "old")
+
+    chain.program = chain.today
+    new = ["migrate", "sign", "new", *draft(chain, "new", EVERYONE)]
+    for key in COUNCIL[:2]:
+        assert chain.refusal(*old, "--key", key, "--out", "old") == "bad_plan"
+        chain.run(*new, "--key", key, "--out", "new")
+    assert chain.refusal(*new, *config(0), "--out", "new") == "already_signed"
+    chain.run(*new, *config(1), "--out", "new")
+    assert chain.refusal(*old, *config(1), "--out", "old") == "bad_plan"
+
+
+def test_a_place_for_the_epochs_file_is_tried_before_the_seal(programs: Consortium) -> None:
+    chain = found(programs, programs.today)
+    chain.start()
+    chain.drain()
+    sign = ["migrate", "sign", "plan", *draft(chain, "plan", EVERYONE), "--out", "plan"]
+    for key in COUNCIL[:2]:
+        chain.run(*sign, "--key", key)
+    chain.edit("v0/config.toml", "retention_mb", "epochs_file = 'nowhere/epochs.json'\nretention_mb")
+    assert chain.refusal(*sign, *config(0)) == "bad_epochs"
+    assert "nowhere/epochs.json" in chain.refusal_to_start(chain.today, 0)
+    assert not list(chain.home.glob("v0/data/sealed*"))
+
+
 def test_a_suspension_that_no_report_shows_is_not_dropped(programs: Consortium) -> None:
     chain = found(programs, programs.today)
     chain.start()

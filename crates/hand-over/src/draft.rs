@@ -22,6 +22,7 @@ use crate::pool::Pool;
 use crate::rebuilt::execute;
 use crate::suspensions::Suspensions;
 use crate::testimony::{Heard, Testimony, share};
+use crate::twins::thinned;
 use crate::{Heights, Landmarks, Orders, Proposal, Rebuilt, Refusal, Report, Room, Snapshot};
 
 /// A plan in the making. It takes one report at a time, and keeps one copy of what they share.
@@ -413,7 +414,7 @@ impl Draft {
             None => self.best_copy(last.header(), &closing.heights)?,
         };
         heights.last()?;
-        Some(Rebuilt { heights, remains: closing.evidence, copied_from, signatures: vec![] })
+        Some(Rebuilt { heights, remains: thinned(closing, &self.chain, last), copied_from, signatures: vec![] })
     }
 
     /// The most of `ordered` that some reporter has executed, and that reporter. Of those that got

@@ -40,6 +40,7 @@ mod seat;
 mod snapshot;
 mod suspensions;
 mod testimony;
+mod twins;
 
 pub use council::{Approval, Notes};
 pub use draft::Draft;

@@ -1,8 +1,7 @@
 //! The settings that an earlier release had, and this one has not.
 
 use std::fs;
-use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use toml::{Table, Value};
@@ -68,33 +67,22 @@ impl OldConfig {
 
     /// Replaces the file in one step, if it has retired settings. Every other byte stays.
     pub fn comment_out(&self) -> Result<(), FileError> {
-        self.draft_and(publish)
+        self.replace_with(&self.text)
     }
 
-    /// Fails if that would, and changes nothing.
+    /// Fails if that would. It replaces the file by a copy, since nothing else shows that it can.
     pub fn try_commenting_out(&self) -> Result<(), FileError> {
-        self.draft_and(|draft, path| {
-            fs::remove_file(draft)?;
-            // A file that is mounted by itself cannot be replaced, whatever its folder allows.
-            let folder = path.with_file_name(".").metadata()?;
-            match fs::File::options().append(true).open(path) {
-                Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => Err(error),
-                _ if path.metadata()?.dev() != folder.dev() => {
-                    Err(io::ErrorKind::ResourceBusy.into())
-                }
-                _ => Ok(()),
-            }
-        })
+        self.replace_with(&CONFIG.read(&self.path)?)
     }
 
-    fn draft_and(&self, finish: impl Fn(&Path, &Path) -> io::Result<()>) -> Result<(), FileError> {
+    fn replace_with(&self, text: &str) -> Result<(), FileError> {
         let write = || {
             let path = self.path.canonicalize()?;
             let draft = path.with_added_extension("draft");
             let mut file = create_draft(&draft, 0o600)?;
             inherit_access(&file, &path)?;
-            file.write_all(self.text.as_bytes())?;
-            finish(&draft, &path)
+            file.write_all(text.as_bytes())?;
+            publish(&draft, &path).inspect_err(|_| _ = fs::remove_file(&draft))
         };
         if self.retired.is_empty() {
             return Ok(());

@@ -65,7 +65,7 @@ struct Outline {
 }
 
 pub fn run(options: &Options) -> Result<Converted, Failure> {
-    let home = Home::open(&options.config, &options.expected)?;
+    let home = Home::open_any(&options.config, &options.expected)?;
     let identity = options.caller.identity(home.chain())?;
     let mut merged: Option<Proposal> = None;
     for path in &options.signed {

@@ -25,7 +25,22 @@ pub struct Home {
 }
 
 impl Home {
+    /// Of a validator that sits in the latest epoch that it knows.
     pub fn open(config: &Path, expected: &Expected) -> Result<Self, Failure> {
+        let home = Self::open_any(config, expected)?;
+        if home.chain().charter().validator_of(&home.seat.key.public()).is_none() {
+            let message = format!(
+                "{} is of a validator that has no seat in epoch {}; it only runs `apply`",
+                config.display(),
+                home.chain().epoch()
+            );
+            return Err(Failure::new("bad_key", message));
+        }
+        Ok(home)
+    }
+
+    /// The same, or of one that has left, or is waiting for its seat.
+    pub fn open_any(config: &Path, expected: &Expected) -> Result<Self, Failure> {
         let file = OldConfig::load(config)?;
         let chain = Arc::new(file.config.load_chain()?);
         if let Some(genesis) = &expected.genesis
@@ -38,7 +53,7 @@ impl Home {
             ));
         }
         let key = KeyFile::load_for(&file.config.key_file, &chain)?;
-        let validator = chain.charter().validator_of(&key.public()).ok_or_else(|| {
+        let validator = file.config.number_in(&chain, &key.public()).ok_or_else(|| {
             Failure::new("bad_key", "the key is no validator's; check `key_file` and `genesis`")
         })?;
         let disk = Arc::new(Folder::lock(&file.config.data_dir)?);
