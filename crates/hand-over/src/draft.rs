@@ -414,7 +414,12 @@ impl Draft {
             None => self.best_copy(last.header(), &closing.heights)?,
         };
         heights.last()?;
-        Some(Rebuilt { heights, remains: thinned(closing, &self.chain, last), copied_from, signatures: vec![] })
+        Some(Rebuilt {
+            heights,
+            remains: thinned(closing, &self.chain, last),
+            copied_from,
+            signatures: vec![],
+        })
     }
 
     /// The most of `ordered` that some reporter has executed, and that reporter. Of those that got

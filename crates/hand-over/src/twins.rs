@@ -18,7 +18,8 @@ pub(crate) fn thinned(closing: Closing, chain: &Chain, last: &HeightRecord) -> R
     let Closing { heights, evidence } = closing;
     let decode = |bytes| Hinted::decode(bytes).expect("the closing rule has encoded it");
     let vertices = Vec::from_iter(evidence.vertices.iter().map(decode));
-    let places = BTreeMap::from_iter(vertices.iter().zip(0..).map(|(it, at)| (it.vertex.citation(), at)));
+    let places =
+        BTreeMap::from_iter(vertices.iter().zip(0..).map(|(it, at)| (it.vertex.citation(), at)));
 
     let (mut kept, mut spare, mut counts) = (Vec::new(), Vec::new(), BTreeMap::new());
     for (at, it) in vertices.iter().enumerate() {
@@ -39,7 +40,8 @@ pub(crate) fn thinned(closing: Closing, chain: &Chain, last: &HeightRecord) -> R
     };
     let is_enough = |kept: &[usize], more: &[usize]| {
         let again = Remains::close(chain, Some(last), &[&with_ancestors([kept, more].concat())]);
-        let same = again.heights.iter().zip(&heights).filter(|(one, other)| one.resume == other.resume);
+        let same =
+            again.heights.iter().zip(&heights).filter(|(one, other)| one.resume == other.resume);
         same.count() == heights.len()
     };
 
