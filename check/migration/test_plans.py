@@ -155,7 +155,8 @@ def test_a_restart_first_finishes_a_change_of_epoch_that_was_cut_short(programs:
     assert chain.migrate("--give-up", *KEYS)["epoch"] == 2
     chain.start()
     decreed, restart = (it["plan"] for it in chain.get(0, "/v1/epochs")["hand_overs"])
-    assert "online" in decreed and restart["gives_up"]
+    assert "online" in decreed
+    assert restart["gives_up"]
     assert restart["charter"]["parameters"]["notice_s"] == 1
     assert chain.paid(0, min_height=receipts[0][0]) == 1
 

@@ -3,11 +3,10 @@
 import json
 import os
 import shutil
-from http.client import HTTPConnection
 
 import pytest
 
-from consortium import ARCHIVE, EVERYONE, Consortium, release, until
+from consortium import ARCHIVE, EVERYONE, Consortium, until
 
 READER = ["--key", "w0/venue.key"]
 
@@ -185,47 +184,6 @@ def test_no_file_in_a_folder_of_reports_is_passed_over(today: Consortium) -> Non
     holders.unlink()
     holders.symlink_to("nowhere")
     assert reports[0] in today.attempt(*sign)["error"]["message"]
-
-
-def split_beside_a_liar(chain: Consortium) -> str:
-    """Ends a split as release 11 did. Gives an epochs file of the left plan, which a liar has completed."""
-    chain.drain()
-    plans, copies = [draft(chain, name) for name in "ab"], [f"signed-{v}" for v in EVERYONE]
-    for v in EVERYONE:
-        chain.run("migrate", "sign", *plans[v % 2], *config(v), "--out", copies[v])
-    other = [["migrate", "sign", *plans[1 - v % 2], *config(v), "--out", f"again-{v}"] for v in EVERYONE]
-    moved = [v for v in EVERYONE if "error" not in chain.attempt(*other[v], "--split", *copies)]
-    liar = 1 - moved[0]
-    [seal] = (chain.home / f"v{liar}/data").glob("sealed*")
-    aside = seal.rename(chain.home / "aside")
-    chain.run(*other[liar])
-    aside.rename(seal)
-    names = [*(copies[v] for v in moved), f"again-{liar}"]
-    parts = [json.loads((chain.home / name).read_text())["hand_over"] for name in names]
-    rival = parts[0] | {"validators": sorted(part["validators"][0] for part in parts)}
-    signed = [f"again-{v}" if v in moved else copies[v] for v in EVERYONE]
-    for v in EVERYONE:
-        chain.run("migrate", "apply", *signed, *config(v))
-    chain.start()
-    return json.dumps({"hand_overs": [rival]})
-
-
-def test_a_plan_that_an_earlier_release_left_in_a_split_halts_no_validator(programs: Consortium) -> None:
-    today, programs.program = programs, release(11)
-    today.found()
-    today.start()
-    rival = split_beside_a_liar(today)
-    left = (today.home / "v0/epochs.json.left").read_bytes()
-    today.upgrade()
-    assert (today.home / "v0/epochs.json.left").read_bytes() == left
-    for v in EVERYONE:
-        connection = HTTPConnection("127.0.0.1", today.first_port + 3 * v + 2, 30)
-        connection.request("POST", "/v1/epochs", rival, {"Content-Type": "application/json"})
-        error = json.loads(connection.getresponse().read())
-        assert error["code"] != "forked"
-        assert "two different hand-overs" in error["message"]
-    today.pay(0)
-    today.kill()
 
 
 def test_a_folder_is_converted_only_once_it_is_noted_as_forgotten(today: Consortium) -> None:

@@ -19,4 +19,4 @@ The old file is not read. A rival halts only validators of the epoch that it wou
 
 ## The test
 
-`among_liars_that_sign_everything_one_plan_verifies_and_the_rest_can_always_finish` in `crates/hand-over/tests/hand_over/picking.rs`, and `test_a_plan_that_an_earlier_release_left_in_a_split_halts_no_validator` in `check/migration/test_tools.py`.
+`among_liars_that_sign_everything_one_plan_verifies_and_the_rest_can_always_finish` in `crates/hand-over/tests/hand_over/picking.rs`, and the test of a split under release 11 in `check/migration/test_releases.py`.
