@@ -386,3 +386,24 @@ def test_a_migrated_chain_seats_a_newcomer_by_decree(programs: Consortium, proto
         ]
         == 1
     )
+
+
+@pytest.mark.parametrize("protocol", [10, 11])
+def test_neither_program_runs_the_others_folder(programs: Consortium, protocol: int) -> None:
+    chain = programs
+    found(chain, protocol)
+    chain.pay(1)
+    chain.drain()
+    before = chain.fingerprint(0)
+    assert "error[migration_needed]" in chain.refusal_to_start(chain.today, 0)
+    assert chain.fingerprint(0) == before
+
+    chain.migrate(*CHAIR)
+    chain.start()
+    chain.kill()
+    before = chain.fingerprint(0)
+    assert "error[bad_epochs]" in chain.refusal_to_start(release(protocol), 0)
+    (chain.home / "v0/epochs.json").rename(chain.home / "v0/aside")
+    chain.refusal_to_start(release(protocol), 0)
+    (chain.home / "v0/aside").rename(chain.home / "v0/epochs.json")
+    assert chain.fingerprint(0) == before
