@@ -8,7 +8,9 @@ import subprocess
 from contextlib import closing, suppress
 from typing import Any
 
-from consortium import ARCHIVE, BALANCE, Consortium, until
+import pytest
+
+from consortium import ARCHIVE, BALANCE, Consortium, release, until
 
 READER = ["--key", "w0/venue.key"]
 INDEX, EXPORT = ["index", *READER], ["history", "export", "log", *READER]
@@ -148,9 +150,22 @@ def test_a_gateway_refuses_an_ambiguous_height_and_marks_reads_without_a_quorum(
     assert all(get(path)["anchored"] is False for path in reads)
 
 
-def test_todays_commands_say_that_a_chain_is_not_migrated_yet(chain: Consortium) -> None:
+@pytest.mark.parametrize("protocol", [9, 10, 11])
+def test_todays_commands_say_that_a_chain_is_not_migrated_yet(programs: Consortium, protocol: int) -> None:
+    chain = programs
+    chain.program = release(protocol)
+    chain.found()
+    chain.start()
     chain.program = chain.today
-    assert chain.refusal("account", 0, "--key", "w0/venue.key") == "migration_needed"
-    assert (
-        chain.refusal("withdraw", "--key", "w0/venue.key", "--journal", "j", "--id", 1) == "migration_needed"
-    )
+    if protocol == 9:  # Its validators cannot see this program's key.
+        assert chain.refusal("account", 0, *READER) == "migration_needed"
+    assert chain.refusal("withdraw", *READER, "--journal", "j", "--id", 1) == "migration_needed"
+    assert chain.refusal(*chain.submission(0, 1)) == "migration_needed"
+    chain.drain()
+    chain.migrate()
+
+    # A payment that begins while the validators are stopped waits for them.
+    venue = chain.spawn(*chain.submission(1, 1))
+    chain.start()
+    [batch] = json.loads(venue.communicate()[0])["batches"]
+    assert (int(batch["first_position"]), chain.paid(0, min_height=batch["height"])) == (0, 0)

@@ -78,8 +78,7 @@ impl LedgerNews {
         let asked = latest.barred.get(venue.index()).zip(batch.bars(true));
         let mut buckets = self.bars_earned_at.lock().expect("no panic under the lock");
         let earned_at = buckets.entry(venue).or_default();
-        let is_admitted = latest.council.as_ref().is_some_and(|it| it.charter.version >= 11)
-            && asked.is_some_and(|(barred, ids)| barred.would_grow(ids))
+        let is_admitted = asked.is_some_and(|(barred, ids)| barred.would_grow(ids))
             && earned_at.since(latest.height) < BARS_AT_ONCE * HEIGHTS_FOR_A_BAR;
         if is_admitted {
             *earned_at = latest.height.max(*earned_at) + HEIGHTS_FOR_A_BAR;

@@ -168,6 +168,22 @@ impl Client {
         Ok(())
     }
 
+    /// Waits until the chain is known to have a protocol that this program pays on, and fails if a
+    /// quorum confirms an older one. On those a freed id looks unused, and would be paid again.
+    pub(crate) async fn require_migrated(&self) -> Result<(), Error> {
+        let is_migrated = || self.chain().latest().rules().can_be_run();
+        while !is_migrated() {
+            match Box::pin(self.ask_for_hand_overs()).await {
+                _ if is_migrated() => break,
+                Ok(count) if count >= self.committee().quorum() => return Err(Error::Unmigrated),
+                // The validators may be stopped for that very migration.
+                Ok(_) | Err(Error::Unanswered { .. }) => sleep(LEAST_INTERVAL).await,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn check_unrivalled(&self) -> Result<(), Error> {
         self.following().rival.get().map_or(Ok(()), |&epoch| Err(Error::RivalHandOvers(epoch)))
     }
@@ -238,7 +254,7 @@ impl Client {
             _ = self.validator(validator).follow_epochs().await;
         }
         self.check_unrivalled()?;
-        if let Err(refused @ Error::NotAdmitted(_)) = denials.check(self) {
+        if let Err(refused @ (Error::NotAdmitted(_) | Error::Unmigrated)) = denials.check(self) {
             return Err(refused);
         }
         failure.filter(|_| signers == 0).map_or(Ok(signers), Err)

@@ -99,7 +99,6 @@ impl Sender {
     pub fn settle(&self, cycle: Cycle) -> Result<Settlement, Error> {
         let cuts = cycle.cut()?;
         self.check_via(&cycle)?;
-        cycle.check_kinds(self.client().chain())?;
         self.check_cosigners(&cycle)?;
         let (first_nonce, sender) = (self.take_nonces(&cycle)?, self.clone());
         let settlement = async move {
@@ -187,17 +186,6 @@ impl Sender {
         Ok(())
     }
 
-    /// Refuses a cycle with a net that the chain cannot commit whole.
-    pub(crate) async fn check_whole(&self, cycle: &Cycle) -> Result<(), Error> {
-        cycle.check_size()?;
-        if cycle.check_slices(self.client().chain()).is_err() {
-            // The chain may have been migrated.
-            self.client().latest_header().await?;
-            cycle.check_slices(self.client().chain())?;
-        }
-        Ok(())
-    }
-
     /// Leave to sign. A key's device blocks its caller's thread, so a burst of calls must wait here,
     /// or they would take every thread from those that send and listen.
     async fn turn_to_sign(&self) -> Option<tokio::sync::MutexGuard<'_, ()>> {
@@ -223,7 +211,7 @@ impl Sender {
         first_nonce: Nonce,
         digest: Option<Digest>,
     ) -> Result<Vec<Batch>, Error> {
-        self.check_whole(&cycle).await?;
+        cycle.check_whole()?;
         let terms = self.terms(first_nonce, self.deadline(cycle.not_after).await?);
         // An id may be signed on several machines, and each must see whether its own signing paid.
         let signing = digest.map_or(0, |_| new_signing());

@@ -55,6 +55,7 @@ impl Client {
         batches: &[Batch],
         course: &Course<'_>,
     ) -> Result<Vec<Settled>, Error> {
+        self.require_migrated().await?;
         let sizes = Vec::from_iter(request_sizes(batches));
         let slices = batches.iter().filter(|batch| batch.slice().is_some()).count();
         let is_spread = slices == batches.len();

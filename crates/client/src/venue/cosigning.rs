@@ -82,7 +82,6 @@ impl Venue {
         }
         let is_empty = transactions.is_empty();
         let mut trade = Cycle { cosigners: venues, ..Cycle::new(transactions) };
-        trade.check_kinds(self.client().chain())?;
         let (cuts, _) = trade.cut_for_id()?;
         if is_empty || cuts.len() != 1 {
             return Err(Error::BadCycle(

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidewater_types::protocol::slices::{MAX_NET_WEIGHT, MAX_SLICES};
 use tidewater_types::protocol::{SIGNATURE_WEIGHT, TRANSACTION_WEIGHT};
 use tidewater_types::{
-    Batch, Chain, Draw, Instruction, MAX_BATCH_BYTES, MAX_NET_POSTINGS, MAX_NET_TRADES, Malformed,
+    Batch, Draw, Instruction, MAX_BATCH_BYTES, MAX_NET_POSTINGS, MAX_NET_TRADES, Malformed,
     NET_ITEM_WEIGHT, Net, Netted, Nonce, Outcome, Slice, Transaction, UsedNonces, Wire,
 };
 use tokio::time::sleep;
@@ -91,17 +91,16 @@ impl Cycle {
         ))
     }
 
-    /// Refuses slices that `chain` could not tie together.
-    pub(crate) fn check_slices(&self, chain: &Chain) -> Result<(), Error> {
-        let can_tie = chain.latest().version() >= 11 && self.cosigners.is_empty();
-        if can_tie || self.sliced_nets().next().is_none() {
+    /// Refuses a net that the ledger could not commit whole.
+    pub(crate) fn check_whole(&self) -> Result<(), Error> {
+        self.check_size()?;
+        if self.cosigners.is_empty() || self.sliced_nets().next().is_none() {
             return Ok(());
         }
         Err(Error::BadCycle(
-            "until the chain is migrated to protocol 11, or if it is co-signed, one net holds at \
-             most 8,192 trades, 32,768 postings and 256 KiB. This call signed nothing. Net fewer \
-             trades, or allow parts (`--in-parts`, or `in_parts`), in which a trade that the whole \
-             net covers may fail",
+            "a co-signed net holds at most 8,192 trades, 32,768 postings and 256 KiB. This call \
+             signed nothing. Net fewer trades, or allow parts (`--in-parts`, or `in_parts`), in \
+             which a trade that the whole net covers may fail",
         ))
     }
 }

@@ -21,8 +21,6 @@ impl Venue {
             let leaf = self.latest_leaf().await?.proof.leaf;
             if leaf.barred.covers(id..=id) {
                 return self.revocation_status(true).await;
-            } else if self.client().chain().latest().version() < 11 {
-                return Err(Error::BadIds("revoking a read key needs protocol 11"));
             } else if !leaf.barred.would_grow(id..=id) {
                 return Err(Error::TooManyBars);
             }

@@ -171,7 +171,7 @@ impl Venue {
                 return Ok(signed);
             }
             match self.fill(&read, holes).await {
-                Err(Error::Suspended(_)) if self.client().chain().latest().version() >= 11 => {
+                Err(Error::Suspended(_)) => {
                     Box::pin(self.bar(&ids)).await?;
                 }
                 filled => signed.extend(filled?),

@@ -180,21 +180,15 @@ async fn a_given_up_failure_is_not_paid_by_a_journal_that_never_saw_it() {
 }
 
 #[tokio::test]
-async fn the_upgrade_repeats_nothing_that_protocol_10_gave_up() {
-    let (stage, lost) = Stage::of_protocol("released", 10).await;
-    let (venue, lines) = (stage.venue().await, [pay(0, 3, 5), pay(0, 1, 7)]);
-    lost.commit(9, &[transaction(open())]);
-    assert_eq!(settle(&venue, 1, &lines).await, ["ok"; 2]);
+async fn nothing_is_sent_to_an_older_protocol_until_it_has_been_migrated() {
+    let (stage, branch) = Stage::of_protocol("released", 11).await;
+    let (venue, lines) = (stage.venue().await, [pay(0, 1, 5)]);
+    assert_eq!(refusal(&venue, 1, &lines).await, "migration_needed");
+    assert_eq!(venue.withdraw(1).await.unwrap_err().code(), "migration_needed");
+    assert!(venue.unfinished().await.is_empty());
 
-    let kept = lost.fork_at(2);
-    kept.hand_over_by(|mut plan| {
-        plan.charter.version = 10;
-        Plan { gives_up: true, ..plan }
-    });
-    kept.commit(8, &[transaction(open())]).hand_over(false);
-    stage.serve(&kept.reopen());
-    venue.client().ask_for_hand_overs().await.unwrap();
-    assert_eq!(refusal(&venue, 1, &lines).await, "before_restart");
+    branch.hand_over(false);
+    assert_eq!(settle(&venue, 1, &lines).await, ["ok"]);
 }
 
 #[tokio::test]
