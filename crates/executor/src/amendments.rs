@@ -118,10 +118,6 @@ impl<'a> Directory<'a> for ProfilesAt<'a> {
         self.versions.latest.has_meters()
     }
 
-    fn is_protocol_9(&self) -> bool {
-        Directory::is_protocol_9(&self.versions.latest)
-    }
-
     #[inline]
     fn standing(&self) -> &'a Standing {
         self.versions.latest.standing()

@@ -174,7 +174,7 @@ impl Proposal {
     pub fn safely_absent(ending: &Chain) -> usize {
         match Remains::are_legible_in(ending) {
             true => ending.committee().max_faulty(),
-            false if ending.version() >= 11 => {
+            false if ending.rules().ordered_overdue_parcels() => {
                 let committee = ending.committee();
                 committee.quorum() - committee.max_faulty() - committee.one_honest()
             }

@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use tidewater_types::state::{Barred, CouncilProof, CouncilState, Profile};
 use tidewater_types::{
-    AccountId, AssetId, Chain, Decree, Digest, Failure, Note, Outcome, Plan, Time, Timestamp,
-    ValidatorId, VenueId,
+    AccountId, AssetId, Chain, Decree, Digest, Failure, Note, Outcome, Plan, Rules, Time,
+    Timestamp, ValidatorId, VenueId,
 };
 
 use crate::State;
@@ -87,7 +87,7 @@ impl State {
     fn take_charter(&mut self, next: CouncilState) {
         self.venues.grow_to(next.charter.venues.len());
         let known = self.council().map_or(0, |council| council.charter.series.len());
-        let keeps_erased = self.council().is_some_and(|ended| ended.charter.version >= 11);
+        let keeps_erased = self.rules().keeps_erased_nonces();
         for (place, series) in (0..).zip(&next.charter.series).skip(known) {
             let venue =
                 self.venues.get_mut(series.venue).expect("only a present venue is re-keyed");
@@ -96,7 +96,7 @@ impl State {
                 venue.keep_erased(place, erased);
             }
         }
-        let has_ceilings = next.charter.version >= 12;
+        let has_ceilings = next.charter.rules().has_ceilings();
         if has_ceilings {
             self.venues.set_first_ceilings(&next.charter);
         }
@@ -172,9 +172,13 @@ impl State {
         Ok(if decree.listed().next().is_some() { listed } else { Outcome::Ok })
     }
 
+    /// The rules of the epoch in which it stands.
+    pub(crate) fn rules(&self) -> Rules {
+        self.profiles.standing.rules
+    }
+
     pub(crate) fn set_council(&mut self, council: CouncilState) {
         assert_eq!(council.charter.venues.len(), self.venues.all().len());
-        self.profiles.is_protocol_9 = false;
         self.seed = council.charter.is_private().then(|| self.seed.unwrap_or_default());
         self.update_keepers();
         self.profiles.standing.follow(&council);

@@ -92,7 +92,7 @@ impl Decision {
                     "a venue is suspended, and this chain has no council to resume it",
                 )?;
                 require(
-                    !honours_pledges || council.charter.version >= 12,
+                    !honours_pledges || council.charter.rules().spares_pledgees(),
                     "a suspended venue's pledgees keep their rights, which needs protocol 12",
                 )?;
                 let pledgees = if honours_pledges { Pledgees::Keep } else { Pledgees::Block };
@@ -113,7 +113,7 @@ impl Decision {
                 let is_next = council.holds.last().is_none_or(|it| it.venue < hold.venue);
                 council.holds.push(hold);
                 require(
-                    is_next && hold.venue.index() < venues && council.charter.version >= 12,
+                    is_next && hold.venue.index() < venues && council.charter.rules().has_holds(),
                     "holds are of venues, come in order, and need protocol 12",
                 )
             }

@@ -15,7 +15,7 @@ impl State {
     /// Moves on to a height with the timestamp `now`.
     pub(crate) fn set_time(&mut self, now: Timestamp) {
         let standing = &self.profiles.standing;
-        if now < standing.now && standing.lapses_are_final() {
+        if now < standing.now && standing.rules.lapses_are_final() {
             self.clear_lapsed_pledges();
         }
         self.profiles.standing.now = now;

@@ -131,7 +131,7 @@ impl Listing {
         // The earlier chain may have gone on beyond its export, or lost heights before it.
         let is_held = self.council.as_ref().is_some_and(|council| {
             let has_past = self.venues.iter().any(|venue| venue.highest_id().is_some());
-            council.charter.version >= 12 && (has_past || !council.holds.is_empty())
+            council.charter.rules().has_holds() && (has_past || !council.holds.is_empty())
         });
         let venues = Venues::new(self.venues);
         let mut state =

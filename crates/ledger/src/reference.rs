@@ -55,10 +55,6 @@ impl<'a> Directory<'a> for &'a Profiles {
         self.has_meters()
     }
 
-    fn is_protocol_9(&self) -> bool {
-        self.is_protocol_9
-    }
-
     #[inline]
     fn standing(&self) -> &'a Standing {
         Profiles::standing(self)

@@ -35,10 +35,10 @@ impl Signers {
     /// know whether the account will be pledged to it by then. So from protocol 11 it lends no such
     /// right. A pledgee that means to release collateral sends the batch itself.
     #[inline]
-    pub fn control(&self, controller: VenueId, keeper: VenueId, version: u32) -> bool {
+    pub fn control(&self, controller: VenueId, keeper: VenueId, rules: crate::Rules) -> bool {
         self.venue == controller
             || self.cosigners.contains(&controller)
-                && (controller == keeper || !self.contains(keeper) || version < 11)
+                && (controller == keeper || !self.contains(keeper) || !rules.withholds_control())
     }
 
     /// Whether a batch of `venue` may name these: at most 15 others, in rising order.

@@ -32,9 +32,9 @@ impl Versions {
     pub const OURS: Self =
         Self { protocol: protocol::VERSION, links: LINKS, data_folder: DATA_FOLDER };
 
-    /// The protocol in the names of a data folder's files. It is the oldest that this program runs,
-    /// since the log itself says which epoch it is of.
-    pub const PROTOCOL_IN_NAMES: u32 = protocol::OLDEST_RUNNING_VERSION;
+    /// The protocol in the names of a data folder's files: the first that had this format. The log
+    /// itself says which epoch, and so which protocol, it is of.
+    pub const PROTOCOL_IN_NAMES: u32 = 10;
 }
 
 /// Something that has a version.

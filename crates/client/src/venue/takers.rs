@@ -110,7 +110,7 @@ impl Venue {
     pub(super) fn is_of_freed_id(&self, id: u64, taker: &Taker) -> bool {
         let (chain, epoch) = (self.client().chain(), taker.receipt.certified.header.epoch());
         chain.latest().charter().series_of(self.id(), id).is_some()
-            && chain.in_epoch(epoch).is_some_and(|then| then.version() < 12)
+            && chain.in_epoch(epoch).is_some_and(|then| !then.rules().has_ceilings())
     }
 
     /// Whether `taker` shows what has become of `ours`. One use of a freed id says nothing of its

@@ -110,7 +110,7 @@ impl Register<'_> {
         // As when `until` is in seconds. An `ok` would tell the pledgee that it has collateral.
         let has_lapsed =
             restriction.pledge().is_some_and(|new| standing.has_lapsed(profile.venue, new));
-        require(!(has_lapsed && standing.lapses_are_final()), Failure::PledgeLapsed(id))?;
+        require(!(has_lapsed && standing.rules.lapses_are_final()), Failure::PledgeLapsed(id))?;
         let amended = Profile { restriction, ..profile.clone() };
         self.profiles.set(id, amended);
         Ok(Outcome::Ok)

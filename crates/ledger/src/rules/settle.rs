@@ -150,8 +150,9 @@ fn cover_shortfalls<'a>(
             continue;
         }
         let line = find_credit_line(directory, directory.account(account)?)?;
+        let names_shortfalls = directory.standing().rules.names_shortfalls();
         // Failing here reads no exact balance, which a guess would more often get wrong.
-        require(line.is_some() || !directory.is_protocol_9(), Failure::InsufficientFunds(account))?;
+        require(line.is_some() || names_shortfalls, Failure::InsufficientFunds(account))?;
         let amount = delta.unsigned_abs().saturating_sub(view.balance(account));
         let draw = line.filter(|line| {
             let moved = moved.get_or_insert_with(|| tally_postings(directory, signers, postings));
@@ -159,9 +160,7 @@ fn cover_shortfalls<'a>(
         });
         match draw {
             Some(CreditLine { funder, .. }) => draws.push(Draw { account, funder, amount }),
-            None if !directory.is_protocol_9() => {
-                short.push(Shortfall { account, shortfall: amount })
-            }
+            None if names_shortfalls => short.push(Shortfall { account, shortfall: amount }),
             None => return Err(Failure::InsufficientFunds(account)),
         }
     }

@@ -5,13 +5,13 @@
 //! account's profile and a batch's signers.
 
 use tidewater_types::state::{CouncilState, Hold, Pledge, Profile, Restriction, VenueSet};
-use tidewater_types::{AccountId, Administration, Failure, Signers, Timestamp, VenueId};
+use tidewater_types::{AccountId, Administration, Failure, Rules, Signers, Timestamp, VenueId};
 
 /// What the rules need of a height's time and of the council's state.
 #[derive(Clone, Default)]
 pub struct Standing {
     pub(crate) now: Timestamp,
-    version: u32,
+    pub(crate) rules: Rules,
     /// The venues whose accounts are suspended or held.
     suspended: VenueSet,
     honours_pledges: VenueSet,
@@ -55,7 +55,7 @@ impl Bar {
 
 impl Standing {
     pub(crate) fn follow(&mut self, council: &CouncilState) {
-        self.version = council.charter.version;
+        self.rules = council.charter.rules();
         // Nearly every debit that meets a hold is dropped with its batch. The rest, whose right or
         // funder is only as old as this height, fail as under a suspension.
         let held = council.holds.iter().map(|hold| hold.venue);
@@ -102,11 +102,6 @@ impl Standing {
         found.ok().map(|at| self.administrations[at])
     }
 
-    /// Whether a lapse is final, so that a pledge which has lapsed is neither made nor revived.
-    pub(crate) fn lapses_are_final(&self) -> bool {
-        self.version >= 12
-    }
-
     /// Whether a pledge of one of `keeper`'s accounts has run out. Nothing else judges that.
     #[inline]
     pub(crate) fn has_lapsed(&self, keeper: VenueId, pledge: Pledge) -> bool {
@@ -136,7 +131,7 @@ impl Standing {
 
     #[inline]
     fn right(&self, profile: &Profile, signers: &Signers) -> Option<Right> {
-        let controls = signers.control(self.controller(profile), profile.venue, self.version);
+        let controls = signers.control(self.controller(profile), profile.venue, self.rules);
         if self.restriction(profile).pledge().is_some() {
             controls.then_some(Right::Pledge)
         } else if controls {

@@ -104,11 +104,6 @@ impl Chain {
         self.terms.charter.version
     }
 
-    /// Whether this epoch has the formats and the ledger's rules of protocol 9. Only epoch 0 can.
-    pub fn is_protocol_9(&self) -> bool {
-        self.version() == 9
-    }
-
     /// The header that this epoch's first header follows. Epoch 0 has none.
     pub fn base(&self) -> Option<&Header> {
         self.terms.hand_over.as_ref().map(|hand_over| &hand_over.plan.base)

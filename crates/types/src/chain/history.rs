@@ -14,7 +14,7 @@ use crate::{BatchTerms, Digest, Epoch, Header, Plan, Time};
 impl Plan {
     /// Whether the batches that were signed before it lapse. It ends the epoch of `ending`.
     pub fn begins_history(&self, ending: &Chain) -> bool {
-        self.gives_up && self.charter.version >= 11 || self.restarts(ending)
+        self.gives_up && self.charter.rules().guards_give_ups() || self.restarts(ending)
     }
 
     /// Whether it is a restart of the chain whose epoch `ending` stands for.
@@ -25,9 +25,9 @@ impl Plan {
         let has_given_up = || {
             ending.hand_overs().iter().take(ending.epoch().0 as usize).any(|it| it.plan.gives_up)
         };
-        self.charter.version >= 12
+        self.charter.rules().has_holds()
             && self.online.is_none()
-            && (self.gives_up || ending.version() < 12 && has_given_up())
+            && (self.gives_up || !ending.rules().has_holds() && has_given_up())
     }
 }
 
@@ -42,7 +42,8 @@ impl Chain {
     pub fn last_restart(&self) -> Option<Epoch> {
         let known = self.known();
         let first = known.iter().find(|it| it.history == self.history())?;
-        Some(first.charter.epoch).filter(|&epoch| epoch > Epoch(0) && first.charter.version >= 12)
+        Some(first.charter.epoch)
+            .filter(|&epoch| epoch > Epoch(0) && first.charter.rules().has_holds())
     }
 
     /// Whether its venues may have been held by this epoch. Only the state says whether a chain
@@ -50,7 +51,7 @@ impl Chain {
     pub fn may_have_held(&self) -> bool {
         let genesis = self.genesis();
         self.last_restart().is_some()
-            || genesis.accounts_file.is_some() && genesis.protocol_version >= 12
+            || genesis.accounts_file.is_some() && genesis.rules().has_holds()
     }
 
     /// The last time of `history`, if a known hand-over has ended it.
@@ -92,7 +93,7 @@ impl Chain {
                 shared = shared.min(match plan.disputes_from {
                     Some(first) => next.fewest_accounts().min(first.0.into()),
                     // Protocol 10 retired no number.
-                    None if is_of_a_fork || plan.charter.version < 11 => {
+                    None if is_of_a_fork || !plan.charter.rules().guards_give_ups() => {
                         self.genesis().account_count()
                     }
                     None => next.fewest_accounts(),

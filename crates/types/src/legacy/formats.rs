@@ -4,7 +4,23 @@
 //! still accept exactly what the first release accepts.
 
 use crate::api::{AccountRead, Answer, Lookup, NonceRead};
-use crate::{BatchResult, Chain, Failure, Header, HeightRecord, Outcome, ProofError, Receipt};
+use crate::{
+    BatchResult, Chain, Failure, Genesis, Header, HeightRecord, Outcome, ProofError, Receipt,
+};
+
+impl Genesis {
+    /// Whether the chain began with the first release's formats.
+    pub fn is_protocol_9(&self) -> bool {
+        self.protocol_version == 9
+    }
+}
+
+impl Chain {
+    /// Whether this epoch has the first release's formats.
+    pub fn is_protocol_9(&self) -> bool {
+        self.version() == 9
+    }
+}
 
 /// Something that is proved under a header, and whose format depends on that header's protocol.
 pub trait Proof {

@@ -27,8 +27,8 @@ impl Preview {
     }
 
     /// Whether a chain could have it under this version of the protocol.
-    pub(crate) fn is_allowed(self, is_test_chain: bool, version: u32) -> bool {
-        self.is_none() || is_test_chain && version < 12
+    pub(crate) fn is_allowed(self, is_test_chain: bool, rules: super::Rules) -> bool {
+        self.is_none() || is_test_chain && !rules.has_notes()
     }
 }
 

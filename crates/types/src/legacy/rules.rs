@@ -1,6 +1,9 @@
 //! Which protocol brought in each rule.
+//!
+//! Invariant: a released protocol's part never changes. A new rule goes under the unreleased one.
 
-use crate::{Chain, Charter, Genesis, Header};
+use crate::protocol::OLDEST_VERSION;
+use crate::{Chain, Charter, Genesis, Header, Preview};
 
 /// The rules of one version of the protocol. A later version has all that an earlier one has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,9 +18,56 @@ macro_rules! rules {
 }
 
 rules! {
+    since 10 {
+        /// A hand-over can begin an epoch of it.
+        can_be_handed_over_to,
+        /// A lack of funds names every short account, with its shortfall.
+        names_shortfalls,
+    }
+    since 11 {
+        /// A net may come in slices.
+        has_slices,
+        /// A net repays the draws that it turns out not to need.
+        repays_needless_draws,
+        /// A cosigner lends no right to another signer's account that it controls.
+        withholds_control,
+        /// A dropped withdrawal or revocation bars its ids.
+        bars_ids,
+        /// A venue's leaf records the nonces that a freeing erases.
+        keeps_erased_nonces,
+        /// A key that an offline hand-over replaces brings a new quota of accounts.
+        renews_quotas,
+        /// A plan may rebuild heights. One that gives heights up begins a history, and may retire or
+        /// dispute account numbers, end read keys, and suspend only a venue's accounts.
+        guards_give_ups,
+        /// The second core of a test chain ordered an overdue parcel on fewer acknowledgements.
+        ordered_overdue_parcels,
+    }
     since 12 {
         /// This program's validators run it, and its clients pay on it.
         can_be_run,
+        /// Vertices carry notes, so that a decree can end an epoch and a chain can be private. No
+        /// chain has a [`crate::Preview`], which alone gave it those before.
+        has_notes,
+        /// A header's `resume` leaves out a private height's secrets.
+        omits_secrets,
+        /// A key that a decree replaces brings a new quota too.
+        renews_quotas_by_decree,
+        /// Each venue has a ceiling, and no id is ever freed.
+        has_ceilings,
+        /// A pledge that has lapsed is neither made nor revived.
+        lapses_are_final,
+        /// A suspension may let pledgees keep their rights.
+        spares_pledgees,
+        /// A restart holds each venue until it reopens.
+        has_holds,
+    }
+}
+
+/// Protocol 9's, whose state has no charter to name a version.
+impl Default for Rules {
+    fn default() -> Self {
+        Self(OLDEST_VERSION)
     }
 }
 
@@ -25,6 +75,11 @@ impl Rules {
     /// Those of `version`.
     pub const fn of(version: u32) -> Self {
         Self(version)
+    }
+
+    /// Whether an epoch with these rules and this `preview` can be private.
+    pub(crate) fn allows_privacy(self, preview: Preview) -> bool {
+        self.has_notes() || !preview.is_none()
     }
 }
 

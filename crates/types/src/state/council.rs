@@ -114,7 +114,11 @@ pub struct CouncilState {
     pub holds: Vec<Hold>,
 }
 
-/// The charter's version says whether the fields of protocol 12 follow.
+/// Whether a state with this charter has `honours_pledges` and `holds`, which came together.
+fn has_later_fields(charter: &Charter) -> bool {
+    charter.rules().has_holds()
+}
+
 impl Wire for CouncilState {
     fn put(&self, out: &mut Vec<u8>) {
         ((self.chain, self.test), (self.open_quota, self.account_limit)).put(out);
@@ -125,7 +129,7 @@ impl Wire for CouncilState {
         self.suspended_keys.put(out);
         self.administrations.put(out);
         self.pending.put(out);
-        if self.charter.version >= 12 {
+        if has_later_fields(&self.charter) {
             self.honours_pledges.put(out);
             self.holds.put(out);
         }
@@ -148,7 +152,7 @@ impl Wire for CouncilState {
             honours_pledges: VenueSet::default(),
             holds: Vec::new(),
         };
-        if state.charter.version >= 12 {
+        if has_later_fields(&state.charter) {
             state.honours_pledges = reader.take()?;
             state.holds = reader.list(1 << u16::BITS, "holds")?;
         }
@@ -280,7 +284,11 @@ impl CouncilState {
 
     /// The same as [`Self::renewed_under`] for a decree's `charter`. Protocol 11 renews none.
     pub fn renewed_by_decree(&self, charter: &Charter) -> Vec<VenueId> {
-        if self.charter.version >= 12 { self.renewed_under(charter) } else { Vec::new() }
+        if self.charter.rules().renews_quotas_by_decree() {
+            self.renewed_under(charter)
+        } else {
+            Vec::new()
+        }
     }
 
     /// The state with which the epoch of an offline `plan` begins.
@@ -313,7 +321,7 @@ impl CouncilState {
         let quotas = (rekeyed.len() + charter.venues.len() - self.charter.venues.len()) as u64;
         let room = RENEWAL_LIMIT.saturating_sub(self.account_limit.into());
         let fits = quotas.saturating_mul(self.open_quota) <= room;
-        if charter.version >= 11 && fits { rekeyed } else { Vec::new() }
+        if charter.rules().renews_quotas() && fits { rekeyed } else { Vec::new() }
     }
 
     /// Raises `account_limit` by `count`.
@@ -331,7 +339,7 @@ impl Chain {
     pub fn quotas(&self, charter: &Charter) -> u64 {
         let epochs = Vec::from_iter((0..=self.epoch().0).filter_map(|it| self.in_epoch(Epoch(it))));
         let charters = Vec::from_iter(epochs.iter().map(Chain::charter).chain([charter]));
-        let changes = charters.windows(2).filter(|pair| pair[1].version >= 11);
+        let changes = charters.windows(2).filter(|pair| pair[1].rules().renews_quotas());
         let rekeyed = changes.map(|pair| pair[1].rekeyed_since(pair[0]).count()).sum();
         let numbers = |quotas: usize| self.genesis().open_quota.saturating_mul(quotas as u64);
         let room = RENEWAL_LIMIT.saturating_sub(numbers(self.genesis().venues.len()));
@@ -354,7 +362,7 @@ impl CouncilProof {
     /// The council's part of the state that has `state_root`.
     pub fn verify(&self, state_root: Digest) -> Result<&Arc<CouncilState>, ProofError> {
         // In JSON an older state could claim a field that its digest does not cover.
-        let is_covered = self.state.charter.version >= 12
+        let is_covered = has_later_fields(&self.state.charter)
             || self.state.honours_pledges.is_empty() && self.state.holds.is_empty();
         if self.summary.root() != state_root {
             Err(ProofError::Mismatch("state summary"))

@@ -29,7 +29,7 @@ impl CouncilState {
     pub fn carry_out(&self, decree: &Arc<Decree>, now: Timestamp) -> Result<Self, Flaw> {
         let mut after = self.obey_all(decree)?;
         let is_new = |it: &Order| matches!(it, Order::Suspend(it) if it.pledgees == Pledgees::Keep);
-        let can_say = self.charter.version >= 12 || !decree.orders.iter().any(is_new);
+        let can_say = self.charter.rules().spares_pledgees() || !decree.orders.iter().any(is_new);
         Flaw::unless(can_say, "orders", "let pledgees keep their rights, which needs protocol 12")?;
         if decree.changes_charter() {
             let (due, ready) = (now + 1000 * self.charter.notice_s(), ValidatorSet::default());
@@ -101,7 +101,7 @@ impl CouncilState {
             }
             Order::Suspend(suspension) => self.suspend(suspension),
             Order::Resume(venue) => self.resume(venue),
-            Order::LiftHold(_) if charter.version < 12 => {
+            Order::LiftHold(_) if !charter.rules().has_holds() => {
                 return Err("lifts a hold, which needs protocol 12".into());
             }
             Order::LiftHold(venue) => self.lift_hold(venue),
@@ -180,7 +180,7 @@ impl CouncilState {
         if is_taken {
             return Err(format!("brings in the key {key}, which a member already has"));
         }
-        if contribution.free_from.is_some() && charter.version >= 12 {
+        if contribution.free_from.is_some() && charter.rules().has_ceilings() {
             return Err("has a contribution with `free_from`, and no id can be freed".into());
         }
         if contribution.free_from.is_some() && !matches!(order, Order::Rekey(_)) {

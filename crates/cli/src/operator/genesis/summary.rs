@@ -144,10 +144,7 @@ impl Summary {
     fn write_parameters(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "Quota       each venue may open {} accounts or meters", self.open_quota)?;
         if self.protocol_version != Versions::OURS.protocol {
-            let warning = match self.protocol_version {
-                9 => "this program can migrate such a chain, and CANNOT found one",
-                _ => "it LACKS this program's fixes until the chain is migrated",
-            };
+            let warning = "this program can migrate such a chain, and CANNOT found one";
             writeln!(f, "Version     protocol {}: {warning}", self.protocol_version)?;
         }
         if self.protocol == Protocol::default() {

@@ -14,7 +14,7 @@ use tidewater_client::{Draft, DraftError};
 use tidewater_types::api::BatchJson;
 use tidewater_types::state::Profile;
 use tidewater_types::{
-    Account, AccountId, AssetId, Batch, Chain, Digest, Instruction, Posting, Signers, Trade,
+    Account, AccountId, AssetId, Batch, Chain, Digest, Instruction, Posting, Rules, Signers, Trade,
     Transaction, VenueId,
 };
 
@@ -42,7 +42,7 @@ pub struct Review {
     reader: VenueId,
     /// The protocol's, which can only rise before the batch runs.
     #[serde(skip)]
-    version: u32,
+    rules: Rules,
     #[serde(skip)]
     assets: Assets,
 }
@@ -107,7 +107,7 @@ impl Review {
             signed: draft.batch().clone(),
             signers,
             reader,
-            version: chain.latest().charter().version,
+            rules: chain.latest().rules(),
             assets: Assets::new(&chain),
         };
         review.describe(draft.accounts(&chain)?);
@@ -136,7 +136,7 @@ impl Review {
             let described = Described {
                 asset: account.asset,
                 venue: account.venue,
-                stake: Stake::of(self.reader, &account, &self.signers, self.version),
+                stake: Stake::of(self.reader, &account, &self.signers, self.rules),
                 is_pledged_to_reader: is_pledged_to(self.reader, &account),
             };
             self.accounts.extend(account.meter_of.is_none().then_some((id, described)));

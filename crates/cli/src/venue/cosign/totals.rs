@@ -9,7 +9,7 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use tidewater_types::schema::Amount;
 use tidewater_types::{
-    Account, AccountId, AssetId, Batch, Posting, Signers, Transaction, VenueId, amount,
+    Account, AccountId, AssetId, Batch, Posting, Rules, Signers, Transaction, VenueId, amount,
 };
 
 /// What a debit of one account is to the reader.
@@ -29,12 +29,12 @@ pub enum Stake {
 
 impl Stake {
     /// Only the choice between `Pledged` and `IfPledged` rests on what may be out of date.
-    pub fn of(reader: VenueId, account: &Account, signers: &Signers, version: u32) -> Self {
+    pub fn of(reader: VenueId, account: &Account, signers: &Signers, rules: Rules) -> Self {
         if account.venue == reader {
             Self::Own
         } else if !signers.contains(account.venue) {
             Self::Lent
-        } else if !signers.control(reader, account.venue, version) {
+        } else if !signers.control(reader, account.venue, rules) {
             Self::None
         } else if is_pledged_to(reader, account) {
             Self::Pledged

@@ -52,7 +52,7 @@ pub(crate) fn joined_nets(state: &mut State, signers: &Signers, nets: &[&Net]) -
             Fate::Remains => Outcome::Ok,
             Fate::TakenOut => settle_alone(&mut cells, legs).unwrap_or_else(Outcome::Failed),
         }));
-    if state.council().is_some_and(|council| council.charter.version >= 11) {
+    if state.rules().repays_needless_draws() {
         repay(&mut cells, &mut draws, &mut outcomes);
     }
     let mut outcomes = outcomes.into_iter();

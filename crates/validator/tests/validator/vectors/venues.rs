@@ -95,11 +95,11 @@ pub fn first_height_of(chain: &Chain, batches: Vec<Batch>) -> (HeightRecord, Sta
         order: Batch::order_digest(&batches),
         results: HeightRecord::tree_of(&results, secrets.as_ref()).root(),
         state: state.root(),
-        resume: Header::resume_digest(&Header::named_part(&resume, chain.version())),
+        resume: Header::resume_digest(&Header::named_part(&resume, chain.rules())),
         extension: chain.extension_after(None, &Default::default()),
     };
     // The released vectors have zeros there, and nothing but a later height's secrets needs it.
-    if let Some(extension) = header.extension.as_mut().filter(|it| it.version >= 12) {
+    if let Some(extension) = header.extension.as_mut().filter(|_| chain.rules().omits_secrets()) {
         extension.body = Outline::of(&Outline::body(&resume, &batches, &results)).digest();
     }
     let certificate =

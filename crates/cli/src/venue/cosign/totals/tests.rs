@@ -81,7 +81,9 @@ fn a_signer_never_loses_more_than_its_review_said() {
         let reader = signers[dice.random_range(0..signers.len())];
         let others = Vec::from_iter(signers.iter().copied().filter(|&one| one != reader));
         let (proved, draft) = (ledger(dice, version), batch(&signers, payer, 7));
-        let stake = |id| Stake::of(reader, &proved.account(id).unwrap(), &draft.signers(), version);
+        let stake = |id| {
+            Stake::of(reader, &proved.account(id).unwrap(), &draft.signers(), Rules::of(version))
+        };
         let said = totals(&draft, |id| Some((AssetId(0), stake(id)))).pop().unwrap_or_default();
 
         let later = || ledger(&mut StdRng::seed_from_u64(!seed), version);
