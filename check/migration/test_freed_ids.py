@@ -69,7 +69,9 @@ def test_no_later_use_of_a_freed_id_shows_its_first_payment_as_unpaid(chain: Con
     assert [answer(submit(chain, number, number, "empty")) for number in (1, 5)] == ["committed"] * 2
     for number in 2, 3, 4, 12, 20:
         assert answer(submit(chain, number, number, "empty")) == "used_before", number
-        assert [chain.refusal(it, *desk(number, "other")) for it in ("paid", "withdraw")] == ["used_before"] * 2
+        assert [chain.refusal(it, *desk(number, "other")) for it in ("paid", "withdraw")] == [
+            "used_before"
+        ] * 2
     assert [answer(submit(chain, number, number)) for number in (12, 20)] == ["used_before"] * 2
 
     fresh = submit(chain, 6, 6)["batches"][0]
@@ -115,5 +117,7 @@ def test_a_venue_without_room_is_named_in_time_to_free_the_thiefs_ids(chain: Con
     chain.program = release(11)
     chain.start()
     free_from(chain, 2)
-    assert upgrade(chain)["ids"] == [{"venue": 0, "first_fresh_id": 2, "ceiling": CEILING, "is_exhausted": False}]
+    assert upgrade(chain)["ids"] == [
+        {"venue": 0, "first_fresh_id": 2, "ceiling": CEILING, "is_exhausted": False}
+    ]
     assert [answer(submit(chain, number, 2)) for number in (2, LAST_ID)] == ["committed", "bad_id"]
