@@ -17,4 +17,4 @@ A row is also refused if two of its lines each have a cell for every column, and
 
 ## The test
 
-`a_stray_quote_hides_no_row_though_a_note_may_have_several_lines`, in `crates/cli/src/venue/directory.rs`.
+`stray_quotes_never_drop_a_row_in_silence_or_join_two`, in `crates/cli/src/venue/directory/tests.rs`, since [a later fix](a-bad-row-stops-every-cycle.md) replaced this one.

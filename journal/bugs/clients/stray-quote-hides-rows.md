@@ -19,4 +19,4 @@ Two guesses at which lines look like rows failed first. One looked only within c
 
 ## The test
 
-`a_stray_quote_hides_no_row_though_a_note_may_have_several_lines`.
+`stray_quotes_never_drop_a_row_in_silence_or_join_two`.

@@ -201,3 +201,18 @@ impl<T> Input<T> {
         open.prepared(made).await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_may_pass_is_a_server_error() {
+        for code in ["not_permitted", "bad_credential", "bad_directory", "one_of_a_later_release"] {
+            assert!(status_of(code).is_client_error(), "{code}");
+        }
+        for code in ["unanswered", "not_current", "signing_failed", "bad_journal"] {
+            assert!(status_of(code).is_server_error(), "{code}");
+        }
+    }
+}
