@@ -72,7 +72,6 @@ def test_no_refusal_of_a_paid_id_passes_for_unpaid(chain: Chain, north: Gateway)
             gateway.call("PUT", "/cycles/4?net=true", cycle + b'{"noop": {}}'),
             gateway.call("PUT", "/cycles/4", cycle, **{"Content-Range": "bytes 0-9/99"}),
             gateway.call("PUT", "/trades/4/draft?cosigners=9:1", cycle),
-            gateway.call("PUT", "/reopenings/4", cycle[:-5]),
             gateway.call("PUT", "/trades/4", b"no draft"),
         ]:
             assert answer.refusal == (409, "id_in_use")

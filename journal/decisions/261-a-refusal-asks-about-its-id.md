@@ -19,9 +19,11 @@
 
 `Venue::check_unused` is the one rule. In the gateway a route reaches its parameters and body only through `Input::read`, which applies it, so a wrong header or parameter is covered too.
 
+An independent test found a hole in the first form: after a restart, an id whose heights were lost looked unused, though the journal with its receipts could still repeat it. So any id that may be older than the restart counts as in use.
+
 If the chain cannot be read, the refusal keeps its code, since a person with a typing error needs that. The commands say that the id was not looked up, and the gateway answers 503.
 
-`cosign` still refuses another venue's draft as `bad_draft` without asking, since it must work offline and its words claim nothing about the id. A wrong token is told nothing.
+`cosign` still refuses another venue's draft as `bad_draft` without asking, since it must work offline and its words claim nothing about the id. Nor does `reopen`, whose corrections move no money. A wrong token is told nothing.
 
 ## Statuses
 An unknown code used to be a 500, which the manual says to repeat. It is now a 409, and only listed codes are 5xx. A forgotten code then stops a caller too soon, which is safer than a loop that never ends.

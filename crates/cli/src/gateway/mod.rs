@@ -165,6 +165,7 @@ fn routes(gateway: Arc<Gateway>) -> Router {
         .route("/cycles/{id}", get(cycles::look_up).delete(cycles::withdraw))
         .route("/cycles/{id}/receipts", get(cycles::receipts))
         .route("/rights", get(reopening::rights))
+        .route("/reopenings/{id}", put(reopening::reopen))
         .route("/drafts/review", post(trades::review))
         .route("/accounts/{number}", get(account))
         .route("/openapi.json", get(Json(Arc::new(openapi::describe()))))
@@ -175,7 +176,6 @@ fn routes(gateway: Arc<Gateway>) -> Router {
         .route("/trades/{id}/draft", put(trades::draft))
         .route("/trades/{id}/signature", put(trades::sign))
         .route("/trades/{id}", put(trades::settle))
-        .route("/reopenings/{id}", put(reopening::reopen))
         .route("/accounts", get(many_accounts))
         .route("/events", get(events::page))
         // Probes and scrapers add parameters of their own.

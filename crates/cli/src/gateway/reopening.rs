@@ -2,10 +2,10 @@
 
 use axum::Json;
 use axum::response::{IntoResponse, Response};
-use bytes::Bytes;
+use tokio::task::block_in_place;
 
-use super::reply::{Input, to_the_end};
-use super::{NoParameters, Shared};
+use super::reply::{Body, to_the_end};
+use super::Shared;
 use crate::output::Failure;
 use crate::venue::desk::Open;
 use crate::venue::reopen::{self, Report};
@@ -14,16 +14,12 @@ pub async fn rights(gateway: Shared) -> Result<Json<Report>, Failure> {
     reopen::show(&Open::new(gateway.venue.clone(), 0, gateway.timeout)).await.map(Json)
 }
 
-pub async fn reopen(
-    gateway: Shared,
-    open: Open,
-    input: Input<NoParameters>,
-) -> Result<Response, Failure> {
-    let read = |_, body: Bytes| match body.is_empty() {
-        true => Ok(Vec::new()),
-        false => Ok(gateway.read_cycle(&body)?.transactions),
+/// Its refusals need not ask about the id, since corrections move no money.
+pub async fn reopen(gateway: Shared, open: Open, Body(body): Body) -> Result<Response, Failure> {
+    let corrections = match body.is_empty() {
+        true => Vec::new(),
+        false => block_in_place(move || gateway.read_cycle(&body))?.transactions,
     };
-    let corrections = input.read(&open, read).await?;
     to_the_end(async move {
         Ok(Json(reopen::reopen(open.restarted(), corrections).await?).into_response())
     })

@@ -60,7 +60,7 @@ pub async fn draft(gateway: Shared, open: Open, input: Input<Offer>) -> Result<B
     let valid_for = valid_for.map_or(Draft::USUAL_LIFE, Duration::from_secs);
     let open = open.restarted();
     let drafted = open.venue.draft(open.id, transactions, &cosigners, valid_for);
-    Ok(open.before_deadline(drafted).await?.encode())
+    Ok(open.signed(open.before_deadline(drafted).await).await?.encode())
 }
 
 pub async fn review(gateway: Shared, Body(body): Body) -> Result<Json<Review>, Failure> {

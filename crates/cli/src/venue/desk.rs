@@ -176,6 +176,16 @@ impl Open {
         }
     }
 
+    /// The same for the library's `answer`, which does not tell whether it could look the id up.
+    pub async fn signed<T>(&self, answer: Result<T, Failure>) -> Result<T, Failure> {
+        match answer {
+            Err(refusal) if ["bad_cycle", "malformed_transaction"].contains(&refusal.code) => {
+                Err(self.refuse(refusal).await)
+            }
+            answer => answer,
+        }
+    }
+
     async fn refuse(&self, refusal: Failure) -> Failure {
         match self.venue.check_unused(self.id, &refusal.message).await {
             Ok(Unused::Proved) => {
@@ -219,12 +229,8 @@ impl Open {
         let progress = self.venue.progress(self.id);
         let (mut work, mut deadline) = (pin!(work), self.deadline);
         loop {
-            match timeout_at(deadline, &mut work).await {
-                Ok(Err(error)) if error.is_refusal() => {
-                    return Err(self.refuse(error.into()).await);
-                }
-                Ok(done) => return Ok(done?),
-                Err(_) => {}
+            if let Ok(done) = timeout_at(deadline, &mut work).await {
+                return Ok(done?);
             }
             match progress.fetched_at().map(|at| Instant::from_std(at) + self.timeout) {
                 Some(later) if later > deadline => deadline = later,

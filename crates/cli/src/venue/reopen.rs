@@ -47,7 +47,7 @@ pub struct Report {
 pub fn run(options: &Options) -> ExitCode {
     options.format.finish(options.desk.load().and_then(|signer| {
         let read = |path| CycleFile::read(path, options.directory.as_deref(), &signer);
-        let file = signer.prepare(|| options.corrections.as_deref().map(read).transpose())?;
+        let file = options.corrections.as_deref().map(read).transpose()?;
         let corrections = file.map(|file| file.transactions).unwrap_or_default();
         signer.online(async |open| match options.show {
             true => show(&open).await,

@@ -187,7 +187,7 @@ pub async fn settle(
     let (venue, id) = (&open.venue, open.id);
     let started = Instant::now();
     let stage = venue.stage(id).await;
-    let settled = open.in_time(venue.settle(id, cycle)).await?;
+    let settled = open.signed(open.in_time(venue.settle(id, cycle)).await).await?;
     // A receipt that no validator gave as an answer is the journal's, or another signing's.
     let paid_before = |one: &Settled| one.validator.is_none() && one.receipt().is_some();
     let run = match stage {

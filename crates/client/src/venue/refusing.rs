@@ -18,6 +18,10 @@ use crate::journal::Stage;
 /// Time for a few commits. Bad input is still reported when the chain cannot be read.
 const ASK_FOR: Duration = Duration::from_secs(5);
 
+const USED: &str = "HAS BEEN USED: it is paid, wholly or in part, or withdrawn";
+const SIGNED: &str = "has been signed for, and MAY YET BE PAID";
+const OLD: &str = "may be from before a restart of the chain, and another journal MAY YET PAY IT";
+
 /// What is known of an id that has not been found used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Unused {
@@ -29,20 +33,21 @@ pub enum Unused {
 
 impl Venue {
     /// Call this before you report that a cycle could not be made, for the reason `why`. It fails
-    /// with [`Error::RefusedInUse`] if `id` has been paid, withdrawn or signed for before.
+    /// with [`Error::RefusedInUse`] if `id` has been paid, withdrawn or signed for before,
+    /// or may have been at heights that a restart has lost.
     ///
     /// [`Venue::settle`], [`Venue::net`] and [`Venue::draft`] do that for their own refusals.
     pub async fn check_unused(&self, id: u64, why: impl Display) -> Result<Unused, Error> {
         let why = why.to_string();
-        let in_use = |has_committed| Err(Error::RefusedInUse { id, has_committed, why });
+        let in_use = |state| Err(Error::RefusedInUse { id, state, why });
         let stage = self.stage(id).await;
         if stage == Stage::Finished {
-            return in_use(true);
+            return in_use(USED);
         }
-        match timeout(ASK_FOR, Box::pin(self.is_touched_by_now(id))).await {
-            Ok(Ok(true)) => in_use(true),
-            _ if stage == Stage::Unfinished => in_use(false),
-            Ok(Ok(false)) => Ok(Unused::Proved),
+        match timeout(ASK_FOR, Box::pin(self.state_on_chain(id))).await {
+            Ok(Ok(Some(state))) => in_use(state),
+            _ if stage == Stage::Unfinished => in_use(SIGNED),
+            Ok(Ok(None)) => Ok(Unused::Proved),
             // A replaced key will never learn more, and that is the first thing to mend.
             Ok(Err(error @ Error::NotAdmitted(_))) => Err(error),
             _ => Ok(Unused::Unproved),
@@ -59,16 +64,21 @@ impl Venue {
         }
     }
 
-    async fn is_touched_by_now(&self, id: u64) -> Result<bool, Error> {
+    /// `None` if the id is unused.
+    async fn state_on_chain(&self, id: u64) -> Result<Option<&'static str>, Error> {
         // The first read needs no commit, so a stalled chain still shows what it has paid.
-        Ok(is_touched(&self.latest_leaf().await?, id)
-            || is_touched(&self.client().now().await?.nonce_read(self.id()).await?, id))
+        if is_touched(&self.latest_leaf().await?, id)
+            || is_touched(&self.client().now().await?.nonce_read(self.id()).await?, id)
+        {
+            return Ok(Some(USED));
+        }
+        Ok(self.leaf_if_old(id, &self.client().chain().latest()).await?.map(|_| OLD))
     }
 }
 
 impl Error {
     /// Whether it finds fault with a cycle's own content, and so says nothing of the cycle's id.
-    pub fn is_refusal(&self) -> bool {
+    fn is_refusal(&self) -> bool {
         matches!(self, Self::Malformed(..) | Self::BadCycle(_) | Self::BadBatch(_))
     }
 }

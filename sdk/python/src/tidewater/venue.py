@@ -220,9 +220,7 @@ class Venue:
         The id must be above every one that any of your machines has ever sent, and new cycles take higher
         ones. `corrections` set the rights that are wrong. If one fails, the hold stays and the id is ended.
         """
-        async with self._preparing(above_all_ids):
-            call = self._native.reopen(above_all_ids, gathered(corrections))
-        return receipts_of(await wait(call))
+        return receipts_of(await wait(self._native.reopen(above_all_ids, gathered(corrections))))
 
     async def close_ids(self, first_id: int | str, last_id: int | str) -> None:
         """Uses up what is left of these two ids and all between, and does not say what had been paid.

@@ -190,7 +190,8 @@ fn draft(options: &DraftOptions) -> Result<Written, Failure> {
         open.prepared(check_out(&options.out)).await?;
         let valid_for = Duration::from_secs(options.valid_for);
         let drafted = open.venue.draft(open.id, transactions, &cosigners, valid_for);
-        write(&options.out, &open.before_deadline(drafted).await?, open.venue.client().chain())
+        let draft = open.signed(open.before_deadline(drafted).await).await?;
+        write(&options.out, &draft, open.venue.client().chain())
     })
 }
 

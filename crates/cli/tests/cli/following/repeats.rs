@@ -305,6 +305,8 @@ async fn a_held_venue_signs_nothing_until_it_has_reopened_above_all_its_ids() {
     for id in [5, 6] {
         assert_eq!(refusal(&venue, id, &lines).await, "on_hold");
     }
+    let (standby, malformed) = (with_another_journal(&stage).await, [pay(0, 0, 5)]);
+    assert_eq!(refusal(&standby, 5, &malformed).await, "id_in_use", "the first can repeat it");
     assert_eq!((kept.held_count(), venue.unfinished().await), (0, vec![5]));
     let revoke = |account| json!({"mandate": {"account": account, "venue": 1, "allow": false}});
     assert_eq!(reopen(5, &[]).await, Err("bad_id"), "only the journal knows of it");
