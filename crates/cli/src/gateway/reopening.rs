@@ -4,8 +4,8 @@ use axum::Json;
 use axum::response::{IntoResponse, Response};
 use tokio::task::block_in_place;
 
-use super::reply::{Body, to_the_end};
 use super::Shared;
+use super::reply::{Body, to_the_end};
 use crate::output::Failure;
 use crate::venue::desk::Open;
 use crate::venue::reopen::{self, Report};
