@@ -128,15 +128,17 @@ func noop(venue int, nonce uint64) wire.Batch {
 	return wire.Batch{Venue: uint64(venue), FirstNonce: nonce, Txs: []wire.Tx{{Kind: wire.Noop}}}
 }
 
-// closingBatch uses the highest nonce there is.
-func (d *driver) closingBatch() *wire.Batch { return d.sign(noop(0, 1<<64-1), d.Patience) }
+// closingBatch uses the highest nonce below a venue's first ceiling.
+func (d *driver) closingBatch() *wire.Batch {
+	return d.sign(noop(0, 5_000_000_000_000*wire.CycleNonces-1), d.Patience)
+}
 
 // scatter uses every other nonce of a venue that sends nothing else, until it has asked for more
 // runs than are allowed.
 func (d *driver) scatter() {
 	var batches []*wire.Batch
 	for i := range uint64(4096 + 8) {
-		batches = append(batches, d.sign(noop(d.Venues, 1<<63+2*i), lifetime))
+		batches = append(batches, d.sign(noop(d.Venues, 1<<62+2*i), lifetime))
 	}
 	for part := range slices.Chunk(batches, 1024) {
 		final := make([]bool, len(part))

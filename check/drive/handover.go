@@ -68,14 +68,14 @@ func (d *driver) changeMembers(order string) []string {
 // tryBothKeys has the replaced key refused by each validator. The new one then asks for a nonce that
 // scatter used, and for one that it left.
 func (d *driver) tryBothKeys() {
-	old := d.sign(noop(d.Venues, 1<<63+3), forever).Encode()
+	old := d.sign(noop(d.Venues, 1<<62+3), forever).Encode()
 	each(d.honest(), func(v int) {
 		d.exchange(record.Exchange{Ask: record.BadInput, Validator: v, Expect: "422 bad_signature", Batches: [][]byte{old}},
 			request{client: d.http1, path: "/v1/batches", accept: binaryType, contentType: binaryType, timeout: wait, body: wire.Request(old)})
 	})
 	d.keys[d.Venues] = ed25519.NewKeyFromSeed(d.secret("rekey", "venue.key"))
 	for nonce := range uint64(2) {
-		d.settle(d.sign(noop(d.Venues, 1<<63+nonce), forever))
+		d.settle(d.sign(noop(d.Venues, 1<<62+nonce), forever))
 	}
 }
 

@@ -67,8 +67,10 @@ def test_a_journal_keeps_a_bar_that_was_given_up(chain: Harbour) -> None:
     for data in folders:
         shutil.rmtree(data)
         data.with_name("backup").rename(data)
-    chain.migrate("--give-up", "--key", "chair/councillor.key")
+    orders = chain.write_lines("changes", [{"suspend": {"venue": 1, "pledgees": "block"}}])
+    chain.migrate("--give-up", "--key", "chair/councillor.key", "--orders", orders)
     chain.start()
+    chain.decree([{"resume": 1}])
     chain.reopen(60, venue=1)
     cycle = chain.write_lines("own", [PAYMENT])
     assert chain.refusal("submit", cycle, *chain.desk(1, 50)) == "before_restart"

@@ -75,7 +75,7 @@ def test_a_failed_line_that_was_sent_again_in_another_form_is_paid_once(chain: C
 def test_read_keys_end_even_if_no_disk_was_lost(chain: Consortium) -> None:
     chain.run("delegate", "reader.key", *READER)
     chain.drain()
-    chain.migrate("--give-up")
+    assert chain.migrate("--give-up")["restarts"]
     chain.start()
     assert chain.refusal("account", 1, "--key", "reader.key") == "bad_credential"
 

@@ -270,7 +270,7 @@ func (v *Verifier) checkHandOver(h *HandOver) error {
 		return errors.New("is not signed by a quorum")
 	case h.Retires.Set && (!h.GivesUp || next.Version < 11 || h.Retires.Value > v.mostToRetire(old, next)):
 		return errors.New("retires account numbers that it may not")
-	case (h.Disputes.Set || h.EndsKeys) && (h.Online != nil || next.Version < 11):
+	case (h.Disputes.Set || h.EndsKeys) && (h.Online != nil || next.Version < 11) || h.EndsKeys && next.Version > 11:
 		return errors.New("disputes numbers or ends read keys, which it may not")
 	case (h.Rebuilt > 0 || len(h.SuspendsAccounts) > 0) && (h.Online != nil || next.Version < 11):
 		return errors.New("has a field that it may not")

@@ -41,4 +41,4 @@ An export of a chain on which no nonce was ever used is not known for a successo
 I meant to delete the journal's memory of lost withdrawals. A new key lifts bars too, so it stays. So does the doubt about account numbers after an unknown fork, which no hold replaces.
 
 ## The tests
-`crates/ledger/tests/ledger/holds.rs` has the ledger's rules. `crates/cli/tests/cli/following/restarts.rs` runs 24 seeds through two restarts. `check/migration/test_repeats.py` uses real processes, and the Go check's `hand-overs` schedule reopens against its own ledger.
+`crates/ledger/tests/ledger/holds.rs` has the ledger's rules. `crates/cli/tests/cli/following/restarts.rs` runs 24 seeds through two restarts. It fails in 14 seeds if any old id may be signed, in 16 if rights are not struck out, and in 4 if failed lines are not. It misses a receipt of an older history, which `repeats.rs` tests by itself. `check/migration/test_repeats.py` uses real processes, and the Go check's `hand-overs` schedule reopens against its own ledger.

@@ -17,7 +17,6 @@ use tidewater_validator::{Closing, Execution, Remains, Unlogged};
 
 use crate::ending::plan_at;
 use crate::fork::Sides;
-use crate::guards::Guards;
 use crate::pool::Pool;
 use crate::rebuilt::execute;
 use crate::suspensions::Suspensions;
@@ -294,7 +293,6 @@ impl Draft {
         if let Some(held) = heights_held.min().flatten().filter(|_| !self.gives_up) {
             self.heights.drop_batches_up_to(held);
         }
-        let may_undo = leaves_out.is_some() || self.wanted.is_some();
         let Self { chain, gives_up, reported, heard, heights, states, receipts, sides, .. } = self;
         let state = states.into_iter().next().map(|(_, it)| it).filter(|_| needs_state);
         let mut proofs = executed.iter().chain(reported.values().flat_map(|it| &it.council));
@@ -324,10 +322,7 @@ impl Draft {
         if gives_up {
             // A report that is at odds with the plan is named by a review.
             proposal.drops = proposal.check_reports_and(&chain, &heard).unwrap_or_default();
-            let undoes = may_undo || proposal.drops.is_some();
-            let due = Guards::of(&proposal, &chain, &sides, &[], undoes);
-            let plan = &mut proposal.hand_over.plan;
-            (plan.disputes_from, plan.ends_read_keys) = (due.disputes_from, due.ends_read_keys);
+            proposal.hand_over.plan.disputes_from = sides.disputed_from(&chain, &kept);
         }
         Ok(proposal)
     }

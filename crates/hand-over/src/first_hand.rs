@@ -19,7 +19,6 @@ use tidewater_validator::Remains;
 
 use crate::ending::closing_decree;
 use crate::fork::Sides;
-use crate::guards::Guards;
 use crate::pool::Pool;
 use crate::suspensions::Suspensions;
 use crate::testimony::{Heard, Statement};
@@ -171,29 +170,22 @@ impl FirstHand {
         Ok(dropped)
     }
 
-    /// Refuses a plan that guards less than one would that was drafted from these reports and the
-    /// signer's `own` certificates. The signer has found whether it `undoes` a payment.
-    pub(crate) fn check_guards(
+    /// Refuses a plan that disputes fewer account numbers than a fork shows it must, by these
+    /// reports and the signer's `own` certificates.
+    pub(crate) fn check_disputes(
         &self,
         proposal: &Proposal,
         own: &[Arc<CertifiedHeader>],
-        undoes: bool,
     ) -> Result<(), Refusal> {
         let (plan, chain, mut sides) = (proposal.plan(), &self.chain, self.sides.clone());
         own.iter().chain(&proposal.fork).for_each(|it| sides.add(it, chain));
-        let due = Guards::of(proposal, chain, &sides, &self.reports, undoes);
-        let disputes_enough = match (plan.disputes_from, due.disputes_from) {
+        let kept = proposal.heights.followed_by(proposal.rebuilt.as_ref());
+        let disputes_enough = match (plan.disputes_from, sides.disputed_from(chain, &kept)) {
             (Some(said), Some(due)) => said <= due,
             // A client that knows of a fork doubts every number, unless the plan names the first.
             (said, due) => said == due,
         };
-        if !disputes_enough {
-            Err(Refusal::MisstatesFork)
-        } else if due.ends_read_keys && !plan.ends_read_keys {
-            Err(Refusal::KeepsReadKeys)
-        } else {
-            Ok(())
-        }
+        if disputes_enough { Ok(()) } else { Err(Refusal::MisstatesFork) }
     }
 
     /// Refuses a plan that lifts a suspension which these reports show.

@@ -34,10 +34,6 @@ impl Sides {
         }
     }
 
-    pub(crate) fn headers(&self) -> impl Iterator<Item = &Header> {
-        self.0.values().flatten().map(|(header, _)| header)
-    }
-
     /// The certificates from which anyone finds the fork that these show, if they show one.
     pub(crate) fn proof(&self, kept: &Heights) -> Vec<Arc<CertifiedHeader>> {
         let rivals = self.lowest_rival(kept).into_iter().flat_map(|it| &self.0[&it.height]);

@@ -25,7 +25,6 @@ mod draft;
 mod ending;
 mod first_hand;
 mod fork;
-mod guards;
 mod heights;
 mod in_hex;
 mod landmarks;

@@ -143,11 +143,6 @@ pub enum Refusal {
          that both sides may have given out. Have someone else draft from every report that you have"
     )]
     MisstatesFork,
-    #[error(
-        "this plan keeps the read keys, although this folder or the reports show that it may undo a \
-         revocation. Have someone else draft from every report that you have, this validator's too"
-    )]
-    KeepsReadKeys,
     #[error("validator {validator}'s report {problem}")]
     BadReport { validator: ValidatorId, problem: String },
     #[error("this needs {needed} {what}, and has {found}; give the files of more")]
@@ -211,7 +206,6 @@ impl Refusal {
             | Self::FalselyRebuilt(_)
             | Self::LostSide(_)
             | Self::MisstatesFork
-            | Self::KeepsReadKeys
             | Self::BadPlan(_) => "bad_plan",
             Self::NotACouncillor => "not_a_councillor",
             Self::Store(error) => error.code(),

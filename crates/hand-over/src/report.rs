@@ -30,9 +30,6 @@ pub struct Report {
     pub drained: bool,
     /// Why not, if not.
     pub problem: Option<String>,
-    /// Whether it still has all that it synced: it is not empty, a copy, or damaged.
-    #[serde(default)]
-    pub intact: bool,
     /// The height from which on it can rebuild the state.
     pub replays_from: Height,
     /// The heights up to the highest at which it can, or up to the one that was asked for.

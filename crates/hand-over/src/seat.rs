@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use tidewater_ledger::{Gathering, State};
 use tidewater_store::{
-    AtBase, Choice, Conversion, Disk, Options, Replayed, Stopped, StoreError, Undrained,
+    AtBase, Choice, Conversion, Disk, Options, Replayed, Stopped, StoreError,
 };
 use tidewater_types::{Chain, Header, Height, HeightRecord, Plan, SecretKey};
 use tidewater_validator::{Execution, Remains};
@@ -119,7 +119,6 @@ impl Seat<'_> {
         let is_passed = |it: &Height| at.record.as_ref().is_some_and(|last| *it < last.height());
         let lower = height.filter(is_passed).and_then(|height| folder.height(height));
         let problem = self.undrained(&folder, &at)?;
-        let intact = matches!(folder.undrained(&at)?, None | Some(Undrained::Batch(..)));
         let remains =
             if lower.is_none() { self.remains(&folder, &at)? } else { Remains::default() };
 
@@ -160,7 +159,6 @@ impl Seat<'_> {
             previous: chain.epoch_id(),
             drained: problem.is_none(),
             problem,
-            intact,
             replays_from: folder.replays_from(),
             landmarks: Landmarks::of(
                 &folder,

@@ -27,9 +27,6 @@ pub(crate) struct Statement {
     pub validator: ValidatorId,
     /// The digest of its attempt's name.
     attempt: Option<Digest>,
-    intact: bool,
-    /// Whether its folder goes on above the height at which it was asked to end.
-    pub is_cut_short: bool,
     /// The last of its heights.
     pub last: Option<Header>,
     /// The digest of its vertices and parcels, and of the state of the ordering at `last`.
@@ -52,8 +49,6 @@ impl Statement {
         Self {
             validator: report.validator,
             attempt: report.attempt.as_ref().map(|name| REPORT.hash(name.as_bytes())),
-            intact: report.intact,
-            is_cut_short: report.passes_to.is_some(),
             last: report.heights.last().copied(),
             graph: graph_digest(report),
             trail: report.landmarks.digests().collect(),
@@ -82,7 +77,6 @@ impl Statement {
     fn digest(&self, chain: &Chain, token: Digest) -> Digest {
         let mut bytes = ((chain.epoch_id(), token), (self.validator, self.last)).encode().to_vec();
         ((self.attempt, self.state_at), (self.orders_to, self.pays_to)).put(&mut bytes);
-        (self.intact, self.is_cut_short).put(&mut bytes);
         self.graph.put(&mut bytes);
         self.trail.put(&mut bytes);
         REPORT.hash(&bytes)
@@ -259,14 +253,6 @@ impl Proposal {
     pub(crate) fn statements(&self, ending: &Chain) -> impl Iterator<Item = &Statement> {
         let open = |&(id, token): &(_, _)| self.testimony.open(ending, id, token);
         self.plan().tokens.iter().filter_map(open)
-    }
-
-    /// How many of its reporters have intact folders, and have not been `heard` to say otherwise.
-    pub(crate) fn count_intact(&self, ending: &Chain, heard: &[Heard]) -> usize {
-        let lost = || heard.iter().filter(|it| it.is_current && !it.said.intact);
-        let is_intact =
-            |said: &&Statement| said.intact && lost().all(|it| it.said.validator != said.validator);
-        self.statements(ending).filter(is_intact).count()
     }
 
     /// Those of its landmarks that `f + 1` reporters of the kept side have signed. Any other may be

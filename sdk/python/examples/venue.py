@@ -8,6 +8,10 @@ to 47, so number 17 of 2027-01-04 has the id 270104_00017. Deals have the day's 
 A short member's trades are taken out, and the rest settle. Each run then tries those once more, under the
 next of the day's numbers from 48 to 99. So fund the member, and run it again.
 With `--deals` it first settles its deals with other venues, which run this same program.
+
+After a restart of the chain, run `tidewater reopen --id N`. Then finish the day with `--reopened N FIRST`,
+where FIRST is the lowest of the day's numbers that was never sent. Only the cycles from that one on move
+above N, since the others must be repeated under their own ids.
 """
 
 import argparse
@@ -21,7 +25,18 @@ from pathlib import Path
 from deals import Deal, read_deals, settle_deal
 from sheet import SheetError, read_rows
 
-from tidewater import AccountsRead, Client, Failed, Genesis, Key, Netting, Settle, TidewaterError, Venue
+from tidewater import (
+    AccountsRead,
+    Client,
+    Cursor,
+    Failed,
+    Genesis,
+    Key,
+    Netting,
+    Settle,
+    TidewaterError,
+    Venue,
+)
 
 CYCLE_S = 1800
 IDS_IN_A_DAY = 100_000
@@ -76,17 +91,17 @@ async def net(venue: Venue, cycle_id: int, trades: list[Settle]) -> Cycle:
 
 
 async def settle_day(
-    venue: Venue, days_first_id: int, day: dict[int, list[Settle]]
+    venue: Venue, ids: list[int], day: dict[int, list[Settle]]
 ) -> tuple[list[Cycle], list[tuple[Settle, Failed]]]:
     """Returns every cycle, and the trades that have still not settled."""
-    cycles = [await net(venue, days_first_id + number, trades) for number, trades in day.items()]
+    cycles = [await net(venue, ids[number], trades) for number, trades in day.items()]
     failures = [failure for cycle in cycles for failure in cycle.failures()]
     # What a retry holds follows from the receipts before it, so it too is the same in every run.
     for number in RETRY_NUMBERS:
         if not failures:
             break
-        is_new = not (await venue.paid(days_first_id + number)).final
-        cycles.append(await net(venue, days_first_id + number, [trade for trade, _ in failures]))
+        is_new = not (await venue.paid(ids[number])).final
+        cycles.append(await net(venue, ids[number], [trade for trade, _ in failures]))
         failures = cycles[-1].failures()
         if is_new:
             break
@@ -101,7 +116,7 @@ async def reconcile(client: Client, venue: Venue, opening: AccountsRead, cycles:
     balances = {number: account.balance for number, account in opening.accounts.items()}
     shown, others = [], 0
     # An earlier run may have settled cycles before this one read its opening balances.
-    after = min(receipts[0].header.height - 1, opening.header.height)
+    after = Cursor(opening.header.epoch, min(receipts[0].header.height - 1, opening.header.height))
     async for header, movements in client.statement(venue.number, after=after, until=closing.header.height):
         for movement in movements:
             if header.height > opening.header.height and movement.account in balances:
@@ -131,9 +146,14 @@ async def main() -> None:
     parser.add_argument("--key", type=Path, required=True)
     parser.add_argument("--journal", type=Path, required=True, help="a cache, which is made if missing")
     parser.add_argument("--day", type=date.fromisoformat, required=True, help="such as 2027-01-04")
+    parser.add_argument("--reopened", type=int, nargs=2, metavar=("N", "FIRST"), help="see above")
     options = parser.parse_args()
 
     days_first_id = int(f"{options.day:%y%m%d}") * IDS_IN_A_DAY
+    ids = [days_first_id + number for number in range(RETRY_NUMBERS.stop)]
+    if options.reopened:
+        reopened_at, first = options.reopened
+        ids[first:] = (reopened_at + 1 + step for step in range(len(ids) - first))
     day = read_trades(options.trades) if options.trades else {}
     deals = read_deals(options.deals, days_first_id) if options.deals else []
     if not day and not deals:
@@ -147,7 +167,7 @@ async def main() -> None:
                 kept = {number for number, one in opening.accounts.items() if one.venue == venue.number}
                 if strangers := accounts - kept:
                     raise BooksError(f"account {min(strangers)} is not this venue's")
-                cycles, failures = await settle_day(venue, days_first_id, day)
+                cycles, failures = await settle_day(venue, ids, day)
                 await reconcile(client, venue, opening, cycles)
                 for trade, failure in failures:
                     print(f"trade {trade.ref}: {failure}", file=sys.stderr)

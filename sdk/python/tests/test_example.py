@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 from codec import batches_in
-from network import OPENING_BALANCE, Network, Request, intercepted
+from network import OPENING_BALANCE, PROGRAM, Network, Request, intercepted, localnet
 
 from tidewater import Client, Sender, Settle, Venue, nonces_of
 
@@ -141,3 +141,26 @@ def test_a_spreadsheets_trades_are_the_same_day_and_a_bad_cell_is_named(
     saved = "".join(f"{line.upper().replace(',', '; ')};note\r\n" for line in lines)
     assert "2 of 2 trades" in run(f"\ufeff{saved};;;;;;;\r\n").stdout
     assert run("\n".join(lines) + ".5").stderr.startswith("error: line 3 of")
+
+
+@pytest.mark.anyio
+async def test_after_a_restart_only_the_new_cycles_move_above_the_reopening(tmp_path: Path) -> None:
+    def run(*words: str | Path) -> subprocess.CompletedProcess[str]:
+        return subprocess.run(words, capture_output=True, text=True, timeout=120)
+
+    with localnet(tmp_path) as network:
+        await asyncio.to_thread(kill_halfway, network, committed=True)
+    configs = [validator["command"][-1] for validator in network.description["validators"]]
+    assert run(PROGRAM, "migrate", "all", "--give-up", *configs).returncode == 0
+    with localnet(tmp_path) as network:
+        example, reopening = command(network, network.genesis_file), "27010450000"
+        assert "on hold" in run(*example).stderr
+        assert run(PROGRAM, "reopen", *example[3:9], "--id", reopening).returncode == 0
+        assert "from before a restart" in run(*example).stderr
+        first = str(FIRST_ID % 100 + HALFWAY + 1)
+        for _ in range(2):
+            finished = run(*example, "--reopened", reopening, first)
+            assert finished.returncode == 0, finished.stderr
+        async with Client(network.genesis) as client:
+            read = await client.accounts(gross_changes())
+    assert {number: one.balance - OPENING_BALANCE for number, one in read.accounts.items()} == gross_changes()

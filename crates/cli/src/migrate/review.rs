@@ -80,7 +80,8 @@ pub struct Review {
     #[serde(skip_serializing_if = "Option::is_none")]
     retires_below: Option<AccountId>,
     disputes_from: Option<AccountId>,
-    ends_read_keys: bool,
+    /// Whether it holds every venue, and ends every read key.
+    restarts: bool,
     /// The parameters that change.
     parameters: BTreeMap<String, u64>,
     /// What it does to the venues, in words.
@@ -142,7 +143,7 @@ impl Review {
             goes_back_to: (plan.base.height < ending.base_height()).then(|| plan.base.epoch()),
             retires_below: plan.retires_below,
             disputes_from: plan.disputes_from.filter(|first| first.0 < u32::MAX),
-            ends_read_keys: plan.ends_read_keys,
+            restarts: plan.restarts(&ending),
             parameters,
             venues: suspensions.chain(venue_changes(old, new)).collect(),
             ids: proposal.rooms.clone(),
@@ -228,10 +229,11 @@ impl fmt::Display for Review {
                 "Both sides of a FORK may have given out the account numbers from {first} on."
             )?;
         }
-        if self.ends_read_keys {
-            writeln!(f, "It ENDS EVERY READ KEY, since it may undo a revocation.")?;
-        } else if self.gives_up {
-            writeln!(f, "It keeps the read keys, which is safe only if it undoes no receipt.")?;
+        if self.restarts {
+            if !self.gives_up {
+                writeln!(f, "This chain has given heights up before, so its upgrade restarts it once.")?;
+            }
+            writeln!(f, "It ENDS EVERY READ KEY, and HOLDS EVERY VENUE until that runs `tidewater reopen`.")?;
         }
         if let Some(height) = self.unchecked_receipts.iter().min() {
             let advice = "A signer checks those that its log reaches, so let an archive sign first";

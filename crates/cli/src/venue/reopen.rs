@@ -16,7 +16,7 @@ use super::words;
 use crate::output::{Failure, Format};
 
 #[derive(clap::Args)]
-#[command(mut_arg("id", |id| id.help(ID_HELP).required(false).default_value_if("show", "true", "0")))]
+#[command(mut_arg("id", |id| id.help(ID_HELP).required(false).required_unless_present("show").default_value_if("show", "true", "0")))]
 pub struct Options {
     /// Lines that put your rights back as they should be, such as {"mandate": {"account": 4,
     /// "venue": 0, "allow": false}}. They run first, and if one fails the hold stays.
@@ -24,7 +24,7 @@ pub struct Options {
     #[command(flatten)]
     desk: Desk,
     /// Only shows your mandates, limits and pledges, and sends nothing. It needs no --id.
-    #[arg(long, conflicts_with = "corrections", required_unless_present = "id")]
+    #[arg(long, conflicts_with = "corrections")]
     show: bool,
     /// The directory whose names the corrections use.
     #[arg(long, value_name = "FILE", requires = "corrections")]

@@ -30,6 +30,15 @@ impl Venue {
         id: u64,
         corrections: Vec<Instruction>,
     ) -> Result<Vec<Settled>, Error> {
+        let answer = Box::pin(self.reopen_now(id, corrections)).await;
+        self.checking_refusal(id, answer).await
+    }
+
+    async fn reopen_now(
+        &self,
+        id: u64,
+        corrections: Vec<Instruction>,
+    ) -> Result<Vec<Settled>, Error> {
         check_id(id)?;
         let is_correction = |line: &Instruction| {
             line.transaction.is_amendment()
@@ -42,7 +51,7 @@ impl Venue {
         cycle.transactions.push(Transaction::Reopen {}.into());
         let (cuts, digest) = cycle.cut_for_id()?;
         let cycle = Arc::new(cycle);
-        self.client().ask_for_hand_overs().await?;
+        self.client().latest_header().await?;
         let history = self.client().chain().latest().history();
 
         let attempt = || async {

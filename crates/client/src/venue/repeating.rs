@@ -89,7 +89,8 @@ impl Venue {
         }
         // A line that is struck out may be longer than it was.
         if alters_a_slice {
-            let cycle = Cycle::new(Vec::from_iter(batches.iter().flat_map(Batch::instructions)));
+            let lines = Vec::from_iter(batches.iter().flat_map(Batch::instructions));
+            let cycle = Cycle { joins_nets: true, ..Cycle::new(lines) };
             cycle.check_size().or(Err(Error::BeforeRestart(id)))?;
         }
         Ok(batches)

@@ -134,7 +134,7 @@ impl Seat<'_> {
         }
         if let Some(reports) = reports {
             reports.check_suspensions(proposal)?;
-            reports.check_guards(proposal, &side_of(&folder, plan)?, reported.is_some())?;
+            reports.check_disputes(proposal, &side_of(&folder, plan)?)?;
             // Even a whole folder cannot show a fork, or a suspension, that only others hold.
             reports.count(validator)?;
         }

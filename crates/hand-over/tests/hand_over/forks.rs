@@ -324,7 +324,6 @@ fn sign_a_forks_repair_after(change: impl Fn(&mut Proposal)) -> Result<(), Refus
     let mut draft = Draft::new(&network.chain, reports[0].heights.last().map(|it| it.height), true);
     reports.iter().for_each(|it| draft.add(it.clone()).unwrap());
     let mut proposal = draft.finish().unwrap();
-    assert!(proposal.plan().ends_read_keys);
     assert!(proposal.plan().disputes_from.is_some_and(|first| first.0 < u32::MAX));
     change(&mut proposal);
     network.sign_against((&reports, &[]), 1, &mut proposal, Some(Height(u64::MAX))).map(drop)
@@ -376,22 +375,8 @@ fn a_forks_repair_is_signed_although_only_its_drafter_was_sent_the_lost_sides_re
 }
 
 #[test]
-fn nobody_signs_a_forks_repair_that_keeps_the_read_keys() {
+fn a_forks_repair_is_signed_as_it_was_drafted() {
     sign_a_forks_repair_after(|_| ()).unwrap();
-    let signed = sign_a_forks_repair_after(|it| it.hand_over.plan.ends_read_keys = false);
-    assert_eq!(code(signed), "bad_plan");
-}
-
-#[test]
-fn nobody_signs_a_plan_that_keeps_the_read_keys_after_too_many_lost_disks() {
-    for (lost, answer) in [(2, "ok"), (3, "bad_plan")] {
-        let mut network = Network::drained(4);
-        (1..=lost).for_each(|id| network.wipe(id));
-        let mut proposal = network.draft(&[0, 1, 2, 3], true).unwrap();
-        proposal.hand_over.plan.ends_read_keys = false;
-        let reports = [1, 2, 3].map(|id| network.report(id).unwrap());
-        assert_eq!(code(network.sign_against((&reports, &[]), 0, &mut proposal, None)), answer);
-    }
 }
 
 #[test]
