@@ -14,9 +14,7 @@ mod place;
 use std::sync::Arc;
 
 use tidewater_ledger::{Gathering, State};
-use tidewater_store::{
-    AtBase, Choice, Conversion, Disk, Options, Replayed, Stopped, StoreError,
-};
+use tidewater_store::{AtBase, Choice, Conversion, Disk, Options, Replayed, Stopped, StoreError};
 use tidewater_types::{Chain, Header, Height, HeightRecord, Plan, SecretKey};
 use tidewater_validator::{Execution, Remains};
 

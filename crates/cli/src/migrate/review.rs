@@ -231,9 +231,15 @@ impl fmt::Display for Review {
         }
         if self.restarts {
             if !self.gives_up {
-                writeln!(f, "This chain has given heights up before, so its upgrade restarts it once.")?;
+                writeln!(
+                    f,
+                    "This chain has given heights up before, so its upgrade restarts it once."
+                )?;
             }
-            writeln!(f, "It ENDS EVERY READ KEY, and HOLDS EVERY VENUE until that runs `tidewater reopen`.")?;
+            writeln!(
+                f,
+                "It ENDS EVERY READ KEY, and HOLDS EVERY VENUE until that runs `tidewater reopen`."
+            )?;
         }
         if let Some(height) = self.unchecked_receipts.iter().min() {
             let advice = "A signer checks those that its log reaches, so let an archive sign first";
