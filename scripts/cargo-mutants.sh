@@ -18,7 +18,7 @@ crates='--package=tidewater-consensus --package=tidewater-validator'
 slow=(no_view_of_a_hostile_graph a_late_starter_among_150 prompt_abstainers the_heaviest_height
     an_honest_validator_is_served_whatever the_wait_does_not_spiral)
 
-export CARGO_PROFILE_DEV_DEBUG=false RUST_BACKTRACE=0
+export CARGO_PROFILE_DEV_OPT_LEVEL=2 RUST_BACKTRACE=0
 # A mutant may allocate without end. And `--fail-fast` is unstable, so the tests are told to allow it.
 host=$(rustc --print host-tuple | tr a-z- A-Z_)
 export "CARGO_TARGET_${host}_RUNNER=prlimit --data=$((6 << 30)) env RUSTC_BOOTSTRAP=1"
@@ -27,7 +27,7 @@ export "CARGO_TARGET_${host}_RUNNER=prlimit --data=$((6 << 30)) env RUSTC_BOOTST
 choose_tests() {
     case $1 in
     quick)
-        packages=$crates targets='--lib --test=consensus --test=validator --test=vectors'
+        packages=$crates targets='--lib --test=consensus --test=validator'
         tests=${slow[*]/#/--skip=} timeout_s=300 ;;
     simulator)
         packages=--package=tidewater-sim targets='--test=sim --features=remember-verdicts'

@@ -286,12 +286,14 @@ fn no_fault_loses_anything(options: Options, keeps_all: bool, rounds: Range<u64>
 }
 
 #[test]
+#[ignore = "slow, so .ci/rust runs it"]
 fn no_failed_call_costs_a_height_or_a_vertex_while_segments_are_pruned_and_compacted() {
     no_fault_loses_anything(options(Retention::Bytes(0)), false, 26..36);
 }
 
 /// The first checkpoint ripens during these rounds, and the fifth is written.
 #[test]
+#[ignore = "slow, so .ci/rust runs it"]
 fn no_failed_call_costs_a_height_or_a_vertex_while_a_checkpoint_ripens() {
     no_fault_loses_anything(ripening(Retention::Bytes(0), 64), false, 79..83);
 }

@@ -206,6 +206,7 @@ fn nets_that_do_not_fit_together_end_no_later_than_if_they_took_turns() {
 
 /// At 0.5 Mbit/s the slow net's last four slices take 340 heights. Here they have 1,080.
 #[test]
+#[ignore = "slow, so .ci/rust runs it"]
 fn a_slow_net_ends_beside_a_venue_that_sends_one_large_net_after_another() {
     let (mut heights, mut uploads) = (Heights::new(), vec![Upload::new(0, 0, 54, 85)]);
     heights.run(50 * 85, &mut uploads);
@@ -221,6 +222,7 @@ fn a_slow_net_ends_beside_a_venue_that_sends_one_large_net_after_another() {
 }
 
 #[test]
+#[ignore = "slow, so .ci/rust runs it"]
 fn a_slow_net_has_its_turn_though_fast_ones_keep_the_room_full() {
     let mut heights = Heights::new();
     let mut uploads = Vec::from_iter((1..9).map(|venue| Upload::new(venue, 0, 54, 1)));

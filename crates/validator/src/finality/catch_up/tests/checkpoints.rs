@@ -24,6 +24,7 @@ fn pruned(size: u16, holds: impl Fn(u16, u64) -> bool + 'static) -> Scene {
 /// At 40,000 transactions a second a checkpoint is due every 1,800 heights. The return is at the
 /// worst moment, just before the next is ripe. An archive must replay everything.
 #[test]
+#[ignore = "slow, so .ci/rust runs it"]
 fn one_that_was_away_for_ten_minutes_is_current_within_30_s_among_48_liars() {
     for is_archive in [false, true] {
         let mut scene = Scene::with(Config { archive: is_archive, ..config(150) }, 5400);
@@ -106,6 +107,7 @@ fn liars_get_no_long_turns_while_few_honest_peers_have_a_checkpoint() {
 }
 
 #[test]
+#[ignore = "slow, so .ci/rust runs it"]
 fn a_checkpoint_that_few_hold_is_never_begun_again() {
     for (size, holders, limit_s) in [(150, 3, 135), (150, 1, 400), (64, 1, 400), (7, 1, 400)] {
         let mut scene = pruned(size, move |peer, _| (2..2 + holders).contains(&peer));
@@ -131,6 +133,7 @@ fn heights_that_a_liar_drips_do_not_put_off_a_checkpoint() {
 }
 
 #[test]
+#[ignore = "slow, so .ci/rust runs it"]
 fn a_checkpoint_that_only_liars_hold_does_not_hold_up_the_heights() {
     for vice in &VICES {
         let mut scene = Scene::among(150, 1064);
@@ -176,6 +179,7 @@ fn a_checkpoint_of_the_very_next_height_is_a_way_past_that_height() {
 
 /// It has executed the checkpoint's height, and the heights before that are pruned.
 #[test]
+#[ignore = "slow, so .ci/rust runs it"]
 fn the_certificate_of_a_checkpoint_that_is_already_ordered_comes_first() {
     for (vice, last_holder) in VICES.iter().flat_map(|vice| [(vice, 149), (vice, 50)]) {
         let mut scene = pruned(150, move |peer, _| (50..=last_holder).contains(&peer));
