@@ -21,7 +21,7 @@ A verifier sees only signatures, which last for ever. So some party must sign on
 | **A call for each plan, and a last signature** | The call is the old command at its old place. It also finds a dropped suspension, or notes that cannot be written, before any seal. |
 
 ## Attacks on the design
-- **A sealed folder reports again.** A new token would make it stale for its first plan, if that were picked. So it keeps its token. The seal lists every plan signed, since a folder that lacks the seal of a plan that it signed counts as an old image. A seal for the epoch alone would have vouched for an image that was sealed for a rival.
+- **A sealed folder reports again.** A new token would make it stale for its first plan, if that were picked. So it keeps its token. The seal lists every plan signed, since a folder that lacks the seal of a plan that it signed counts as an old image.
 - **A folder that an earlier release sealed.** Its councillors signed first and kept no notes. Such a seal has no list, and binds to its one plan. No plan below protocol 12 is begun.
 - **A decree's hand-over needs no councillor,** so it could verify beside the picked plan. A validator whose log has that epoch's last height signs only that hand-over. Stopped validators sign it only at the council's call, which for this plan is binding. That is safe since the plan carries its state, and each councillor executes it: any folder can then sign.
 - **Only graphs give that last height.** No honest intact signer can have signed online, so an ordinary plan goes on, and the pending decree is dropped. Over `f` lost disks and liars can then leave a rival. That is a limit.
@@ -30,5 +30,6 @@ A verifier sees only signatures, which last for ever. So some party must sign on
 - **A reused name for an attempt** let an old report pass. Each validator notes its names beside its epochs file, and refuses one from before it last ran.
 
 ## Wrong guesses
+- That only the picked plan's own seal should vouch for a folder. Seed 66 of the random test, at `TIMES=4`, ended with an honest validator that had no part in that plan, beside a liar that had signed it. It became `forgotten`, and the rest were no quorum. A seal for any plan that the council might have picked now vouches, since no rival can exist, and the test starts only the honest.
 - That `epochs.json.left` had to be folded into `epochs.json`. Only a rival of the latest hand-over halts a validator, and the upgrade makes a later one.
 - That a read-only config folder should be refused at the first start. An operator would then point `epochs_file` at the data volume, which is what the program now does by itself.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
-use tidewater_hand_over::{Approval, Draft, Notes, Orders, Proposal, Refusal, Report};
+use tidewater_hand_over::{Approval, Consent, Draft, Notes, Orders, Proposal, Refusal, Report};
 use tidewater_types::*;
 
 use crate::network::{COUNCILLOR, Network, code, key};
@@ -178,11 +178,13 @@ fn among_liars_that_sign_everything_one_plan_verifies_and_the_rest_can_always_fi
             }
             assert_eq!(verified(&network, &plans, liars), [last.plan().digest()], "{run}");
             endings += usize::from(last.plan().online.is_some());
-            ids.iter().for_each(|id| _ = network.apply(*id, &last).expect(&run));
-            let is_whole = last.hand_over.validators.iter().filter(|it| honest.contains(&it.0.0));
-            // One that had no part in the picked plan rejoins, for which it needs a quorum of others.
-            let running = if is_whole.count() == honest.len() { honest } else { &ids[..] };
-            running.iter().for_each(|id| network.start(*id));
+            for id in honest {
+                // The operator of one that has signed nothing vouches for it, as the manual says.
+                let never_ran = network.files(*id).keys().all(|name| !name.starts_with("sealed"));
+                let (consent, done) = (Consent { never_ran, ..Consent::default() }, |_| Ok::<_, Refusal>(()));
+                network.seat(*id).apply(Some(&last), consent, [0; 32], |_| Some(true), done).expect(&run);
+                network.start(*id);
+            }
             assert!(network.goes_on(), "{run}");
         }
     }
@@ -231,6 +233,23 @@ fn a_bare_quorum_that_splits_beside_a_lost_validator_comes_to_one_plan() {
     assert_eq!(code(council.approve(0, &network.chain, other)), "already_signed");
     picked.enact(&network.chain, false).unwrap();
     (0..3).for_each(|id| network.join(id, picked));
+    assert!(network.goes_on());
+}
+
+/// Validator 2 has no part in the plan that is picked, which 3 signs before it goes silent.
+#[test]
+fn a_folder_that_is_sealed_only_for_another_plan_helps_to_start_the_new_epoch() {
+    let (mut council, mut network) = Councillors::found(4, 0);
+    network.stop_all();
+    let [_, picked] = [(&ALL[..], &[2][..]), (&[0, 1, 3], &[0, 1, 3])].map(|(reporters, signers)| {
+        let mut plan = network.draft(reporters, false).unwrap();
+        council.both(&network.chain, &mut plan);
+        signers.iter().for_each(|id| _ = network.seat(*id).sign(&mut plan).unwrap());
+        council.both(&network.chain, &mut plan);
+        plan
+    });
+    picked.enact(&network.chain, false).unwrap();
+    (0..3).for_each(|id| network.join(id, &picked));
     assert!(network.goes_on());
 }
 
