@@ -412,7 +412,9 @@ impl Seat<'_> {
             heights: if taken.is_empty() { vec![base] } else { taken },
         });
         // A folder that took no part in the hand-over may be an image from any time before it.
-        let is_vouched = consent.never_ran || folder.is_sealed_for(latest.digest()) || folder.was_awaiting_the_pick();
+        let is_vouched = consent.never_ran
+            || folder.is_sealed_for(latest.digest())
+            || folder.was_awaiting_the_pick();
         let is_current = (is_vouched && !folder.has_forgotten())
             || token.is_some_and(|token| latest.tokens.contains(&token));
         let last_signed = hand_overs[epoch.0 as usize..].iter().rfind(|it| {

@@ -181,8 +181,12 @@ fn among_liars_that_sign_everything_one_plan_verifies_and_the_rest_can_always_fi
             for id in honest {
                 // The operator of one that has signed nothing vouches for it, as the manual says.
                 let never_ran = network.files(*id).keys().all(|name| !name.starts_with("sealed"));
-                let (consent, done) = (Consent { never_ran, ..Consent::default() }, |_| Ok::<_, Refusal>(()));
-                network.seat(*id).apply(Some(&last), consent, [0; 32], |_| Some(true), done).expect(&run);
+                let (consent, done) =
+                    (Consent { never_ran, ..Consent::default() }, |_| Ok::<_, Refusal>(()));
+                network
+                    .seat(*id)
+                    .apply(Some(&last), consent, [0; 32], |_| Some(true), done)
+                    .expect(&run);
                 network.start(*id);
             }
             assert!(network.goes_on(), "{run}");
@@ -241,13 +245,14 @@ fn a_bare_quorum_that_splits_beside_a_lost_validator_comes_to_one_plan() {
 fn a_folder_that_is_sealed_only_for_another_plan_helps_to_start_the_new_epoch() {
     let (mut council, mut network) = Councillors::found(4, 0);
     network.stop_all();
-    let [_, picked] = [(&ALL[..], &[2][..]), (&[0, 1, 3], &[0, 1, 3])].map(|(reporters, signers)| {
-        let mut plan = network.draft(reporters, false).unwrap();
-        council.both(&network.chain, &mut plan);
-        signers.iter().for_each(|id| _ = network.seat(*id).sign(&mut plan).unwrap());
-        council.both(&network.chain, &mut plan);
-        plan
-    });
+    let [_, picked] =
+        [(&ALL[..], &[2][..]), (&[0, 1, 3], &[0, 1, 3])].map(|(reporters, signers)| {
+            let mut plan = network.draft(reporters, false).unwrap();
+            council.both(&network.chain, &mut plan);
+            signers.iter().for_each(|id| _ = network.seat(*id).sign(&mut plan).unwrap());
+            council.both(&network.chain, &mut plan);
+            plan
+        });
     picked.enact(&network.chain, false).unwrap();
     (0..3).for_each(|id| network.join(id, &picked));
     assert!(network.goes_on());
