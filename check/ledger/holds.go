@@ -51,40 +51,35 @@ func (s *State) meetsHold(b *wire.Batch) bool {
 	if slices.ContainsFunc(b.Signers(), isDue) && (len(b.Cosigners) > 0 || slices.ContainsFunc(b.Txs, movesMoney)) {
 		return true
 	}
-	return len(s.holds) > 0 && slices.ContainsFunc(debited(b.Txs), func(id uint64) bool { return s.waits(b.Signers(), id) })
+	return len(s.holds) > 0 && s.anyWaits(b.Signers(), b.Txs)
 }
 
 func movesMoney(tx wire.Tx) bool {
 	return slices.Contains([]wire.Kind{wire.Settle, wire.Sweep, wire.Net, wire.Issue, wire.Redeem}, tx.Kind)
 }
 
-func debited(txs []wire.Tx) (ids []uint64) {
-	for _, tx := range txs {
+func (s *State) anyWaits(signers []uint64, txs []wire.Tx) bool {
+	return slices.ContainsFunc(txs, func(tx wire.Tx) bool {
 		if tx.Kind == wire.Sweep || tx.Kind == wire.Redeem {
-			ids = append(ids, tx.Account)
+			return s.waits(signers, tx.Account, false)
 		}
-		for _, p := range tx.Postings {
-			if p.Delta < 0 {
-				ids = append(ids, p.Account)
-			}
-		}
-		ids = append(ids, debited(tx.Trades)...)
-	}
-	return ids
+		waits := func(p wire.Posting) bool { return p.Delta < 0 && s.waits(signers, p.Account, true) }
+		return slices.ContainsFunc(tx.Postings, waits) || s.anyWaits(signers, tx.Trades)
+	})
 }
 
 // waits says whether a debit of an account by these signers must wait for a hold.
-func (s *State) waits(signers []uint64, id uint64) bool {
+func (s *State) waits(signers []uint64, id uint64, mayDraw bool) bool {
 	if !s.exists(id) {
 		return false
 	}
 	p := s.profiles[id]
-	hasHeldFunder := p.Funder.Set && s.isHeld(p.Funder.Value) &&
+	isPledgee := p.Restriction == wire.Pledged && slices.Contains(signers, p.Pledge.Venue)
+	hasHeldFunder := mayDraw && !isPledgee && !s.isSuspended(id) && p.Funder.Set && s.isHeld(p.Funder.Value) &&
 		(s.profiles[p.Funder.Value].Keeper == p.Keeper || s.profiles[p.Funder.Value].HasMandate(p.Keeper))
 	administration, isAdministered := s.administrations[p.Keeper]
 	return (s.isHeld(id) || hasHeldFunder) && slices.ContainsFunc(signers, func(signer uint64) bool {
-		return signer == p.Keeper || p.HasMandate(signer) || isAdministered && administration.By == signer ||
-			p.Restriction == wire.Pledged && p.Pledge.Venue == signer
+		return signer == p.Keeper || p.HasMandate(signer) || isAdministered && administration.By == signer || isPledgee
 	})
 }
 

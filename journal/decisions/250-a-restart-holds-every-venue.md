@@ -33,7 +33,7 @@ No plan has a new field. Whether a hand-over is a restart follows from `gives_up
 ## What is left
 A lost id above N counts as new. Only the venue knows its ids, and `reopen` refuses an N that the ledger or its journal refutes.
 
-A lost release leaves the pledge in force, and only the pledgee or the council can end it. The keeper sees it before it reopens, and loses nothing while it waits. A pledge that ran out while the chain was down is not extended.
+A lost release leaves the pledge in force, and only the pledgee or the council can end it. The keeper sees it before it reopens, and loses nothing while it waits. A pledge that ran out while the chain was down is not extended. One that lapsed after a lost `reopen` [is in force again](../bugs/ledger/a-lost-reopen-revives-a-pledge.md).
 
 An export of a chain on which no nonce was ever used is not known for a successor's.
 

@@ -77,26 +77,34 @@ pub(crate) fn meets_hold(batch: &Batch, venues: &Venues, profiles: &Profiles) ->
 
 fn debits_a_held_account(batch: &Batch, profiles: &Profiles) -> bool {
     let signers = batch.signers();
-    let waits = |account| waits_for_a_hold(account, &signers, profiles);
+    let waits = |account, may_draw| waits_for_a_hold(account, may_draw, &signers, profiles);
     let any_waits =
-        |postings: &[Posting]| postings.iter().any(|it| it.delta < 0 && waits(it.account));
+        |postings: &[Posting]| postings.iter().any(|it| it.delta < 0 && waits(it.account, true));
     batch.transactions().any(|transaction| match transaction {
         Transaction::Settle(postings) => any_waits(&postings),
         Transaction::Net(net) => any_waits(net.postings()),
         Transaction::Sweep { from: account, .. } | Transaction::Redeem { account, .. } => {
-            waits(account)
+            waits(account, false)
         }
         _ => false,
     })
 }
 
 /// A debit with no claim to the account fails as ever, so that a stranger learns nothing from it.
-fn waits_for_a_hold(account: AccountId, signers: &Signers, profiles: &Profiles) -> bool {
+fn waits_for_a_hold(
+    account: AccountId,
+    may_draw: bool,
+    signers: &Signers,
+    profiles: &Profiles,
+) -> bool {
     let standing = &profiles.standing;
     let Some(profile) = profiles.get(account) else { return false };
     let is_held_funder =
         |funder: &Profile| standing.is_held(funder) && funder.may_be_debited_by(profile.venue);
-    let is_held = standing.is_held(profile)
-        || profile.funder.and_then(|funder| profiles.get(funder)).is_some_and(is_held_funder);
+    // A pledgee never draws, and its pledge could lapse while it waited for another venue's hold.
+    let is_pledgee = |signer| profile.restriction.pledge().is_some_and(|it| { it.venue } == signer);
+    let may_draw = may_draw && !standing.is_suspended(profile) && !signers.iter().any(is_pledgee);
+    let funder = profile.funder.filter(|_| may_draw).and_then(|funder| profiles.get(funder));
+    let is_held = standing.is_held(profile) || funder.is_some_and(is_held_funder);
     is_held && signers.iter().any(|signer| standing.has_claim(signer, profile))
 }

@@ -83,7 +83,7 @@ impl fmt::Display for Report {
             let line = serde_json::to_string(line).or(Err(fmt::Error))?;
             writeln!(
                 f,
-                "The restart UNDID this line of the id {id}, and no repeat makes it again: {line}"
+                "A restart UNDID this line of the id {id}, and no repeat makes it again: {line}"
             )?;
         }
         write!(f, "At height {} (verified), venue {venue} ", rights.height)?;

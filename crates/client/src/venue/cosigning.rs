@@ -194,7 +194,8 @@ impl Venue {
     /// which may be another draft of it. `Superseded` has the receipt of this venue's withdrawal, and
     /// means never: this withdraws when the draft cannot commit, and a cosigner's also when it expires.
     ///
-    /// A drafter may get `Expired`, **which is not final**: draft it again, or withdraw.
+    /// A drafter may get `Expired`, **which is not final**: draft it again, or withdraw. So may a
+    /// cosigner whose receipt a restart has lost.
     pub async fn conclude(&self, id: u64, drafts: &[Draft]) -> Result<Settled, Error> {
         self.conclude_in_one_history(id, drafts, false).await
     }
@@ -256,7 +257,10 @@ impl Venue {
             let renews = |latest: &&Batch| {
                 latest.terms().deadline > batch.terms().deadline && has(latest, &trade)
             };
-            let may_renew = allows_renewal || batch.terms().venue == self.id();
+            // A trade that was paid, and that a restart has lost, waits to be signed again.
+            let may_renew = allows_renewal
+                || batch.terms().venue == self.id()
+                || recorded.has_lost_receipt_of(&batch, &self.client().chain().latest());
             match (recorded.draft().filter(renews), fate) {
                 (Some(latest), _) => batch = latest.clone(),
                 (None, Fate::Expired(proof))

@@ -15,7 +15,7 @@ use crate::remote::GRACE;
 use crate::witness::place;
 
 /// What is known of an epoch whose history is gone.
-struct Pruned {
+pub(super) struct Pruned {
     /// Neither this header nor any below it can be anchored.
     from: Header,
     /// The venue's used nonces, at that height or later.
@@ -81,7 +81,7 @@ impl Venue {
         Err(Error::Refuted(refuting.header.height))
     }
 
-    async fn stands(
+    pub(super) async fn stands(
         &self,
         id: u64,
         taker: &mut Taker,

@@ -30,15 +30,6 @@ impl Venue {
         id: u64,
         corrections: Vec<Instruction>,
     ) -> Result<Vec<Settled>, Error> {
-        let answer = Box::pin(self.reopen_now(id, corrections)).await;
-        self.checking_refusal(id, answer).await
-    }
-
-    async fn reopen_now(
-        &self,
-        id: u64,
-        corrections: Vec<Instruction>,
-    ) -> Result<Vec<Settled>, Error> {
         check_id(id)?;
         let is_correction = |line: &Instruction| {
             line.transaction.is_amendment()

@@ -7,6 +7,7 @@
 //!
 //! - One that had failed, since it may have been sent again, in any form.
 //! - One that changes rights, since two machines could repeat a grant after its revocation.
+//! - A `sweep`, since it would move what the account holds now, and not what its receipt shows.
 //! - One that names a number of the lost history, which may now mean another account or asset.
 
 use std::collections::BTreeSet;
@@ -60,9 +61,7 @@ impl Venue {
             1 => !leaf.used.overlaps(batch.nonces()),
             _ => !leaf.used.overlaps(Nonce::all_of(id)),
         };
-        let was_paid = |batch: &Batch| {
-            recorded.given_up.iter().any(|it| it.is_twin_of(batch) && it.was_lost_last(&chain))
-        };
+        let was_paid = |batch| recorded.has_lost_receipt_of(batch, &chain);
         let mut payable = batches.iter().filter(could_commit);
         match leaf.must_reopen() {
             true if payable.next().is_some() => Err(Error::OnHold(self.id())),
@@ -179,6 +178,13 @@ impl Venue {
     }
 }
 
+impl Recorded {
+    /// Whether `batch` had committed in the history that the latest restart ended.
+    pub(super) fn has_lost_receipt_of(&self, batch: &Batch, chain: &Chain) -> bool {
+        self.given_up.iter().any(|it| it.is_twin_of(batch) && it.was_lost_last(chain))
+    }
+}
+
 impl Taker {
     /// Whether this lost receipt is of the history that the latest restart ended.
     ///
@@ -227,7 +233,8 @@ fn struck_out(batch: &Batch, lost: &[&Taker], doubts: &Doubts) -> Option<Vec<Ins
         let mut items = items(line.clone());
         for item in &mut items {
             let line = &item.transaction;
-            if failed.contains(&place) || line.changes_rights() || doubts.touch(line) {
+            let may_differ = matches!(line, Transaction::Sweep { .. }) || doubts.touch(line);
+            if failed.contains(&place) || line.changes_rights() || may_differ {
                 *item = item.struck_out();
             }
             place += 1;

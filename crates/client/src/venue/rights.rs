@@ -1,6 +1,6 @@
 //! What a venue reviews before it reopens: who may move its accounts, as the chain now has it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use futures_util::{StreamExt, stream};
@@ -10,7 +10,7 @@ use tidewater_types::protocol::PAGE_ACCOUNTS;
 use tidewater_types::schema::Amount;
 use tidewater_types::state::{Reopening, Restriction};
 use tidewater_types::{
-    Account, AccountId, Chain, Epoch, Height, Instruction, Position, VenueId, amount,
+    Account, AccountId, Chain, Epoch, Height, Instruction, Position, Transaction, VenueId, amount,
 };
 
 use super::Venue;
@@ -39,7 +39,7 @@ pub struct Rights {
     pub accounts: Vec<AccountRights>,
     /// Its meters.
     pub limits: Vec<Limit>,
-    /// The changes of rights that this journal saw succeed, and that the latest restart has undone.
+    /// The changes of rights that this journal saw succeed, and that any restart has undone.
     pub undone: Vec<Undone>,
 }
 
@@ -56,7 +56,7 @@ pub struct AccountRights {
     pub mandates: Vec<VenueId>,
     /// The account that covers their shortfalls.
     pub funder: Option<AccountId>,
-    /// Which movements they refuse.
+    /// Which movements they refuse. A pledge that has lapsed is left out, and a hold keeps one in force.
     pub restriction: Restriction,
 }
 
@@ -113,6 +113,15 @@ impl Venue {
                 limits: Vec::new(),
                 undone: self.undone().await?,
             };
+            let holds = reads.holds().await?;
+            let in_force = |mut account: Account| {
+                let hold = holds.iter().find(|it| it.venue == account.venue);
+                let time = hold.map_or(now.timestamp, |it| it.pledge_time(now.timestamp));
+                if account.restriction.pledge().is_some_and(|it| it.has_lapsed_at(time)) {
+                    account.restriction = Restriction::None;
+                }
+                account
+            };
             let pages = pages_in_use(&client.chain().latest(), now.next_position());
             let groups = Vec::from_iter(pages.chunks(client.pages_at_once()).map(<[u32]>::to_vec));
             let read = |pages: Vec<u32>| async move { reads.pages(&pages).await };
@@ -121,24 +130,39 @@ impl Venue {
             let mut answers = stream::iter(groups).map(read).buffered(at_once);
             while let Some(accounts) = answers.next().await {
                 self.note_progress_of_all();
-                accounts?.value.into_iter().for_each(|(id, it)| rights.add(self.id(), id, it));
+                for (id, account) in accounts?.value {
+                    rights.add(self.id(), id, in_force(account));
+                }
             }
             Ok(rights)
         };
         client.in_one_history(read_all).await
     }
 
-    /// In the order in which they had run.
+    /// In the order in which they had run. A second restart may come before any review, and an id
+    /// may have been repeated or withdrawn since, so neither takes a line off the list.
     async fn undone(&self) -> Result<Vec<Undone>, Error> {
-        let (chain, mut undone) = (self.client().chain().latest(), BTreeMap::new());
-        for id in self.unfinished().await {
-            let lost = self.recall(id).await?.given_up;
-            for taker in lost.iter().filter(|it| it.was_lost_last(&chain)) {
+        let Some(restart) = self.client().chain().latest().last_restart() else {
+            return Ok(Vec::new());
+        };
+        let unfinished = BTreeSet::from_iter(self.unfinished().await);
+        let finished = self.on_disk(|it| Ok(BTreeSet::from_iter(it.finished().map(|it| it.0))));
+        let mut undone = BTreeMap::new();
+        for &id in finished.await?.union(&unfinished) {
+            let takers = self.on_disk(move |journal| journal.read(id)).await?.takers;
+            self.note_progress_of_all();
+            let answered_in = takers.iter().map(|it| it.header().epoch()).max();
+            let kept_from = answered_in.filter(|_| !unfinished.contains(&id)).unwrap_or(restart);
+            for mut taker in takers.into_iter().filter(|it| it.header().epoch() < kept_from) {
                 let lines = outcomes(&taker.batch, &taker.receipt).into_iter().enumerate();
-                for (place, (line, has_succeeded)) in lines {
-                    if has_succeeded && line.transaction.changes_rights() {
-                        let position = taker.receipt.result.first_position;
-                        undone.insert((position, id, place), Undone { id, line });
+                let mut changes = Vec::from_iter(lines.filter(|(_, (_, is_ok))| *is_ok));
+                changes.retain(|(_, (line, _))| {
+                    line.transaction.changes_rights() && line.transaction != Transaction::Reopen {}
+                });
+                if !changes.is_empty() && !Box::pin(self.stands(id, &mut taker, &mut None)).await? {
+                    let ran = (taker.header().epoch(), taker.receipt.result.first_position);
+                    for (place, (line, _)) in changes {
+                        undone.insert((ran, id, place), Undone { id, line });
                     }
                 }
             }

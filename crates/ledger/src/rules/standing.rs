@@ -92,7 +92,7 @@ impl Standing {
 
     /// Whether the account's keeper is suspended or held.
     #[inline]
-    pub(super) fn is_suspended(&self, profile: &Profile) -> bool {
+    pub(crate) fn is_suspended(&self, profile: &Profile) -> bool {
         self.suspended.contains(profile.venue)
     }
 

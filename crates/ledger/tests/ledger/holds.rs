@@ -165,6 +165,21 @@ fn a_held_funder_covers_no_shortfall_even_if_it_is_named_in_the_same_height() {
 }
 
 #[test]
+fn a_held_funder_delays_neither_a_pledgee_nor_a_sweep() {
+    let mut run = Run::new(protocol::VERSION);
+    run.send(2, json!({"mandate": {"account": 4, "venue": KEEPER, "allow": true}}));
+    run.send(KEEPER, pledge(9000));
+    run.restart();
+    for account in [0, 1] {
+        assert_eq!(run.send(KEEPER, json!({"funder": {"account": account, "from": 4}})), "ok");
+    }
+    assert_eq!([OTHER, KEEPER].map(|venue| run.send(venue, reopen())), ["ok"; 2]);
+    assert_eq!(run.takers_at(2000), [OTHER]);
+    assert_eq!(run.send(KEEPER, pay(1, 2)), "on_hold");
+    assert_eq!(run.send(KEEPER, json!({"sweep": {"from": 1, "to": 2, "keep": 0}})), "ok");
+}
+
+#[test]
 fn a_reopen_below_a_used_id_is_dropped_and_one_above_is_recorded() {
     let mut run = Run::new(protocol::VERSION);
     let low = run.sign(&[KEEPER], reopen());
@@ -212,6 +227,19 @@ fn a_hold_revives_no_pledge_that_lapsed_in_the_lost_heights_and_shortens_none() 
         assert_eq!([OTHER, KEEPER].map(|venue| run.send(venue, reopen())), ["ok"; 2]);
         assert_eq!([3000, 9000, 9001].map(|ms| run.takers_at(ms)), [[taker], [taker], [KEEPER]]);
     }
+}
+
+#[test]
+#[should_panic(expected = "known limit a-lost-reopen-revives-a-pledge")]
+fn a_second_restart_that_loses_a_reopen_revives_no_pledge() {
+    let mut kept = Run::new(protocol::VERSION);
+    kept.send(KEEPER, pledge(2000));
+    kept.restart();
+    // In the lost heights the keeper reopened, saw the pledge lapse, and spent.
+    kept.now = Timestamp(5000);
+    kept.restart();
+    assert_eq!([OTHER, KEEPER].map(|venue| kept.send(venue, reopen())), ["ok"; 2]);
+    assert!(kept.takers_at(5000) == [KEEPER], "known limit a-lost-reopen-revives-a-pledge");
 }
 
 #[test]

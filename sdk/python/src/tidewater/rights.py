@@ -33,7 +33,7 @@ class Rights:
     """Every account that a venue keeps, and on an open chain every one that is pledged to it.
 
     `highest_id` is the highest that the chain or this journal knows. `undone` has each change of rights that
-    this journal saw succeed and the latest restart undid, with its id.
+    this journal saw succeed and any restart undid, with its id.
     """
 
     height: int

@@ -1,12 +1,12 @@
 //! A repeat of a given-up id pays nothing but what its lost receipts show as paid.
 
 use serde_json::{Value, json};
-use tidewater_client::{Cycle, Error, Sender, Settled, Venue};
+use tidewater_client::{Consent, Cycle, Draft, Error, Sender, Settled, Venue};
 use tidewater_types::api::Answer;
 use tidewater_types::{AccountId, Epoch, Instruction, Nonce, Plan, Transaction, VenueId};
 
 use super::in_time;
-use super::stage::{Branch, REOPENED_AT, Stage, payment, venue_key};
+use super::stage::{Branch, REOPENED_AT, Stage, other_key, payment, venue_key};
 
 fn pay(from: u32, to: u32, amount: i64) -> Value {
     json!({"settle": [[from, -amount], [to, amount]]})
@@ -239,6 +239,60 @@ async fn two_machines_that_repeat_a_grant_after_its_revocation_change_no_right()
     other.client().ask_for_hand_overs().await.unwrap();
     assert_eq!(settle(&other, 2, &revocation).await, ["unknown_account"]);
     assert_eq!(settle(&venue, 1, &grant).await, ["unknown_account", "ok"]);
+}
+
+#[tokio::test]
+async fn a_lost_revocation_stays_listed_after_its_repeat_and_a_second_restart() {
+    let (stage, first) = Stage::start().await;
+    let venue = stage.venue().await;
+    let mandate = |allow| [json!({"mandate": {"account": 0, "venue": 1, "allow": allow}})];
+    settle(&venue, 1, &mandate(true)).await;
+    let mut kept = first.fork_at(first.height());
+    settle(&venue, 2, &mandate(false)).await;
+    for repeats in [true, false] {
+        give_up(&stage, &kept, &venue, 7).await;
+        if repeats {
+            assert_eq!(settle(&venue, 2, &mandate(false)).await, ["unknown_account"]);
+        }
+        kept = kept.keep_time();
+        let undone = in_time(venue.rights()).await.unwrap().undone;
+        assert_eq!(json!(undone), json!([{"id": "2", "line": mandate(false)[0]}]));
+    }
+}
+
+#[tokio::test]
+async fn a_cosigner_that_repeats_a_lost_trade_can_still_sign_it_again() {
+    let (stage, lost) = Stage::start().await;
+    let journal = stage.path("cosigner");
+    let cosigner = Venue::open(stage.client().await, VenueId(1), other_key(), &journal).unwrap();
+    let (drafter, cosigners) = (stage.venue().await, [(VenueId(1), 1)]);
+    let trade = || async {
+        let draft = drafter.draft(1, vec![payment().into()], &cosigners, Draft::USUAL_LIFE).await?;
+        let consent = Consent { renewal: true, ..Consent::default() };
+        let signed = [cosigner.cosign(1, &draft, consent).await?];
+        drafter.conclude(1, &signed).await?;
+        Ok(vec![cosigner.conclude(1, &signed).await?])
+    };
+    let kept = lost.fork_at(2).keep_time();
+    assert_eq!(codes(in_time(trade()).await), ["ok"]);
+    give_up(&stage, &kept, &drafter, 7).await;
+    cosigner.client().ask_for_hand_overs().await.unwrap();
+    in_time(cosigner.reopen(2, Vec::new())).await.unwrap();
+    let repeated = in_time(cosigner.conclude(1, &[])).await.unwrap();
+    assert!(matches!(repeated.answer, Answer::Expired(_)));
+    assert_eq!(codes(in_time(trade()).await), ["ok"]);
+}
+
+#[tokio::test]
+async fn a_repeated_sweep_moves_nothing() {
+    let (stage, lost) = Stage::start().await;
+    let (venue, lines) =
+        (stage.venue().await, [json!({"sweep": {"from": 0, "to": 1, "keep": 990}})]);
+    assert_eq!(settle(&venue, 1, &lines).await, ["ok"]);
+    let kept = lost.fork_at(2).commit(2, &[transaction(pay(1, 0, 500))]);
+    give_up(&stage, &kept, &venue, 7).await;
+    assert_eq!(settle(&venue, 1, &lines).await, ["unknown_account"]);
+    assert_eq!(balance(&kept, 0), 1500);
 }
 
 #[tokio::test]

@@ -407,6 +407,10 @@ impl Heights {
                 .encode()
                 .into(),
             ["accounts", id] => self.account(id.parse().ok()?).encode().into(),
+            ["pages", list] => {
+                let pages = Vec::from_iter(list.split(',').map(|page| page.parse().unwrap()));
+                (latest?, self.state.prove_pages(&pages)).encode().into()
+            }
             ["batches"] => self.submit(Wire::decode(body).unwrap()),
             _ => return None,
         })
