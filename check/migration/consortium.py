@@ -19,7 +19,7 @@ from typing import Any
 EVERYONE = (0, 1, 2, 3)
 ARCHIVE = 0
 ACCOUNTS, BALANCE = 1000, 10**9
-PATIENCE_S = int(os.environ.get("PATIENCE_S", "180"))
+PATIENCE_S = 180
 
 
 def release(protocol: int) -> Path:

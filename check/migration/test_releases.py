@@ -408,3 +408,34 @@ def test_neither_program_runs_the_others_folder(programs: Consortium, protocol: 
     chain.refusal_to_start(release(protocol), 0)
     (chain.home / "v0/aside").rename(chain.home / "v0/epochs.json")
     assert chain.fingerprint(0) == before
+
+
+@pytest.mark.parametrize("protocol", [10, 11])
+def test_separate_operators_upgrade_while_one_is_away(programs: Consortium, protocol: int) -> None:
+    """Each takes the manual's steps by itself. The old program never runs a folder that has signed."""
+    chain, present = programs, (0, 1, 2)
+    found(chain, protocol)
+    receipts = pay(chain, 1)
+    chain.kill([3])
+    receipts |= pay(chain, 2)
+    chain.drain()
+
+    chain.program = chain.today
+    for v in present:
+        assert chain.run("migrate", "report", "--config", CONFIGS[v], "--out", f"report-{v}")["drained"]
+    plan = chain.run("migrate", "draft", *(f"report-{v}" for v in present), "--out", "plan")
+    sign = ["migrate", "sign", "--agree", plan["digest"]]
+    chain.run(*sign, "plan", *CHAIR, "--out", "plan")
+    for v in present:
+        chain.run(*sign, "plan", "--config", CONFIGS[v], "--out", f"signed-{v}")
+        assert "sealed" in chain.refusal_to_start(release(protocol), v)
+    chain.run(*sign, *(f"signed-{v}" for v in present), *CHAIR, "--out", "final")
+    for v in present:
+        chain.run("migrate", "apply", "final", "--config", CONFIGS[v])
+    chain.start(present)
+
+    assert "error[migration_needed]" in chain.refusal_to_start(chain.today, 3)
+    chain.run("migrate", "apply", "v0/epochs.json", "--config", CONFIGS[3])
+    chain.start([3])
+    assert_kept(chain, receipts)
+    assert_goes_on(chain, receipts, 40)
