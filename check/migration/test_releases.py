@@ -269,7 +269,8 @@ def test_a_chain_that_gave_up_heights_loses_no_more(programs: Consortium, protoc
     receipts |= pay(chain, 2, 4)
 
     upgrade = hand_over(chain)
-    assert upgrade["restarts"] and not upgrade["gives_up"]
+    assert upgrade["restarts"]
+    assert not upgrade["gives_up"]
     assert_kept(chain, receipts)
     assert chain.refusal("verify", f"lost/0-{3 << 20}.json", "--epochs", "epochs") == "given_up"
     assert chain.refusal(*chain.submission(3, TWO_BATCHES)) == "on_hold"

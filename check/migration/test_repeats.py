@@ -65,7 +65,8 @@ def test_a_failed_line_that_was_sent_again_in_another_form_is_paid_once(chain: C
         assert failed(submit(chain, 0, 1, first, journal)) == [2]
     assert [balance(chain, 1), balance(chain, 3)] == [BALANCE + 5, 2 * BALANCE + 9]
     paid = chain.run("paid", "--id", 1, "--cycle", "cycle", *READER, "--journal", "new")
-    assert paid["before_restart"] and "unpaid" not in paid
+    assert paid["before_restart"]
+    assert "unpaid" not in paid
     last = chain.run("verify", "saved/0-1048576.json")["height"]
     chain.run("audit", "--validator", ARCHIVE, *READER, "--to-height", last)
     chain.run("index", *READER, "--until", f"height:{last}")
@@ -101,7 +102,8 @@ def test_a_revocation_that_no_disk_remembers_lets_nobody_debit(chain: Consortium
     chain.reopen(1, venue=1)
     debits = [pay(4, ACCOUNTS, 100), pay(5, ACCOUNTS, 100)]
     waiting = submit(chain, 1, 2, debits, wait_s=3)["error"]
-    assert waiting["code"] == "unanswered" and "on hold after a restart: 0." in waiting["message"]
+    assert waiting["code"] == "unanswered"
+    assert "on hold after a restart: 0." in waiting["message"]
     shown = chain.run("reopen", "--show", *READER, "--journal", "w0/journal")
     assert (shown["on_hold"], shown["highest_id"]) == (True, "2")
     assert [(it["first"], it["last"]) for it in shown["accounts"] if it["mandates"]] == [(4, 5)]
@@ -140,7 +142,8 @@ def test_a_keeper_that_reopens_late_does_not_get_its_collateral_back(chain: Cons
     assert time.time() < end_s - 10, "the restart took too long for this test"
     time.sleep(end_s + 1 - time.time())
     read = chain.run("account", 4, *READER)
-    assert read["on_hold"] and "pledge_lapsed" not in read
+    assert read["on_hold"]
+    assert "pledge_lapsed" not in read
 
     chain.reopen(2)
     assert failed(submit(chain, 0, 3, [pay(4, 5, BALANCE)])) == [1]
