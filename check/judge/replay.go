@@ -18,6 +18,8 @@ func (t *trial) replay() {
 			if h := t.verifier.HandOvers()[epoch]; h.Online == nil {
 				state.Enter(h)
 				t.noteSuspended(state, h.Base)
+			} else if h.Base.Height >= height {
+				state.TakeDecreed(h.Charter, h.Digest())
 			} else if t.hold(OneLog, state.HasEnded(), "the ledger had not ended epoch %d", epoch) {
 				state.BeginEpoch(h.Digest())
 			}

@@ -167,7 +167,12 @@ func (s *State) HasEnded() bool {
 
 // BeginEpoch goes on from an epoch that has ended.
 func (s *State) BeginEpoch(handOver wire.Digest) {
-	ended, next := s.council.copy(), s.nextEpoch().charter
+	s.TakeDecreed(s.nextEpoch().charter, handOver)
+}
+
+// TakeDecreed begins the epoch of an online hand-over. A restart may have gone back below its decree.
+func (s *State) TakeDecreed(next *wire.Charter, handOver wire.Digest) {
+	ended := s.council.copy()
 	if s.charter.Version >= 12 {
 		s.renewQuotas(&ended, next)
 	}

@@ -161,6 +161,45 @@ def test_a_restart_first_finishes_a_change_of_epoch_that_was_cut_short(programs:
     assert chain.paid(0, min_height=receipts[0][0]) == 1
 
 
+@pytest.mark.parametrize("keeps_epochs", [True, False])
+def test_a_restart_goes_back_behind_a_decrees_epoch_and_keeps_its_keys(
+    programs: Consortium, keeps_epochs: bool
+) -> None:
+    """Validator 3 is down while a venue's key is replaced, and then the other disks are lost."""
+    chain = found(programs, programs.today)
+    chain.start()
+    [(height, _)] = chain.pay(0)
+    chain.await_rounds(20)
+    chain.kill([3])
+    chain.run("keygen", "venue", "new")
+    sign_decree(chain, {"rekey": 1, "files": ["new/venue.toml"]})
+    chain.run(*submit_decree(chain))
+    until("all have saved it", lambda: len(list(chain.home.glob("v*/epochs.json"))) == 3)
+    chain.pay(1)
+    chain.kill()
+    for v in (0, 1, 2):
+        shutil.rmtree(chain.home / f"v{v}/data")
+    restart = ["migrate", "all", *(f"v{v}/config.toml" for v in EVERYONE), "--give-up", *KEYS]
+    if not keeps_epochs:
+        for saved in chain.home.glob("v*/epochs.json"):
+            saved.unlink()
+        assert chain.refusal(*restart) == "epoch_ending"
+        assert chain.run(*restart, "--never-began", 1)["epoch"] == 1
+        return
+
+    chain.run("migrate", "apply", "v0/epochs.json", *config(3))
+    assert chain.run(*restart)["goes_back_to"] == 0
+    chain.start()
+    reopen = ["reopen", "--id", 10, "--timeout", 10, "--key"]
+    assert "error" in chain.attempt(*reopen, "w1/venue.key", "--journal", "thief")
+    chain.run(*reopen, "new/venue.key", "--journal", "new-journal")
+    assert [chain.paid(number, 3, height) for number in (0, 1)] == [1, 0]
+    chain.kill([1])
+    shutil.rmtree(chain.home / "v1/data")
+    chain.start([1])
+    chain.run("audit", "--validator", 0, *VENUE)
+
+
 def test_a_read_only_config_folder_stops_no_change_of_epoch(programs: Consortium) -> None:
     # Root obeys a folder's mode only without this capability.
     drop = "setpriv --bounding-set=-dac_override --inh-caps=-dac_override" * (os.getuid() == 0)

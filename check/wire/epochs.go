@@ -302,15 +302,15 @@ func (v *Verifier) mostToRetire(old, next *Charter) uint64 {
 	return min(used+v.quotas(old, old), numbers-min(numbers, v.quotas(old, next)))
 }
 
-// mayGoBack says whether a hand-over gives heights up, and has a base in an earlier epoch that only
-// offline hand-overs have followed, none of which gave it up.
+// mayGoBack says whether a hand-over gives heights up, and has a base in an earlier epoch that no
+// hand-over since has given up. Before protocol 12 each of those must have been offline.
 func (v *Verifier) mayGoBack(h *HandOver) bool {
 	own, isKnown := v.epoch(h.Base.Epoch)
 	if !h.GivesUp || !isKnown || h.Base.Epoch >= h.Charter.Epoch-1 || !own.holds(h.Base) {
 		return false
 	}
 	return !slices.ContainsFunc(v.HandOvers()[h.Base.Epoch:h.Charter.Epoch-1], func(end *HandOver) bool {
-		return end.Online != nil || h.Base.Height >= end.Base.Height && h.Base != end.Base
+		return end.Online != nil && end.Charter.Version < 12 || h.Base.Height >= end.Base.Height && h.Base != end.Base
 	})
 }
 

@@ -10,14 +10,15 @@
 //! - It signs only a plan that lacks nothing but the council's signatures. So its one choice is
 //!   never spent on a plan that cannot be finished.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::{
     Chain, Claim, Decree, Digest, Domain, Epoch, Kind, Order, Plan, Pledgees, PublicKey, SecretKey,
-    Signature, Suspension,
+    Signature, Suspension, VenueId,
 };
 
+use crate::offices::Office;
 use crate::orders::state_in;
 use crate::proposal::merge;
 use crate::{Proposal, Refusal};
@@ -33,6 +34,21 @@ pub struct Notes {
     plans: BTreeMap<Digest, Digest>,
     /// The suspensions that it has signed, and has not agreed to lift since.
     suspensions: Vec<Suspended>,
+    /// The last holder that it has agreed on for each office.
+    #[serde(default)]
+    appointments: Vec<Appointed>,
+    /// The epoch and the serial of each decree that it has signed to change the charter.
+    #[serde(default)]
+    endings: BTreeSet<(Epoch, u64)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Appointed {
+    office: Office,
+    holder: Option<VenueId>,
+    epoch: Epoch,
+    serial: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +73,11 @@ impl Notes {
     /// Notes a decree of this `epoch` that the councillor signs.
     pub fn add_decree(&mut self, decree: &Decree, epoch: Epoch) {
         let serial = decree.serial;
+        self.endings.extend(decree.changes_charter().then_some((epoch, serial)));
+        for (office, holder) in decree.orders.iter().filter_map(Office::given_by) {
+            self.appointments.retain(|it| it.office != office || (it.epoch, it.serial) >= (epoch, serial));
+            self.appointments.push(Appointed { office, holder, epoch, serial });
+        }
         for order in &decree.orders {
             let (&Order::Suspend(Suspension { venue, .. }) | &Order::Resume(venue)) = order else {
                 continue;
@@ -70,17 +91,37 @@ impl Notes {
         }
     }
 
-    /// Refuses a plan that may undo one of the suspensions. The reports cannot show one whose
-    /// height was lost with every disk that had it.
-    fn check_suspensions(&self, proposal: &Proposal, ending: &Chain) -> Result<(), Refusal> {
+    /// Takes the councillor's word that this decree of the latest epoch has begun no new one.
+    pub fn never_began(&mut self, chain: &Chain, serial: u64) {
+        self.endings.remove(&(chain.latest().epoch(), serial));
+    }
+
+    /// Refuses a plan under which somebody could act whom a noted decree has stopped. The reports
+    /// cannot show a decree whose height was lost with every disk that had it.
+    fn check_decrees(&self, proposal: &Proposal, ending: &Chain) -> Result<(), Refusal> {
         let (plan, at_base) = (proposal.plan(), proposal.council_at_base());
-        let may_be_undone = |it: &&Suspended| {
+        if !plan.gives_up {
+            return Ok(());
+        }
+        let may_be_lost = |epoch: Epoch, serial: u64| {
             // The lost side of a fork has used the same serials.
             let has_forked = plan.disputes_from.is_some();
-            let is_decided = at_base.is_some_and(|state| state.serial >= it.serial) && !has_forked;
-            plan.gives_up && it.epoch >= plan.base.epoch() && !is_decided
+            let is_decided = at_base.is_some_and(|state| state.serial >= serial) && !has_forked;
+            epoch >= plan.base.epoch() && !is_decided
         };
+        let pending = at_base.and_then(|it| Some(it.pending.as_ref()?.decree.serial));
+        for &(epoch, serial) in self.endings.iter().filter(|(epoch, _)| *epoch == ending.epoch()) {
+            if may_be_lost(epoch, serial) || pending == Some(serial) {
+                return Err(Refusal::MayHaveBegun(serial));
+            }
+        }
         let after = state_in(ending, at_base)?.after_hand_over(plan)?;
+        for it in self.appointments.iter().filter(|it| may_be_lost(it.epoch, it.serial)) {
+            let former = it.office.holder_in(&after).filter(|venue| Some(*venue) != it.holder);
+            if at_base.is_none() || former.is_some_and(|venue| after.has_working_key(venue)) {
+                return Err(Refusal::RestoresOffice { venue: at_base.and(former), serial: it.serial });
+            }
+        }
         let is_kept =
             |&Suspended { order: Suspension { venue, pledgees }, epoch, .. }: &Suspended| {
                 let key = plan.charter.venues.get(venue.index()).map(|it| &it.key);
@@ -90,7 +131,7 @@ impl Notes {
                     && (has_new_key || after.suspended_keys.contains(venue))
                     && (pledgees == Pledgees::Keep || !after.honours_pledges.contains(venue))
             };
-        match self.suspensions.iter().filter(may_be_undone).find(|it| !is_kept(it)) {
+        match self.suspensions.iter().find(|it| may_be_lost(it.epoch, it.serial) && !is_kept(it)) {
             Some(&Suspended { order, serial, .. }) => {
                 Err(Refusal::DropsSuspension { venue: order.venue, serial })
             }
@@ -120,7 +161,7 @@ impl Proposal {
                 // Its notes may be lost, and its epochs file show that this epoch has ended.
                 plan.check(&chain.latest())?;
                 self.check_terms(&ending)?;
-                notes.check_suspensions(self, &ending)?;
+                notes.check_decrees(self, &ending)?;
             }
         }
         let call = key.sign(Kind::HandOver, &ending, call_for(&plan));

@@ -271,8 +271,12 @@ impl Draft {
         if let Some(height) = leaves_out.filter(|_| !self.gives_up) {
             return Err(Refusal::Refuted(height));
         }
-        let undone =
-            Suspensions::undone(&self.chain, &base, &self.pool, &self.councils, is_left_out);
+        let mut proofs = executed.iter().chain(self.reported.values().flat_map(|it| &it.council));
+        let proof = proofs.find(|it| self.gives_up && it.verify(base.state).is_ok()).cloned();
+        let at_base = (&base, proof.as_ref().map(|it| &*it.state));
+        let lost = self.councils.iter().filter(|(header, _)| is_left_out(header));
+        let last_decree = lost.map(|(_, council)| council.serial).max();
+        let undone = Suspensions::undone(&self.chain, at_base, &self.pool, &self.councils, is_left_out);
         for venue in undone.keys.iter() {
             let suspends_it = |it: &Order| matches!(it, Order::Suspend(it) if it.venue == venue);
             if !orders.orders.iter().any(suspends_it) {
@@ -295,8 +299,6 @@ impl Draft {
         }
         let Self { chain, gives_up, reported, heard, heights, states, receipts, sides, .. } = self;
         let state = states.into_iter().next().map(|(_, it)| it).filter(|_| needs_state);
-        let mut proofs = executed.iter().chain(reported.values().flat_map(|it| &it.council));
-        let council = proofs.find(|it| gives_up && it.verify(base.state).is_ok()).cloned();
         let rooms = Room::agreed(reported.values().map(|it| &it.rooms[..]), &chain);
         let tokens = reported.into_iter().map(|(validator, it)| (validator, it.token)).collect();
         let mut plan = Plan { gives_up, tokens, charter, suspends, ..Plan::after(&chain, base) };
@@ -314,7 +316,8 @@ impl Draft {
             leaves_out,
             receipts,
             testimony: Testimony::of(&heard),
-            council,
+            council: proof,
+            last_decree,
             rooms,
             fork: sides.proof(&kept),
             ..Proposal::new(plan, heights)

@@ -28,6 +28,7 @@ mod fork;
 mod heights;
 mod in_hex;
 mod landmarks;
+mod offices;
 mod orders;
 mod pool;
 mod proposal;

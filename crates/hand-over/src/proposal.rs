@@ -57,6 +57,9 @@ pub struct Proposal {
     /// If it gives heights up, what the council had decided at the base. A councillor has no ledger.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub council: Option<CouncilProof>,
+    /// The serial of the last decree that the drafter knows to have passed in the lost heights.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_decree: Option<u64>,
     /// The venues whose ids the upgrade to protocol 12 restricts. It is only a warning.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rooms: Vec<Room>,
@@ -78,6 +81,7 @@ impl Proposal {
             testimony: Testimony::default(),
             fork: Vec::new(),
             council: None,
+            last_decree: None,
             rooms: Vec::new(),
         }
     }
@@ -110,6 +114,12 @@ impl Proposal {
         let problem = "is for an earlier protocol, and only that release's program signs it";
         let is_current = self.plan().charter.version >= VERSION;
         Ok(is_current.then_some(()).ok_or(ProofError::BadHandOver(problem))?)
+    }
+
+    /// The serials of the decrees that it undoes, as far as its drafter knows.
+    pub fn undone_decrees(&self) -> Option<(u64, u64)> {
+        let first = self.council_at_base()?.serial + 1;
+        self.last_decree.filter(|last| *last >= first).map(|last| (first, last))
     }
 
     /// The council's state at the base, if the proposal proves that.

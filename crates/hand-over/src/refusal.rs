@@ -113,6 +113,20 @@ pub enum Refusal {
     )]
     DropsSuspension { venue: VenueId, serial: u64 },
     #[error(
+        "you signed decree {serial}, which replaces {} as an issuer or an administrator, and this \
+         plan may give that power back. Have it drafted again, from reports with no `--brief`, with a \
+         `suspend` order for that venue. Once the chain runs, pass the decree again and resume it",
+        .venue.map_or("some venue".into(), |venue| format!("venue {venue}"))
+    )]
+    RestoresOffice { venue: Option<VenueId>, serial: u64 },
+    #[error(
+        "you signed decree {0}, which may have begun a new epoch in the heights that are lost. This \
+         plan would then be a rival of its hand-over, and bring the old keys back. Ask every operator \
+         for its epochs.json, and the venues for `tidewater epochs --json` or their newest receipts. \
+         If any has a later epoch, `apply` that first. If none has, pass `--never-began {0}`"
+    )]
+    MayHaveBegun(u64),
+    #[error(
         "a decree has ended the epoch in validator {0}'s folder, and any other plan would be a rival \
          of that decree's hand-over. Start the validators, and they finish it. If they cannot, \
          `draft --give-up` with that validator's report and no `--height` makes the plan that does. \
@@ -134,7 +148,8 @@ pub enum Refusal {
     )]
     Unheard(Vec<ValidatorId>),
     #[error(
-        "a report shows that venue {0} was suspended, and this plan would lift that. Draft again \
+        "a report shows that venue {0} was suspended, or was replaced as an issuer or an \
+         administrator, and this plan would undo that. Draft again \
          from every report, or with a `suspend` order"
     )]
     LiftsSuspension(VenueId),
@@ -192,7 +207,8 @@ impl Refusal {
             Self::BadOrders(_) | Self::LiftsSuspension(_) | Self::DropsSuspension { .. } => {
                 "bad_orders"
             }
-            Self::Ending(_) => "epoch_ending",
+            Self::RestoresOffice { .. } => "bad_orders",
+Self::Ending(_) | Self::MayHaveBegun(_) => "epoch_ending",
             Self::Behind { .. } => "too_far_behind",
             Self::SideUnknown { .. } | Self::ForkUnplaced { .. } => "side_unknown",
             Self::Sealed(_) | Self::Picked(_) => "already_signed",

@@ -57,8 +57,12 @@ impl State {
     /// It cannot be a part of the last height, since that digest covers that height's state. So a
     /// root, a proof or a snapshot of the last height is made before this call.
     pub fn begin_epoch(&mut self, hand_over: Digest) {
-        let ended = self.council().zip(self.closing_decree());
-        let (council, decree) = ended.expect("the epoch has ended");
+        let decree = self.closing_decree().expect("the epoch has ended").clone();
+        self.take_decreed_charter(&decree, hand_over);
+    }
+
+    fn take_decreed_charter(&mut self, decree: &Decree, hand_over: Digest) {
+        let council = self.council().expect("only a council passes decrees");
         let next = council.next_epoch(decree, hand_over).expect("it was tried when it passed");
         self.renew_quotas(council.renewed_by_decree(&next.charter));
         self.take_charter(next);
@@ -124,9 +128,11 @@ impl State {
         // The epochs between made no height.
         self.enter_epoch(&chain.in_epoch(chain.epoch() - 1).expect("earlier epochs are known"));
         if let Some(online) = chain.online() {
+            // A restart that goes back below the decree keeps the members that it has made.
+            let was_given_up = chain.end_of(chain.epoch() - 1).as_ref() != chain.base();
             // Otherwise a quorum has lied, and the next state root will show that.
-            if self.closing_decree() == Some(&online.decree) {
-                self.begin_epoch(chain.epoch_id());
+            if was_given_up || self.closing_decree() == Some(&online.decree) {
+                self.take_decreed_charter(&online.decree, chain.epoch_id());
             }
             return;
         }

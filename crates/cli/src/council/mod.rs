@@ -18,7 +18,7 @@ use std::process::ExitCode;
 
 use serde::Serialize;
 use tidewater_node::KeyFile;
-use tidewater_types::{Digest, Order};
+use tidewater_types::Digest;
 
 pub use self::decided::{Decided, decision_in_words};
 pub use self::draft::{load_order, read_orders};
@@ -108,12 +108,10 @@ fn sign(SignOptions { review, key, agree, out }: &SignOptions) -> Result<Signed,
         Failure::new("not_a_councillor", format!("{} is no councillor's key", key.display()))
     })?;
     secret.signing(|key| proposal.decree.sign(councillor, key))?;
-    if proposal.decree.orders.iter().any(|it| matches!(it, Order::Suspend(_) | Order::Resume(_))) {
         with_notes(key, &chain, |notes| {
             notes.add_decree(&proposal.decree, charter.epoch);
             Ok(())
         })?;
-    }
     proposal.save(out)?;
     let (serial, signatures) = (proposal.decree.serial, proposal.decree.signatures.len());
     let (threshold, file) = (charter.threshold, out.clone());

@@ -35,6 +35,9 @@ pub struct Options {
     /// A councillor's key file, if the chain has a council. Repeat it for each that must sign.
     #[arg(long, value_name = "FILE")]
     key: Vec<PathBuf>,
+    /// Vouch for those councillors that this decree, which they have signed, began no new epoch.
+    #[arg(long, value_name = "SERIAL", requires = "key")]
+    never_began: Vec<u64>,
     /// Go on although so few sign that liars among them could hide a payment.
     #[arg(long)]
     allow_absent: bool,
@@ -135,7 +138,7 @@ fn hand_over(options: &Options, homes: &[Home]) -> Result<(Migrated, Plan), Fail
 
 impl Options {
     fn approve(&self, proposal: &mut Proposal, home: &Home) -> Result<(), Failure> {
-        self.key.iter().try_for_each(|key| approve(proposal, key, home.chain()).map(drop))
+        self.key.iter().try_for_each(|key| approve(proposal, key, &self.never_began, home.chain()).map(drop))
     }
 
     fn discard_to(&self) -> Option<Height> {

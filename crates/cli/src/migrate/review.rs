@@ -67,6 +67,9 @@ pub struct Review {
     /// The highest height with payments that the drafter or the reports show to be left out.
     #[serde(skip_serializing_if = "Option::is_none")]
     leaves_out: Option<Height>,
+    /// The serials of the first and the last decree that are known to be left out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    undoes_decrees: Option<(u64, u64)>,
     /// Why no validator will sign, if the plan is at odds with a report.
     #[serde(skip_serializing_if = "Option::is_none")]
     bad_report: Option<String>,
@@ -137,6 +140,7 @@ impl Review {
             gives_up: plan.gives_up,
             finishes_decree: plan.online.as_ref().map(|online| online.decree.serial),
             rebuilt: plan.rebuilt,
+            undoes_decrees: proposal.undone_decrees(),
             bad_report: reported.as_ref().err().map(ToString::to_string),
             leaves_out: proposal.leaves_out.max(reported.unwrap_or_default()),
             unchecked_receipts: proposal.receipts.iter().map(|it| it.header.height).collect(),
@@ -219,6 +223,9 @@ impl fmt::Display for Review {
         }
         if let Some(height) = self.leaves_out {
             writeln!(f, "It UNDOES PAYMENTS that are certified, up to height {height}.")?;
+        }
+        if let Some((first, last)) = self.undoes_decrees {
+            writeln!(f, "It UNDOES DECREES {first} to {last}, which the council must pass again.")?;
         }
         if let Some(end) = self.retires_below {
             writeln!(f, "It retires the unused account numbers below {end}.")?;

@@ -33,6 +33,9 @@ pub struct Options {
     /// Sign although the plan undoes payments up to this height, which this validator holds.
     #[arg(long, value_name = "H", requires = "config")]
     discard_to: Option<u64>,
+    /// As a councillor, vouch that this decree, which you have signed, began no new epoch.
+    #[arg(long, value_name = "SERIAL", requires = "key")]
+    never_began: Vec<u64>,
     #[command(flatten)]
     sent: Sent,
     /// Where to write the signed plan.
@@ -72,7 +75,7 @@ pub fn run(options: &Options) -> Result<Signed, Failure> {
         (None, key) => {
             let (key, chain) = (key.as_ref().expect("one is required"), options.known.load()?);
             let mut proposal = options.load(&chain)?;
-            let (councillor, approval) = approve(&mut proposal, key, &chain)?;
+            let (councillor, approval) = approve(&mut proposal, key, &options.never_began, &chain)?;
             (signed.councillor, signed.approval) = (Some(councillor), Some(approval));
             Ok(proposal)
         }
@@ -98,10 +101,13 @@ impl Options {
 pub fn approve(
     proposal: &mut Proposal,
     key: &Path,
+    never_began: &[u64],
     chain: &Chain,
 ) -> Result<(u8, Approval), Failure> {
     let secret = KeyFile::load_for(key, chain)?;
-    with_notes(key, chain, |notes| Ok(secret.signing(|it| proposal.approve(chain, it, notes))??))
+    with_notes(key, chain, |notes| {
+ never_began.iter().for_each(|serial| notes.never_began(chain, *serial));
+ Ok(secret.signing(|it| proposal.approve(chain, it, notes))??)})
 }
 
 /// Keeps signatures that give heights up from being saved while any client may still rely on a

@@ -133,7 +133,7 @@ impl Seat<'_> {
             return Err(Refusal::NeedsConsent { validator, height });
         }
         if let Some(reports) = reports {
-            reports.check_suspensions(proposal)?;
+            reports.check_suspensions(proposal, council.map(|it| &**it))?;
             reports.check_disputes(proposal, &side_of(&folder, plan)?)?;
             // Even a whole folder cannot show a fork, or a suspension, that only others hold.
             reports.count(validator)?;

@@ -327,6 +327,43 @@ fn a_change_of_epoch_that_lost_disks_cut_short_is_finished_before_the_restart() 
     assert_eq!(network.chain.latest().charter().notice_s(), 1);
 }
 
+/// Venue 1 issues the asset at the base, and a later decree has replaced it.
+#[test]
+fn a_restart_suspends_an_issuer_to_which_it_would_give_its_power_back() {
+    let (mut network, mut notes) = (Network::with_a_ledger(), Notes::default());
+    let mut appoint = |network: &mut Network, serial, issuer| {
+        let order = Order::Asset { asset: AssetId(0), kind: None, issuer: Some(VenueId(issuer)) };
+        let mut appointing = decree(network, serial, vec![order]);
+        appointing.signatures.truncate(1);
+        notes.add_decree(&appointing, Epoch(0));
+        network.commit(0, serial, Transaction::Decree(appointing.into()));
+        network.run_ms(1000);
+        network.stop_all();
+        ALL.map(|id| network.report(id).unwrap())
+    };
+    let earlier = appoint(&mut network, 1, 1);
+    ALL.into_iter().for_each(|id| network.start(id));
+    assert!(network.goes_on());
+    let reports = appoint(&mut network, 2, 0);
+    let base = earlier[0].heights.last().map(|it| it.height);
+
+    let mut blind = draft(&network, &earlier, true).unwrap();
+    assert_eq!(code(blind.approve(&network.chain, &key(COUNCILLOR), &mut notes)), "bad_orders");
+    network.wipe(3);
+    let hiding = [&earlier[..3], &[network.report(3).unwrap()]].concat();
+    let (mut blind, sent) = (draft(&network, &hiding, true).unwrap(), [&hiding, &reports[..3]].concat());
+    let signed = network.sign_against((&sent, &[]), 3, &mut blind, Some(Height(u64::MAX)));
+    assert_eq!(code(signed), "bad_orders");
+
+    let mut draft = Draft::new(&network.chain, base, true);
+    (0..3).for_each(|id| draft.add(network.seat(id).report_up_to(base, [0; 32]).unwrap()).unwrap());
+    let mut plan = draft.finish().unwrap();
+    let mild = Suspension { venue: VenueId(1), pledgees: Pledgees::Keep };
+    assert_eq!(Vec::from_iter(plan.plan().suspensions()), [mild]);
+    assert_eq!(plan.undone_decrees(), Some((2, 2)));
+    assert_eq!(code(plan.approve(&network.chain, &key(COUNCILLOR), &mut notes)), "ok");
+}
+
 /// No report can show the suspension, since every disk that had it is lost.
 #[test]
 fn a_councillor_calls_for_no_plan_that_drops_a_suspension_which_it_has_signed() {

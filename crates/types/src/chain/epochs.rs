@@ -177,11 +177,11 @@ impl Chain {
 
     /// Whether a hand-over that ends this epoch may go back to `base`, in an earlier one.
     ///
-    /// No hand-over between may have given that height up. Nor may one have been online: its
-    /// decree, which made the members what they are, would no longer be in the ledger.
+    /// No hand-over between may have given that height up. Before protocol 12 none may have been
+    /// online either, since the ledger could not take a charter without its decree.
     pub(crate) fn may_go_back_to(&self, base: &Header) -> bool {
         let keeps = |chain: Self| {
-            chain.online().is_none()
+            (chain.online().is_none() || chain.charter().rules().has_holds())
                 && chain.base().is_some_and(|end| base.height < end.height || base == end)
         };
         base.epoch() < self.epoch()
