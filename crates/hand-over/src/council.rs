@@ -75,7 +75,8 @@ impl Notes {
         let serial = decree.serial;
         self.endings.extend(decree.changes_charter().then_some((epoch, serial)));
         for (office, holder) in decree.orders.iter().filter_map(Office::given_by) {
-            self.appointments.retain(|it| it.office != office || (it.epoch, it.serial) >= (epoch, serial));
+            self.appointments
+                .retain(|it| it.office != office || (it.epoch, it.serial) >= (epoch, serial));
             self.appointments.push(Appointed { office, holder, epoch, serial });
         }
         for order in &decree.orders {
@@ -119,7 +120,10 @@ impl Notes {
         for it in self.appointments.iter().filter(|it| may_be_lost(it.epoch, it.serial)) {
             let former = it.office.holder_in(&after).filter(|venue| Some(*venue) != it.holder);
             if at_base.is_none() || former.is_some_and(|venue| after.has_working_key(venue)) {
-                return Err(Refusal::RestoresOffice { venue: at_base.and(former), serial: it.serial });
+                return Err(Refusal::RestoresOffice {
+                    venue: at_base.and(former),
+                    serial: it.serial,
+                });
             }
         }
         let is_kept =

@@ -276,7 +276,8 @@ impl Draft {
         let at_base = (&base, proof.as_ref().map(|it| &*it.state));
         let lost = self.councils.iter().filter(|(header, _)| is_left_out(header));
         let last_decree = lost.map(|(_, council)| council.serial).max();
-        let undone = Suspensions::undone(&self.chain, at_base, &self.pool, &self.councils, is_left_out);
+        let undone =
+            Suspensions::undone(&self.chain, at_base, &self.pool, &self.councils, is_left_out);
         for venue in undone.keys.iter() {
             let suspends_it = |it: &Order| matches!(it, Order::Suspend(it) if it.venue == venue);
             if !orders.orders.iter().any(suspends_it) {

@@ -189,12 +189,21 @@ impl FirstHand {
     }
 
     /// Refuses a plan that lifts a suspension which these reports show.
-    pub(crate) fn check_suspensions(&self, proposal: &Proposal, at_base: Option<&CouncilState>) -> Result<(), Refusal> {
+    pub(crate) fn check_suspensions(
+        &self,
+        proposal: &Proposal,
+        at_base: Option<&CouncilState>,
+    ) -> Result<(), Refusal> {
         let (plan, kept) =
             (proposal.plan(), proposal.heights.followed_by(proposal.rebuilt.as_ref()));
         let is_left_out = |it: &Header| kept.leave_out_payments_of(it);
-        let undone =
-            Suspensions::undone(&self.chain, (&plan.base, at_base), &self.pool, &self.councils, is_left_out);
+        let undone = Suspensions::undone(
+            &self.chain,
+            (&plan.base, at_base),
+            &self.pool,
+            &self.councils,
+            is_left_out,
+        );
         let is_repeated = |venue| {
             plan.suspends.contains(venue)
                 || plan.suspends_accounts.contains(venue) && !undone.keys.contains(venue)

@@ -29,7 +29,8 @@ impl Office {
     pub(crate) fn all_in(state: &CouncilState) -> impl Iterator<Item = (Self, VenueId)> {
         let assets = (0..=u16::MAX).map(AssetId).zip(&state.assets);
         let issuers = assets.filter_map(|(id, it)| Some((Self::IssuerOf(id), it.issuer?)));
-        issuers.chain(state.administrations.iter().map(|it| (Self::AdministratorOf(it.venue), it.by)))
+        issuers
+            .chain(state.administrations.iter().map(|it| (Self::AdministratorOf(it.venue), it.by)))
     }
 
     pub(crate) fn holder_in(self, state: &CouncilState) -> Option<VenueId> {

@@ -208,7 +208,7 @@ impl Refusal {
                 "bad_orders"
             }
             Self::RestoresOffice { .. } => "bad_orders",
-Self::Ending(_) | Self::MayHaveBegun(_) => "epoch_ending",
+            Self::Ending(_) | Self::MayHaveBegun(_) => "epoch_ending",
             Self::Behind { .. } => "too_far_behind",
             Self::SideUnknown { .. } | Self::ForkUnplaced { .. } => "side_unknown",
             Self::Sealed(_) | Self::Picked(_) => "already_signed",

@@ -36,8 +36,9 @@ impl Suspensions {
         for (office, holder) in at_base.into_iter().flat_map(Office::all_in) {
             let mut given = orders.iter().filter_map(|(order, _)| Office::given_by(order));
             let mut later = councils.iter().filter(|(header, _)| is_left_out(header));
-            let was_ousted = given.rfind(|(it, _)| *it == office).is_some_and(|(_, to)| to != Some(holder))
-                || later.any(|(_, council)| office.holder_in(council) != Some(holder));
+            let was_ousted =
+                given.rfind(|(it, _)| *it == office).is_some_and(|(_, to)| to != Some(holder))
+                    || later.any(|(_, council)| office.holder_in(council) != Some(holder));
             let can_act = chain.venue_key(holder).is_some();
             if was_ousted && can_act {
                 let before = at_base.and_then(|it| it.suspension_of(holder));
@@ -85,7 +86,8 @@ fn lost_orders(
             let batch = record.batches.iter().find(|it| it.digest() == result.batch);
             let has_passed = !result.outcomes.iter().any(|it| matches!(it, Outcome::Failed(_)));
             let decree = batch.and_then(Batch::decree).filter(|_| has_passed);
-            decrees.extend(decree.map(|it| (record.header().epoch(), it.serial, it.orders.clone())));
+            decrees
+                .extend(decree.map(|it| (record.header().epoch(), it.serial, it.orders.clone())));
         }
     }
     // A decree that has ended an epoch outlasts its height, in its hand-over.

@@ -108,10 +108,10 @@ fn sign(SignOptions { review, key, agree, out }: &SignOptions) -> Result<Signed,
         Failure::new("not_a_councillor", format!("{} is no councillor's key", key.display()))
     })?;
     secret.signing(|key| proposal.decree.sign(councillor, key))?;
-        with_notes(key, &chain, |notes| {
-            notes.add_decree(&proposal.decree, charter.epoch);
-            Ok(())
-        })?;
+    with_notes(key, &chain, |notes| {
+        notes.add_decree(&proposal.decree, charter.epoch);
+        Ok(())
+    })?;
     proposal.save(out)?;
     let (serial, signatures) = (proposal.decree.serial, proposal.decree.signatures.len());
     let (threshold, file) = (charter.threshold, out.clone());

@@ -138,7 +138,9 @@ fn hand_over(options: &Options, homes: &[Home]) -> Result<(Migrated, Plan), Fail
 
 impl Options {
     fn approve(&self, proposal: &mut Proposal, home: &Home) -> Result<(), Failure> {
-        self.key.iter().try_for_each(|key| approve(proposal, key, &self.never_began, home.chain()).map(drop))
+        self.key
+            .iter()
+            .try_for_each(|key| approve(proposal, key, &self.never_began, home.chain()).map(drop))
     }
 
     fn discard_to(&self) -> Option<Height> {

@@ -106,8 +106,9 @@ pub fn approve(
 ) -> Result<(u8, Approval), Failure> {
     let secret = KeyFile::load_for(key, chain)?;
     with_notes(key, chain, |notes| {
- never_began.iter().for_each(|serial| notes.never_began(chain, *serial));
- Ok(secret.signing(|it| proposal.approve(chain, it, notes))??)})
+        never_began.iter().for_each(|serial| notes.never_began(chain, *serial));
+        Ok(secret.signing(|it| proposal.approve(chain, it, notes))??)
+    })
 }
 
 /// Keeps signatures that give heights up from being saved while any client may still rely on a

@@ -351,7 +351,8 @@ fn a_restart_suspends_an_issuer_to_which_it_would_give_its_power_back() {
     assert_eq!(code(blind.approve(&network.chain, &key(COUNCILLOR), &mut notes)), "bad_orders");
     network.wipe(3);
     let hiding = [&earlier[..3], &[network.report(3).unwrap()]].concat();
-    let (mut blind, sent) = (draft(&network, &hiding, true).unwrap(), [&hiding, &reports[..3]].concat());
+    let (mut blind, sent) =
+        (draft(&network, &hiding, true).unwrap(), [&hiding, &reports[..3]].concat());
     let signed = network.sign_against((&sent, &[]), 3, &mut blind, Some(Height(u64::MAX)));
     assert_eq!(code(signed), "bad_orders");
 
