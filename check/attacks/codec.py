@@ -16,7 +16,7 @@ T = TypeVar("T")
 
 CYCLE_NONCES = 1 << 20
 # What the header of a new chain's height 1 begins with.
-FIRST_EXTENSION = bytes([0, 11, 0, 0]) + bytes(32 + 1 + 8 + 32)
+FIRST_EXTENSION = bytes([0, 12, 0, 0]) + bytes(32 + 1 + 8 + 32)
 
 
 def digest(name: str, data: bytes) -> bytes:
