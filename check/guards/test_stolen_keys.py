@@ -123,7 +123,7 @@ def test_a_stream_that_is_open_ends_with_its_keys_rights(chain: Harbour, remedy:
         assert b"a secret" not in stream.result()
 
 
-def test_a_suspended_key_reads_the_heights_from_before_it_came(chain: Harbour) -> None:
+def test_a_suspended_key_reads_no_others_heights_even_from_before_it_came(chain: Harbour) -> None:
     before = pay(chain, 0, 50, "before")
     recover(chain)
     chain.decree([{"suspend": {"venue": 1, "pledgees": "block"}}])
@@ -131,7 +131,7 @@ def test_a_suspended_key_reads_the_heights_from_before_it_came(chain: Harbour) -
     chain.hand_over()
     pay(chain, 0, 52, "another")
     with connect(chain, "w1/venue.key") as link:
-        assert [ask(link, f"/v1/log?from_height={at}")[0] for at in (before, later)] == [200, 403]
+        assert [ask(link, f"/v1/log?from_height={at}")[0] for at in (before, later)] == [403, 403]
 
 
 def test_a_venue_revokes_one_read_key_for_good(chain: Harbour) -> None:
@@ -210,7 +210,8 @@ def test_a_suspended_thiefs_withdrawals_use_no_id_and_show_it_no_height(chain: H
 def test_no_id_below_the_limit_revokes_a_read_key_and_no_revocation_uses_one(chain: Harbour) -> None:
     revoking_id = chain.run("delegate", "clerk.key", "--key", "w1/venue.key")["revoking_id"]
     digits = f"{revoking_id:x}"[1:11]
-    pay(chain, 1, int(f"8{digits}", 16), "any id will do")
+    pay(chain, 1, int(digits, 16), "any id will do")
+    assert chain.refusal("withdraw", *chain.desk(1, int(f"8{digits}", 16))) == "bad_id"
     chain.run("account", 200, "--key", "clerk.key")
     used = chain.get(0, "/v1/venues/1/nonces")["used"]
     chain.run("withdraw", *chain.desk(1, revoking_id))

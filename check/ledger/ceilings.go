@@ -37,7 +37,16 @@ func firstFreshID(venue *wire.VenueLeaf) uint64 {
 }
 
 func raiseCeiling(venue *wire.VenueLeaf) {
-	venue.Ceiling.Set, venue.Ceiling.Value = true, ceilingAbove(firstFreshID(venue))
+	venue.Ceiling.Set, venue.Ceiling.Value = true, max(venue.Ceiling.Value, ceilingAbove(firstFreshID(venue)))
+}
+
+// allowForLostRaises lifts each ceiling as far as the epochs that a restart skips could have.
+func (s *State) allowForLostRaises(h *wire.HandOver) {
+	skipped := min(h.Charter.Epoch-h.Base.Epoch-1, wire.NumberLimit/idsForAKey)
+	for number := range s.Venues {
+		ceiling := &s.Venues[number].Ceiling.Value
+		*ceiling = min(*ceiling+skipped*idsForAKey, wire.NumberLimit)
+	}
 }
 
 // giveCeilings gives one to each venue that has none, and first restores the ids that it had freed.
@@ -69,13 +78,7 @@ func freedIDs(venue *wire.VenueLeaf, number uint64, charter *wire.Charter) (ids 
 }
 
 func restore(venue *wire.VenueLeaf, freed []wire.Run) {
-	fresh := firstFreshID(venue)
-	for _, ids := range freed {
-		if ids.Last < forgottenFrom {
-			fresh = max(fresh, ids.Last+1)
-		}
-	}
-	limit, runs := ceilingAbove(fresh), slices.Clone(venue.Used)
+	limit, runs := max(forgottenFrom, ceilingAbove(firstFreshID(venue))), slices.Clone(venue.Used)
 	for _, ids := range freed {
 		if ids.First < limit {
 			runs = append(runs, wire.Run{First: wire.NoncesOf(ids.First).First, Last: wire.NoncesOf(min(ids.Last, limit-1)).Last})

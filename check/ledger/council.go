@@ -56,6 +56,7 @@ func (s *State) Enter(h *wire.HandOver) {
 	s.renewQuotas(&ended, h.Charter)
 	s.begin(ended.under(h.Charter), h.Digest())
 	if h.Restarts(s.handOvers) {
+		s.allowForLostRaises(h)
 		s.holdAll()
 	}
 	s.handOvers = append(s.handOvers, h)

@@ -121,3 +121,23 @@ def test_a_venue_without_room_is_named_in_time_to_free_the_thiefs_ids(chain: Con
         {"venue": 0, "first_fresh_id": 2, "ceiling": CEILING, "is_exhausted": False}
     ]
     assert [answer(submit(chain, number, 2)) for number in (2, LAST_ID)] == ["committed", "bad_id"]
+
+
+def test_a_venue_reopens_above_the_ids_of_a_key_whose_epoch_was_given_up(chain: Consortium) -> None:
+    upgrade(chain)
+    base = submit(chain, 1, 1)["batches"][0]["height"]
+    chain.run("withdraw", *desk(CEILING - 1, "thief"))
+    shutil.rmtree(chain.home / "w0")
+    chain.run("keygen", "venue", "w0")
+    (chain.home / "orders").write_text(json.dumps({"rekey": 0, "files": ["w0/venue.toml"]}))
+    chain.drain()
+    chain.migrate(*CHAIR, "--orders", "orders")
+    chain.start()
+    sent = 50_270104_00017
+    assert answer(submit(chain, sent, 2)) == "committed"
+    chain.kill()
+    chain.migrate(*CHAIR, "--give-up", "--height", base)
+    chain.start()
+    chain.run("reopen", *desk(sent + 100))
+    repeated = submit(chain, sent, 2)["batches"][0]
+    assert chain.paid(1, ARCHIVE, repeated["height"]) == 1

@@ -250,8 +250,8 @@ def test_no_id_that_a_release_freed_is_paid_again(programs: Consortium, protocol
     for number, batches in receipts.items():
         assert chain.run(*chain.submission(number, TWO_BATCHES))["batches"] == batches
         assert chain.refusal(*chain.submission(number, TWO_BATCHES, "empty-journal")) == "used_before"
-    # Protocol 10 kept no record of which freed ids had been used, so all below the ceiling now are.
-    fresh = 5 * 10**12 if 10 in protocols else 3
+    # Protocol 10 kept no record of which freed ids had been used, so all below 1.7e13 now are.
+    fresh = 17 * 10**12 if 10 in protocols else 3
     assert outcome(chain, fresh, {"noop": {}}) == "ok"
     top = chain.run("account", 0, *READER)["height"]
     assert [chain.paid(number, min_height=top) for number in receipts] == [TWO_BATCHES] * 3

@@ -1,6 +1,6 @@
 # A freed id is looked up before it is used
 
-**State:** partly superseded by [169](169-the-leaf-keeps-what-was-freed.md)
+**State:** superseded by [245](245-the-ledger-never-forgets-an-id.md)
 **Area:** clients
 **Decision:** Before it uses an id that a new key has freed, a client searches the journal and history for
 its earlier uses. It pays nothing if nobody holds that history, unless the caller vouches for the freeing.

@@ -1,6 +1,6 @@
 # A venue's leaf keeps the nonces that were freed
 
-**State:** in force
+**State:** superseded by [245](245-the-ledger-never-forgets-an-id.md)
 **Area:** clients
 **Decision:** From protocol 11, freeing ids moves their used nonces to a list in the venue's leaf. A client demands a
 receipt for each such nonce of an id before it uses that id. Where the leaf has no list, it reads the verified log.

@@ -146,6 +146,11 @@ impl State {
         let next = ended.after_hand_over(plan);
         self.take_charter(next.expect("a plan admits only venues whose accounts can be numbered"));
         if chain.last_restart() == Some(chain.epoch()) {
+            // Each epoch that it skips may have raised a ceiling once.
+            let skipped = plan.epoch().since(plan.base.epoch() + 1);
+            for venue in (0..=u16::MAX).map(VenueId).take(self.venues.all().len()) {
+                self.venues.get_mut(venue).expect("it exists").allow_for_lost_raises(skipped);
+            }
             self.hold_all();
         }
     }

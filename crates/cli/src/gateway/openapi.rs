@@ -17,7 +17,7 @@ use crate::venue::{accounts, reopen};
 
 const LINES: &str = "JSON Lines: an `Instruction` on each line";
 
-/// The venue's own number for a cycle or a trade, below 2^44, such as 270104_00017.
+/// The venue's own number for a cycle or a trade, below its ceiling, such as 270104_00017.
 #[derive(JsonSchema)]
 #[expect(dead_code, reason = "it only describes")]
 struct Id(#[schemars(pattern("^[0-9]+(_[0-9]+)*$"))] String);

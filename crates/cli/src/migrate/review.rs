@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use serde::Serialize;
 use tidewater_hand_over::{Proposal, Room};
 use tidewater_settings::{load_chain, load_epochs};
+use tidewater_types::protocol::ceilings::FORGOTTEN_FROM;
 use tidewater_types::{
     AccountId, Chain, Digest, Epoch, Height, Member, Position, Suspension, ValidatorId,
 };
@@ -203,8 +204,8 @@ impl fmt::Display for Review {
             } else {
                 writeln!(
                     f,
-                    "Venue {venue}'s freed ids become used. Its fresh ones go from {first_fresh_id} \
-                     up to its ceiling, {ceiling}."
+                    "Venue {venue}'s freed ids become used, below {FORGOTTEN_FROM}. Its fresh ones \
+                     go from {first_fresh_id} up to its ceiling, {ceiling}."
                 )?;
             }
         }

@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 use tidewater_ledger::{Listing, State, reference};
-use tidewater_types::protocol::ceilings::{FIRST_CEILING, IDS_FOR_A_KEY};
+use tidewater_types::protocol::ceilings::{FIRST_CEILING, FORGOTTEN_FROM, IDS_FOR_A_KEY};
 use tidewater_types::protocol::{CYCLE_NONCES, MAX_NONCE_RUNS, MAX_OPEN_CYCLES, SPARE_LIMIT};
 use tidewater_types::state::{LAST_CEILING, VenueState};
 use tidewater_types::*;
@@ -315,14 +315,24 @@ fn the_upgrade_or_an_export_uses_up_just_the_ids_that_protocol_11_had_freed() {
 }
 
 #[test]
-fn a_freeing_that_left_no_record_uses_up_every_id_to_the_ceiling_which_then_rises() {
-    let mut ledger = Ledger::new(10);
-    assert_eq!(ledger.drops(&[whole(1), whole(7)]), []);
+fn a_freeing_that_left_no_record_uses_up_even_the_ids_above_the_first_ceiling() {
+    let (mut ledger, paid) = (Ledger::new(10), [7, 5_027_010_400_017, FORGOTTEN_FROM - 1]);
+    assert_eq!(ledger.drops(&[&[whole(1)], &paid.map(whole)[..]].concat()), []);
     ledger.free_from(5);
     ledger.upgrade(12);
-    assert!(ledger.leaf().used.contains_all(Nonce(5 << 20)..=Nonce((FIRST_CEILING << 20) - 1)));
-    assert_eq!(ledger.leaf().ceiling, Some(FIRST_CEILING + IDS_FOR_A_KEY));
-    assert_eq!(ledger.drops(&[whole(4), whole(5_027_010_400_017)]), []);
+    assert_eq!(ledger.drops(&paid.map(whole)), [DropReason::NonceUsed; 3]);
+    assert_eq!(ledger.leaf().ceiling, Some(FORGOTTEN_FROM + IDS_FOR_A_KEY));
+    assert_eq!(ledger.drops(&[whole(4), whole(17_027_010_400_017)]), []);
+}
+
+#[test]
+#[should_panic(expected = "known limit the-last-freed-ids-are-forgotten")]
+fn the_very_last_ids_stay_used_though_they_were_freed() {
+    let mut ledger = Ledger::new(10);
+    assert_eq!(ledger.drops(&[whole(FORGOTTEN_FROM)]), []);
+    ledger.free_from(5);
+    ledger.upgrade(12);
+    assert!(ledger.has_used(FORGOTTEN_FROM), "known limit the-last-freed-ids-are-forgotten");
 }
 
 #[test]
@@ -359,8 +369,8 @@ fn the_vectors_of_ceilings_hold() {
         ending(1, 8..=8),
         opening(9),
         ending(0, ceiling - 1..=ceiling),
-        cosigned(FIRST_CEILING, ceiling),
-        cosigned(FIRST_CEILING, ceiling - 1),
+        cosigned(FORGOTTEN_FROM, ceiling),
+        cosigned(FORGOTTEN_FROM, ceiling - 1),
     ];
     ledger.decree(json!([{"rekey": 0}]), None, tries);
     let tries = vec![opening(10), whole(ceiling), whole(ceiling + IDS_FOR_A_KEY)];

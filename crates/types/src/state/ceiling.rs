@@ -35,9 +35,14 @@ impl VenueState {
 
     /// Gives a new key its ids, above all that are used.
     pub fn raise_ceiling(&mut self) {
-        let raised = Some(ceiling_above(self.first_fresh_id()));
-        assert!(raised >= self.ceiling, "a used id was forgotten");
-        self.ceiling = raised;
+        self.ceiling = self.ceiling.max(Some(ceiling_above(self.first_fresh_id())));
+    }
+
+    /// Raises the ceiling as far as `count` new keys could have, in heights that are lost. The venue
+    /// may have sent ids up to there, and must reopen above them.
+    pub fn allow_for_lost_raises(&mut self, count: u64) {
+        let lost = count.saturating_mul(IDS_FOR_A_KEY);
+        self.ceiling = self.ceiling.map(|ceiling| ceiling.saturating_add(lost).min(LAST_CEILING));
     }
 
     /// Gives a leaf that has no ceiling its first. Before that, it uses up every id that may have
@@ -55,9 +60,9 @@ impl VenueState {
             }
         }
         // A thief may have taken the very last ids, and to restore those would leave none.
-        let ends = freed.iter().map(|ids| ids.end() + 1).filter(|&end| end <= FORGOTTEN_FROM);
-        self.ceiling = Some(ceiling_above(ends.fold(self.first_fresh_id(), u64::max)));
+        self.ceiling = Some(FORGOTTEN_FROM.max(ceiling_above(self.first_fresh_id())));
         self.use_up(freed);
+        self.ceiling = None;
         self.raise_ceiling();
     }
 

@@ -25,9 +25,9 @@ fn the_next_program_keeps_the_old_rule_until_the_version_is_raised() {
     assert_eq!(column(&report["epochs"], "protocol_version"), [12, 13]);
 }
 
-/// The lab warns unless the new key pays the thief's first id, and its replay checks every key.
+/// The lab warns unless the new key pays above the thief's ids, and its replay checks every key.
 #[test]
-fn a_new_key_pays_an_id_that_a_thief_has_used() {
+fn a_new_key_pays_above_the_ids_that_a_thief_has_used() {
     let scenario = r#"
         validators = 4
         pests = [{ kind = "thief" }]

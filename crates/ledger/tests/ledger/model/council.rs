@@ -137,12 +137,12 @@ impl Model {
     }
 
     fn restore_freed_ids(&mut self, venue: VenueId, charter: &Charter) {
-        let (at, ceiling) = (venue.index(), super::FIRST_CEILING);
+        let (at, ceiling) = (venue.index(), 17_000_000_000_000);
         let unrecorded = (0..).zip(&charter.series).filter(|(place, series)| {
             series.venue == venue && self.erased[at].iter().all(|it| it.0 != *place)
         });
         let from = unrecorded.map(|(_, series)| series.from).min();
-        self.ceilings[at] = Some(ceiling + from.map_or(0, |_| 100_000_000_000));
+        self.ceilings[at] = Some(from.map_or(super::FIRST_CEILING, |_| ceiling + 100_000_000_000));
         if let Some(from) = from {
             self.used[at].iter_mut().for_each(|nonces| nonces.end = nonces.end.min(from << 20));
             self.used[at].push(from << 20..ceiling << 20);
