@@ -26,7 +26,7 @@ No plan has a new field. Whether a hand-over is a restart follows from `gives_up
 | Pledges stand still from the base. | That revives one which lapsed in the lost heights, after which its keeper had spent. They stand still from the first new height. |
 | Pledges also wait for a held pledgee. | It could extend them for ever, by not reopening. |
 | `reopen` repeats the journal's lost releases and revocations. | If the repayment was lost too, a release gives the collateral away. And two machines would sign different cycles under N. It lists them instead. |
-| Any lost receipt allows a repeat. | Between two restarts an id is withdrawn, and its lines are sent under another. Both are lost, and both receipts would pay. Only the last ended history counts. |
+| Any lost receipt allows a repeat. | Between two restarts an id is withdrawn, and its lines are sent under another. Both are lost, and both receipts would pay. Only the last ended history counts, and [no side of a known fork](../bugs/clients/a-forks-repeat-pays-twice.md). |
 | A repeat pays the batches that have receipts, and refuses the rest. | The venue must go to its books anyway, and they would change under it. It is all or nothing. |
 | Every withdrawn id below N is `before_restart`. | An answer that was final before any restart is still true, and needs no read. |
 

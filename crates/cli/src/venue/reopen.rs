@@ -86,6 +86,12 @@ impl fmt::Display for Report {
                 "A restart UNDID this line of the id {id}, and no repeat makes it again: {line}"
             )?;
         }
+        if rights.hold_lifted {
+            writeln!(
+                f,
+                "The council has lifted the hold, so these mandates and pledges ALREADY WORK."
+            )?;
+        }
         write!(f, "At height {} (verified), venue {venue} ", rights.height)?;
         match (rights.reopened_at, rights.highest_id) {
             (Some(id), _) => write!(f, "has reopened. New cycles take ids above {id}."),

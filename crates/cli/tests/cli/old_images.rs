@@ -262,6 +262,5 @@ async fn a_repeat_from_a_forks_lost_side_pays_no_number_that_both_sides_gave_out
     network.until_ready().await;
     network.reopen(4);
     let repeated = submit(&network, 2, "payer", pay);
-    let failed = repeated["failures"].as_array().unwrap_or_else(|| panic!("{repeated}"));
-    assert_eq!(Vec::from_iter(failed.iter().map(|it| &it["line"])), [1]);
+    assert_eq!(repeated["error"]["code"], "before_restart", "{repeated}");
 }

@@ -186,15 +186,19 @@ impl Recorded {
 }
 
 impl Taker {
-    /// Whether this lost receipt is of the history that the latest restart ended.
+    /// Whether this lost receipt continued the base of the latest restart, as far as is known.
     ///
     /// An older one shows too little. Between the two restarts its id may have been withdrawn and
-    /// its lines sent under another, whose own lost receipt would pay them too.
-    pub(super) fn was_lost_last(&self, chain: &Chain) -> bool {
+    /// its lines sent under another, whose own lost receipt would pay them too. And the
+    /// kept side of a fork may have paid those lines under an id that the lost side had withdrawn.
+    fn was_lost_last(&self, chain: &Chain) -> bool {
         let Some(restart) = chain.last_restart() else { return false };
         let between = self.header().epoch().0 + 1..restart.0;
         let plans = chain.hand_overs();
-        !plans.iter().any(|it| it.plan.gives_up && between.contains(&it.plan.epoch().0))
+        let plan = &plans[restart.0 as usize - 1].plan;
+        let is_of_a_fork = plan.disputes_from.is_some() || self.header().height <= plan.base.height;
+        !is_of_a_fork
+            && !plans.iter().any(|it| it.plan.gives_up && between.contains(&it.plan.epoch().0))
             && self.batch.terms().chain
                 == chain.in_epoch(restart - 1).expect("it is known").history()
     }

@@ -27,6 +27,8 @@ pub struct Rights {
     pub height: Height,
     /// Whether the venue has yet to reopen.
     pub on_hold: bool,
+    /// Whether it has yet to reopen, but the council has lifted the hold on its accounts.
+    pub hold_lifted: bool,
     /// The id with which it has reopened since the latest restart.
     #[serde(serialize_with = "optional_id")]
     #[schemars(with = "Option<String>")]
@@ -99,11 +101,13 @@ impl Venue {
             let now = client.latest_header().await?.header;
             let reads = client.at_least(now.height);
             let leaf = reads.nonce_read(self.id()).await?.proof.leaf;
+            let holds = reads.holds().await?;
             // `undone` takes this lock too, so it must be free by then.
             let journals_highest = self.0.journal.lock().await.highest_id();
             let mut rights = Rights {
                 height: now.height,
                 on_hold: leaf.must_reopen(),
+                hold_lifted: leaf.must_reopen() && holds.iter().all(|it| it.venue != self.id()),
                 reopened_at: match leaf.reopening {
                     Some(Reopening::At(id)) => Some(id),
                     Some(Reopening::Due) | None => None,
@@ -113,7 +117,6 @@ impl Venue {
                 limits: Vec::new(),
                 undone: self.undone().await?,
             };
-            let holds = reads.holds().await?;
             let in_force = |mut account: Account| {
                 let hold = holds.iter().find(|it| it.venue == account.venue);
                 let time = hold.map_or(now.timestamp, |it| it.pledge_time(now.timestamp));

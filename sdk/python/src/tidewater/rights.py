@@ -33,11 +33,13 @@ class Rights:
     """Every account that a venue keeps, and on an open chain every one that is pledged to it.
 
     `highest_id` is the highest that the chain or this journal knows. `undone` has each change of rights that
-    this journal saw succeed and any restart undid, with its id.
+    this journal saw succeed and any restart undid, with its id. `hold_lifted` is true if the council has
+    put its mandates and pledges in force before it has reopened.
     """
 
     height: int
     on_hold: bool
+    hold_lifted: bool
     reopened_at: int | None
     highest_id: int | None
     accounts: tuple[AccountRights, ...]
@@ -50,6 +52,7 @@ class Rights:
         return cls(
             int(form["height"]),
             form["on_hold"],
+            form["hold_lifted"],
             _id(form["reopened_at"]),
             _id(form["highest_id"]),
             tuple(map(_account_rights, form["accounts"])),

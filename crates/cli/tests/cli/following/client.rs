@@ -110,7 +110,8 @@ async fn a_receipt_from_the_other_side_of_a_fork_below_the_base_does_not_count()
     stage.serve(&lost.fork_at(2).idle(600).hand_over_at(600, true).reopen());
     stage.cast(0, Role::Serves(lost.idle(600)));
     let venue = stage.venue().await;
-    assert_eq!(settle(&venue, 1).await.unwrap().epoch(), Epoch(1));
+    assert_eq!(settle(&venue, 1).await.unwrap_err().code(), "before_restart");
+    assert!(in_time(venue.withdraw(1)).await.unwrap().is_empty());
     assert_eq!(look_up(&stage.client().await, 1).await.unwrap().epoch(), Epoch(1));
 }
 

@@ -99,8 +99,8 @@ async fn a_receipt_from_the_lost_side_of_a_pruned_fork_is_refuted_by_the_leaf() 
     new.prune_below(8);
     stage.serve(&new);
     assert_eq!(stage.venue().await.unfinished().await, [1]);
-    let paid = headers(in_time(stage.venue().await.settle(1, payments(1))).await);
-    assert_eq!(paid[0].epoch(), Epoch(1));
+    let repeated = in_time(stage.venue().await.settle(1, payments(1))).await;
+    assert_eq!(repeated.unwrap_err().code(), "before_restart");
 }
 
 /// The base's position is beyond the receipt's, so the hand-over alone does not refute it.
@@ -111,8 +111,8 @@ async fn the_leaf_refutes_such_a_receipt_although_the_kept_side_has_paid_more() 
     let new = lost.fork_at(2).pay(2).pay(3).idle(8).hand_over_at(12, true).reopen();
     new.prune_below(8);
     stage.serve(&new);
-    let paid = headers(in_time(stage.venue().await.settle(1, payments(1))).await);
-    assert_eq!(paid[0].epoch(), Epoch(1));
+    let repeated = in_time(stage.venue().await.settle(1, payments(1))).await;
+    assert_eq!(repeated.unwrap_err().code(), "before_restart");
 }
 
 #[tokio::test]
@@ -182,8 +182,7 @@ async fn a_receipt_that_refutes_a_plain_hand_over_is_a_fork_until_a_later_one_gi
     assert_eq!(new.height(), 3);
     new.hand_over(true);
     new.reopen();
-    let paid = headers(in_time(stage.venue().await.resume(1)).await);
-    assert_eq!(paid[0].epoch(), Epoch(2));
+    assert_eq!(in_time(stage.venue().await.resume(1)).await.unwrap_err().code(), "before_restart");
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@ use tidewater_types::Epoch;
 use tidewater_types::api::CONFIRMED_FOR;
 
 use super::in_time;
-use super::stage::{Role, Stage, payment};
+use super::stage::{REOPENED_AT, Role, Stage, payment};
 
 /// The epoch of an id's receipt, and whether it is anchored.
 async fn settle(venue: &Venue, id: u64) -> (Epoch, bool) {
@@ -51,7 +51,8 @@ async fn a_venue_that_is_cut_off_from_a_quorum_knows_that_its_receipt_is_not_anc
     real.hand_over(true);
     real.reopen();
     venue.client().ask_for_hand_overs().await.unwrap();
-    assert_eq!(settle(&venue, 1).await, (Epoch(2), true));
+    assert_eq!(in_time(venue.resume(1)).await.unwrap_err().code(), "before_restart");
+    assert_eq!(settle(&venue, 2 * REOPENED_AT + 1).await, (Epoch(2), true));
 }
 
 #[tokio::test]

@@ -88,6 +88,7 @@ async fn a_given_up_failure_is_paid_once_however_it_was_sent_again() {
 async fn of_two_equal_lines_a_repeat_pays_the_one_that_was_paid() {
     let (stage, lost) = Stage::start().await;
     let (venue, fees) = (stage.venue().await, [pay(0, 1, 600), pay(0, 1, 600)]);
+    lost.idle(1);
     assert_eq!(settle(&venue, 1, &fees).await, ["ok", "insufficient_funds"]);
     let mut kept = lost.fork_at(2).commit(2, &[transaction(pay(1, 0, 1000))]);
     for _ in 0..2 {
@@ -104,6 +105,8 @@ async fn a_repeat_pays_no_account_whose_number_a_forks_kept_side_gave_to_another
     let (venue, kept) = (stage.venue().await, lost.fork_at(2).commit(9, &[transaction(open())]));
     let sweep = json!({"sweep": {"from": 1, "to": 3, "keep": 999}});
     let lines = [pay(0, 3, 5), sweep, pay(0, 1, 7)];
+    // Above the base, the receipts do not show that they are of a fork.
+    lost.idle(1);
     settle(&venue, 1, &[open()]).await;
     assert_eq!(settle(&venue, 2, &lines).await, ["ok"; 3]);
 
@@ -152,7 +155,7 @@ async fn clients_that_have_not_heard_of_a_restart_sign_nothing_old_again() {
 }
 
 #[tokio::test]
-async fn a_repeat_pays_no_disputed_number_that_another_had_opened() {
+async fn a_receipt_from_the_lost_side_of_a_known_fork_repeats_nothing() {
     // The plan shows the fork, or else the lost receipt is below its base.
     for (disputes_from, idle) in [(Some(AccountId(3)), 0), (None, 5)] {
         let (stage, lost) = Stage::start().await;
@@ -165,7 +168,8 @@ async fn a_repeat_pays_no_disputed_number_that_another_had_opened() {
         kept.hand_over_by(|plan| Plan { gives_up: true, retires_below, disputes_from, ..plan });
         stage.serve(&kept.reopen());
         venue.client().ask_for_hand_overs().await.unwrap();
-        assert_eq!(settle(&venue, 1, &lines).await, ["unknown_account", "ok"]);
+        assert_eq!(refusal(&venue, 1, &lines).await, "before_restart");
+        assert_eq!([0, 3].map(|account| balance(&kept, account)), [1000, 0]);
     }
 }
 
@@ -255,8 +259,9 @@ async fn a_lost_revocation_stays_listed_after_its_repeat_and_a_second_restart() 
             assert_eq!(settle(&venue, 2, &mandate(false)).await, ["unknown_account"]);
         }
         kept = kept.keep_time();
-        let undone = in_time(venue.rights()).await.unwrap().undone;
-        assert_eq!(json!(undone), json!([{"id": "2", "line": mandate(false)[0]}]));
+        let rights = in_time(venue.rights()).await.unwrap();
+        assert!(!rights.on_hold && !rights.hold_lifted);
+        assert_eq!(json!(rights.undone), json!([{"id": "2", "line": mandate(false)[0]}]));
     }
 }
 
@@ -284,13 +289,27 @@ async fn a_cosigner_that_repeats_a_lost_trade_can_still_sign_it_again() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known limit a-forks-repeat-pays-twice")]
+async fn a_fork_that_nobody_knows_of_pays_no_line_twice() {
+    let (stage, lost) = Stage::start().await;
+    let (venue, standby) = (stage.venue().await, with_another_journal(&stage).await);
+    let (kept, lines) = (lost.fork_at(2).commit(1, &[transaction(pay(0, 1, 5))]), [pay(0, 1, 5)]);
+    assert!(in_time(standby.withdraw(1)).await.unwrap().is_empty());
+    settle(&venue, 2, &lines).await;
+    give_up(&stage, &kept, &venue, 7).await;
+    settle(&venue, 2, &lines).await;
+    assert!(balance(&kept, 0) == 995, "known limit a-forks-repeat-pays-twice");
+}
+
+#[tokio::test]
 async fn a_repeated_sweep_moves_nothing() {
     let (stage, lost) = Stage::start().await;
     let (venue, lines) =
         (stage.venue().await, [json!({"sweep": {"from": 0, "to": 1, "keep": 990}})]);
     assert_eq!(settle(&venue, 1, &lines).await, ["ok"]);
-    let kept = lost.fork_at(2).commit(2, &[transaction(pay(1, 0, 500))]);
+    let kept = lost.fork_at(2);
     give_up(&stage, &kept, &venue, 7).await;
+    kept.commit(2, &[transaction(pay(1, 0, 500))]);
     assert_eq!(settle(&venue, 1, &lines).await, ["unknown_account"]);
     assert_eq!(balance(&kept, 0), 1500);
 }
