@@ -225,7 +225,9 @@ async fn a_receipt_that_comes_too_late_halts_the_fork_until_its_history_is_given
     assert!(refusal["error"].to_string().contains(&format!("`--discard-to {shown}`")), "{refusal}");
     network.hand_over(&IMAGES, &format!(" --discard-to {shown}"));
     network.start(&IMAGES);
-    network.until_ready().await;
+    for id in IMAGES {
+ network.until_status(id, |status| status["phase"] == "running").await;
+}
     network.reopen(3);
     let paid = network.json(&network.payment(4, 2, "journal"));
     assert!(paid["error"].is_null(), "{paid}");
