@@ -566,7 +566,8 @@ async fn history_is_restored_only_once_its_hand_overs_have_been_applied() {
     network.hand_over();
     OTHERS.into_iter().for_each(|id| network.restart(id, None));
     let key = network.testnet.save_venue_key(VenueId(0)).unwrap();
-    let reopened = network.json(&format!("reopen --key {} --journal journal --id 1", key.display()));
+    let reopened =
+        network.json(&format!("reopen --key {} --journal journal --id 1", key.display()));
     assert_eq!(reopened["on_hold"], false, "{reopened}");
     network.paid += 1; // The audit counts the `reopen` too.
     network.venue.client().latest_header().await.unwrap();

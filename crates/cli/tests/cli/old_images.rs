@@ -226,8 +226,8 @@ async fn a_receipt_that_comes_too_late_halts_the_fork_until_its_history_is_given
     network.hand_over(&IMAGES, &format!(" --discard-to {shown}"));
     network.start(&IMAGES);
     for id in IMAGES {
- network.until_status(id, |status| status["phase"] == "running").await;
-}
+        network.until_status(id, |status| status["phase"] == "running").await;
+    }
     network.reopen(3);
     let paid = network.json(&network.payment(4, 2, "journal"));
     assert!(paid["error"].is_null(), "{paid}");

@@ -46,7 +46,8 @@ fn exec_passes_over_the_lines_that_a_client_refuses() {
     };
     let forced = |first: u64| line(&format!(r#""first_nonce": {first}"#));
     // The second is signed, and is above the ceiling. Only the third runs.
-    let trace = [forced(u64::MAX), forced(u64::MAX - 1), forced(0), line(r#""max_batch": 0"#)].join("\n");
+    let trace =
+        [forced(u64::MAX), forced(u64::MAX - 1), forced(0), line(r#""max_batch": 0"#)].join("\n");
     for (name, text) in [
         ("scenario.toml", "validators = 4"),
         ("ledger.toml", "venues = 1\nassets = ['USD']"),
