@@ -17,6 +17,7 @@ use tidewater_validator::{Closing, Execution, Remains, Unlogged};
 
 use crate::ending::plan_at;
 use crate::fork::Sides;
+use crate::orders::pending_in;
 use crate::pool::Pool;
 use crate::rebuilt::execute;
 use crate::suspensions::Suspensions;
@@ -288,6 +289,11 @@ impl Draft {
         let is_as_base =
             |it: &Header| it.next_position() == base.next_position() && !is_left_out(it);
         let council = self.councils.iter().find(|(header, _)| is_as_base(header));
+        let later = self.councils.iter().filter(|(header, _)| is_left_out(header)).map(|it| &it.1);
+        let states = proof.iter().map(|it| &it.state).chain(council.map(|it| &it.1)).chain(later);
+        let pending = states.filter_map(|it| pending_in(it, &self.chain)).max_by_key(|it| it.serial);
+        pending.into_iter().try_for_each(|decree| orders.adopt_new_keys(decree))?;
+        let drops_pending = pending.map(|decree| decree.serial);
         let (charter, suspends, honours_pledges) =
             orders.carry_out(&self.chain, council.map(|it| &*it.1))?;
 
@@ -319,6 +325,7 @@ impl Draft {
             testimony: Testimony::of(&heard),
             council: proof,
             last_decree,
+            drops_pending,
             rooms,
             fork: sides.proof(&kept),
             ..Proposal::new(plan, heights)

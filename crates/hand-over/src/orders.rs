@@ -5,7 +5,7 @@ use tidewater_types::protocol::VERSION;
 use tidewater_types::state::{CouncilState, VenueSet};
 use tidewater_types::{
     Chain, Charter, Contribution, Council, Decree, Flaw, NOTICE_S, Order, Pledgees, Suspension,
-    Time,
+    Time, VenueId,
 };
 
 use crate::Refusal;
@@ -21,6 +21,20 @@ pub struct Orders {
 }
 
 impl Orders {
+    /// Adds each order by which a `pending` decree stops a venue's key, unless these have one for
+    /// that venue. A hand-over drops the decree, and a council that took it for done would resume
+    /// the venue, and so the thief.
+    pub(crate) fn adopt_new_keys(&mut self, pending: &Decree) -> Result<(), Flaw> {
+        let own = VenueSet::from_iter(self.orders.iter().filter_map(key_stopped_by));
+        for (order, joining) in pending.orders_with_keys()? {
+            if key_stopped_by(order).is_some_and(|venue| !own.contains(venue)) {
+                self.orders.push(order.clone());
+                self.contributions.extend_from_slice(joining);
+            }
+        }
+        Ok(())
+    }
+
     /// The charter of the epoch after `ending`, the venues that begin it suspended, and those of
     /// them whose pledgees keep their rights.
     ///
@@ -112,4 +126,19 @@ pub(crate) fn state_in(
         true => state.after_hand_over(&it.plan),
         false => Ok(state),
     })
+}
+
+/// The venue whose present key `order` replaces or removes.
+pub(crate) fn key_stopped_by(order: &Order) -> Option<VenueId> {
+    match *order {
+        Order::Rekey(venue) | Order::Remove(venue) => Some(venue),
+        _ => None,
+    }
+}
+
+/// The decree in `state` that is waiting to end the epoch of `ending`. Before protocol 12 none
+/// would have acted.
+pub(crate) fn pending_in<'a>(state: &'a CouncilState, ending: &Chain) -> Option<&'a Decree> {
+    let can_act = state.hand_over == ending.epoch_id() && ending.charter().rules().has_holds();
+    Some(&state.pending.as_ref().filter(|_| can_act)?.decree)
 }

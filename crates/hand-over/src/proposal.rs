@@ -12,6 +12,7 @@ use tidewater_types::{
 use tidewater_validator::{Remains, Unlogged};
 
 use crate::council::{call_for, sift};
+use crate::orders::{key_stopped_by, pending_in};
 use crate::{Heights, Landmarks, Orders, Rebuilt, Refusal, Room, Snapshot, Testimony};
 
 /// A plan, the signatures on it so far, and the heights that lead to its base.
@@ -60,6 +61,9 @@ pub struct Proposal {
     /// The serial of the last decree that the drafter knows to have passed in the lost heights.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_decree: Option<u64>,
+    /// The serial of the decree that the drafter knows to be waiting for its epoch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub drops_pending: Option<u64>,
     /// The venues whose ids the upgrade to protocol 12 restricts. It is only a warning.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rooms: Vec<Room>,
@@ -82,6 +86,7 @@ impl Proposal {
             fork: Vec::new(),
             council: None,
             last_decree: None,
+            drops_pending: None,
             rooms: Vec::new(),
         }
     }
@@ -149,6 +154,12 @@ impl Proposal {
             != (&plan.charter, &plan.suspends, &plan.honours_pledges)
         {
             return Err(ProofError::BadHandOver("changes more or less than its orders say").into());
+        }
+        let pending = at_base.and_then(|state| pending_in(state, ending));
+        let mut stopped = pending.iter().flat_map(|it| &it.orders).filter_map(key_stopped_by);
+        let stays = |venue| charter.venue_key(venue).is_some_and(|it| Some(it) == ending.venue_key(venue));
+        if stopped.any(stays) {
+            return Err(ProofError::BadHandOver("keeps a key that a pending decree replaces").into());
         }
         Ok(())
     }

@@ -100,7 +100,8 @@ impl Report {
         let message = match outcome {
             Outcome::Failed(refusal) => format!("It changed nothing: {}.", explain(refusal)),
             _ if decree.changes_charter() => {
-                "It has passed, and `tidewater epochs` shows when its epoch has begun.".into()
+                "It has passed, and `tidewater epochs` shows when its epoch has begun. A `migrate` \
+                 before then keeps only its changes of venues' keys.".into()
             }
             _ => "It is in effect from the next height.".into(),
         };

@@ -71,6 +71,9 @@ pub struct Review {
     /// The serials of the first and the last decree that are known to be left out.
     #[serde(skip_serializing_if = "Option::is_none")]
     undoes_decrees: Option<(u64, u64)>,
+    /// The serial of the decree that was waiting for its epoch.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    drops_pending: Option<u64>,
     /// Why no validator will sign, if the plan is at odds with a report.
     #[serde(skip_serializing_if = "Option::is_none")]
     bad_report: Option<String>,
@@ -142,6 +145,7 @@ impl Review {
             finishes_decree: plan.online.as_ref().map(|online| online.decree.serial),
             rebuilt: plan.rebuilt,
             undoes_decrees: proposal.undone_decrees(),
+            drops_pending: proposal.drops_pending,
             bad_report: reported.as_ref().err().map(ToString::to_string),
             leaves_out: proposal.leaves_out.max(reported.unwrap_or_default()),
             unchecked_receipts: proposal.receipts.iter().map(|it| it.header.height).collect(),
@@ -227,6 +231,13 @@ impl fmt::Display for Review {
         }
         if let Some((first, last)) = self.undoes_decrees {
             writeln!(f, "It UNDOES DECREES {first} to {last}, which the council must pass again.")?;
+        }
+        if let Some(serial) = self.drops_pending {
+            writeln!(
+                f,
+                "It DROPS the pending decree {serial}, but for its changes of venues' keys. Pass its \
+                 other orders again."
+            )?;
         }
         if let Some(end) = self.retires_below {
             writeln!(f, "It retires the unused account numbers below {end}.")?;

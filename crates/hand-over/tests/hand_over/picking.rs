@@ -327,6 +327,34 @@ fn a_change_of_epoch_that_lost_disks_cut_short_is_finished_before_the_restart() 
     assert_eq!(network.chain.latest().charter().notice_s(), 1);
 }
 
+#[test]
+fn a_hand_over_gives_a_venue_the_new_key_that_was_waiting_out_its_notice() {
+    let members = (0..2).map(|at| key(COUNCILLOR + at).public()).collect();
+    let council = Council { threshold: THRESHOLD, notice_s: 3600, members };
+    let mut network = Network::with_council(Some(council), 4, 0);
+    let contributions = vec![Contribution::sign(&key(200), KeyUse::Test, Role::Venue)];
+    let unsigned = decree(&network, 1, vec![Order::Rekey(VenueId(0))]);
+    let mut rekey = Decree { contributions, signatures: Vec::new(), ..unsigned };
+    (0..THRESHOLD).for_each(|at| rekey.sign(at, &key(COUNCILLOR + u16::from(at))));
+    network.commit(0, 0, Transaction::Decree(rekey.into()));
+    network.run_ms(1000);
+    network.stop_all();
+
+    for gives_up in [false, true] {
+        let mut plan = network.draft(&ALL, gives_up).unwrap();
+        assert_eq!(plan.plan().charter.venue_key(VenueId(0)), Some(&key(200).public()));
+        assert_eq!(plan.drops_pending, Some(1));
+        assert_eq!(code(network.seat(0).consider(&plan, None, None, |_| None)), "ok");
+
+        plan.orders = Orders::default();
+        let bare = &mut plan.hand_over.plan;
+        bare.charter = Plan::after(&network.chain, bare.base).charter;
+        bare.retires_below = bare.due_to_retire(&network.chain);
+        let refusal = network.seat(0).consider(&plan, None, None, |_| None).unwrap_err();
+        assert!(refusal.to_string().contains("a pending decree replaces"), "{refusal}");
+    }
+}
+
 /// Venue 1 issues the asset at the base, and a later decree has replaced it.
 #[test]
 fn a_restart_suspends_an_issuer_to_which_it_would_give_its_power_back() {
