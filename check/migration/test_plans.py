@@ -184,7 +184,7 @@ def test_a_restart_goes_back_behind_a_decrees_epoch_and_keeps_its_keys(
         for saved in chain.home.glob("v*/epochs.json"):
             saved.unlink()
         assert chain.refusal(*restart) == "epoch_ending"
-        assert chain.run(*restart, "--never-began", 1)["epoch"] == 1
+        assert chain.run(*restart, "--waive", 1)["epoch"] == 1
         return
 
     chain.run("migrate", "apply", "v0/epochs.json", *config(3))

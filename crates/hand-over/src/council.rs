@@ -92,9 +92,12 @@ impl Notes {
         }
     }
 
-    /// Takes the councillor's word that this decree of the latest epoch has begun no new one.
-    pub fn never_began(&mut self, chain: &Chain, serial: u64) {
-        self.endings.remove(&(chain.latest().epoch(), serial));
+    /// Forgets the decree with this serial, on the councillor's word that it never took effect, or
+    /// that a later one which others signed has replaced it.
+    pub fn waive(&mut self, serial: u64) {
+        self.suspensions.retain(|it| it.serial != serial);
+        self.appointments.retain(|it| it.serial != serial);
+        self.endings.retain(|(_, it)| *it != serial);
     }
 
     /// Refuses a plan under which somebody could act whom a noted decree has stopped. The reports
@@ -104,20 +107,13 @@ impl Notes {
         if !plan.gives_up {
             return Ok(());
         }
-        let may_be_lost = |epoch: Epoch, serial: u64| {
-            // The lost side of a fork has used the same serials.
-            let has_forked = plan.disputes_from.is_some();
-            let is_decided = at_base.is_some_and(|state| state.serial >= serial) && !has_forked;
-            epoch >= plan.base.epoch() && !is_decided
-        };
-        let pending = at_base.and_then(|it| Some(it.pending.as_ref()?.decree.serial));
-        for &(epoch, serial) in self.endings.iter().filter(|(epoch, _)| *epoch == ending.epoch()) {
-            if may_be_lost(epoch, serial) || pending == Some(serial) {
-                return Err(Refusal::MayHaveBegun(serial));
-            }
+        // The base's serial shows nothing: a fork that nobody has reported uses serials again.
+        let may_be_lost = |epoch: Epoch| epoch >= plan.base.epoch();
+        if let Some(&(_, serial)) = self.endings.iter().find(|(epoch, _)| *epoch == ending.epoch()) {
+            return Err(Refusal::MayHaveBegun(serial));
         }
         let after = state_in(ending, at_base)?.after_hand_over(plan)?;
-        for it in self.appointments.iter().filter(|it| may_be_lost(it.epoch, it.serial)) {
+        for it in self.appointments.iter().filter(|it| may_be_lost(it.epoch)) {
             let former = it.office.holder_in(&after).filter(|venue| Some(*venue) != it.holder);
             if at_base.is_none() || former.is_some_and(|venue| after.has_working_key(venue)) {
                 return Err(Refusal::RestoresOffice {
@@ -135,7 +131,7 @@ impl Notes {
                     && (has_new_key || after.suspended_keys.contains(venue))
                     && (pledgees == Pledgees::Keep || !after.honours_pledges.contains(venue))
             };
-        match self.suspensions.iter().find(|it| may_be_lost(it.epoch, it.serial) && !is_kept(it)) {
+        match self.suspensions.iter().find(|it| may_be_lost(it.epoch) && !is_kept(it)) {
             Some(&Suspended { order, serial, .. }) => {
                 Err(Refusal::DropsSuspension { venue: order.venue, serial })
             }

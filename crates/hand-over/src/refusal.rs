@@ -109,13 +109,14 @@ pub enum Refusal {
     #[error(
         "you signed decree {serial}, which suspends venue {venue}, and this plan does not show that \
          suspension to be kept. Have it drafted again with a `suspend` order. If the decree never \
-         passed, resume the venue once the chain runs"
+         passed, or the venue has been resumed since, pass `--waive {serial}`"
     )]
     DropsSuspension { venue: VenueId, serial: u64 },
     #[error(
         "you signed decree {serial}, which replaces {} as an issuer or an administrator, and this \
          plan may give that power back. Have it drafted again, from reports with no `--brief`, with a \
-         `suspend` order for that venue. Once the chain runs, pass the decree again and resume it",
+         `suspend` order for that venue. Once the chain runs, pass the decree again and resume it. If the \
+         decree never passed, or has been replaced since, pass `--waive {serial}`",
         .venue.map_or("some venue".into(), |venue| format!("venue {venue}"))
     )]
     RestoresOffice { venue: Option<VenueId>, serial: u64 },
@@ -123,7 +124,7 @@ pub enum Refusal {
         "you signed decree {0}, which may have begun a new epoch in the heights that are lost. This \
          plan would then be a rival of its hand-over, and bring the old keys back. Ask every operator \
          for its epochs.json, and the venues for `tidewater epochs --json` or their newest receipts. \
-         If any has a later epoch, `apply` that first. If none has, pass `--never-began {0}`"
+         If any has a later epoch, `apply` that first. If none has, pass `--waive {0}`"
     )]
     MayHaveBegun(u64),
     #[error(

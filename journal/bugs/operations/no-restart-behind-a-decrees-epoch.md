@@ -1,7 +1,7 @@
 # No restart could go back behind a decree's epoch
 
 **State:** mended
-**Cost:** A councillor who has signed a decree that may have begun an epoch must vouch with `--never-began`. Such a base may rest on the certificate of validators who have left since.
+**Cost:** A councillor who has signed a decree that may have begun an epoch must vouch with `--waive`. Such a base may rest on the certificate of validators who have left since.
 
 ## How it showed
 

@@ -35,9 +35,10 @@ pub struct Options {
     /// A councillor's key file, if the chain has a council. Repeat it for each that must sign.
     #[arg(long, value_name = "FILE")]
     key: Vec<PathBuf>,
-    /// Vouch for those councillors that this decree, which they have signed, began no new epoch.
+    /// Vouch for those councillors that this decree, which they have signed, never took effect or
+    /// has been replaced since.
     #[arg(long, value_name = "SERIAL", requires = "key")]
-    never_began: Vec<u64>,
+    waive: Vec<u64>,
     /// Go on although so few sign that liars among them could hide a payment.
     #[arg(long)]
     allow_absent: bool,
@@ -140,7 +141,7 @@ impl Options {
     fn approve(&self, proposal: &mut Proposal, home: &Home) -> Result<(), Failure> {
         self.key
             .iter()
-            .try_for_each(|key| approve(proposal, key, &self.never_began, home.chain()).map(drop))
+            .try_for_each(|key| approve(proposal, key, &self.waive, home.chain()).map(drop))
     }
 
     fn discard_to(&self) -> Option<Height> {

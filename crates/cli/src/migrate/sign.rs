@@ -33,9 +33,10 @@ pub struct Options {
     /// Sign although the plan undoes payments up to this height, which this validator holds.
     #[arg(long, value_name = "H", requires = "config")]
     discard_to: Option<u64>,
-    /// As a councillor, vouch that this decree, which you have signed, began no new epoch.
+    /// As a councillor, vouch that this decree, which you have signed, never took effect or has
+    /// been replaced since.
     #[arg(long, value_name = "SERIAL", requires = "key")]
-    never_began: Vec<u64>,
+    waive: Vec<u64>,
     #[command(flatten)]
     sent: Sent,
     /// Where to write the signed plan.
@@ -75,7 +76,7 @@ pub fn run(options: &Options) -> Result<Signed, Failure> {
         (None, key) => {
             let (key, chain) = (key.as_ref().expect("one is required"), options.known.load()?);
             let mut proposal = options.load(&chain)?;
-            let (councillor, approval) = approve(&mut proposal, key, &options.never_began, &chain)?;
+            let (councillor, approval) = approve(&mut proposal, key, &options.waive, &chain)?;
             (signed.councillor, signed.approval) = (Some(councillor), Some(approval));
             Ok(proposal)
         }
@@ -101,12 +102,12 @@ impl Options {
 pub fn approve(
     proposal: &mut Proposal,
     key: &Path,
-    never_began: &[u64],
+    waive: &[u64],
     chain: &Chain,
 ) -> Result<(u8, Approval), Failure> {
     let secret = KeyFile::load_for(key, chain)?;
     with_notes(key, chain, |notes| {
-        never_began.iter().for_each(|serial| notes.never_began(chain, *serial));
+        waive.iter().for_each(|serial| notes.waive(*serial));
         Ok(secret.signing(|it| proposal.approve(chain, it, notes))??)
     })
 }

@@ -393,6 +393,24 @@ fn a_restart_suspends_an_issuer_to_which_it_would_give_its_power_back() {
     assert_eq!(code(plan.approve(&network.chain, &key(COUNCILLOR), &mut notes)), "ok");
 }
 
+/// The councillor has signed two decrees of one serial, one on each side of a fork that no report shows.
+#[test]
+fn a_suspension_is_demanded_although_the_base_has_used_its_serial_unless_it_is_waived() {
+    let (mut network, mut notes) = (Network::with_a_ledger(), Notes::default());
+    let suspension = Order::Suspend(Suspension::blocking(VenueId(1)));
+    notes.add_decree(&decree(&network, 1, vec![suspension]), Epoch(0));
+    let mut rival = decree(&network, 1, Vec::new());
+    rival.signatures.truncate(1);
+    notes.add_decree(&rival, Epoch(0));
+    network.commit(0, 0, Transaction::Decree(rival.into()));
+    network.run_ms(1000);
+    network.stop_all();
+    let mut plan = network.draft(&ALL, true).unwrap();
+    assert_eq!(code(plan.approve(&network.chain, &key(COUNCILLOR), &mut notes)), "bad_orders");
+    notes.waive(1);
+    assert_eq!(code(plan.approve(&network.chain, &key(COUNCILLOR), &mut notes)), "ok");
+}
+
 /// No report can show the suspension, since every disk that had it is lost.
 #[test]
 fn a_councillor_calls_for_no_plan_that_drops_a_suspension_which_it_has_signed() {
