@@ -33,3 +33,4 @@ A verifier sees only signatures, which last for ever. So some party must sign on
 - That only the picked plan's own seal should vouch for a folder. Seed 66 of the random test, at `TIMES=4`, ended with an honest validator that had no part in that plan, beside a liar that had signed it. It became `forgotten`, and the rest were no quorum. A seal for any plan that the council might have picked now vouches, since no rival can exist, and the test starts only the honest.
 - That `epochs.json.left` had to be folded into `epochs.json`. Only a rival of the latest hand-over halts a validator, and the upgrade makes a later one.
 - That a read-only config folder should be refused at the first start. An operator would then point `epochs_file` at the data volume, which is what the program now does by itself.
+- That a councillor need only remember suspensions, and could take a decree for decided once the base had its serial. An independent test revived [an issuer](../bugs/operations/a-restart-revives-a-replaced-issuer.md), [a stolen key](../bugs/operations/no-restart-behind-a-decrees-epoch.md) and [a thief](../bugs/operations/an-unseen-fork-lifts-a-signed-suspension.md) that way.
