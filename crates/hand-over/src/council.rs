@@ -109,7 +109,8 @@ impl Notes {
         }
         // The base's serial shows nothing: a fork that nobody has reported uses serials again.
         let may_be_lost = |epoch: Epoch| epoch >= plan.base.epoch();
-        if let Some(&(_, serial)) = self.endings.iter().find(|(epoch, _)| *epoch == ending.epoch()) {
+        if let Some(&(_, serial)) = self.endings.iter().find(|(epoch, _)| *epoch == ending.epoch())
+        {
             return Err(Refusal::MayHaveBegun(serial));
         }
         let after = state_in(ending, at_base)?.after_hand_over(plan)?;

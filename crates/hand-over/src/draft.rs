@@ -291,7 +291,8 @@ impl Draft {
         let council = self.councils.iter().find(|(header, _)| is_as_base(header));
         let later = self.councils.iter().filter(|(header, _)| is_left_out(header)).map(|it| &it.1);
         let states = proof.iter().map(|it| &it.state).chain(council.map(|it| &it.1)).chain(later);
-        let pending = states.filter_map(|it| pending_in(it, &self.chain)).max_by_key(|it| it.serial);
+        let pending =
+            states.filter_map(|it| pending_in(it, &self.chain)).max_by_key(|it| it.serial);
         pending.into_iter().try_for_each(|decree| orders.adopt_new_keys(decree))?;
         let drops_pending = pending.map(|decree| decree.serial);
         let (charter, suspends, honours_pledges) =

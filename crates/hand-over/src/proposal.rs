@@ -157,9 +157,12 @@ impl Proposal {
         }
         let pending = at_base.and_then(|state| pending_in(state, ending));
         let mut stopped = pending.iter().flat_map(|it| &it.orders).filter_map(key_stopped_by);
-        let stays = |venue| charter.venue_key(venue).is_some_and(|it| Some(it) == ending.venue_key(venue));
+        let stays =
+            |venue| charter.venue_key(venue).is_some_and(|it| Some(it) == ending.venue_key(venue));
         if stopped.any(stays) {
-            return Err(ProofError::BadHandOver("keeps a key that a pending decree replaces").into());
+            return Err(
+                ProofError::BadHandOver("keeps a key that a pending decree replaces").into()
+            );
         }
         Ok(())
     }

@@ -101,7 +101,8 @@ impl Report {
             Outcome::Failed(refusal) => format!("It changed nothing: {}.", explain(refusal)),
             _ if decree.changes_charter() => {
                 "It has passed, and `tidewater epochs` shows when its epoch has begun. A `migrate` \
-                 before then keeps only its changes of venues' keys.".into()
+                 before then keeps only its changes of venues' keys."
+                    .into()
             }
             _ => "It is in effect from the next height.".into(),
         };

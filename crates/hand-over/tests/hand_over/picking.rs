@@ -432,9 +432,11 @@ fn a_councillor_calls_for_no_plan_that_drops_a_suspension_which_it_has_signed() 
         network.stop_all();
         [2, 3].into_iter().for_each(|id| network.wipe(id));
         let milder = Order::Suspend(Suspension { venue: VenueId(1), pledgees: Pledgees::Keep });
-        for (orders, answer) in
-            [(vec![], answer), (vec![milder], if is_lifted { "ok" } else { "bad_orders" }), (vec![suspension()], "ok")]
-        {
+        for (orders, answer) in [
+            (vec![], answer),
+            (vec![milder], if is_lifted { "ok" } else { "bad_orders" }),
+            (vec![suspension()], "ok"),
+        ] {
             let mut draft = Draft::new(&network.chain, None, true);
             ALL.into_iter().for_each(|id| draft.add(network.report(id).unwrap()).unwrap());
             let mut plan = draft.finish_with(Orders { orders, ..Orders::default() }).unwrap();
