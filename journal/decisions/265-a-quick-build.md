@@ -2,7 +2,7 @@
 
 **State:** in force
 **Area:** tools
-**Decision:** A release is built with one codegen unit for each crate, and no LTO or debug information. A plain `cargo test` runs the quick tests, mostly unoptimised. CI runs all of them under `cargo nextest`, and 42 mutants in one more build.
+**Decision:** A release is built with one codegen unit for each crate, and no LTO or debug information. A plain `cargo test` runs the quick tests, mostly unoptimised. CI runs all of them under `cargo nextest`, and 43 mutants in one more build.
 **Cost:** A plain `cargo test` starts no network, and does not check the vectors. CI builds the workspace three times. Backtraces have names and no lines.
 
 ## The problem
