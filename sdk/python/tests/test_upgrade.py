@@ -126,9 +126,10 @@ async def test_its_receipt_is_refused_by_a_chain_that_has_given_that_history_up(
                 rights = await north.rights()
                 assert (rights.reopened_at, rights.accounts[0].accounts[0]) == (10, 0)
                 assert 1 in rights.accounts[0].mandates
-                with pytest.raises(BeforeRestartError):
-                    await north.settle(2, [PAYMENT])
-                [receipt] = await north.settle(1, [PAYMENT])
+                for old_id in 1, 2:
+                    with pytest.raises(BeforeRestartError):
+                        await north.settle(old_id, [PAYMENT])
+                [receipt] = await north.settle(11, [PAYMENT])
             assert (receipt.header.epoch, await credited(client)) == (1, 1)
 
     unaware = Genesis.load(FILES / "genesis.toml")
