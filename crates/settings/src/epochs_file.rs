@@ -20,6 +20,8 @@ use crate::{FileError, FileKind, NodeConfig, create_folder, load_chain, publish,
 
 const EPOCHS: FileKind = FileKind::new("epochs file", "bad_epochs");
 const RIVAL_EPOCHS: FileKind = FileKind::new("epochs file", "forked");
+const ON_FULL_DISK: FileKind = FileKind::new("epochs file", "disk_full");
+const ON_FAILED_DISK: FileKind = FileKind::new("epochs file", "disk_failed");
 
 /// Has `chain` verify and follow every hand-over in the file.
 pub fn load_epochs(path: &Path, chain: &Chain) -> Result<(), FileError> {
@@ -36,7 +38,7 @@ pub fn load_epochs(path: &Path, chain: &Chain) -> Result<(), FileError> {
 /// Durably replaces the file with every hand-over that `chain` has followed.
 pub fn save_epochs(path: &Path, chain: &Chain) -> Result<(), FileError> {
     let epochs = Epochs { hand_overs: chain.hand_overs() };
-    write(path, &epochs).map_err(|error| EPOCHS.error(path, error))
+    write(path, &epochs).map_err(|error| io_error(path, error))
 }
 
 /// [`Epochs`], and what `tidewater epochs` adds to those for a verifier.
@@ -48,8 +50,12 @@ struct EpochsFile {
 }
 
 fn read(path: &Path) -> Result<EpochsFile, FileError> {
-    serde_json::from_str(EPOCHS.read(path)?.trim_start_matches('\u{feff}'))
+    serde_json::from_str(read_text(path)?.trim_start_matches('\u{feff}'))
         .map_err(|why| EPOCHS.error(path, format!("it is not what /v1/epochs answers ({why})")))
+}
+
+fn read_text(path: &Path) -> Result<String, FileError> {
+    fs::read_to_string(path).map_err(|error| io_error(path, error))
 }
 
 fn write(path: &Path, value: &impl serde::Serialize) -> io::Result<()> {
@@ -57,6 +63,22 @@ fn write(path: &Path, value: &impl serde::Serialize) -> io::Result<()> {
     let draft = path.with_added_extension("draft");
     let written = fs::write(&draft, json).and_then(|()| publish(&draft, path));
     written.inspect_err(|_| _ = fs::remove_file(&draft))
+}
+
+/// A fault of the disk has the same code as in the data folder, since the remedy is the same.
+/// `bad_epochs` would send the operator to replace a file that is sound.
+fn io_error(path: &Path, error: io::Error) -> FileError {
+    let kind = match error.raw_os_error() {
+        _ if is_full(&error) => ON_FULL_DISK,
+        // A file system turns read only after errors, and then even the data folder is.
+        Some(libc::EIO | libc::EROFS) => ON_FAILED_DISK,
+        _ => EPOCHS,
+    };
+    kind.error(path, error)
+}
+
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
 /// A file that is mounted by itself cannot be replaced, and is busy.
@@ -87,7 +109,7 @@ impl NodeConfig {
         // Several validators may share a folder.
         self.keep(&format!("{:016x}", rand::random::<u64>()), |path| match fs::write(path, "") {
             // Space can be freed at any time, and the data folder's own error says how.
-            Err(error) if error.kind() == ErrorKind::StorageFull => Ok(()),
+            Err(error) if is_full(&error) => Ok(()),
             written => written.and_then(|()| fs::remove_file(path)),
         })
     }
@@ -128,7 +150,7 @@ impl NodeConfig {
         let mut attempts = BTreeMap::new();
         for path in self.find("attempts")? {
             let refuse = |why| EPOCHS.error(&path, format!("it is damaged ({why}); remove it"));
-            attempts.append(&mut serde_json::from_str(&EPOCHS.read(&path)?).map_err(refuse)?);
+            attempts.append(&mut serde_json::from_str(&read_text(&path)?).map_err(refuse)?);
         }
         Ok(attempts)
     }
@@ -141,7 +163,7 @@ impl NodeConfig {
 
     fn find(&self, extension: &str) -> Result<Vec<PathBuf>, FileError> {
         let [named, spare] = self.places(extension);
-        let is_named = named.try_exists().map_err(|error| EPOCHS.error(&named, error))?;
+        let is_named = named.try_exists().map_err(|error| io_error(&named, error))?;
         // Whoever opens the data folder says what is wrong with it, if it cannot be read.
         let is_spare = spare.exists();
         Ok(is_named.then_some(named).into_iter().chain(is_spare.then_some(spare)).collect())
@@ -156,8 +178,8 @@ impl NodeConfig {
         match write(&named) {
             Err(error) if is_read_only(&error) => create_folder(&self.data_dir, 0o700)
                 .and_then(|()| write(&spare))
-                .map_err(|error| EPOCHS.error(&spare, error)),
-            written => written.map_err(|error| EPOCHS.error(&named, error)),
+                .map_err(|error| io_error(&spare, error)),
+            written => written.map_err(|error| io_error(&named, error)),
         }
     }
 
@@ -173,4 +195,27 @@ impl NodeConfig {
 
 fn replaced_in(chain: &Chain) -> String {
     format!("forgot-in-{}", chain.epoch())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fault_of_the_disk_is_not_blamed_on_the_epochs_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut config: NodeConfig = toml::from_str("").unwrap();
+        config.data_dir = folder.path().join("data");
+        for (errno, code) in [
+            (libc::EIO, "disk_failed"),
+            (libc::EROFS, "disk_failed"),
+            (libc::ENOSPC, "disk_full"),
+            (libc::EDQUOT, "disk_full"),
+            (libc::ENOENT, "bad_epochs"),
+            (libc::EACCES, "bad_epochs"),
+        ] {
+            let error = config.keep("", |_| Err(io::Error::from_raw_os_error(errno))).unwrap_err();
+            assert_eq!(error.code(), code, "{error}");
+        }
+    }
 }
