@@ -5,7 +5,7 @@
 
 The blocks of one document that follow `<!-- run -->` are one bash script. It starts in an empty
 folder, with the built programs on its PATH and the repository's root in $CLONE. Whatever it leaves
-running is ended.
+running is ended. The documents name fixed ports, so runs on one machine take turns.
 """
 
 import argparse
@@ -13,9 +13,11 @@ import contextlib
 import os
 import re
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -23,6 +25,8 @@ MARKED = re.compile(r"^<!-- run -->\n```(?:sh|bash)\n(.*?)^```", re.M | re.S)
 FENCED = re.compile(r"^```.*?^```", re.M | re.S)
 LINK = re.compile(r"\]\((?!\w+:)([^)#\s]*)(?:#([^)\s]+))?\)")
 TIME_LIMIT_S = 300
+# The ports that the documents name, and the one by which a run claims them all.
+PORTS, CLAIM = range(7400, 7460), 7399
 
 
 def prose(document):
@@ -43,6 +47,22 @@ def broken_links(document):
             yield f"there is no {path}#{anchor}"
 
 
+def claim_ports():
+    """Waits for any other run, and for the last document's programs, which may be slow to die."""
+    deadline = time.monotonic() + 2 * TIME_LIMIT_S
+    while True:
+        try:
+            with contextlib.ExitStack() as claim:
+                claim.enter_context(socket.create_server(("127.0.0.1", CLAIM)))
+                for port in PORTS:
+                    socket.create_server(("127.0.0.1", port)).close()
+                return claim.pop_all()
+        except OSError as error:
+            if time.monotonic() > deadline:
+                sys.exit(f"error: another program keeps a port that the documents need: {error}")
+            time.sleep(0.2)
+
+
 def failed_commands(document, programs):
     blocks = MARKED.findall(document.read_text())
     if len(blocks) != document.read_text().count("\n<!-- run -->\n"):
@@ -52,7 +72,7 @@ def failed_commands(document, programs):
     print(f"== {document}", flush=True)
     script = "set -Eeuo pipefail; trap 'echo \"failed: $BASH_COMMAND\" >&2' ERR\n" + "".join(blocks)
     env = {**os.environ, "PATH": f"{programs}:{os.environ['PATH']}", "CLONE": str(ROOT)}
-    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
+    with claim_ports(), tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
         shell = subprocess.Popen(
             ["bash", "-c", script], cwd=folder, env=env, stdin=subprocess.DEVNULL, start_new_session=True
         )
