@@ -3,4 +3,4 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 WRITE_VECTORS=1 cargo test --workspace --test validator vectors::
-WRITE_VECTORS=1 cargo test --workspace --test ledger the_vectors_of_ceilings
+WRITE_VECTORS=1 cargo test --workspace --test ledger the_vectors_of_

@@ -17,6 +17,10 @@ func TestCeilingsAndRestoredIDsGiveTheRootsOfTheVectors(t *testing.T) {
 	replay(t, "protocol-12/ceilings")
 }
 
+func TestASuspendedVenuesPledgesGiveTheRootsOfTheVectors(t *testing.T) {
+	replay(t, "protocol-12/suspensions")
+}
+
 func replay(t *testing.T, name string) {
 	var v struct {
 		Genesis   wire.Genesis

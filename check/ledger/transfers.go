@@ -54,6 +54,13 @@ func (s *State) controller(id uint64) uint64 {
 	return s.profiles[id].Keeper
 }
 
+// isShutOut says whether the account's controller is its suspended keeper, which does not administer itself.
+func (s *State) isShutOut(id uint64) bool {
+	keeper := s.profiles[id].Keeper
+	administration, has := s.administrations[keeper]
+	return s.charter.Version >= 12 && s.suspended[keeper] && s.controller(id) == keeper && !(has && administration.By == keeper)
+}
+
 func (s *State) refusesDebits(id uint64) bool {
 	return s.profiles[id].Restriction == wire.NoDebits || s.profiles[id].Restriction == wire.NoMovements
 }
@@ -101,7 +108,7 @@ func (s *State) allow(signers []uint64, legs []leg) wire.Outcome {
 	for _, l := range legs {
 		_, isAdministered := s.administrations[s.profiles[l.Account].Keeper]
 		isHonoured := s.isPledged(l.Account) && s.honoursPledges[s.profiles[l.Account].Keeper]
-		if l.debit && s.isSuspended(l.Account) && !((isAdministered || isHonoured) && s.controls(signers, l.Account) && !s.isHeld(l.Account)) {
+		if l.debit && s.isSuspended(l.Account) && !((isAdministered || isHonoured) && s.controls(signers, l.Account) && !s.isHeld(l.Account) && !s.isShutOut(l.Account)) {
 			return naming(wire.Suspended, l.Account)
 		}
 	}

@@ -107,6 +107,8 @@ impl Register<'_> {
         let is_free = standing.restriction(profile).pledge().is_none();
         let is_allowed = is_free || restriction == Restriction::None;
         require(is_allowed && standing.controller(profile) == signer, Failure::NotAuthorised(id))?;
+        let is_barred = restriction.pledge().is_some() && standing.is_shut_out(signer, profile);
+        require(!is_barred, Failure::Suspended(id))?;
         // As when `until` is in seconds. An `ok` would tell the pledgee that it has collateral.
         let has_lapsed =
             restriction.pledge().is_some_and(|new| standing.has_lapsed(profile.venue, new));

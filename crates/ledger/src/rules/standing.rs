@@ -14,6 +14,8 @@ pub struct Standing {
     pub(crate) rules: Rules,
     /// The venues whose accounts are suspended or held.
     suspended: VenueSet,
+    /// Those of them that the council has suspended.
+    suspended_by_order: VenueSet,
     honours_pledges: VenueSet,
     /// In rising order of venue.
     administrations: Vec<Administration>,
@@ -60,6 +62,7 @@ impl Standing {
         // funder is only as old as this height, fail as under a suspension.
         let held = council.holds.iter().map(|hold| hold.venue);
         self.suspended = council.suspended.iter().chain(held).collect();
+        self.suspended_by_order = council.suspended.clone();
         self.holds = council.holds.clone();
         self.honours_pledges = council.honours_pledges.clone();
         self.administrations = council.administrations.clone();
@@ -141,10 +144,20 @@ impl Standing {
         }
     }
 
+    /// Whether `venue` is the account's suspended keeper, and not its own administrator. Pledges
+    /// outlast some suspensions, so with a new key it could otherwise leave by way of one.
+    pub(super) fn is_shut_out(&self, venue: VenueId, profile: &Profile) -> bool {
+        venue == profile.venue
+            && self.rules.spares_pledgees()
+            && self.suspended_by_order.contains(venue)
+            && self.administration(profile).is_none_or(|one| one.by != venue)
+    }
+
     fn outlasts_suspension(&self, right: Right, profile: &Profile) -> bool {
         let is_administered = self.administration(profile).is_some();
         match right {
             _ if self.is_held(profile) => false,
+            _ if self.is_shut_out(self.controller(profile), profile) => false,
             Right::Control => is_administered,
             Right::Pledge => is_administered || self.honours_pledges.contains(profile.venue),
             Right::Mandate(_) => false,

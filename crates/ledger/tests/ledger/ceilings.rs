@@ -376,6 +376,38 @@ fn the_vectors_of_ceilings_hold() {
     let tries = vec![opening(10), whole(ceiling), whole(ceiling + IDS_FOR_A_KEY)];
     ledger.decree(json!([]), None, tries);
 
+    pin("ceilings", &ledger, genesis_root);
+}
+
+/// Venue 0 tries to leave a suspension by its pledges, each time under another administrator.
+#[test]
+fn the_vectors_of_suspensions_hold() {
+    let mut ledger = Ledger::new(12);
+    ledger.genesis.accounts = vec![range(2, 0, 0, 100), range(1, 0, 1, 0)];
+    ledger.state = State::genesis(&ledger.genesis);
+    let (genesis_root, mut ids) = (ledger.state.root(), 1..);
+    let mut sent = |venue, transactions: Value| {
+        let transactions: Vec<Transaction> = serde_json::from_value(transactions).unwrap();
+        with_part(terms(venue, ids.next().unwrap() * CYCLE_NONCES), None, &[], &transactions)
+    };
+    let pledge = |account: u32, venue: u16| {
+        let to = json!({"pledged": {"venue": venue, "until": 1u64 << 50}});
+        json!({"restrict": {"account": account, "to": to}})
+    };
+    let take = |account: u32| json!({"settle": [[account, -1], [2, 1]]});
+    let suspend = json!([{"suspend": {"venue": 0, "pledgees": "keep"}}]);
+    ledger.decree(suspend, None, vec![sent(0, json!([pledge(0, 0)]))]);
+    ledger.rekey();
+    for by in [2, 0, 0] {
+        let tries = vec![sent(0, json!([take(0), pledge(1, 1)])), sent(1, json!([take(1)]))];
+        assert_eq!(ledger.state.balance(AccountId(2)), 0);
+        ledger.decree(json!([{"administer": {"venue": 0, "by": by}}]), None, tries);
+    }
+    assert_eq!(ledger.state.balance(AccountId(2)), 2);
+    pin("suspensions", &ledger, genesis_root);
+}
+
+fn pin(name: &str, ledger: &Ledger, genesis_root: Digest) {
     let vectors = json!({
         "genesis": ledger.genesis,
         "chain_id": ledger.state.council().unwrap().chain,
@@ -384,9 +416,9 @@ fn the_vectors_of_ceilings_hold() {
         "timestamp_of_notes": NOW + 5000,
         "heights": ledger.heights,
     });
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/protocol-12/ceilings.json");
+    let path = format!("{}/../../vectors/protocol-12/{name}.json", env!("CARGO_MANIFEST_DIR"));
     if std::env::var_os("WRITE_VECTORS").is_some() && protocol::VERSION == 12 {
-        std::fs::write(path, format!("{vectors:#}\n")).unwrap();
+        std::fs::write(&path, format!("{vectors:#}\n")).unwrap();
     }
     assert_eq!(vectors, serde_json::from_slice::<Value>(&std::fs::read(path).unwrap()).unwrap());
 }

@@ -656,6 +656,32 @@ fn an_administrator_takes_a_suspended_keepers_place_and_its_pledges_only_if_they
     assert_eq!(ledger.send(1, both), "not_authorised not_authorised");
 }
 
+#[test]
+fn a_suspended_venue_with_a_new_key_gains_nothing_by_a_pledge() {
+    let pledge = |account: u32, venue: u16| {
+        let to = json!({"pledged": {"venue": venue, "until": 1u64 << 50}});
+        json!({"restrict": {"account": account, "to": to}})
+    };
+    let take = |account: u32| json!({"settle": [[account, -1], [2, 1]]});
+    let suspend = |pledgees| json!({"suspend": {"venue": 0, "pledgees": pledgees}});
+    let administer = |by: u16| json!([{"administer": {"venue": 0, "by": by}}]);
+    for pledgees in ["keep", "block"] {
+        let mut ledger = Ledger::new();
+        assert_eq!(ledger.send(0, json!([pledge(0, 0)])), "ok");
+        assert_eq!(ledger.order(json!([suspend(pledgees)])), "ok");
+        ledger.change(json!([{"rekey": 0}]));
+        assert_eq!(ledger.send(0, json!([pledge(1, 0), pledge(1, 1)])), "suspended suspended");
+        assert_eq!(ledger.order(json!([suspend("keep")])), "ok");
+        ledger.change(json!([{"rekey": 0}]));
+        assert_eq!(ledger.send(0, json!([take(0), take(1)])), "suspended suspended");
+        assert_eq!(ledger.send(1, json!([take(1)])), "not_authorised");
+        assert_eq!(ledger.order(administer(1)), "ok");
+        assert_eq!(ledger.send(0, json!([take(0)])), "suspended");
+        assert_eq!(ledger.order(administer(0)), "ok");
+        assert_eq!(ledger.send(0, json!([take(0), pledge(1, 1)])), "ok ok");
+    }
+}
+
 impl Ledger {
     /// A chain with the same genesis, which starts from this one's accounts and decisions.
     fn successor(&self) -> Self {

@@ -57,7 +57,7 @@ rules! {
         has_ceilings,
         /// A pledge that has lapsed is neither made nor revived.
         lapses_are_final,
-        /// A suspension may let pledgees keep their rights.
+        /// A suspension may let pledgees keep their rights, and its venue gains none by a pledge.
         spares_pledgees,
         /// A restart holds each venue until it reopens.
         has_holds,

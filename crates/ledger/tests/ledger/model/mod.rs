@@ -277,6 +277,8 @@ impl Model {
                     None => self.administration(account).map_or(keeper, |it| it.by) == signer,
                 };
                 require(may, NotAuthorised(account))?;
+                let is_escape = to.pledge().is_some() && self.is_shut_out(signer, account);
+                require(!is_escape, Suspended(account))?;
                 let is_checked = self.council.as_ref().is_some_and(|it| it.charter.version >= 12);
                 let has_lapsed = to.pledge().is_some_and(|it| { it.until } < NOW);
                 require(!is_checked || !has_lapsed, Failure::PledgeLapsed(account))?;
@@ -285,6 +287,13 @@ impl Model {
             Transaction::Noop {} | Transaction::Decree(()) | Transaction::Reopen {} => {}
         }
         Ok(Outcome::Ok)
+    }
+
+    fn is_shut_out(&self, venue: VenueId, id: AccountId) -> bool {
+        self.council.as_ref().is_some_and(|it| it.charter.version >= 12)
+            && self.is_suspended(id)
+            && self.accounts[id.index()].venue == venue
+            && self.administration(id).map(|it| it.by) != Some(venue)
     }
 
     fn administration(&self, id: AccountId) -> Option<Administration> {
@@ -421,7 +430,8 @@ impl Model {
                 && self.council.as_ref().is_some_and(|it| it.honours_pledges.contains(keeper));
             let is_freed =
                 (self.administration(id).is_some() || is_honoured) && self.controls(signers, id);
-            require(!self.is_suspended(id) || is_freed, Suspended(id))?;
+            let is_own = self.pledgee(id).is_some_and(|it| self.is_shut_out(it, id));
+            require(!self.is_suspended(id) || is_freed && !is_own, Suspended(id))?;
         }
         for &Posting { account, delta } in postings {
             match self.get(account)?.restriction {
