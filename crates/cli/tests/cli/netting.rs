@@ -195,6 +195,21 @@ async fn a_file_with_names_is_the_same_cycle_as_one_with_numbers_even_for_a_new_
 }
 
 #[tokio::test]
+async fn a_statement_is_refused_if_its_directory_gives_the_account_another_asset() {
+    let desk = Desk::open().await;
+    desk.run("index --until now");
+    let statement = |asset| {
+        let rows = format!("account,id,asset\n0,Ash,{asset}");
+        fs::write(desk.folder.path().join("names"), rows).unwrap();
+        desk.run("books statement 0 --camt053 --directory names")
+    };
+    assert_has(&statement("USD"), &[">Ash<"]);
+    for other in ["GILT", "EUR", "USd", "GB00B24FF097"] {
+        assert_has(&statement(other), &["error[bad_directory]", other, "holds USD"]);
+    }
+}
+
+#[tokio::test]
 async fn a_repeat_that_is_refused_says_that_its_id_is_paid_even_without_the_journal() {
     let desk = Desk::open().await;
     let names =

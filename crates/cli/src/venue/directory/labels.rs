@@ -22,8 +22,8 @@ pub fn check_label<'a>(
         Some(kind) => kind == AssetKind::Currency,
         None => USUAL_CURRENCIES.contains(&asset.name.as_str()),
     };
-    let is_other_name = label.eq_ignore_ascii_case(&asset.name)
-        || is_isin(label) && !is_currency && !is_isin(&asset.name);
+    // Case matters: markets write `GBp` for pence, and `ZAc` for cents.
+    let is_other_name = is_isin(label) && !is_currency && !is_isin(&asset.name);
     if label == asset.name || is_other_name && all.into_iter().all(|it| it.name != label) {
         return Ok(());
     }

@@ -39,7 +39,7 @@ fn payable(rows: &str, names: &str) -> String {
 
 #[test]
 fn a_name_is_refused_if_its_account_holds_another_asset_than_its_row_says() {
-    assert_eq!(payable("0,A,USD 4,B,USD 1,C,usd 5,D,GBP", "A B B/USD C D"), "A C");
+    assert_eq!(payable("0,A,USD 4,B,USD 1,C,USd 5,D,GBP", "A B B/USD C D"), "A");
     assert_eq!(payable("0,A,GB00B24FF097 2,B,EUR 3,C,BUND 6,D,BUND", "A B C D"), "D");
     for line in [
         json!({"net": [{"settle": [["B", "1"]]}]}),
