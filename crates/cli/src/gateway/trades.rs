@@ -84,7 +84,7 @@ pub async fn sign(open: Open, input: Input<Agreement>) -> Result<Bytes, Failure>
         after: terms.allow_after,
         renewal: terms.allow_renewal,
     };
-    Ok(open.before_deadline(open.venue.cosign(open.id, &draft, consent)).await?.encode())
+    Ok(open.cosign(&draft, consent).await?.encode())
 }
 
 pub async fn settle(open: Open, input: Input<Ending>) -> Result<Response, Failure> {
@@ -93,12 +93,8 @@ pub async fn settle(open: Open, input: Input<Ending>) -> Result<Response, Failur
     let (ending, draft) = input.read(&open, read).await?;
     let open = open.restarted();
     to_the_end(async move {
-        let (venue, drafts) = (&open.venue, draft.as_slice());
-        let settled = match ending.allow_renewal {
-            true => open.in_time(venue.conclude_allowing_renewal(open.id, drafts)).await?,
-            false => open.in_time(venue.conclude(open.id, drafts)).await?,
-        };
-        let fate = Fate::keep(venue.client(), &settled, None)?;
+        let settled = open.conclude(draft.as_slice(), ending.allow_renewal).await?;
+        let fate = Fate::keep(open.venue.client(), &settled, None)?;
         Ok(unless_lost(&fate, Some(&fate)))
     })
     .await

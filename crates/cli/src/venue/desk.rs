@@ -6,7 +6,9 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_client::{Client, Error, JournalError, Sender, Unused, Venue, parse_id};
+use tidewater_client::{
+    Client, Consent, Draft, Error, JournalError, Sender, Settled, Unused, Venue, parse_id,
+};
 use tidewater_node::KeyFile;
 use tidewater_types::api::Identity;
 use tidewater_types::{Chain, Height, Nonce, SecretKey, VenueId};
@@ -184,6 +186,35 @@ impl Open {
             }
             answer => answer,
         }
+    }
+
+    /// The same for a draft, some of whose refusals already say what became of the id.
+    async fn judged<T>(&self, answer: Result<T, Error>) -> Result<T, Failure> {
+        match answer {
+            Err(refusal) if refusal.is_refusal() => Err(self.refuse(refusal.into()).await),
+            answer => Ok(answer?),
+        }
+    }
+
+    /// Signs another venue's draft under the job's id.
+    pub async fn cosign(&self, draft: &Draft, consent: Consent) -> Result<Draft, Failure> {
+        let work = async { Ok(self.venue.cosign(self.id, draft, consent).await) };
+        self.judged(self.before_deadline(work).await?).await
+    }
+
+    /// What became of the trade under the job's id.
+    pub async fn conclude(
+        &self,
+        drafts: &[Draft],
+        allows_renewal: bool,
+    ) -> Result<Settled, Failure> {
+        let work = async {
+            Ok(match allows_renewal {
+                true => self.venue.conclude_allowing_renewal(self.id, drafts).await,
+                false => self.venue.conclude(self.id, drafts).await,
+            })
+        };
+        self.judged(self.in_time(work).await?).await
     }
 
     async fn refuse(&self, refusal: Failure) -> Failure {

@@ -144,13 +144,18 @@ impl Venue {
     }
 
     /// Signs another venue's draft, and gives it back with that signature. This asks nobody,
-    /// unless the id is so high that the venue's ceiling must be read, or the chain has been
-    /// restarted.
+    /// unless the id is so high that the venue's ceiling must be read, the chain has been
+    /// restarted, or the draft is refused.
     ///
     /// **The signature lends the batch every right of this venue**, so first see that its
     /// transactions are what was agreed. The draft must use up `id`, so of all that you ever sign
     /// under it at most one commits. [`Consent`] bounds how long the drafter can keep the signature.
     pub async fn cosign(&self, id: u64, draft: &Draft, consent: Consent) -> Result<Draft, Error> {
+        let answer = self.cosign_now(id, draft, consent).await;
+        self.checking_refusal(id, answer).await
+    }
+
+    async fn cosign_now(&self, id: u64, draft: &Draft, consent: Consent) -> Result<Draft, Error> {
         check_id(id)?;
         let chain = self.client().chain();
         draft.verify(chain)?;
@@ -220,7 +225,8 @@ impl Venue {
             let answer = self.conclude_as(id, drafts, allows_renewal).await.map(|one| vec![one]);
             Ok(self.unless_before_restart(id, answer).await?.swap_remove(0))
         };
-        self.client().in_one_history(conclude).await
+        let answer = self.client().in_one_history(conclude).await;
+        self.checking_refusal(id, answer).await
     }
 
     async fn conclude_as(

@@ -12,8 +12,8 @@ use tokio::time::timeout;
 
 use super::Venue;
 use super::takers::is_touched;
-use crate::Error;
 use crate::journal::Stage;
+use crate::{DraftError, Error};
 
 /// Time for a few commits. Bad input is still reported when the chain cannot be read.
 const ASK_FOR: Duration = Duration::from_secs(5);
@@ -36,7 +36,8 @@ impl Venue {
     /// with [`Error::RefusedInUse`] if `id` has been paid, withdrawn or signed for before,
     /// or may have been at heights that a restart has lost.
     ///
-    /// [`Venue::settle`], [`Venue::net`] and [`Venue::draft`] do that for their own refusals.
+    /// [`Venue::settle`], [`Venue::net`], [`Venue::draft`], [`Venue::cosign`] and
+    /// [`Venue::conclude`] do that for their own refusals.
     pub async fn check_unused(&self, id: u64, why: impl Display) -> Result<Unused, Error> {
         let why = why.to_string();
         let in_use = |state| Err(Error::RefusedInUse { id, state, why });
@@ -78,7 +79,13 @@ impl Venue {
 
 impl Error {
     /// Whether it finds fault with a cycle's own content, and so says nothing of the cycle's id.
-    fn is_refusal(&self) -> bool {
-        matches!(self, Self::Malformed(..) | Self::BadCycle(_) | Self::BadBatch(_))
+    pub fn is_refusal(&self) -> bool {
+        use DraftError::{AnotherBatch, Ended, Renewal};
+        match self {
+            // These say themselves what the id has been used for.
+            Self::BadDraft(AnotherBatch | Renewal | Ended(_)) => false,
+            Self::Malformed(..) | Self::BadCycle(_) | Self::BadBatch(_) | Self::BadDraft(_) => true,
+            _ => false,
+        }
     }
 }

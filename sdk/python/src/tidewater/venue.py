@@ -182,11 +182,13 @@ class Venue:
         which commits when the drafter chooses, and a second draft under the id, which is a new option at
         the old price. Only the journal knows that a draft is the second.
 
-        This asks nobody, unless the chain has been restarted. The deadline must also be within `longest_s`
-        by this machine's clock.
+        This asks nobody, unless it refuses or the chain has been restarted. The deadline must also be within
+        `longest_s` by this machine's clock.
         """
         consent = longest_s, bool(allow_after), bool(allow_renewal)
-        return await wait(self._native.cosign(trade_id, draft, *consent))
+        async with self._preparing(trade_id):
+            call = self._native.cosign(trade_id, draft, *consent)
+        return await wait(call)
 
     async def conclude(
         self, trade_id: int | str, drafts: Iterable[Draft] = (), *, allow_renewal: bool = False
@@ -200,7 +202,9 @@ class Venue:
         `Expired` is NOT final, since another draft may commit. A drafter gets it, and so does a cosigner
         with `allow_renewal`. They must then draft or sign again, or `withdraw`.
         """
-        return await wait(self._native.conclude(trade_id, list(drafts), bool(allow_renewal)))
+        async with self._preparing(trade_id):
+            call = self._native.conclude(trade_id, list(drafts), bool(allow_renewal))
+        return await wait(call)
 
     async def withdraw(self, ended_id: int | str) -> list[Receipt]:
         """Uses up what is left of an id, and returns the receipts of whatever had been paid under it.

@@ -258,19 +258,17 @@ fn sign(options: &SignOptions) -> Result<Written, Failure> {
     };
     signer.online(async |open| {
         open.prepared(check_out(&options.out)).await?;
-        let signed = open.before_deadline(open.venue.cosign(open.id, &draft, consent)).await?;
+        let signed = open.cosign(&draft, consent).await?;
         write(&options.out, &signed, open.venue.client().chain())
     })
 }
 
 fn settle(options: &SettleOptions) -> Result<Fate, Failure> {
-    let drafts = options.drafts.iter().map(|path| read(path)).collect::<Result<Vec<_>, _>>()?;
-    options.end.desk.load()?.online(async |open| {
-        let settled = match options.allow_renewal {
-            true => open.in_time(open.venue.conclude_allowing_renewal(open.id, &drafts)).await,
-            false => open.in_time(open.venue.conclude(open.id, &drafts)).await,
-        };
-        options.end.keep(&open, &settled?)
+    let signer = options.end.desk.load()?;
+    let drafts: Vec<Draft> =
+        signer.prepare(|| options.drafts.iter().map(|path| read(path)).collect())?;
+    signer.online(async |open| {
+        options.end.keep(&open, &open.conclude(&drafts, options.allow_renewal).await?)
     })
 }
 

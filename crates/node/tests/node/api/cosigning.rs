@@ -126,7 +126,7 @@ async fn a_drafter_cannot_take_one_unit_more_or_be_paid_twice() {
         (SELL, forged(terms, 101, SELL), "BadDraft(AnotherBatch"),
         (SELL, forged(elsewhere, 100, SELL), "BadDraft(Renewal"),
         (SELL, forged(later, 100, SELL), "BadDraft(Renewal"),
-        (SELL, forged(terms, 100, 8), "BadDraft(OtherId"),
+        (SELL, forged(terms, 100, 8), "RefusedInUse"),
         (8, agreed.clone(), "BadDraft(OtherId"),
         (8, forged(for_ever, 1, 8), "BadDraft(TooLong"),
         (8, nameless.unwrap().into(), "BadDraft(OtherId"),
@@ -232,7 +232,8 @@ async fn an_expired_draft_is_signed_again_only_with_consent_and_is_paid_once() {
     let second = buyer.draft(BUY, trade(7), &SELLER, LONG).await.unwrap();
     assert_eq!((second.batch(), second.batch().nonces()), (lost.batch(), first.batch().nonces()));
     let unproved = seller.cosign(SELL, &second.batch().clone().into(), LENIENT).await;
-    assert!(matches!(unproved, Err(Error::BadDraft(DraftError::Undated))));
+    let undated = DraftError::Undated.to_string();
+    assert!(matches!(unproved, Err(Error::RefusedInUse { why, .. }) if why.contains(&undated)));
     let unasked = seller.cosign(SELL, &second, ONCE).await;
     assert!(matches!(unasked, Err(Error::BadDraft(DraftError::Renewal))));
     let signed = seller.cosign(SELL, &second, LENIENT).await.unwrap();

@@ -203,6 +203,12 @@ async fn two_journals_do_not_both_get_the_receipt_of_one_draft() {
     assert_eq!(standby.cosign(1, &draft[0], consent).await.unwrap_err().code(), "bad_draft");
     assert!(first.venue.conclude(0, &[]).await.unwrap().receipt().is_some());
     assert_eq!(standby.conclude(1, &signed).await.unwrap_err().code(), "bad_draft");
+
+    // A refusal must not pass for "unpaid", though this journal has never seen the id.
+    let other = vec![pay(10, 1, 100).into()];
+    let other = [drafter.draft(10, other, &[(VenueId(0), 2)], life).await.unwrap()];
+    assert_eq!(standby.cosign(0, &other[0], consent).await.unwrap_err().code(), "id_in_use");
+    assert_eq!(standby.conclude(0, &other).await.unwrap_err().code(), "id_in_use");
     assert_eq!(first.paid().await, 100);
 }
 
