@@ -85,6 +85,30 @@ def test_a_successor_keeps_what_the_council_decided(chain: Harbour) -> None:
             third.run("audit", "--validator", 0, "--key", "w0/venue.key")
 
 
+def exported(chain: Harbour, keys: tuple[int, ...] = (0, 1, 2)) -> Harbour:
+    """A successor that is not yet assembled. Its venues have the first chain's `keys`, in that order."""
+    (chain.home / "next").mkdir()
+    chain.run("export-accounts", "next/accounts.csv", "--validator", 0, "--key", "w0/venue.key")
+    for venue, old in enumerate(keys):
+        shutil.copytree(chain.home / f"w{old}", chain.home / f"next/w{venue}")
+    return Harbour(chain.home / "next", chain.program)
+
+
+def test_no_ledger_file_changes_what_a_successors_balances_mean(chain: Harbour) -> None:
+    chain.outcomes(0, [{"noop": {}}])
+    before = chain.run("genesis", "confirm", "genesis.toml")["assets"]
+    with closing(exported(chain)) as successor:
+        ledger = "venues = 3\nassets = [{ name = 'JPY', decimals = 7, issuer = 1 }]\n"
+        successor.assemble(ledger, "--accounts", "accounts.csv")
+        assert successor.run("genesis", "confirm", "genesis.toml", "--accounts", "accounts.csv")["assets"] == before
+
+
+def test_no_successor_gives_a_venues_accounts_to_another_of_the_old_keys(chain: Harbour) -> None:
+    chain.outcomes(0, [{"noop": {}}])
+    with closing(exported(chain, (1, 0, 2))) as successor, pytest.raises(AssertionError, match="old order"):
+        successor.assemble(ASSETS, "--accounts", "accounts.csv")
+
+
 def test_a_key_that_was_suspended_and_removed_stays_dead(chain: Harbour) -> None:
     chain.decree([{"suspend": {"venue": 1, "pledgees": "block"}}])
     chain.hand_over("--orders", chain.write_lines("changes", [{"remove": 1}]))

@@ -8,11 +8,11 @@ use tidewater_types::{
     Administration, Asset, AssetId, Genesis, Pledgees, PublicKey, Suspension, VenueId,
 };
 
-/// One way in which a council's state differs from that of its genesis.
+/// One fact that a successor must keep, and that the accounts do not show.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Decision {
-    /// An asset was listed, or has another issuer or kind.
+    /// What an asset's number stands for, and who issues it.
     Asset(AssetId, Asset),
     /// A venue's accounts may not be debited.
     Suspended {
@@ -30,6 +30,8 @@ pub enum Decision {
     Removed(VenueId, PublicKey),
     /// A venue has not reopened since a restart. Its pledges outlast the move to a successor too.
     Held(Hold),
+    /// This was a venue's key, so it must not get another venue's number and accounts.
+    Numbered(VenueId, PublicKey),
 }
 
 impl Decision {
@@ -117,6 +119,11 @@ impl Decision {
                     "holds are of venues, come in order, and need protocol 12",
                 )
             }
+            Self::Numbered(venue, key) => require(
+                council.charter.venue_of(&key).is_none_or(|now| now == venue),
+                "a venue's key has another number than it had, and would get another's accounts; \
+                 give the venues' contributions in their old order",
+            ),
             Self::Removed(_, key) => require(
                 !is_held(&key, council),
                 "the genesis has a removed venue's key, or a replaced one; give that number another",

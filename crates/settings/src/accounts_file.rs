@@ -2,7 +2,8 @@
 //!
 //! Further lines give the nonces that venues have used on an earlier chain. They are in this file so
 //! that nobody can carry over the balances and forget which ids have paid into them. What that
-//! chain's council decided is here for the same reason.
+//! chain's numbers of assets and venues meant, and what its council decided, are here for the same
+//! reason.
 //!
 //! It is only ever streamed, and whether it is the right file is known only at its end. So nothing
 //! that was read may be kept unless the reader has finished without an error.

@@ -1,11 +1,11 @@
-//! What decrees have done to a ledger, for an audit's report.
+//! What decrees have done to a ledger, for an audit's report and for an export.
 
 use std::fmt;
 
 use serde::Serialize;
 use tidewater_ledger::{Decision, State};
 use tidewater_types::state::{AssetState, CouncilState, VenueSet};
-use tidewater_types::{Administration, AssetId, Chain, Epoch, Header, VenueId};
+use tidewater_types::{Administration, Asset, AssetId, Chain, Epoch, Header, VenueId};
 
 #[derive(Serialize)]
 pub struct Decided {
@@ -13,7 +13,7 @@ pub struct Decided {
     decrees: u64,
     listed: Vec<(AssetId, AssetState)>,
     suspended: VenueSet,
-    pub in_force: Vec<Decision>,
+    in_force: Vec<Decision>,
 }
 
 impl Decided {
@@ -21,41 +21,71 @@ impl Decided {
     /// base, what that hand-over decided of these venues counts too.
     pub fn of(chain: &Chain, state: &State, last: Option<&Header>) -> Option<Self> {
         let may_have_any = chain.has_council() || !chain.genesis().removed_keys.is_empty();
-        let mut council = CouncilState::clone(state.council().filter(|_| may_have_any)?);
-        for hand_over in chain.hand_overs().iter().filter(|it| Some(&it.plan.base) == last) {
-            council = council.after_hand_over(&hand_over.plan).expect("its plan has been checked");
-        }
-        let council = &council;
+        let council = council_after(chain, state, last).filter(|_| may_have_any)?;
         let assets = (0..=u16::MAX).map(AssetId).zip(council.assets.iter().cloned());
-        let listed = assets.skip(chain.genesis().assets.len()).collect();
-        // A genesis with a file of accounts may have had its assets from an earlier council.
-        let genesis = chain.genesis();
-        let founded = if genesis.accounts_file.is_some() { &[] } else { &genesis.assets[..] };
-        let mut in_force = Decision::in_force(founded, council);
-        let inherited = genesis.removed_keys.iter().cloned();
-        in_force.extend(inherited.map(|(venue, key)| Decision::Removed(venue, key)));
-        for ended in (0..council.charter.epoch.0).filter_map(|epoch| chain.in_epoch(Epoch(epoch))) {
-            let pairs = ended.charter().venues.iter().zip(&council.charter.venues);
-            for (venue, (then, now)) in (0..).map(VenueId).zip(pairs) {
-                let replaced = Decision::Removed(venue, then.key.clone());
-                if then.key != now.key && !in_force.contains(&replaced) {
-                    in_force.push(replaced);
-                }
-            }
-        }
-        in_force.retain(|it| match it {
-            Decision::Suspended { venue, .. } | Decision::Removed(venue, _) => {
-                venue.index() < state.venues().len()
-            }
-            _ => true,
-        });
         Some(Self {
             decrees: council.serial,
-            listed,
-            suspended: council.suspended.clone(),
-            in_force,
+            listed: assets.skip(chain.genesis().assets.len()).collect(),
+            in_force: in_force(chain, state, &council, &chain.genesis().assets),
+            suspended: council.suspended,
         })
     }
+}
+
+/// All that an export must tell a successor, whether or not a council has had a say. A row of
+/// accounts names its asset and its venue only by number, so this says what every number means.
+pub fn to_carry_over(chain: &Chain, state: &State, last: Option<&Header>) -> Vec<Decision> {
+    let genesis = chain.genesis();
+    let (mut decisions, keys): (Vec<_>, Vec<_>) = match council_after(chain, state, last) {
+        Some(council) => (
+            in_force(chain, state, &council, &[]),
+            council.charter.venues.iter().map(|it| it.key.clone()).collect(),
+        ),
+        // Protocol 9 has no council's state.
+        None => {
+            let assets = (0..=u16::MAX).map(AssetId).zip(genesis.assets.iter().cloned());
+            (assets.map(|(id, it)| Decision::Asset(id, it)).collect(), genesis.venues.clone())
+        }
+    };
+    let keys = (0..=u16::MAX).map(VenueId).zip(keys).take(state.venues().len());
+    decisions.extend(keys.map(|(venue, key)| Decision::Numbered(venue, key)));
+    decisions
+}
+
+fn council_after(chain: &Chain, state: &State, last: Option<&Header>) -> Option<CouncilState> {
+    let mut council = CouncilState::clone(state.council()?);
+    for hand_over in chain.hand_overs().iter().filter(|it| Some(&it.plan.base) == last) {
+        council = council.after_hand_over(&hand_over.plan).expect("its plan has been checked");
+    }
+    Some(council)
+}
+
+/// Assets that are as in `founded` are left out.
+fn in_force(
+    chain: &Chain,
+    state: &State,
+    council: &CouncilState,
+    founded: &[Asset],
+) -> Vec<Decision> {
+    let mut in_force = Decision::in_force(founded, council);
+    let inherited = chain.genesis().removed_keys.iter().cloned();
+    in_force.extend(inherited.map(|(venue, key)| Decision::Removed(venue, key)));
+    for ended in (0..council.charter.epoch.0).filter_map(|epoch| chain.in_epoch(Epoch(epoch))) {
+        let pairs = ended.charter().venues.iter().zip(&council.charter.venues);
+        for (venue, (then, now)) in (0..).map(VenueId).zip(pairs) {
+            let replaced = Decision::Removed(venue, then.key.clone());
+            if then.key != now.key && !in_force.contains(&replaced) {
+                in_force.push(replaced);
+            }
+        }
+    }
+    in_force.retain(|it| match it {
+        Decision::Suspended { venue, .. } | Decision::Removed(venue, _) => {
+            venue.index() < state.venues().len()
+        }
+        _ => true,
+    });
+    in_force
 }
 
 impl fmt::Display for Decided {
@@ -76,7 +106,10 @@ pub fn decision_in_words(decision: &Decision) -> String {
         Decision::Asset(number, asset) => {
             let issuer = asset.issuer.map_or("nobody".into(), |venue| format!("venue {venue}"));
             let kind = asset.kind.map_or("asset", |kind| kind.name());
-            format!("{issuer} can issue the {kind} {:?}, number {number}", asset.name)
+            let (name, decimals) = (&asset.name, asset.decimals);
+            format!(
+                "{issuer} can issue the {kind} {name:?}, number {number}, with {decimals} decimals"
+            )
         }
         Decision::Suspended { venue, honours_pledges, .. } => {
             let pledgees =
@@ -84,6 +117,7 @@ pub fn decision_in_words(decision: &Decision) -> String {
             format!("venue {venue} is SUSPENDED{pledgees}")
         }
         Decision::Held(hold) => format!("venue {} is ON HOLD", hold.venue),
+        Decision::Numbered(venue, key) => format!("the key {key} is venue {venue}'s"),
         Decision::Removed(venue, _) => format!("a key of venue {venue} was REMOVED or replaced"),
         Decision::Administered(Administration { venue, by, void_pledges }) => {
             let pledges = if *void_pledges { ", whose pledges are void" } else { "" };

@@ -20,7 +20,7 @@ use serde::Serialize;
 use tidewater_node::KeyFile;
 use tidewater_types::Digest;
 
-pub use self::decided::{Decided, decision_in_words};
+pub use self::decided::{Decided, decision_in_words, to_carry_over};
 pub use self::draft::{load_order, read_orders};
 use self::file::Proposal;
 pub use self::notes::with_notes;

@@ -154,9 +154,12 @@ fn clients_need_no_file_and_the_state_is_exported_in_its_form() {
     let export =
         "export-accounts next.csv --accounts opening.csv --validator 0 --key north/venue.key";
     let exported = site.run(&format!("{export} --to-height {height}"))["exported"].take();
-    let lines = "0,0,0,0,2,,debits,,,,\n1,1,1,7,,0,,,,,\n2,0,0,995,,,,,,,\n3,0,1,24,,,,,,,\n\
-                 4,0,0,50,,,,2,1,,\n,,0,,,,,,,1048576-2097151,\n";
-    assert_eq!(site.read("next.csv").split_once('\n').unwrap().1, lines);
+    let lines = "0,0,0,0,2,,debits,,,,,\n1,1,1,7,,0,,,,,,\n2,0,0,995,,,,,,,,\n3,0,1,24,,,,,,,,\n\
+                 4,0,0,50,,,,2,1,,,\n,,0,,,,,,,1048576-2097151,,\n";
+    let file = site.read("next.csv");
+    let decided = file.split_once('\n').unwrap().1.strip_prefix(lines).expect(&file);
+    let kinds = Vec::from_iter(decided.lines().map(|line| line.split("\"\"").nth(1).unwrap()));
+    assert_eq!(kinds, ["asset", "asset", "numbered", "numbered"]);
     assert_eq!(site.run(export)["error"]["code"], "file_exists");
     let next = site.run(&format!("{ASSEMBLE} next.csv --out next.toml"));
     assert_eq!(next["accounts_file"], exported);

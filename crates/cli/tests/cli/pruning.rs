@@ -285,8 +285,8 @@ async fn a_chain_that_no_validator_holds_whole_is_exported_and_audited_from_a_ch
     let exported = run(folder, "export-accounts accounts.csv --validator 1");
     assert_eq!(exported["exported"]["count"], 4, "{exported}");
     let accounts = fs::read_to_string(folder.join("accounts.csv")).unwrap();
-    let both_ids = format!(",,0,,,,,,,{}-{},", Nonce::all_of(1).start(), Nonce::all_of(2).end());
-    for line in ["0,0,0,998,,,,,,,", "1,0,1,1002,,,,,,,", &both_ids] {
+    let both_ids = format!(",,0,,,,,,,{}-{},,", Nonce::all_of(1).start(), Nonce::all_of(2).end());
+    for line in ["0,0,0,998,,,,,,,,", "1,0,1,1002,,,,,,,,", &both_ids] {
         assert!(accounts.lines().any(|it| it == line), "{line} is not in\n{accounts}");
     }
 }

@@ -29,7 +29,7 @@ use self::auditor::{Auditor, Difference};
 use super::contribution::api_url;
 use super::history::Reader;
 use super::refuse_to_replace;
-use crate::council::Decided;
+use crate::council::{Decided, to_carry_over};
 use crate::epochs::Known;
 use crate::output::{Failure, Format};
 use crate::progress;
@@ -184,9 +184,9 @@ fn audit(options: &Options, export_to: Option<&Path>) -> Result<Passed, Failure>
     }
     let council = Decided::of(&chain, auditor.state(), auditor.last());
     let export = |path| {
-        let decisions = council.as_ref().map_or(&[][..], |decided| &decided.in_force);
+        let decisions = to_carry_over(&chain, auditor.state(), auditor.last());
         progress::during("Writing the accounts", || {
-            save_accounts(path, auditor.state(), decisions)?;
+            save_accounts(path, auditor.state(), &decisions)?;
             survey_accounts(path).map(|(file, _)| file)
         })
     };
