@@ -113,6 +113,8 @@ def test_a_venue_without_room_is_named_in_time_to_free_the_thiefs_ids(chain: Con
     chain.run("migrate", "draft", *(f"report-{v}" for v in range(4)), "--out", "plan")
     named = chain.run("migrate", "review", "plan")["ids"]
     assert [(it["venue"], it["is_exhausted"]) for it in named] == [(0, True)]
+    configs = (f"v{v}/config.toml" for v in range(4))
+    assert chain.refusal("migrate", "all", *configs, *CHAIR, "--without-room", 1) == "without_room"
 
     chain.program = release(11)
     chain.start()
@@ -121,6 +123,26 @@ def test_a_venue_without_room_is_named_in_time_to_free_the_thiefs_ids(chain: Con
         {"venue": 0, "first_fresh_id": 2, "ceiling": CEILING, "is_exhausted": False}
     ]
     assert [answer(submit(chain, number, 2)) for number in (2, LAST_ID)] == ["committed", "bad_id"]
+
+
+def test_a_venue_that_has_used_its_last_id_cannot_stop_the_upgrade(chain: Consortium) -> None:
+    chain.run("withdraw", *desk(LAST_ID))
+    chain.drain()
+    assert chain.migrate(*CHAIR, "--without-room", 0)["ids"][0]["is_exhausted"]
+    chain.start()
+    assert answer(submit(chain, 1, 1)) == "committed"
+
+
+def test_a_venue_reopens_though_the_upgrade_lost_an_id_above_its_ceiling(chain: Consortium) -> None:
+    base = submit(chain, 1, 1)["batches"][0]["height"]
+    lost = [200, 60_270104_00017]
+    assert [answer(submit(chain, number, 2)) for number in lost] == ["committed"] * 2
+    chain.drain()
+    chain.migrate(*CHAIR, "--give-up", "--height", base)
+    chain.start()
+    assert chain.refusal("reopen", *desk(100)) == "bad_id"
+    chain.run("reopen", *desk(300))
+    assert [answer(submit(chain, number, 2)) for number in lost] == ["committed", "bad_id"]
 
 
 def test_a_venue_reopens_above_the_ids_of_a_key_whose_epoch_was_given_up(chain: Consortium) -> None:

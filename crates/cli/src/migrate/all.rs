@@ -42,6 +42,9 @@ pub struct Options {
     /// Go on although so few sign that liars among them could hide a payment.
     #[arg(long)]
     allow_absent: bool,
+    /// Go on although the upgrade leaves this venue too few ids, for good. Repeat it for each.
+    #[arg(long, value_name = "VENUE")]
+    without_room: Vec<u16>,
     /// Go on although that undoes payments up to this height. `--height` consents to all above it.
     #[arg(long, value_name = "H", requires = "give_up")]
     discard_to: Option<u64>,
@@ -144,6 +147,23 @@ impl Options {
             .try_for_each(|key| approve(proposal, key, &self.waive, home.chain()).map(drop))
     }
 
+    /// Nobody reviews this command's plan, and only the earlier release can give a venue room.
+    fn check_rooms(&self, proposal: &Proposal) -> Result<(), Failure> {
+        let exhausted = proposal.rooms.iter().filter(|room| room.is_exhausted);
+        let unnamed = exhausted.filter(|room| !self.without_room.contains(&room.venue.0));
+        let venues = Vec::from_iter(unnamed.map(|room| format!("venue {}", room.venue)));
+        if venues.is_empty() {
+            return Ok(());
+        }
+        let message = format!(
+            "the upgrade would leave {} WITHOUT ROOM for ids, and no new key would give more. If a \
+             thief used the highest, free them first with the earlier release's `--free-from`. \
+             Otherwise pass `--without-room VENUE` for each. No folder has been sealed",
+            venues.join(" and ")
+        );
+        Err(Failure::new("without_room", message))
+    }
+
     fn discard_to(&self) -> Option<Height> {
         self.discard_to.or(self.terms.height.and(Some(u64::MAX))).map(Height)
     }
@@ -196,6 +216,7 @@ fn agree(options: &Options, homes: &[Home]) -> Result<Proposal, Failure> {
         false => Ok(home.seat.report_briefly(rand::random())?),
     });
     let mut proposal = options.terms.draft(chain, reports)?;
+    options.check_rooms(&proposal)?;
     if !options.allow_absent {
         Proposal::count_absent(proposal.plan(), chain, homes.len())?;
     }

@@ -270,11 +270,17 @@ impl Journal {
         by_age.into_values().collect()
     }
 
-    /// The highest id that it has signed for, has a receipt of, or has ended.
-    pub fn highest_id(&self) -> Option<u64> {
+    /// The highest id below `ceiling` that it has signed for, has a receipt of, or has ended.
+    ///
+    /// It may have higher ones, from lost heights of a protocol that had no ceilings. The chain
+    /// takes neither those nor an id above them, so they must not stop the venue reopening.
+    pub fn highest_id(&self, ceiling: Option<u64>) -> Option<u64> {
         let Index { ids, answers, closed, .. } = &self.index;
-        let last = [ids.keys().next_back().copied(), answers.keys().next_back().map(|key| key.0)];
-        last.into_iter().flatten().chain(closed.iter().map(|ids| *ids.end())).max()
+        let ceiling = ceiling.unwrap_or(u64::MAX);
+        let signed = ids.range(..ceiling).next_back().map(|(&id, _)| id);
+        let answered = answers.range(..(ceiling, 0)).next_back().map(|(&(id, _), _)| id);
+        let ended = closed.iter().map(|ids| *ids.end()).filter(|&id| id < ceiling);
+        ended.chain(signed).chain(answered).max()
     }
 
     /// Each finished id, with the epoch of its latest receipt.

@@ -84,7 +84,7 @@ impl Venue {
         }
         // An open id may be an earlier call's, which got no further than its corrections.
         let used = leaf.highest_id().filter(|&used| used != id || leaf.open_cycle(id).is_none());
-        match used.max(self.0.journal.lock().await.highest_id()) {
+        match used.max(self.0.journal.lock().await.highest_id(leaf.ceiling)) {
             Some(highest) if highest >= id => Err(Error::TooLowToReopen { id, highest }),
             _ => Ok(()),
         }

@@ -103,7 +103,7 @@ impl Venue {
             let leaf = reads.nonce_read(self.id()).await?.proof.leaf;
             let holds = reads.holds().await?;
             // `undone` takes this lock too, so it must be free by then.
-            let journals_highest = self.0.journal.lock().await.highest_id();
+            let journals_highest = self.0.journal.lock().await.highest_id(leaf.ceiling);
             let mut rights = Rights {
                 height: now.height,
                 on_hold: leaf.must_reopen(),
