@@ -137,7 +137,7 @@ async def test_an_expired_draft_is_signed_again_and_paid_once(network: Network) 
             second = await buyer.draft(PURCHASE, [trade()], {1: SALE}, valid_for_s=120)
             second = Draft.verify(network.genesis, second.encode())
             assert second.accounts(network.genesis)[2000].venue == 1
-            with pytest.raises(InvalidError, match="does not prove the chain's time"):
+            with pytest.raises(IdInUseError, match="does not prove the chain's time"):
                 await seller.cosign(SALE, Draft(second.batch), allow_renewal=True)
             with pytest.raises(InvalidError, match="not allowed a renewal"):
                 await seller.cosign(SALE, second)
