@@ -230,6 +230,8 @@ impl Run {
             Err(Error::OnHold(_)) => _ = self.seen.insert("on_hold"),
             // One signer of a trade has ended its id, or knows of another history than the other.
             Err(Error::BadDraft(_) | Error::Superseded(_)) if job.theirs.is_some() => {}
+            Err(Error::RefusedInUse { why, .. })
+                if job.theirs.is_some() && why.starts_with("the draft is refused") => {}
             Err(error) => panic!("{error}"),
         }
     }
