@@ -100,7 +100,10 @@ def test_no_ledger_file_changes_what_a_successors_balances_mean(chain: Harbour) 
     with closing(exported(chain)) as successor:
         ledger = "venues = 3\nassets = [{ name = 'JPY', decimals = 7, issuer = 1 }]\n"
         successor.assemble(ledger, "--accounts", "accounts.csv")
-        assert successor.run("genesis", "confirm", "genesis.toml", "--accounts", "accounts.csv")["assets"] == before
+        assert (
+            successor.run("genesis", "confirm", "genesis.toml", "--accounts", "accounts.csv")["assets"]
+            == before
+        )
 
 
 def test_no_successor_gives_a_venues_accounts_to_another_of_the_old_keys(chain: Harbour) -> None:
