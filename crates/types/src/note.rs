@@ -7,7 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, HeightRecord, MAX_VALIDATORS, Question, Reader, Secrets, ValidatorId, wire, wire_enum,
+    Asked, Digest, HeightRecord, MAX_VALIDATORS, Question, Reader, Secrets, ValidatorId, wire,
+    wire_enum,
 };
 
 /// Begins a list of notes. It is a padded integer, with which no other encoding begins.
@@ -27,8 +28,15 @@ wire_enum!(Note { 0 => Ready(decree), 1 => Question(question) });
 impl Note {
     /// The most in one vertex.
     pub const MAX_IN_VERTEX: usize = crate::protocol::notes::MAX_IN_VERTEX;
+    /// The most of those that ask for a page.
+    pub const MAX_PAGES_IN_VERTEX: usize = crate::protocol::notes::MAX_PAGES_IN_VERTEX;
     /// The most of one author's that a height takes. It passes over any later ones.
     pub const MAX_IN_HEIGHT: usize = crate::protocol::notes::MAX_IN_HEIGHT;
+
+    /// How many of `notes` ask for a page.
+    pub fn count_pages(notes: &[Self]) -> usize {
+        notes.iter().filter(|it| matches!(it, Self::Question(it) if it.kind == Asked::Page)).count()
+    }
 
     /// A height's ordering state, with its notes and their authors' numbers at its head.
     pub fn add_to_resume(notes: &[(ValidatorId, Self)], resume: Bytes) -> Bytes {

@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 
-use tidewater_types::Question;
+use tidewater_types::{Asked, Question};
 
 /// The most of one venue's that wait. A client has at most 16 open for each thing that it does.
 const MAX_OF_ONE_VENUE: usize = 64;
@@ -24,9 +24,13 @@ impl Questions {
         true
     }
 
-    pub(crate) fn pop(&mut self) -> Option<Question> {
-        let mut queue = self.0.pop_front()?;
-        let question = queue.pop_front();
+    /// A venue that has only pages waiting keeps its turn while no page fits.
+    pub(crate) fn pop(&mut self, does_a_page_fit: bool) -> Option<Question> {
+        let fits = |question: &Question| does_a_page_fit || question.kind != Asked::Page;
+        let mut queues = self.0.iter().enumerate();
+        let (turn, at) = queues.find_map(|(turn, it)| Some((turn, it.iter().position(fits)?)))?;
+        let mut queue = self.0.remove(turn)?;
+        let question = queue.remove(at);
         self.0.extend((!queue.is_empty()).then_some(queue));
         question
     }
@@ -34,7 +38,7 @@ impl Questions {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_types::{AccountId, Asked, Salt, VenueId};
+    use tidewater_types::{AccountId, Salt, VenueId};
 
     use super::*;
 
@@ -45,6 +49,17 @@ mod tests {
         let mut questions = Questions::default();
         while questions.push(flood) {}
         assert!(questions.push(other));
-        assert_eq!([questions.pop(), questions.pop()], [Some(flood), Some(other)]);
+        assert_eq!([questions.pop(true), questions.pop(true)], [Some(flood), Some(other)]);
+    }
+
+    #[test]
+    fn pages_that_do_not_fit_keep_their_turn_and_hold_up_nothing_else() {
+        let (salt, account) = (Salt::default(), AccountId(0));
+        let ask = |venue, kind| Question { salt, venue: VenueId(venue), account, kind };
+        let all = [ask(0, Asked::Page), ask(1, Asked::Page), ask(1, Asked::Account)];
+        let mut questions = Questions::default();
+        assert!(all.into_iter().all(|question| questions.push(question)));
+        let popped = [false, false, true, true].map(|fits| questions.pop(fits));
+        assert_eq!(popped, [Some(all[2]), None, Some(all[0]), Some(all[1])]);
     }
 }

@@ -28,12 +28,15 @@ fn a_vertex_says_ready_first_and_asks_only_on_a_private_chain() {
     let ready = Note::Ready(Digest([7; 32]));
     let (salt, venue, account) = (Salt([7; 16]), VenueId(1), AccountId(300));
     let question = Note::Question(Question { salt, venue, account, kind: Asked::Account });
+    let page = Note::Question(Question { salt, venue, account, kind: Asked::Page });
     let cases = [
         (false, &[ready][..], true),
         (false, &[question], false),
         (true, &[ready, question], true),
         (true, &[question, ready], false),
         (true, &[ready, ready], false),
+        (true, &[page, question, page], true),
+        (true, &[page, page, page], false),
     ];
     let describe = |(private, notes, is_valid): (bool, &[Note], bool)| {
         let chain = Chain::new(Genesis { protocol_version: 12, private, ..genesis(4) }).unwrap();
