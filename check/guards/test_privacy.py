@@ -22,7 +22,6 @@ def read(chain: Harbour, venue: int, account: int) -> Any:
     return chain.attempt("account", account, "--key", f"w{venue}/venue.key").get("account")
 
 
-@pytest.mark.xfail(raises=SHOWN, reason="known issue mandate-shows-funder")
 def test_a_failed_payment_does_not_give_the_funders_balance(empty: Harbour) -> None:
     funded = "venue = 0, balance = 0, funder = 0, mandates = [1]"
     found_private(empty, "venue = 0, balance = 617", funded, *["venue = 1, balance = 0"] * 2)
@@ -31,8 +30,10 @@ def test_a_failed_payment_does_not_give_the_funders_balance(empty: Harbour) -> N
     # Its own empty account makes each fail, so nothing moves.
     tries = [{"settle": [[1, -amount], [2, -1], [3, amount + 1]]} for amount in range(1, 1000)]
     short = [outcome["failed"]["insufficient_funds"] for outcome in empty.outcomes(1, tries)]
-    if short.count(short[0]) == 617:
-        pytest.fail("the failures change at the funder's balance")
+    assert short == [{"account": 2, "short": [{"account": 2, "shortfall": "1"}]}] * len(tries)
+    drawn = empty.outcomes(1, [{"settle": [[1, -amount], [3, amount]]} for amount in (618, 617)])
+    assert drawn[0] == {"failed": "declined"}
+    assert "drew" in drawn[1]
 
 
 @pytest.mark.xfail(raises=SHOWN, reason="known issue genesis-shows-balances")
@@ -49,25 +50,40 @@ def test_a_private_genesis_confirms_no_guess_at_the_balances(empty: Harbour) -> 
         pytest.fail("only the true guess is confirmed")
 
 
-@pytest.mark.xfail(raises=SHOWN, reason="known issue lesser-leaks")
 def test_a_failed_payment_does_not_show_that_a_hidden_account_is_frozen(empty: Harbour) -> None:
     found_private(empty, *["venue = 0, balance = 5"] * 2, "venue = 1, balance = 0")
     empty.start()
     assert empty.outcomes(0, [{"restrict": {"account": 1, "to": "all"}}]) == ["ok"]
     assert read(empty, 1, 1) is None
     free, frozen = empty.outcomes(1, [{"settle": [[2, -1], [payee, 1]]} for payee in (0, 1)])
-    if free["failed"] != frozen["failed"]:
-        pytest.fail(f"{free} differs from {frozen}")
+    assert free["failed"] == frozen["failed"]
 
 
-@pytest.mark.xfail(raises=SHOWN, reason="known issue lesser-leaks")
+@pytest.mark.xfail(raises=SHOWN, reason="known issue a-net-shows-a-freeze")
+def test_a_net_that_pays_no_other_venue_does_not_show_that_a_hidden_account_is_frozen(empty: Harbour) -> None:
+    found_private(
+        empty, *["venue = 0, balance = 0"] * 3, "venue = 1, balance = 2", *["venue = 1, balance = 0"] * 2
+    )
+    empty.start()
+    assert empty.outcomes(0, [{"restrict": {"account": n, "to": "all"}} for n in (1, 2)]) == ["ok"] * 2
+
+    def probe(payee: int) -> Any:
+        # Venue 1 knows that account 2 is frozen. The last two trades settle only together.
+        trades = [[[2, 1], [3, -2], [4, 1]], [[payee, 1], [4, -1]], [[4, 1], [5, -1]], [[4, -1], [5, 1]]]
+        (outcome,) = empty.outcomes(1, [{"net": [{"settle": trade} for trade in trades]}])
+        assert "ok" not in outcome["netted"]["trades"][:2]
+        return outcome
+
+    if probe(0) != probe(1):
+        pytest.fail("the last two trades settle only if the payee is frozen")
+
+
 def test_a_mandate_does_not_show_a_pledge_to_another_venue(empty: Harbour) -> None:
     found_private(empty, "venue = 0, balance = 5, mandates = [1]")
     empty.start()
     pledge = {"pledged": {"venue": 2, "until": 4_102_444_800_123}}
     assert empty.outcomes(0, [{"restrict": {"account": 0, "to": pledge}}]) == ["ok"]
-    if "4102444800123" in json.dumps(read(empty, 1, 0)):
-        pytest.fail("it shows the pledge")
+    assert [read(empty, venue, 0)["restriction"] for venue in (0, 1, 2)] == [pledge, "debits", pledge]
 
 
 @pytest.mark.parametrize("hand_overs", [0, 1])

@@ -27,16 +27,30 @@ func (s *State) net(signers []uint64, trades []wire.Tx) wire.Outcome {
 	}
 	n.accounts = slices.Sorted(maps.Keys(posted))
 
-	for short := n.lowestShort(); short.Set; short = n.lowestShort() {
-		debits := func(p wire.Posting) bool { return p.Account == short.Value && p.Delta < 0 }
-		last := len(remaining) - 1
-		for !slices.ContainsFunc(trades[remaining[last]].Postings, debits) {
-			last--
-		}
-		n.apply(trades[remaining[last]].Postings, -1)
-		takenOut = append(takenOut, remaining[last])
-		remaining = slices.Delete(remaining, last, last+1)
+	takeOut := func(at int) {
+		n.apply(trades[remaining[at]].Postings, -1)
+		takenOut = append(takenOut, remaining[at])
+		remaining = slices.Delete(remaining, at, at+1)
 	}
+	unwind := func(trusts bool) {
+		for short := n.lowestShort(trusts); short.Set; short = n.lowestShort(trusts) {
+			debits := func(p wire.Posting) bool { return p.Account == short.Value && p.Delta < 0 }
+			last := len(remaining) - 1
+			for !slices.ContainsFunc(trades[remaining[last]].Postings, debits) {
+				last--
+			}
+			takeOut(last)
+		}
+	}
+	if s.isDiscreet() {
+		unwind(true)
+		for at := len(remaining) - 1; at >= 0; at-- {
+			if s.declines(legsOf(trades[remaining[at]].Postings)) {
+				takeOut(at)
+			}
+		}
+	}
+	unwind(false)
 
 	for _, id := range n.accounts {
 		if n.need(id).Sign() > 0 {
@@ -120,7 +134,8 @@ func (n netting) apply(postings []wire.Posting, sign int64) {
 	}
 }
 
-func (n netting) lowestShort() wire.Option {
+// lowestShort takes a hidden funder to cover any need below 2^63, if it trusts.
+func (n netting) lowestShort(trusts bool) wire.Option {
 	// For each source, the sum of the needs on it, and the lowest account with the largest.
 	sums, neediest := map[uint64]*big.Int{}, map[uint64]uint64{}
 	for _, id := range n.accounts {
@@ -138,8 +153,9 @@ func (n netting) lowestShort() wire.Option {
 	for _, id := range n.accounts {
 		overdraws := func(source uint64) bool { return sums[source].Cmp(n.held(source)) > 0 && neediest[source] == id }
 		need, sources, meter := n.need(id), n.sources(id), n.movedMeter(n.signers, id, true)
-		if meter.Set && n.held(meter.Value).Sign() < 0 ||
-			need.Sign() > 0 && (len(sources) == 0 || !need.IsInt64() || slices.ContainsFunc(sources, overdraws)) {
+		isTrusted := trusts && n.hasHiddenFunder(n.signers, id)
+		if meter.Set && n.held(meter.Value).Sign() < 0 || !need.IsInt64() ||
+			need.Sign() > 0 && !isTrusted && (len(sources) == 0 || slices.ContainsFunc(sources, overdraws)) {
 			return wire.Some(id)
 		}
 	}

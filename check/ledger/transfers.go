@@ -113,11 +113,29 @@ func (s *State) allow(signers []uint64, legs []leg) wire.Outcome {
 		}
 	}
 	for _, l := range legs {
-		if r := s.profiles[l.Account].Restriction; r == wire.NoMovements || (r == wire.NoDebits && l.debit) {
+		if r := s.profiles[l.Account].Restriction; (r == wire.NoMovements && (l.debit || !s.isHidden(signers, l.Account))) || (r == wire.NoDebits && l.debit) {
 			return naming(wire.Restricted, l.Account)
 		}
 	}
 	return wire.Outcome{}
+}
+
+// isDiscreet says whether failures keep what their signers may not read.
+func (s *State) isDiscreet() bool { return s.isPrivate() && s.charter.Version >= 12 }
+
+func (s *State) isHidden(signers []uint64, id uint64) bool {
+	p := s.profiles[id]
+	return s.isDiscreet() && !slices.Contains(signers, p.Keeper) && !slices.ContainsFunc(signers, p.HasMandate)
+}
+
+func (s *State) hasHiddenFunder(signers []uint64, id uint64) bool {
+	p := s.profiles[id]
+	return p.Funder.Set && s.isHidden(signers, p.Funder.Value) && !slices.Contains(signers, p.Keeper) && !s.isSuspended(id) && !s.isPledged(id)
+}
+
+// declines says whether allowed legs add anything to an account that refuses credits, and so is hidden.
+func (s *State) declines(legs []leg) bool {
+	return slices.ContainsFunc(legs, func(l leg) bool { return l.Delta > 0 && s.profiles[l.Account].Restriction == wire.NoMovements })
 }
 
 // post applies allowed legs tentatively, and checks caps.
@@ -166,17 +184,35 @@ func (s *State) settle(signers []uint64, postings []wire.Posting) wire.Outcome {
 	if failure := s.admit(signers, postings); failure.Tag != wire.OK {
 		return failure
 	}
+	succeeds := func(o wire.Outcome) bool { return o.Tag == wire.OK || o.Tag == wire.Drew }
+	t, outcome := s.try(signers, postings, false)
+	if s.isDiscreet() {
+		if _, readable := s.try(signers, postings, true); !succeeds(readable) {
+			return readable
+		}
+		if !succeeds(outcome) || s.declines(legsOf(postings)) {
+			return wire.Outcome{Tag: wire.Declined}
+		}
+	}
+	if succeeds(outcome) {
+		t.commit()
+	}
+	return outcome
+}
+
+// try applies admitted postings tentatively, and draws. If it trusts, a hidden funder covers anything.
+func (s *State) try(signers []uint64, postings []wire.Posting, trusts bool) (tentative, wire.Outcome) {
 	t, outcome := s.post(signers, legsOf(postings))
 	if outcome.Tag != wire.OK {
-		return outcome
+		return t, outcome
 	}
 	var short []wire.Shortfall
 	for _, p := range postings {
-		if t.need(p.Account).Sign() == 0 {
+		if t.need(p.Account).Sign() == 0 || trusts && s.hasHiddenFunder(signers, p.Account) {
 			continue
 		}
 		if funder := s.grantedFunder(p.Account); funder.Set && s.isSuspended(funder.Value) {
-			return naming(wire.Suspended, funder.Value)
+			return t, naming(wire.Suspended, funder.Value)
 		}
 		switch draw, covered := t.cover(p.Account); {
 		case covered:
@@ -184,14 +220,13 @@ func (s *State) settle(signers []uint64, postings []wire.Posting) wire.Outcome {
 		case s.charter.Version != 9:
 			short = append(short, wire.Shortfall{Account: p.Account, Shortfall: t.need(p.Account).Uint64()})
 		default:
-			return naming(wire.InsufficientFunds, p.Account)
+			return t, naming(wire.InsufficientFunds, p.Account)
 		}
 	}
 	if len(short) > 0 {
-		return wire.Outcome{Tag: wire.Short, Short: short}
+		return t, wire.Outcome{Tag: wire.Short, Short: short}
 	}
-	t.commit()
-	return outcome
+	return t, outcome
 }
 
 // grantedFunder is an account's funder, if its keeper may debit that, is not suspended, and has not
@@ -251,6 +286,9 @@ func (s *State) sweep(signers []uint64, from, to, keep uint64) wire.Outcome {
 	if failure.Tag != wire.OK {
 		return failure
 	}
+	if s.declines(legs) {
+		return wire.Outcome{Tag: wire.Declined}
+	}
 	t.commit()
 	return wire.Outcome{Tag: wire.Swept, Value: uint64(amount)}
 }
@@ -279,6 +317,9 @@ func (s *State) changeSupply(signers []uint64, id uint64, delta int64) wire.Outc
 	}
 	if need := t.need(id); need.Sign() > 0 {
 		return wire.Outcome{Tag: wire.Short, Short: []wire.Shortfall{{Account: id, Shortfall: need.Uint64()}}}
+	}
+	if s.declines(legs) {
+		return wire.Outcome{Tag: wire.Declined}
 	}
 	t.commit()
 	asset.Outstanding += uint64(delta)

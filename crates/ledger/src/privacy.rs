@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use tidewater_types::protocol::PAGE_ACCOUNTS;
-use tidewater_types::state::{Metering, Profile, ProfileRun};
+use tidewater_types::state::{Metering, Profile, ProfileRun, Restriction};
 use tidewater_types::{
     Account, AccountId, Asked, Batch, BatchResult, Digest, Keepers, KeptRun, Question, Salted,
     Secrets, Seed, Told, VenueId, view_digests,
@@ -76,7 +76,7 @@ impl State {
 
     /// Its keeper, or the keeper's administrator, may know everything. Whoever else may debit it
     /// could find its balance by trying, and so is told that and its own rights, but not the funder
-    /// or any other venue's rights.
+    /// or any other venue's rights. Another's pledge shows only as what it means to this venue.
     fn account_for(&self, venue: VenueId, id: AccountId) -> Option<Account> {
         let profile = self.profiles.get(id)?;
         self.council().filter(|council| council.has_working_key(venue))?;
@@ -91,6 +91,11 @@ impl State {
             (is_own_room || is_pledgee || profile.mandates.contains(venue)).then(whole)?;
         account.mandates.retain(|&holder| holder == venue);
         account.meters.retain(|meter| meter.venue == venue);
+        if self.profiles.standing.is_discreet
+            && account.restriction.pledge().is_some_and(|recorded| { recorded.venue } != venue)
+        {
+            account.restriction = pledge.map_or(Restriction::None, |_| Restriction::Debits);
+        }
         Some(Account { funder: None, ..account })
     }
 

@@ -113,6 +113,10 @@ pub fn note(
             "{} in account {account}: its `until` has passed. That is in milliseconds, not seconds",
             failure.code()
         ),
+        Outcome::Failed(failure @ Failure::Declined) => format!(
+            "{}: another venue's account refuses credits, or its funder did not cover it",
+            failure.code()
+        ),
         Outcome::Failed(failure) => match failure.account() {
             Some(Instruction::STRUCK_OUT)
                 if instruction.is_some_and(|it| *it == it.struck_out()) =>

@@ -9,7 +9,7 @@ use tidewater_types::{AccountId, Draw, Failure, Outcome, Posting, Shortfall, Sho
 
 use super::standing::Bar;
 use super::transfer::has_room;
-use super::{Directory, View, require};
+use super::{Directory, Standing, View, require};
 use crate::tally::Tally;
 
 #[inline]
@@ -46,8 +46,68 @@ pub(super) fn settle<'a>(
     require(balanced, Failure::Unbalanced)?;
     if !plain {
         check_rights_and_limits(view, signers, postings)?;
+        if directory.standing().is_discreet && has_declined_credit(directory, signers, postings) {
+            return decline(view, signers, postings);
+        }
     }
-    if covered { Ok(Outcome::Ok) } else { cover_shortfalls(view, signers, postings) }
+    if covered {
+        return Ok(Outcome::Ok);
+    }
+    match cover_shortfalls(view, signers, postings, Funders::AsTheyAre) {
+        Err(_) if directory.standing().is_discreet => decline(view, signers, postings),
+        ruling => ruling,
+    }
+}
+
+/// How a pass over the shortfalls takes the funders that are hidden from the signers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Funders {
+    AsTheyAre,
+    /// As covering every shortfall, so that the result depends on nothing that is hidden.
+    Trusted,
+}
+
+/// The failure of a `settle` that cannot succeed on a private chain. A reason that the signers may
+/// read comes first and alone, or an empty account of their own would let them probe the rest.
+#[inline(never)]
+fn decline<'a>(
+    view: &mut impl View<'a>,
+    signers: &Signers,
+    postings: &[Posting],
+) -> Result<Outcome, Failure> {
+    cover_shortfalls(view, signers, postings, Funders::Trusted).and(Err(Failure::Declined))
+}
+
+#[inline(never)]
+fn has_declined_credit<'a>(
+    directory: impl Directory<'a>,
+    signers: &Signers,
+    postings: &[Posting],
+) -> bool {
+    let credited = postings.iter().filter(|posting| posting.delta > 0);
+    (credited.filter_map(|posting| directory.profile(posting.account)))
+        .any(|profile| directory.standing().declines(profile, signers))
+}
+
+/// Whether an account would draw on a funder of which these signers must learn nothing. Its keeper
+/// can read any funder that it can draw on.
+#[inline]
+pub(super) fn has_hidden_funder<'a>(
+    directory: impl Directory<'a>,
+    short: &Profile,
+    signers: &Signers,
+) -> bool {
+    let standing = directory.standing();
+    let is_hidden = |id| directory.profile(id).is_some_and(|it| standing.hides(it, signers));
+    standing.is_discreet
+        && !signers.contains(short.venue)
+        && may_draw(standing, short)
+        && short.funder.is_some_and(is_hidden)
+}
+
+#[inline(always)]
+fn may_draw(standing: &Standing, short: &Profile) -> bool {
+    !standing.is_suspended(short) && standing.restriction(short).pledge().is_none()
 }
 
 #[inline(never)]
@@ -122,7 +182,7 @@ pub(super) fn find_credit_line<'a>(
     short: &Profile,
 ) -> Result<Option<CreditLine>, Failure> {
     let standing = directory.standing();
-    if standing.is_suspended(short) || standing.restriction(short).pledge().is_some() {
+    if !may_draw(standing, short) {
         return Ok(None);
     }
     let found = short.funder.and_then(|funder| Some((funder, directory.profile(funder)?)));
@@ -141,6 +201,7 @@ fn cover_shortfalls<'a>(
     view: &mut impl View<'a>,
     signers: &Signers,
     postings: &[Posting],
+    funders: Funders,
 ) -> Result<Outcome, Failure> {
     // Each tentative balance and room, less the real one.
     let mut moved = None;
@@ -149,7 +210,11 @@ fn cover_shortfalls<'a>(
         if delta > 0 || view.holds(account, delta.unsigned_abs()) {
             continue;
         }
-        let line = find_credit_line(directory, directory.account(account)?)?;
+        let profile = directory.account(account)?;
+        if funders == Funders::Trusted && has_hidden_funder(directory, profile, signers) {
+            continue;
+        }
+        let line = find_credit_line(directory, profile)?;
         let names_shortfalls = directory.standing().rules.names_shortfalls();
         // Failing here reads no exact balance, which a guess would more often get wrong.
         require(line.is_some() || names_shortfalls, Failure::InsufficientFunds(account))?;

@@ -12,6 +12,8 @@ use tidewater_types::{AccountId, Administration, Failure, Rules, Signers, Timest
 pub struct Standing {
     pub(crate) now: Timestamp,
     pub(crate) rules: Rules,
+    /// Whether a failure must tell nothing of the accounts that its signers may not read.
+    pub(crate) is_discreet: bool,
     /// The venues whose accounts are suspended or held.
     suspended: VenueSet,
     /// Those of them that the council has suspended.
@@ -58,6 +60,7 @@ impl Bar {
 impl Standing {
     pub(crate) fn follow(&mut self, council: &CouncilState) {
         self.rules = council.charter.rules();
+        self.is_discreet = council.charter.is_private() && self.rules.keeps_reasons_private();
         // Nearly every debit that meets a hold is dropped with its batch. The rest, whose right or
         // funder is only as old as this height, fail as under a suspension.
         let held = council.holds.iter().map(|hold| hold.venue);
@@ -164,11 +167,25 @@ impl Standing {
         }
     }
 
+    /// Whether a failure must tell these signers nothing of the account's balance or restriction.
+    #[inline]
+    pub(super) fn hides(&self, profile: &Profile, signers: &Signers) -> bool {
+        self.is_discreet && !signers.iter().any(|signer| profile.may_be_debited_by(signer))
+    }
+
+    /// Whether the account refuses credits, and is hidden. That is no [`Bar`], since it may fail
+    /// only a transaction that would otherwise succeed: one that is sure to fail is a free probe.
+    #[inline]
+    pub(super) fn declines(&self, profile: &Profile, signers: &Signers) -> bool {
+        matches!(profile.restriction, Restriction::All) && self.hides(profile, signers)
+    }
+
     /// Why these signers may not add `delta` to the account. Only its sign matters.
     #[inline]
     pub(super) fn bar(&self, profile: &Profile, signers: &Signers, delta: i64) -> Option<Bar> {
         if delta > 0 {
-            return matches!(profile.restriction, Restriction::All).then_some(Bar::Restricted);
+            let is_frozen = matches!(profile.restriction, Restriction::All);
+            return (is_frozen && !self.hides(profile, signers)).then_some(Bar::Restricted);
         }
         let Some(right) = self.right(profile, signers) else { return Some(Bar::NotAuthorised) };
         if self.is_suspended(profile) && !self.outlasts_suspension(right, profile) {

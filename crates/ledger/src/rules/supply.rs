@@ -46,6 +46,7 @@ fn add(state: &mut State, signers: &Signers, id: AccountId, delta: i64) -> Resul
         let short = Shortfall { account: id, shortfall: delta.unsigned_abs() - balances.get(id) };
         return Err(Failure::Short(Shortfalls::new(vec![short]).expect("one is short")));
     }
+    require(delta < 0 || !standing.declines(profile, signers), Failure::Declined)?;
 
     [id].into_iter().chain(meter).for_each(|number| _ = balances.add(number, delta));
     let asset = &mut Arc::make_mut(&mut council.state).assets[profile.asset.index()];

@@ -71,8 +71,9 @@ fn imagine(
 #[test]
 fn a_transfer_names_the_same_balances_whatever_they_hold() {
     let mut decided_by_balances = BTreeSet::new();
-    for seed in 0..300 {
+    for seed in 0..400 {
         let mut world = if seed < 200 { World::new(seed, 0) } else { World::with_nets(seed, 0) };
+        world.genesis.private = seed >= 200 && seed % 2 == 1;
         let mut state = State::genesis(&world.genesis);
         reference::execute(&mut state, block(&world.batches(500)));
         for batch in world.batches(300).iter().map(|batch| batch.unpack()) {
@@ -92,5 +93,5 @@ fn a_transfer_names_the_same_balances_whatever_they_hold() {
             }
         }
     }
-    assert_eq!(decided_by_balances, ["insufficient_funds", "ok", "over_limit"].into());
+    assert_eq!(decided_by_balances, ["declined", "insufficient_funds", "ok", "over_limit"].into());
 }

@@ -241,3 +241,75 @@ fn lines_of_nets_that_were_netted_together_say_so() {
         [false, true, false]
     );
 }
+
+#[test]
+fn a_holder_is_told_of_anothers_pledge_only_that_it_refuses_debits() {
+    let (mut private, account, venue) = (three_venues(), AccountId(0), VenueId(1));
+    let to = Restriction::Pledged(Pledge { venue: VenueId(2), until: block(&[]).time.ms });
+    let grant = Transaction::Mandate { account, venue, allow: true };
+    private.execute(vec![batch(terms(0, 0), &[grant, Transaction::Restrict { account, to }])]);
+    let question = Question { salt: Salt::default(), venue, account, kind: Asked::Account };
+    for (later_ms, told) in [(0, Restriction::Debits), (1, Restriction::None)] {
+        let time = block(&[]).time + later_ms;
+        reference::execute(&mut private.state, Block { time, ..block(&[]) });
+        assert_eq!(private.state.answer(&question).account().unwrap().restriction, told);
+    }
+}
+
+/// Venue 1 keeps the empty account 4, and account 5. It has mandates on 2 and 3, whose funders 0
+/// and 1 it may not read. Nor may it read 6 and 7, of which it knows that 7 is frozen.
+fn outcome_of_probe(funds: u64, is_frozen: bool, probe: &Transaction) -> Outcome {
+    let mandates = Some(Mandates::Venues(vec![VenueId(1)]));
+    let funded = |by| AccountRange {
+        funder: Some(AccountId(by)),
+        mandates: mandates.clone(),
+        ..range(1, 0, 0, 0)
+    };
+    let mut ranges = vec![range(1, 0, 0, funds), range(1, 0, 0, 0), funded(0), funded(1)];
+    ranges.extend([range(1, 0, 1, 0), range(1, 0, 1, 1000), range(2, 0, 0, 0)]);
+    let mut private = Private::new(&genesis(2, 1, 9, ranges));
+    let freeze = |id| Transaction::Restrict { account: AccountId(id), to: Restriction::All };
+    let freezes = batch(terms(0, 0), &[freeze(7), freeze(if is_frozen { 6 } else { 7 })]);
+    let record = private.execute(vec![freezes, batch(terms(1, 0), std::slice::from_ref(probe))]);
+    record.results[1].outcomes.get(0).unwrap()
+}
+
+fn settle(postings: &[(u32, i64)]) -> Transaction {
+    let posting = |&(id, delta): &(u32, i64)| Posting { account: AccountId(id), delta };
+    Transaction::Settle(postings.iter().map(posting).collect())
+}
+
+fn net_of(trades: &[Transaction]) -> Transaction {
+    Net::try_from(Vec::from_iter(trades.iter().cloned().map(Instruction::from))).unwrap().into()
+}
+
+#[test]
+fn a_transaction_that_is_sure_to_move_nothing_shows_neither_a_funder_nor_a_freeze() {
+    let doomed = [
+        settle(&[(2, -50), (4, -1), (6, 51)]),
+        settle(&[(2, -50), (3, -1), (6, 51)]),
+        settle(&[(2, -50), (6, 49), (7, 1)]),
+        settle(&[(5, -2), (6, 1), (7, 1)]),
+    ];
+    // The last two settle only together, so they show in which order trades were taken out.
+    let watched = net_of(&[doomed[0].clone(), pay(4, 3, 1), pay(3, 4, 1)]);
+    let nets = doomed.each_ref().map(|trade| net_of(std::slice::from_ref(trade)));
+    let sweep = Transaction::Sweep { from: AccountId(4), to: AccountId(6), keep: 0 };
+    for probe in doomed.iter().chain(&nets).chain([&watched, &sweep]) {
+        let worlds = [(49, false), (50, false), (49, true), (50, true)];
+        let seen = worlds.map(|(funds, is_frozen)| outcome_of_probe(funds, is_frozen, probe));
+        assert!(seen.iter().all(|outcome| *outcome == seen[0]), "{probe:?}: {seen:?}");
+    }
+}
+
+#[test]
+fn a_payment_that_only_something_hidden_stops_is_declined() {
+    let payment = pay(2, 6, 50);
+    assert!(matches!(outcome_of_probe(50, false, &payment), Outcome::Drew(_)));
+    let sweep = Transaction::Sweep { from: AccountId(5), to: AccountId(6), keep: 0 };
+    for (funds, is_frozen, probe) in
+        [(49, false, &payment), (50, true, &payment), (50, true, &sweep)]
+    {
+        assert_eq!(outcome_of_probe(funds, is_frozen, probe), Outcome::Failed(Failure::Declined));
+    }
+}

@@ -115,6 +115,33 @@ fn numbered_batches_follow_the_rules_and_a_snapshot_keeps_their_open_cycles() {
 }
 
 #[test]
+fn a_private_chain_follows_the_rules_and_declines_only_from_protocol_12() {
+    let mut declined = [0; 2];
+    for seed in 0..400 {
+        let (mut world, mut politics) = (World::with_nets(seed, 0), Politics::new(seed));
+        let is_old = seed % 8 == 0;
+        let (private, protocol_version) = (true, if is_old { 11 } else { 12 });
+        let genesis = Genesis { private, protocol_version, ..with_council(world.genesis.clone()) };
+        let (mut state, mut model) = (State::genesis(&genesis), Model::new(&genesis));
+        for _ in 0..20 {
+            let mut batches = world.batches(100);
+            politics.meddle(state.council().unwrap(), &mut batches);
+            let mut executed = reference::execute(&mut state, block(&batches));
+            executed.results.iter_mut().for_each(|result| result.salt = None);
+            assert_eq!(executed, model.execute(&batches), "seed {seed}");
+            for outcome in executed.results.iter().flat_map(|result| result.outcomes.iter()) {
+                let is_declined = |it: &Outcome| it.code() == "declined";
+                declined[0] += usize::from(is_declined(&outcome));
+                if let Outcome::Netted(netted) = outcome {
+                    declined[1] += netted.trades.iter().filter(is_declined).count();
+                }
+            }
+        }
+    }
+    assert!(declined.iter().all(|&count| count > 100), "{declined:?}");
+}
+
+#[test]
 fn decrees_notes_and_epochs_follow_the_rules_and_a_snapshot_keeps_them() {
     let (mut seen, mut orders, mut series) = (BTreeSet::new(), BTreeSet::new(), 0);
     for seed in 0..300 {

@@ -8,7 +8,7 @@ use foldhash::{HashMap, HashMapExt};
 use tidewater_types::{AccountId, AssetId, Draw, Net, Posting, Signers};
 
 use crate::rules::Directory;
-use crate::rules::settle::find_credit_line;
+use crate::rules::settle::{Funders, find_credit_line, has_hidden_funder};
 use crate::rules::standing::Bar;
 use crate::{State, prefetch};
 
@@ -29,6 +29,9 @@ pub(super) struct Cell {
     pub asset: AssetId,
     pub bar_to_debit: Option<Bar>,
     pub bar_to_credit: Option<Bar>,
+    /// Whether it refuses credits, which the signers may not read.
+    pub declines: bool,
+    pub has_hidden_funder: bool,
     /// The funder that it could draw on, if that funder's keeper were not suspended.
     pub suspended_funder: Option<AccountId>,
     /// The meter that a debit of it moves, and the one that a credit moves.
@@ -42,6 +45,12 @@ impl Cell {
     #[inline]
     pub fn need(&self) -> i128 {
         (-self.held).max(0)
+    }
+
+    /// Whether it counts as covered, whatever its sources hold.
+    #[inline]
+    pub fn is_trusted(&self, funders: Funders) -> bool {
+        funders == Funders::Trusted && self.has_hidden_funder
     }
 
     /// Its actor's meter on it.
@@ -126,7 +135,17 @@ impl Cells {
         0..self.posted[self.posted.len() - 1]
     }
 
-    /// The same, by the first net in which each has one.
+    /// Whether anything that is hidden from the signers could stop a trade.
+    pub fn has_secrets(&self) -> bool {
+        self.list.iter().any(|cell| cell.declines || cell.has_hidden_funder)
+    }
+
+    #[inline]
+    pub fn has_declined_credit(&self, legs: &[Leg]) -> bool {
+        legs.iter().any(|leg| leg.delta > 0 && self[leg.cell].declines)
+    }
+
+    /// The cells of the accounts that have postings, by the first net in which each has one.
     pub fn posted_by_net(&self) -> Vec<Range<CellId>> {
         self.posted.iter().scan(0, |start, &end| Some(std::mem::replace(start, end)..end)).collect()
     }
@@ -202,6 +221,8 @@ impl Found {
                 asset: AssetId(0),
                 bar_to_debit: Some(Bar::Unknown),
                 bar_to_credit: Some(Bar::Unknown),
+                declines: false,
+                has_hidden_funder: false,
                 suspended_funder: None,
                 meters: [NONE; 2],
                 line: [NONE; 2],
@@ -232,6 +253,8 @@ impl Found {
             asset,
             bar_to_debit,
             bar_to_credit,
+            declines: standing.declines(profile, signers),
+            has_hidden_funder: has_hidden_funder(directory, profile, signers),
             suspended_funder,
             meters,
             line,

@@ -17,6 +17,7 @@ use self::cells::{Cells, Leg, MOST};
 use self::repaying::repay;
 use self::unwinding::take_out_until_covered;
 use super::require;
+use super::settle::Funders;
 use super::standing::Bar;
 use crate::State;
 use crate::tally::Tally;
@@ -43,7 +44,10 @@ pub(crate) fn joined_nets(state: &mut State, signers: &Signers, nets: &[&Net]) -
 
     let fate = |legs: &&[Leg]| admit(&cells, legs).map_or_else(Fate::Refused, |()| Fate::Remains);
     let mut fates = Vec::from_iter(trades.iter().map(fate));
-    take_out_until_covered(&mut cells, &trades, &mut fates);
+    if state.profiles.standing.is_discreet && cells.has_secrets() {
+        take_out_for_readable_reasons_first(&mut cells, &trades, &mut fates);
+    }
+    take_out_until_covered(&mut cells, &trades, &mut fates, Funders::AsTheyAre);
     let mut draws = cover_needs(&mut cells);
 
     let mut outcomes =
@@ -80,6 +84,19 @@ fn admit(cells: &Cells, legs: &[Leg]) -> Result<(), Failure> {
     first.map_or(Ok(()), |(bar, account)| Err(bar.failure(account)))
 }
 
+/// On a private chain, takes out what must go whatever is hidden, and then the declined credits. In
+/// any other order, a trade that the signers have doomed would show what is hidden by which other
+/// trades went out with it. The cells end as they began.
+fn take_out_for_readable_reasons_first(cells: &mut Cells, trades: &[&[Leg]], fates: &mut [Fate]) {
+    take_out_until_covered(cells, trades, fates, Funders::Trusted);
+    for (legs, fate) in trades.iter().zip(fates).filter(|(_, fate)| matches!(fate, Fate::Remains)) {
+        legs.iter().for_each(|&leg| cells.post(leg, -1));
+        if cells.has_declined_credit(legs) {
+            *fate = Fate::TakenOut;
+        }
+    }
+}
+
 /// Step 4, once no account is short. Each draw is listed with the first net that names its account,
 /// so that no receipt has more draws than postings.
 fn cover_needs(cells: &mut Cells) -> Vec<Vec<Draw>> {
@@ -107,20 +124,27 @@ fn settle_alone(cells: &mut Cells, legs: &[Leg]) -> Result<Outcome, Failure> {
     }
     legs.iter().for_each(|&leg| cells.post(leg, 1));
     let (mut drawn, mut short, mut suspended) = (Vec::new(), Vec::new(), None);
+    let mut is_declined = cells.has_declined_credit(legs);
     for leg in legs {
         let (account, need) = (cells[leg.cell].number, cells[leg.cell].need());
         if need > 0 {
-            suspended = suspended.or(cells[leg.cell].suspended_funder);
             match cells.draw(leg.cell) {
                 Some(draw) => drawn.push((leg.cell, draw)),
-                None => short.push(Shortfall { account, shortfall: need as u64 }),
+                // No draw that the signers can foresee takes from a hidden funder.
+                None if cells[leg.cell].has_hidden_funder => is_declined = true,
+                None => {
+                    suspended = suspended.or(cells[leg.cell].suspended_funder);
+                    short.push(Shortfall { account, shortfall: need as u64 });
+                }
             }
         }
     }
-    if let Some(short) = Shortfalls::new(short) {
+    let readable = Shortfalls::new(short)
+        .map(|short| suspended.map_or(Failure::Short(short), Failure::Suspended));
+    if let Some(failure) = readable.or(is_declined.then_some(Failure::Declined)) {
         drawn.iter().for_each(|(cell, draw)| cells.lend(*cell, -i128::from(draw.amount)));
         legs.iter().for_each(|&leg| cells.post(leg, -1));
-        return Err(suspended.map_or(Failure::Short(short), Failure::Suspended));
+        return Err(failure);
     }
     let draws = Vec::from_iter(drawn.into_iter().map(|(_, draw)| draw));
     Ok(if draws.is_empty() { Outcome::Ok } else { Outcome::Drew(draws) })

@@ -15,16 +15,22 @@ use tidewater_types::AccountId;
 
 use super::Fate;
 use super::cells::{CellId, Cells, Leg, MOST};
+use crate::rules::settle::Funders;
 
 /// The index that no list has.
 const NONE: u32 = u32::MAX;
 
 /// Applies the trades that remain, and then takes out the last remaining debit of the lowest short
 /// account, until none is short.
-pub(super) fn take_out_until_covered(cells: &mut Cells, trades: &[&[Leg]], fates: &mut [Fate]) {
+pub(super) fn take_out_until_covered(
+    cells: &mut Cells,
+    trades: &[&[Leg]],
+    fates: &mut [Fate],
+    funders: Funders,
+) {
     let marks = vec![Mark::default(); cells.count()];
     let (sources, suspects, mut debits) = (Vec::new(), BinaryHeap::new(), Vec::new());
-    let mut unwinding = Unwinding { cells, marks, sources, suspects };
+    let mut unwinding = Unwinding { cells, funders, marks, sources, suspects };
     for (trade, legs) in trades.iter().enumerate() {
         for &leg in legs.iter().filter(|_| matches!(fates[trade], Fate::Remains)) {
             unwinding.cells.post(leg, 1);
@@ -81,6 +87,7 @@ struct Source {
 
 struct Unwinding<'a> {
     cells: &'a mut Cells,
+    funders: Funders,
     /// One for each cell.
     marks: Vec<Mark>,
     sources: Vec<Source>,
@@ -108,7 +115,8 @@ impl Unwinding<'_> {
     #[inline]
     fn update_need(&mut self, cell: CellId, before: i128) {
         let need = self.cells[cell].need();
-        for from in self.cells[cell].sources().filter(|_| need != before) {
+        let counts = need != before && !self.cells[cell].is_trusted(self.funders);
+        for from in self.cells[cell].sources().filter(|_| counts) {
             if self.mark(from).source == NONE {
                 self.mark(from).source = self.sources.len() as u32;
                 self.sources.push(Source::default());
@@ -176,7 +184,8 @@ impl Unwinding<'_> {
     #[inline]
     fn is_short_by_itself(&self, cell: CellId) -> bool {
         let cell = &self.cells[cell];
-        let may_draw = if cell.sources().next().is_some() { MOST } else { 0 };
+        let can_draw = cell.sources().next().is_some() || cell.is_trusted(self.funders);
+        let may_draw = if can_draw { MOST } else { 0 };
         cell.need() > may_draw || cell.meter().is_some_and(|meter| self.cells[meter].held < 0)
     }
 

@@ -351,6 +351,7 @@ impl Model {
         if let Ok(shortfall @ 1..) = u64::try_from(-tentative[&account]) {
             return Err(Short(Shortfalls::new(vec![Shortfall { account, shortfall }]).unwrap()));
         }
+        require(!self.declines(signers, &posting), Declined)?;
         self.keep(tentative);
         self.council.as_mut().unwrap().assets[asset].outstanding = outstanding as u64;
         Ok(())
@@ -404,7 +405,9 @@ impl Model {
         let moved = source.balance.saturating_sub(keep as u64) as i64;
         let postings =
             [(from, -moved), (to, moved)].map(|(account, delta)| Posting { account, delta });
-        self.keep(self.post(signers, &postings)?);
+        let tentative = self.post(signers, &postings)?;
+        require(!self.declines(signers, &postings), Declined)?;
+        self.keep(tentative);
         Ok(Outcome::Swept(moved as u64))
     }
 
@@ -437,10 +440,34 @@ impl Model {
             match self.get(account)?.restriction {
                 Restriction::None | Restriction::Pledged(_) => {}
                 Restriction::Debits => require(delta > 0, Restricted(account))?,
+                Restriction::All if delta > 0 && self.is_hidden(signers, account) => {}
                 Restriction::All => return Err(Restricted(account)),
             }
         }
         Ok(())
+    }
+
+    fn is_discreet(&self) -> bool {
+        self.council.as_ref().is_some_and(|it| it.charter.is_private() && it.charter.version >= 12)
+    }
+
+    fn is_hidden(&self, signers: &[VenueId], id: AccountId) -> bool {
+        self.is_discreet() && !signers.iter().any(|&it| may_debit(it, &self.accounts[id.index()]))
+    }
+
+    fn has_hidden_funder(&self, signers: &[VenueId], id: AccountId) -> bool {
+        let own = &self.accounts[id.index()];
+        !signers.contains(&own.venue)
+            && self.allows_draws(id)
+            && own.funder.is_some_and(|funder| self.is_hidden(signers, funder))
+    }
+
+    /// Whether postings that have passed the checks of rights credit an account under `all`.
+    fn declines(&self, signers: &[VenueId], postings: &[Posting]) -> bool {
+        postings.iter().any(|&Posting { account, delta }| {
+            let is_frozen = self.accounts[account.index()].restriction == Restriction::All;
+            delta > 0 && is_frozen && self.is_hidden(signers, account)
+        })
     }
 
     fn allows_draws(&self, id: AccountId) -> bool {
@@ -459,11 +486,27 @@ impl Model {
 
     fn settle(&mut self, signers: &[VenueId], postings: &[Posting]) -> Result<Outcome, Failure> {
         self.allow(signers, postings)?;
-        let mut tentative = self.post(signers, postings)?;
+        let posted = self.post(signers, postings)?;
+        let ruling = self.cover(posted.clone(), postings, |_| false);
+        if self.is_discreet() {
+            self.cover(posted, postings, |id| self.has_hidden_funder(signers, id))?;
+            require(ruling.is_ok() && !self.declines(signers, postings), Declined)?;
+        }
+        let (tentative, draws) = ruling?;
+        self.keep(tentative);
+        Ok(if draws.is_empty() { Outcome::Ok } else { Outcome::Drew(draws) })
+    }
+
+    fn cover(
+        &self,
+        mut tentative: Tentative,
+        postings: &[Posting],
+        is_trusted: impl Fn(AccountId) -> bool,
+    ) -> Result<(Tentative, Vec<Draw>), Failure> {
         let (mut draws, mut short) = (Vec::new(), Vec::new());
         for &Posting { account, .. } in postings {
             let shortfall = -tentative[&account];
-            if shortfall > 0 {
+            if shortfall > 0 && !is_trusted(account) {
                 let own = self.get(account)?;
                 if let Some(funder) = own.funder
                     && may_debit(own.venue, &self.get(funder)?)
@@ -485,11 +528,7 @@ impl Model {
                 draws.push(Draw { account, funder: sources[0], amount });
             }
         }
-        if let Some(short) = Shortfalls::new(short) {
-            return Err(Short(short));
-        }
-        self.keep(tentative);
-        Ok(if draws.is_empty() { Outcome::Ok } else { Outcome::Drew(draws) })
+        Shortfalls::new(short).map_or(Ok((tentative, draws)), |short| Err(Short(short)))
     }
 
     /// Applies each posting to its account, and to its actor's meter unless it is a co-signed credit.

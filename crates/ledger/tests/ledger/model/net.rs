@@ -12,12 +12,20 @@ impl Model {
             nets.iter().flat_map(|net| net.trades()).map(|trade| trade.postings).collect();
         let refusals: Vec<_> = trades.iter().map(|one| self.allow(signers, one).err()).collect();
         let mut remaining: Vec<_> = (0..trades.len()).filter(|&n| refusals[n].is_none()).collect();
+        let mut trusts = self.is_discreet();
         let (mut tentative, posted) = loop {
             let postings = || remaining.iter().flat_map(|&n| trades[n]);
             let tentative = self.apply(signers, postings());
             let posted: BTreeSet<_> = postings().map(|posting| posting.account).collect();
-            let is_short = |id: &&AccountId| self.is_short(signers, &tentative, &posted, **id);
-            let Some(&short) = posted.iter().find(is_short) else { break (tentative, posted) };
+            let is_short =
+                |id: &&AccountId| self.is_short(signers, &tentative, &posted, **id, trusts);
+            let Some(&short) = posted.iter().find(is_short) else {
+                if !std::mem::take(&mut trusts) {
+                    break (tentative, posted);
+                }
+                remaining.retain(|&n| !self.declines(signers, trades[n]));
+                continue;
+            };
             let debits = |&n: &usize| trades[n].iter().any(|p| p.account == short && p.delta < 0);
             remaining.remove(remaining.iter().rposition(debits).unwrap());
         };
@@ -120,6 +128,7 @@ impl Model {
         tentative: &Tentative,
         posted: &BTreeSet<AccountId>,
         id: AccountId,
+        trusts: bool,
     ) -> bool {
         let real = |number: AccountId| self.accounts[number.index()].balance.into();
         let held = |number| tentative.get(&number).copied().unwrap_or(real(number));
@@ -132,6 +141,7 @@ impl Model {
         self.actors_meter(signers, id).is_some_and(|meter| held(meter) < 0)
             || need(tentative, id) > MOST
             || (need(tentative, id) > 0
+                && !(trusts && self.has_hidden_funder(signers, id))
                 && self.sources(id).is_none_or(|all| all.into_iter().any(is_overdrawn_by_it)))
     }
 }
