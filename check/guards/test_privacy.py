@@ -6,7 +6,7 @@ from typing import Any
 import pytest
 
 from consortium import EVERYONE, until
-from harbour import ASSETS, Harbour
+from harbour import ASSETS, VENUES, Harbour
 
 SHOWN = pytest.fail.Exception
 
@@ -36,7 +36,6 @@ def test_a_failed_payment_does_not_give_the_funders_balance(empty: Harbour) -> N
     assert "drew" in drawn[1]
 
 
-@pytest.mark.xfail(raises=SHOWN, reason="known issue genesis-shows-balances")
 def test_a_private_genesis_confirms_no_guess_at_the_balances(empty: Harbour) -> None:
     found_private(empty, "venue = 0, balance = 100", "venue = 1, balance = 7", "venue = 2, balance = 3")
     heading = "account,asset,venue,balance,funder,mandates,restriction,meter_on,meter_for,used,open\n"
@@ -46,8 +45,28 @@ def test_a_private_genesis_confirms_no_guess_at_the_balances(empty: Harbour) -> 
         (empty.home / "guess.csv").write_text(heading + "".join(rows))
         return "error" not in empty.attempt("genesis", "confirm", "genesis.toml", "--accounts", "guess.csv")
 
-    if list(filter(is_confirmed, range(11))) == [7]:
-        pytest.fail("only the true guess is confirmed")
+    assert not any(map(is_confirmed, range(11)))
+    empty.run("genesis", "confirm", "genesis.toml", "--accounts", "openings/accounts.csv")
+
+
+def test_a_given_file_of_accounts_is_salted_and_so_is_all_that_follows_from_it(empty: Harbour) -> None:
+    (empty.home / "given.csv").write_text("account;asset;venue;balance\r\n0;0;0;100\r\n1;0;1;7")
+    chain_id = empty.assemble(ASSETS, "--private", "--accounts", "given.csv")
+    assert (
+        empty.refusal("genesis", "confirm", "genesis.toml", "--accounts", "given.csv") == "bad_accounts_file"
+    )
+    empty.set_up(chain_id, "--accounts", "openings/accounts.csv")
+    empty.start()
+    assert empty.outcomes(0, [{"settle": [[0, -1], [1, 1]]}]) == ["ok"]
+    assert read(empty, 1, 1)["balance"] == "8"
+
+    (empty.home / "again").mkdir()
+    terms = ["--name", "harbour", "--ledger", "ledger.toml", "--out", "again/genesis.toml"]
+    empty.run(
+        "genesis", "assemble", *terms, "--private", "--accounts", "given.csv", "v0/validator.toml", *VENUES
+    )
+    first, second = ((empty.home / at / "openings/venue-0.csv").read_text() for at in (".", "again"))
+    assert first != second
 
 
 def test_a_failed_payment_does_not_show_that_a_hidden_account_is_frozen(empty: Harbour) -> None:

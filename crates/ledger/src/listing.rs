@@ -4,7 +4,7 @@
 
 use tidewater_types::protocol::MAX_OPEN_CYCLES;
 use tidewater_types::state::{CouncilState, Meter, Profile, VenueState};
-use tidewater_types::{AccountId, Genesis, Nonce, VenueId};
+use tidewater_types::{AccountId, Genesis, Nonce, Seed, VenueId};
 
 use crate::opening::Opening;
 use crate::venues::Venues;
@@ -24,6 +24,7 @@ pub struct Listing {
     venues: Vec<VenueState>,
     /// Its assets have nothing outstanding until every account is in.
     council: Option<CouncilState>,
+    first_seed: Seed,
 }
 
 impl Listing {
@@ -38,6 +39,7 @@ impl Listing {
             supplies,
             venues: vec![VenueState::default(); opening.venues],
             opening,
+            first_seed: Seed::default(),
         }
     }
 
@@ -109,6 +111,11 @@ impl Listing {
         decision.carry_into(self.council.as_mut().ok_or("protocol 9 has no council")?)
     }
 
+    /// Starts a private chain's seed from the file's salt, so that no root confirms a guess.
+    pub fn start_seed_from(&mut self, salt: Seed) {
+        self.first_seed = salt;
+    }
+
     /// The state, with its root fresh. A successor begins with every venue held.
     pub fn finish(mut self) -> Result<State, Unfit> {
         let count = self.profiles.count();
@@ -138,8 +145,9 @@ impl Listing {
             State::assemble(self.opening, self.balances, self.profiles, venues, self.council);
         if is_held {
             state.hold_all();
-            state.root();
         }
+        (state.seed, state.summary) = (state.seed.and(Some(self.first_seed)), None);
+        state.root();
         Ok(state)
     }
 }

@@ -25,6 +25,11 @@ impl State {
         self.seed.is_some()
     }
 
+    /// Its seed, if it is private. No venue may learn that.
+    pub fn seed(&self) -> Option<Seed> {
+        self.seed
+    }
+
     /// The keeper of every account, as of the last root. It is empty on an open chain.
     pub fn keepers(&self) -> &Arc<Keepers> {
         &self.keepers

@@ -5,6 +5,8 @@
 //! chain's numbers of assets and venues meant, and what its council decided, are here for the same
 //! reason.
 //!
+//! A private chain's file ends with a salt, or its digest would confirm a guess at the balances.
+//!
 //! It is only ever streamed, and whether it is the right file is known only at its end. So nothing
 //! that was read may be kept unless the reader has finished without an error.
 
@@ -21,7 +23,9 @@ use tidewater_ledger::{Decision, Listing, State, Unfit};
 use tidewater_types::state::{
     Capped, Metering, Pledge, Profile, Restriction, VenueSet, VenueState,
 };
-use tidewater_types::{AccountId, AccountsFile, AssetId, Chain, Digest, Nonce, Timestamp, VenueId};
+use tidewater_types::{
+    AccountId, AccountsFile, AssetId, Chain, Digest, Nonce, Seed, Timestamp, VenueId,
+};
 
 use super::{FileError, FileKind};
 
@@ -46,6 +50,8 @@ const REQUIRED_COLUMNS: usize = 4;
 const ACCOUNT_COLUMNS: usize = 9;
 /// The last column is written only if some line needs it.
 pub(crate) const UNDECIDED_COLUMNS: usize = 11;
+/// Begins the line that has the salt.
+const SALT_MARK: &str = "# salt ";
 
 /// The state at height 0. `accounts_file` is read only if the genesis names one.
 pub fn opening_state(chain: &Chain, accounts_file: &Path) -> Result<State, FileError> {
@@ -66,6 +72,7 @@ pub fn opening_state(chain: &Chain, accounts_file: &Path) -> Result<State, FileE
     for decision in accounts.decisions {
         listing.uphold(decision).map_err(|problem| ACCOUNTS.error(accounts_file, problem))?;
     }
+    listing.start_seed_from(accounts.salt);
     listing.finish().map_err(unfit)
 }
 
@@ -74,6 +81,17 @@ pub fn survey_accounts(path: &Path) -> Result<(AccountsFile, Vec<Decision>), Fil
     let mut accounts = Accounts::open(path, None)?;
     accounts.try_for_each(|account| account.map(drop))?;
     Ok((accounts.found(), accounts.decisions))
+}
+
+/// Writes a file of accounts again, with a fresh salt at its end, and returns that. The two paths
+/// may be the same.
+pub fn salt_accounts(from: &Path, to: &Path) -> Result<Seed, FileError> {
+    let mut plain = File::open(from).map_err(|error| ACCOUNTS.error(from, error))?;
+    let salt = Digest(rand::random());
+    save_with(to, |out| {
+        io::copy(&mut plain, out).and_then(|_| writeln!(out, "\n{SALT_MARK}{salt}"))
+    })?;
+    Ok(Seed(salt))
 }
 
 /// Writes every account of `state`, meters included, every venue's used nonces and open cycles, and
@@ -185,6 +203,8 @@ pub struct Accounts {
     /// What the lines about venues have said so far.
     pub(crate) venues: BTreeMap<VenueId, VenueState>,
     decisions: Vec<Decision>,
+    /// The last in the file, or zeros.
+    salt: Seed,
 }
 
 struct Hashed(BufReader<File>, blake3::Hasher);
@@ -251,6 +271,7 @@ impl Accounts {
             has_gaps,
             venues,
             decisions: Vec::new(),
+            salt: Seed::default(),
         })
     }
 
@@ -276,11 +297,17 @@ impl Accounts {
         }
     }
 
-    /// The account on this line, unless the line is blank, or about a venue or a decision.
+    /// The account on this line, unless the line is blank, a salt, or about a venue or a decision.
     fn take_line(&mut self) -> Result<Option<(Profile, u64)>, String> {
         let (found, named) = (self.line.len(), self.places.iter().flatten().count());
         let is_blank_after = |count| self.line.iter().skip(count).all(|it| it.trim().is_empty());
         if is_blank_after(0) {
+            return Ok(None);
+        } else if let Some(salt) = self.line[0].strip_prefix(SALT_MARK)
+            && is_blank_after(1)
+        {
+            let salt = blake3::Hash::from_hex(salt).or(Err("a salt is 64 hexadecimal digits"))?;
+            self.salt = Seed(Digest(salt.into()));
             return Ok(None);
         } else if found != self.width || !is_blank_after(named) {
             return Err(format!("it has {found} cells, and the heading names {named}"));
@@ -456,6 +483,7 @@ mod tests {
             FILE.to_uppercase().replace(',', ", "),
             FILE.replace('\n', ",\n"),
             FILE.replace('\n', "\n  \n"),
+            format!("{}\n{SALT_MARK}{}\n", FILE.replace(',', ";"), Digest([7; 32])),
         ] {
             let accounts = vec![(AssetId(1), VenueId(2), 1500), (AssetId(0), VenueId(3), 7)];
             assert_eq!(read(&saved), Ok(accounts), "{saved:?}");
@@ -471,6 +499,7 @@ mod tests {
             (FILE.replace("balance", "balance,restricton"), "\"restricton\" is unknown"),
             (FILE.replace("balance", "amount"), "no column `balance`"),
             (FILE.replace("asset,venue", "venue,asset"), "out of order"),
+            (format!("{FILE}{SALT_MARK}7\n"), "line 4: a salt is"),
         ] {
             assert!(read(&wrong).unwrap_err().contains(cause), "{wrong:?}");
         }

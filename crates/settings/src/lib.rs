@@ -20,7 +20,7 @@ use std::path::Path;
 use tidewater_types::{Chain, Genesis, LedgerFile};
 
 pub use accounts_file::{
-    Accounts, opening_state, save_accounts, save_accounts_of, survey_accounts,
+    Accounts, opening_state, salt_accounts, save_accounts, save_accounts_of, survey_accounts,
 };
 pub use config::{Emulation, NodeConfig, Share, cores, execution_threads};
 pub use delay::DelayProfile;

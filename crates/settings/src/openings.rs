@@ -1,7 +1,8 @@
 //! Openings: each venue's own lines of the file of accounts, on a private chain.
 //!
 //! The genesis names each by its digest. An opening ends with a salt, which follows from everyone's
-//! accounts. So a validator can make every opening again, and a venue cannot test a guess at one.
+//! accounts and their file's salt. So a validator can make every opening again, and a venue cannot
+//! test a guess at one.
 
 use std::collections::BTreeMap;
 use std::io::{self, BufWriter, Write};
@@ -9,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use tidewater_ledger::State;
 use tidewater_types::state::{Meter, Profile, VenueState};
-use tidewater_types::{AccountId, Digest, Domain, Genesis, VenueId};
+use tidewater_types::{AccountId, Digest, Domain, Genesis, Seed, VenueId};
 
 use super::FileError;
 use super::accounts_file::{
@@ -66,10 +67,13 @@ pub struct Openings<'a> {
 }
 
 impl<'a> Openings<'a> {
-    /// Sorts the accounts by keeper.
-    pub fn of(state: &'a State) -> Self {
+    /// Sorts the accounts by keeper. `salt` is their file's, which is zeros if that has none.
+    pub fn of(state: &'a State, salt: Seed) -> Self {
         let mut kept = vec![Vec::new(); state.venues().len()];
         let secret = digest_of(blake3::Hasher::new_keyed(SECRET.key()), |out| {
+            if salt != Seed::default() {
+                out.write_all(&salt.0.0)?;
+            }
             (0..state.account_count()).map(AccountId).try_for_each(|id| {
                 kept[state.profiles().get(id).expect("numbers are dense").venue.index()].push(id);
                 write_account(state, id, out).and_then(|()| writeln!(out))

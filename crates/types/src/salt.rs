@@ -11,8 +11,8 @@ const SEED: Domain = Domain::new("tidewater/seed");
 const SALT: Domain = Domain::new("tidewater/salt");
 const BLIND: Domain = Domain::new("tidewater/blind");
 
-/// A digest of every signature that has been ordered since the chain became private. A venue cannot
-/// compute it once any other venue has had a batch.
+/// A digest of any salt in the file of accounts, and of every signature that has been ordered since
+/// the chain became private. Without that salt, a venue can compute it until another has a batch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Seed(pub Digest);
 

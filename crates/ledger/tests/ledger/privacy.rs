@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use crate::common::{World, batch, block, genesis, range, restored, terms};
 use bytes::Bytes;
-use tidewater_ledger::{Block, State, reference};
-use tidewater_types::state::layout;
+use tidewater_ledger::{Block, Listing, State, reference};
+use tidewater_types::state::{Profile, layout};
 use tidewater_types::*;
 
 /// The bytes of a line that has no trade and no reference.
@@ -312,4 +312,18 @@ fn a_payment_that_only_something_hidden_stops_is_declined() {
     {
         assert_eq!(outcome_of_probe(funds, is_frozen, probe), Outcome::Failed(Failure::Declined));
     }
+}
+
+#[test]
+fn the_first_root_of_a_salted_file_confirms_no_guess() {
+    let accounts_file = Some(AccountsFile { digest: Digest::default(), count: 1 });
+    let root = |private, salt| {
+        let mut listing =
+            Listing::new(&Genesis { private, accounts_file, ..genesis(1, 1, 9, vec![]) });
+        listing.push(&Profile::new(AssetId(0), VenueId(0)), 7).unwrap();
+        listing.start_seed_from(Seed(Digest([salt; 32])));
+        listing.finish().unwrap().root()
+    };
+    assert_ne!(root(true, 1), root(true, 2));
+    assert_eq!(root(false, 1), root(false, 2));
 }
