@@ -3,7 +3,8 @@
 import json
 from typing import Any
 
-from harbour import Harbour
+from consortium import until
+from harbour import LEDGER, Harbour
 
 PAY = {"settle": [[0, -1], [1, 1]]}
 
@@ -51,3 +52,20 @@ def test_another_members_file_cannot_redraw_the_terminal(empty: Harbour) -> None
         error = empty.words(*command.split()).removesuffix("\n")
         assert "all is well" in error
         assert error.isprintable()
+
+
+def test_status_finds_the_validators_that_have_replaced_every_founder(empty: Harbour) -> None:
+    chain, reader = empty, ["--key", "w0/venue.key"]
+    chain_id = chain.assemble(LEDGER, "--notice-s", 1)
+    chain.set_up(chain_id)
+    chain.start()
+    for old in range(4):
+        new, epochs = old + 4, chain.run("epochs", *reader)
+        chain.make_validator(new)
+        chain.set_up(chain_id, "--number", new, validators=[new])
+        (chain.home / f"v{new}/epochs.json").write_text(json.dumps(epochs))
+        chain.launch(new)
+        chain.decree([{"seat": new, "files": [f"v{new}/validator.toml"]}, {"unseat": old}])
+        until("it is seated", lambda v=new: chain.is_healthy(v) and chain.status(v)["epoch"] == v - 3)
+    until("the last founder has left", lambda: not chain.is_healthy(3))
+    assert [it["validator"] for it in chain.run("status", *reader)["validators"]] == [4, 5, 6, 7]

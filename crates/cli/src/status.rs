@@ -90,7 +90,14 @@ async fn ask(validator: ValidatorId, remote: Remote, patience: Duration) -> Show
     let mut shown = Shown { validator, height: None, answer_ms: None, problem, refuted: None };
     let asking = async {
         // A stranger is refused this, and may still ask for health.
-        match remote.latest_header().await {
+        let mut latest = remote.latest_header().await;
+        if latest.as_ref().is_err_and(|fault| !matches!(fault, Fault::False(_))) {
+            // One that has been unseated refuses it too, but knows who has followed it.
+            if let Err(fault @ Fault::False(_)) = remote.follow_epochs().await {
+                latest = Err(fault);
+            }
+        }
+        match latest {
             Ok(latest) => shown.height = Some(latest.header.height),
             Err(Fault::False(why)) => shown.refuted = Some(why),
             Err(_) => {}

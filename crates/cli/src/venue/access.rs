@@ -141,7 +141,9 @@ impl ValidatorOptions {
     pub(super) fn load(&self) -> Result<(Arc<Chain>, ValidatorId), Failure> {
         let (chain, id) = (self.genesis.load()?, ValidatorId(self.validator));
         if chain.last_entry(id).is_none() {
-            let message = format!("there is no validator {id}; they are numbered from 0");
+            let message = format!(
+                "there is no validator {id}; they are numbered from 0, and a later one needs --epochs"
+            );
             return Err(Failure::new("not_in_genesis", message));
         }
         Ok((chain, id))
