@@ -131,6 +131,31 @@ def test_a_revocation_that_no_disk_remembers_lets_nobody_debit(chain: Consortium
     chain.run("audit", "--validator", ARCHIVE, *READER)
 
 
+def restart(chain: Consortium, *flags: object) -> Any:
+    """What venue 0 is shown after it."""
+    chain.drain()
+    chain.migrate("--give-up", *flags)
+    chain.start()
+    return chain.run("reopen", "--show", *READER, "--journal", "w0/journal")
+
+
+def test_lost_grants_and_sweeps_are_listed_until_a_reopening_is_kept(chain: Consortium) -> None:
+    base = submit(chain, 0, 1, [pay(0, 1, 1)])["batches"][0]["height"]
+    lines = [mandate(4, True), {"sweep": {"from": 5, "to": 6, "keep": BALANCE - 60}}]
+    assert failed(submit(chain, 0, 2, lines)) == []
+    shown = restart(chain, "--height", base)
+    assert shown["undone"] == [{"id": "2", "line": lines[0]}]
+    assert [(it["id"], it["amount"]) for it in shown["swept"]] == [("2", "60")]
+
+    who = [*READER, "--journal", "w0/journal"]
+    chain.run("reopen", "--id", 10, *who)
+    assert failed(submit(chain, 0, 2, lines)) == [1, 2]
+    assert chain.run("reopen", "--show", *who)["swept"] == shown["swept"]
+    assert failed(submit(chain, 0, 11, [mandate(4, True), mandate(4, False)])) == []
+    shown = restart(chain)
+    assert shown["undone"] == shown["swept"] == []
+
+
 def test_a_keeper_that_reopens_late_does_not_get_its_collateral_back(chain: Consortium) -> None:
     end_s = time.time() + 60
     pledge = {"pledged": {"venue": 1, "until": int(end_s * 1000)}}

@@ -93,4 +93,6 @@ pub use routing::Escape;
 pub use sender::{Sender, Settlement};
 pub use statement::{Failed, Movement, Page, Statement, movements};
 pub use tidewater_types::{Cause, for_each_movement, for_each_movement_by_trade};
-pub use venue::{AccountRights, Limit, Netting, Paid, Progress, Rights, Undone, Unused, Venue};
+pub use venue::{
+    AccountRights, Limit, LostSweep, Netting, Paid, Progress, Rights, Undone, Unused, Venue,
+};

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use schemars::JsonSchema;
 use serde::Serialize;
-use tidewater_client::{AccountRights, Limit, Rights, Undone};
+use tidewater_client::{AccountRights, Limit, LostSweep, Rights, Undone};
 use tidewater_types::state::Restriction;
 use tidewater_types::{Instruction, VenueId};
 
@@ -84,6 +84,14 @@ impl fmt::Display for Report {
             writeln!(
                 f,
                 "A restart UNDID this line of the id {id}, and no repeat makes it again: {line}"
+            )?;
+        }
+        for LostSweep { id, line, amount } in &rights.swept {
+            let line = serde_json::to_string(line).or(Err(fmt::Error))?;
+            writeln!(
+                f,
+                "A restart UNDID this sweep of the id {id}, which had moved {amount} in the smallest \
+                 unit, and no repeat moves that again: {line}"
             )?;
         }
         if rights.hold_lifted {

@@ -121,8 +121,8 @@ pub fn note(
             Some(Instruction::STRUCK_OUT)
                 if instruction.is_some_and(|it| *it == it.struck_out()) =>
             {
-                "struck out of a repeat: it had failed before the give-up, or names a number that \
-                 may have changed its meaning"
+                "struck out of a repeat: it is a sweep or a change of rights, which `reopen --show` \
+                 lists, or it failed the first time, or names a number whose meaning may have changed"
                     .into()
             }
             Some(account) => format!("{} in account {account}", failure.code()),

@@ -10,11 +10,11 @@ use tidewater_types::protocol::PAGE_ACCOUNTS;
 use tidewater_types::schema::Amount;
 use tidewater_types::state::{Reopening, Restriction};
 use tidewater_types::{
-    Account, AccountId, Chain, Epoch, Height, Instruction, Position, Transaction, VenueId, amount,
+    Account, AccountId, Chain, Epoch, Height, Instruction, Outcome, Position, Transaction, VenueId,
+    amount,
 };
 
 use super::Venue;
-use super::paid::outcomes;
 use crate::Error;
 
 /// On a private chain each read is of one page, and waits for a commit.
@@ -41,8 +41,11 @@ pub struct Rights {
     pub accounts: Vec<AccountRights>,
     /// Its meters.
     pub limits: Vec<Limit>,
-    /// The changes of rights that this journal saw succeed, and that any restart has undone.
+    /// The changes of rights that this journal saw succeed, and that a restart has undone. Those from
+    /// before its own last reopening of an earlier history have been reviewed, and are left out.
     pub undone: Vec<Undone>,
+    /// The sweeps that were undone in the same way.
+    pub swept: Vec<LostSweep>,
 }
 
 /// Consecutive accounts with the same rights.
@@ -88,6 +91,21 @@ pub struct Undone {
     pub line: Instruction,
 }
 
+/// What a sweep had moved. No repeat moves it again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, JsonSchema)]
+pub struct LostSweep {
+    /// The id of its cycle.
+    #[serde(with = "amount")]
+    #[schemars(with = "Amount")]
+    pub id: u64,
+    /// The line itself.
+    pub line: Instruction,
+    /// How much it had moved.
+    #[serde(with = "amount")]
+    #[schemars(with = "Amount")]
+    pub amount: u64,
+}
+
 /// An id is text in JSON, as in every report.
 fn optional_id<S: serde::Serializer>(id: &Option<u64>, to: S) -> Result<S::Ok, S::Error> {
     id.map(|id| id.to_string()).serialize(to)
@@ -104,6 +122,7 @@ impl Venue {
             let holds = reads.holds().await?;
             // `undone` takes this lock too, so it must be free by then.
             let journals_highest = self.0.journal.lock().await.highest_id(leaf.ceiling);
+            let (undone, swept) = self.undone().await?;
             let mut rights = Rights {
                 height: now.height,
                 on_hold: leaf.must_reopen(),
@@ -115,7 +134,8 @@ impl Venue {
                 highest_id: leaf.highest_id().max(journals_highest),
                 accounts: Vec::new(),
                 limits: Vec::new(),
-                undone: self.undone().await?,
+                undone,
+                swept,
             };
             let in_force = |mut account: Account| {
                 let hold = holds.iter().find(|it| it.venue == account.venue);
@@ -144,33 +164,53 @@ impl Venue {
 
     /// In the order in which they had run. A second restart may come before any review, and an id
     /// may have been repeated or withdrawn since, so neither takes a line off the list.
-    async fn undone(&self) -> Result<Vec<Undone>, Error> {
+    ///
+    /// A reopening that a later restart has kept does. The venue has decided on those lines, and
+    /// may have changed the same rights since, so to make them again could revive a mandate.
+    async fn undone(&self) -> Result<(Vec<Undone>, Vec<LostSweep>), Error> {
         let Some(restart) = self.client().chain().latest().last_restart() else {
-            return Ok(Vec::new());
+            return Ok(Default::default());
         };
         let unfinished = BTreeSet::from_iter(self.unfinished().await);
         let finished = self.on_disk(|it| Ok(BTreeSet::from_iter(it.finished().map(|it| it.0))));
-        let mut undone = BTreeMap::new();
+        let (mut lost, mut reviewed_in) = (BTreeMap::new(), Epoch(0));
         for &id in finished.await?.union(&unfinished) {
             let takers = self.on_disk(move |journal| journal.read(id)).await?.takers;
             self.note_progress_of_all();
             let answered_in = takers.iter().map(|it| it.header().epoch()).max();
             let kept_from = answered_in.filter(|_| !unfinished.contains(&id)).unwrap_or(restart);
-            for mut taker in takers.into_iter().filter(|it| it.header().epoch() < kept_from) {
-                let lines = outcomes(&taker.batch, &taker.receipt).into_iter().enumerate();
-                let mut changes = Vec::from_iter(lines.filter(|(_, (_, is_ok))| *is_ok));
-                changes.retain(|(_, (line, _))| {
-                    line.transaction.changes_rights() && line.transaction != Transaction::Reopen {}
-                });
-                if !changes.is_empty() && !Box::pin(self.stands(id, &mut taker, &mut None)).await? {
-                    let ran = (taker.header().epoch(), taker.receipt.result.first_position);
-                    for (place, (line, _)) in changes {
-                        undone.insert((ran, id, place), Undone { id, line });
+            for mut taker in takers.into_iter().filter(|it| it.header().epoch() < restart) {
+                let epoch = taker.header().epoch();
+                if taker.batch.transactions().eq([Transaction::Reopen {}]) {
+                    if Box::pin(self.stands(id, &mut taker, &mut None)).await? {
+                        reviewed_in = reviewed_in.max(epoch);
                     }
+                    continue;
+                } else if epoch >= kept_from {
+                    continue;
+                }
+                let lines = taker.batch.instructions().zip(taker.receipt.result.outcomes.iter());
+                let mut lines = Vec::from_iter(lines.enumerate());
+                lines.retain(|(_, (line, outcome))| match outcome {
+                    Outcome::Failed(_) => false,
+                    Outcome::Swept(amount) => *amount > 0,
+                    _ => line.transaction.changes_rights(),
+                });
+                if !lines.is_empty() && !Box::pin(self.stands(id, &mut taker, &mut None)).await? {
+                    let position = taker.receipt.result.first_position;
+                    lost.extend(lines.into_iter().map(|(at, it)| ((epoch, position, id, at), it)));
                 }
             }
         }
-        Ok(undone.into_values().collect())
+        let (mut undone, mut swept) = (Vec::new(), Vec::new());
+        for ((epoch, _, id, _), (line, outcome)) in lost {
+            match outcome {
+                _ if epoch < reviewed_in => {}
+                Outcome::Swept(amount) => swept.push(LostSweep { id, line, amount }),
+                _ => undone.push(Undone { id, line }),
+            }
+        }
+        Ok((undone, swept))
     }
 }
 

@@ -33,8 +33,9 @@ class Rights:
     """Every account that a venue keeps, and on an open chain every one that is pledged to it.
 
     `highest_id` is the highest that the chain or this journal knows. `undone` has each change of rights that
-    this journal saw succeed and any restart undid, with its id. `hold_lifted` is true if the council has
-    put its mandates and pledges in force before it has reopened.
+    this journal saw succeed and a restart undid, with its id, but for any from before a reopening of its own
+    that a later restart kept. `swept` has each such sweep, with its id and what it had moved. `hold_lifted`
+    is true if the council has put its mandates and pledges in force before it has reopened.
     """
 
     height: int
@@ -45,6 +46,7 @@ class Rights:
     accounts: tuple[AccountRights, ...]
     limits: tuple[Limit, ...]
     undone: tuple[tuple[int, Transaction], ...]
+    swept: tuple[tuple[int, Transaction, int], ...]
 
     @classmethod
     def _parse(cls, text: str) -> Self:
@@ -58,6 +60,7 @@ class Rights:
             tuple(map(_account_rights, form["accounts"])),
             tuple(Limit(it["meter"], it["account"], it["venue"], int(it["room"])) for it in form["limits"]),
             tuple((int(it["id"]), from_json(it["line"])) for it in form["undone"]),
+            tuple((int(it["id"]), from_json(it["line"]), int(it["amount"])) for it in form["swept"]),
         )
 
 
