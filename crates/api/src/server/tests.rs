@@ -557,7 +557,7 @@ async fn a_venue_gets_in_from_where_it_has_called_before_beside_a_flood_from_tho
     assert_eq!(join_all([REMOTE; 4].map(|address| gets_in(&server, address))).await, [true; 4]);
 
     // Whoever shares that address gains only those few places.
-    let neighbours = join_all([REMOTE; 300].map(|address| gets_in(&server, address))).await;
+    let neighbours = join_all((0..300).map(|_| gets_in(&server, REMOTE))).await;
     assert!(neighbours.into_iter().filter(|&got_in| got_in).count() < 8);
 }
 
