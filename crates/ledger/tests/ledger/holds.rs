@@ -243,6 +243,18 @@ fn a_second_restart_that_loses_a_reopen_revives_no_pledge() {
 }
 
 #[test]
+#[should_panic(expected = "known limit a-lost-hold-lets-a-pledge-lapse")]
+fn a_second_restart_that_loses_the_whole_hold_lets_no_pledge_lapse() {
+    let mut kept = Run::new(protocol::VERSION);
+    kept.send(KEEPER, pledge(2000));
+    // A first restart held the keeper in time, and every height since is lost.
+    kept.now = Timestamp(5000);
+    kept.restart();
+    assert_eq!([OTHER, KEEPER].map(|venue| kept.send(venue, reopen())), ["ok"; 2]);
+    assert!(kept.takers_at(5000) == [OTHER], "known limit a-lost-hold-lets-a-pledge-lapse");
+}
+
+#[test]
 fn a_pledge_whose_release_was_lost_gives_nothing_until_its_keeper_has_reopened() {
     let mut run = Run::new(protocol::VERSION);
     run.send(KEEPER, pledge(9000));
