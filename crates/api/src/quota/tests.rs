@@ -261,3 +261,62 @@ async fn a_task_is_charged_for_its_time_on_the_thread_and_the_next_job_waits_for
     quota.work(0, || ((), 0)).await;
     assert!(started.elapsed() >= THREAD_BURST);
 }
+
+/// Gives a party so many tasks, each of whose `steps` counts for a millisecond and is noted in `taken`.
+fn spawn_steps(quota: &Quota, tasks: usize, steps: usize, taken: &Taken) -> JoinSet<()> {
+    // It is busy from the start.
+    quota.books().tab(quota.party).quiet_at = Instant::now() + MAX_DEBT;
+    let task = |_| {
+        let (quota, taken, mut ticket) = (quota.clone(), taken.clone(), None);
+        async move {
+            for _ in 0..steps {
+                poll_fn(|context| quota.poll_step(&mut ticket, context)).await;
+                quota.spend_time(Duration::from_millis(1));
+                taken.lock().unwrap().push(quota.party);
+            }
+        }
+    };
+    (0..tasks).map(task).collect()
+}
+
+type Taken = Arc<Mutex<Vec<Party>>>;
+
+#[tokio::test(start_paused = true)]
+async fn busy_venues_take_turns_by_their_shares_however_many_tasks_they_have() {
+    let (class, taken) = (members(), Taken::default());
+    let tasks = [(1, 200, 2), (2, 1, 400), (9, 4, 100)]
+        .map(|(id, tasks, steps)| spawn_steps(&class.quota(venue(id)), tasks, steps, &taken));
+    for tasks in tasks {
+        tasks.join_all().await;
+    }
+    let taken = taken.lock().unwrap();
+    for (id, due) in [(1, 100), (2, 100), (9, 300)] {
+        let had = taken[..500].iter().filter(|&&party| party == venue(id)).count();
+        assert!(had.abs_diff(due) <= 5, "venue {id} had {had} of 500 steps");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_venue_that_was_idle_goes_next_but_has_saved_up_no_run_of_turns() {
+    let (class, taken) = (members(), Taken::default());
+    let _early = spawn_steps(&class.quota(venue(1)), 50, 20, &taken);
+    while taken.lock().unwrap().len() < 300 {
+        tokio::task::yield_now().await;
+    }
+    taken.lock().unwrap().clear();
+    spawn_steps(&class.quota(venue(2)), 50, 2, &taken).join_all().await;
+    let taken = taken.lock().unwrap();
+    assert!(taken[..3].contains(&venue(2)));
+    assert!(taken.iter().filter(|&&party| party == venue(1)).count() >= 95);
+}
+
+#[tokio::test(start_paused = true)]
+async fn tasks_that_end_while_they_wait_for_a_turn_hold_up_nobody() {
+    let (class, taken) = (members(), Taken::default());
+    let evicted = spawn_steps(&class.quota(venue(1)), 100, 100, &taken);
+    let stays = spawn_steps(&class.quota(venue(2)), 1, 100, &taken);
+    tokio::task::yield_now().await;
+    drop(evicted);
+    let ended = tokio::time::timeout(Duration::from_secs(1), stays.join_all()).await;
+    assert!(ended.is_ok());
+}

@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use tidewater_types::api::Identity;
 use tidewater_types::{Genesis, VenueId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, unconstrained};
 
 use super::*;
 use crate::admit::Caller;
@@ -330,6 +330,41 @@ async fn a_connection_that_always_has_more_to_read_lets_the_others_run() {
     assert!(at_once <= 16 << 10, "{at_once}");
 }
 
+#[tokio::test]
+async fn a_busy_venues_read_does_not_wait_for_all_of_anothers_connections() {
+    let (server, served) = (server(), Arc::new(std::sync::Mutex::new(Vec::new())));
+    let router = Router::new().fallback({
+        let served = served.clone();
+        async move |caller: axum::Extension<Caller>| {
+            let mut spun = Duration::ZERO;
+            while spun < Duration::from_micros(200) {
+                spun += time_of(|| (0..10_000).map(std::hint::black_box).max()).1;
+            }
+            served.lock().unwrap().push(caller.quota.party());
+            "served."
+        }
+    });
+    let (listener, mut sockets) = (TcpListener::bind((LOCAL, 0)).await.unwrap(), Vec::new());
+    let [hostile, honest] = [1, 0].map(|id| Party::Venue(VenueId(id)));
+    for party in [hostile; 100].into_iter().chain([honest]) {
+        let mut socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (theirs, router) = (listener.accept().await.unwrap().0, router.clone());
+        let session = Session::new(server.clone(), party);
+        tokio::spawn(async move { greet(theirs, LOCAL.into(), &session, router).await });
+        ask(&mut socket, "").await;
+        sockets.push(socket);
+    }
+    // Both are then busy for seconds, but soon out of debt.
+    server.quota(honest).spend_time(THREAD_BURST);
+    server.quota(hostile).spend_time(2 * THREAD_BURST);
+    sleep(10 * THREAD_BURST).await;
+    served.lock().unwrap().clear();
+
+    join_all(sockets.iter_mut().map(|socket| unconstrained(ask(socket, "")))).await;
+    let ahead = served.lock().unwrap().iter().position(|&party| party == honest).unwrap();
+    assert!(ahead <= 20, "it waited for {ahead} of 100");
+}
+
 /// A venue that is not quiet shares their thread. The wait is in that thread's own time, which a busy machine does not stretch.
 #[tokio::test]
 #[should_panic(expected = "known issue reads-wait-beside-hostile-venues")]
@@ -424,7 +459,7 @@ async fn two_thousand_venues_and_their_readers_can_dial_at_once_and_stay_connect
     for (session, party) in sessions.iter().zip(parties) {
         session.identify(Ok(party.into()), chain.epoch());
     }
-    let is_evicted = |it: &Arc<Session>| tokio::task::unconstrained(it.evicted()).now_or_never();
+    let is_evicted = |it: &Arc<Session>| unconstrained(it.evicted()).now_or_never();
     assert_eq!(sessions.iter().filter_map(is_evicted).count(), 0);
 }
 
