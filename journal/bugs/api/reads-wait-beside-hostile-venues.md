@@ -40,13 +40,16 @@ Busy honest users were measured in the same way, three times, with no attack:
 The lab's `pests` passed at 4 validators in seven such pairs of runs, with every core busy. Its p99 was 700 to 1,310 ms before and 670 to 1,240 after, and worse in four pairs. Each program met the aim for that figure once.
 [An independent check](../../reviews/attacking-the-quiet-thread.md) saw no difference in five more pairs, and found one race, which is mended.
 
+### Turns
+Busy members now [take turns](../../decisions/285-busy-venues-take-turns.md) on the first thread, by party. In a benchmark of the server alone, a busy venue's p99 beside floods of empty frames fell from 21–94 ms to 3–8, and its
+median beside forty readers from about 170 ms to 0.8. Those forty got a sixth fewer answers.
+
 ## The test
+`a_busy_venues_read_does_not_wait_for_all_of_anothers_connections` waited for 100 of 100 without turns. The last three tests in `crates/api/src/quota/tests.rs` hold their order. For the second thread there is
 `crates/api/src/server/quiet_tests.rs`, above all `a_quiet_venue_is_served_while_the_main_thread_is_taken`. The two tests in `crates/node/src/api_thread.rs` hold the node's part.
 
 ## What is left
-- **A busy venue** still shares a thread with the hostile ones. `a_busy_venues_read_takes_little_longer…`, in `crates/api/src/server/tests.rs`, is expected to fail.
+- **A busy venue** still waits for the slice that is under way, since a step cannot be cut short. `a_busy_venues_read_takes_little_longer…`, in `crates/api/src/server/tests.rs`, is still expected to fail: its wait fell from 4.7 ms to 1.1, where 0.025 is usual. Strangers' steps take no turns, and delay it as before.
 - **A new connection** begins on that thread too. Beside the handshakes a payment that dialled anew took 0.3 to 0.6 s for 0.13, before and after.
 - **Dozens of hostile venues can each ask as little as an honest one,** and nothing tells them apart. They get 40% of the quiet thread, or all of it if the machine gives that thread less. That was so in the last row. With more of a core, its median was 0.5 ms.
 - Execution and the workers are shared as before. So a venue that has just read much with its own key still waits [five times as long](small-users-starve-a-large-venue.md) for a large cycle, which was not run again.
-
-Mending the first would take a scheduler that picks among a thread's ready connections by party. The runtime has none, and none was tried.
