@@ -77,6 +77,7 @@ The examples stay, since at level 0 those three take 5 s each, and a release bui
 ## CI
 Steps are scripts, run by `xargs` in two phases, since compiling would starve the tests of real processes. Nextest starts the longest tests first, and gives the simulated ones only spare CPU.
 Eight virtual environments are one. The first whole run took 1,004 s beside a load of up to 170, with the old releases already built, and without the README's tests or the mutants.
+The second had them all, and took 1,283 s beside other builds and a load over 100: 603 s to build, and 680 for the migration's tests, which have had more workers since. **No run has had the machine to itself.**
 The three old releases took 43 CPU-minutes and 241 s to build. Their `cli` has been unoptimised since.
 
 ## Mutants
