@@ -5,6 +5,7 @@
 //! answer is verified whoever gave it.
 
 mod deputies;
+mod exit;
 
 use std::io;
 use std::sync::Arc;
@@ -41,9 +42,11 @@ pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(
     identity: Option<&Identity>,
     socket: S,
 ) -> io::Result<TlsStream<S>> {
-    let connector = TlsConnector::from(Arc::new(config(chain, id, identity)?));
-    let name = GENESIS_TLS_NAME.try_into().expect("it is a name");
-    connector.connect(name, socket).await.map_err(|error| {
+    let handshake = async {
+        let connector = TlsConnector::from(Arc::new(config(chain, id, identity)?));
+        connector.connect(GENESIS_TLS_NAME.try_into().expect("it is a name"), socket).await
+    };
+    exit::unless_exiting(handshake).await.map_err(|error| {
         match error.get_ref().and_then(|cause| cause.downcast_ref()) {
             Some(rustls::Error::InvalidCertificate(_)) => io::Error::other(IMPOSTOR),
             Some(rustls::Error::AlertReceived(NoApplicationProtocol | ProtocolVersion)) => {

@@ -23,7 +23,7 @@ use tokio::sync::watch;
 use tokio::task::AbortHandle;
 
 use crate::errors::Problem;
-use crate::values::ToPython;
+use crate::values::{ToPython, running_python};
 
 /// One thread does what a command does. The others keep small calls quick beside a large one.
 const MAX_THREADS: usize = 4;
@@ -167,7 +167,7 @@ impl Call {
     /// The result of a call that has ended. It can be taken once.
     fn result(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
         let finish = lock(&self.0.get()?.0).finish.take();
-        finish.expect("its bell has rung")(py)
+        running_python(|| finish.expect("its bell has rung")(py))
     }
 }
 

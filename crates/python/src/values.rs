@@ -111,7 +111,29 @@ pub fn package(py: Python<'_>) -> PyResult<&Bound<'_, PyModule>> {
 
 /// An instance of the package's class of this name.
 pub fn make<'py>(py: Python<'py>, class: &str, fields: impl PyCallArgs<'py>) -> Object<'py> {
-    package(py)?.getattr(class)?.call1(fields)
+    running_python(|| package(py)?.getattr(class)?.call1(fields))
+}
+
+/// Calls something that runs Python code, during which a daemon thread may find the interpreter gone.
+///
+/// Before 3.14 Python then ends the thread by unwinding its stack, which aborts the process once it
+/// reaches the frame that catches panics. So the thread stays here, as it does from 3.14 on.
+pub fn running_python<T>(call: impl FnOnce() -> T) -> T {
+    struct StayIfEnded;
+
+    impl Drop for StayIfEnded {
+        fn drop(&mut self) {
+            while !std::thread::panicking() {
+                std::thread::park();
+            }
+        }
+    }
+
+    let guard = StayIfEnded;
+    // Behind a pointer, the compiler cannot conclude that the call never unwinds.
+    let result = std::hint::black_box(Box::new(call) as Box<dyn FnOnce() -> T + '_>)();
+    std::mem::forget(guard);
+    result
 }
 
 pub fn json(value: &impl Serialize) -> String {

@@ -50,6 +50,8 @@ struct Run {
     epoch: Epoch,
     /// Venue `v` has the machines `2v` and `2v + 1`.
     machines: [Option<Venue>; 4],
+    /// How many of each venue's machines are used.
+    machines_in_use: usize,
     is_held: [bool; 2],
     /// Both venues count from this, so it is always a true N.
     last_id: u64,
@@ -94,6 +96,7 @@ impl Run {
             branch: branch.keep_time(),
             epoch: Epoch(0),
             machines: Default::default(),
+            machines_in_use: 2,
             is_held: [false; 2],
             last_id: 0,
             jobs: Vec::new(),
@@ -108,7 +111,7 @@ impl Run {
     }
 
     async fn any_machine_of(&mut self, venue: usize) -> Venue {
-        let machine = 2 * venue + self.rng.random_range(0..2);
+        let machine = 2 * venue + self.rng.random_range(0..self.machines_in_use);
         if self.machines[machine].is_none() {
             let (client, journal) = (self.stage.client().await, self.journal(machine));
             let key = [venue_key, other_key][venue]();
@@ -276,6 +279,10 @@ impl Run {
         let records = self.branch.records();
         let first = records.iter().position(|it| it.header().epoch() == self.epoch).unwrap();
         let base = self.rng.random_range(first..records.len()) as u64 + 1;
+        self.restart_at(base);
+    }
+
+    fn restart_at(&mut self, base: u64) {
         self.branch = self.branch.hand_over_at(base, true).idle(1).keep_time();
         self.stage.serve(&self.branch);
         (self.epoch, self.is_held) = (self.epoch + 1, [true; 2]);
@@ -314,6 +321,24 @@ impl Run {
     }
 }
 
+/// Random steps seldom leave both signers of a lost trade with the journals that have its receipt.
+async fn lose_and_repeat_a_trade() -> BTreeSet<&'static str> {
+    let mut run = Run { machines_in_use: 1, ..Run::new(SEEDS).await };
+    until(|| !run.branch.records().is_empty()).await;
+    let (base, id, theirs) = (run.branch.records().len() as u64, run.next_id(), run.next_id());
+    let lines = vec![run.line(json!({"settle": [[0, -1], [2, 1]]}))];
+    let trade = Job { venue: 0, id, lines, theirs: Some(theirs), begun_in: run.epoch };
+    run.send(trade.clone()).await;
+    run.restart_at(base);
+    for venue in 0..2 {
+        let (machine, id) = (run.any_machine_of(venue).await, run.next_id());
+        in_time(machine.reopen(id, Vec::new())).await.unwrap();
+    }
+    run.send(trade).await;
+    run.judge();
+    run.seen
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn after_restarts_no_line_is_paid_twice_no_repeat_changes_a_right_and_nothing_held_moves() {
     let run = async |seed| {
@@ -331,6 +356,7 @@ async fn after_restarts_no_line_is_paid_twice_no_repeat_changes_a_right_and_noth
     };
     let runs = join_all((0..SEEDS).map(|seed| tokio::spawn(Box::pin(run(seed))))).await;
     let seen = (0..).zip(runs).flat_map(|(seed, it)| it.unwrap_or_else(|_| panic!("seed {seed}")));
+    let seen = seen.chain(Box::pin(lose_and_repeat_a_trade()).await);
     let wanted =
         ["before_restart", "on_hold", "repeated a cycle", "repeated a trade", "waited for a hold"];
     assert_eq!(BTreeSet::from_iter(seen), wanted.into());
