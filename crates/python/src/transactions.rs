@@ -35,7 +35,8 @@ impl Transactions {
             let quick = given.get_type().is(&settle).then(|| sound_settle(&given)).flatten();
             let instruction = match quick {
                 Some(instruction) => instruction,
-                None => self.parse(crate::values::running_python(|| to_json.call1((given,)))?.extract()?)?,
+                None => self
+                    .parse(crate::values::running_python(|| to_json.call1((given,)))?.extract()?)?,
             };
             self.0.push(instruction);
         }

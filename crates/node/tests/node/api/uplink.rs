@@ -383,7 +383,8 @@ async fn only_the_lost_slice_of_a_net_is_uploaded_again() {
     let trade = |n: u32| {
         let text = if n == 8000 { "is lost" } else { "" };
         // Only the bytes of the other slices are counted.
-        let text = if (6500..10_500).contains(&n) { format!("{text:q<64}") } else { "r".repeat(64) };
+        let text =
+            if (6500..10_500).contains(&n) { format!("{text:q<64}") } else { "r".repeat(64) };
         pay(n % 2, 1 - n % 2, 1).with_reference(Reference::new(&text).unwrap())
     };
     let (venue, trades, size) =
