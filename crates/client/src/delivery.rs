@@ -3,6 +3,10 @@
 //! [`Recipients`] say whom to ask and when. This makes those requests, and verifies what comes back.
 //! The first good answer wins. If every validator that had the part is busy, the whole venue backs
 //! off, or overload would feed itself.
+//!
+//! A part that [fills the uplink](Pass::fills_the_uplink) is uploaded to one validator at a time,
+//! since copies would only make each other late. The next goes when the last has been read, has
+//! [stopped](crate::outflow), or has had twice its time.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -17,7 +21,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use crate::denials::{Denials, WAIT_FOR_THE_REST};
-use crate::remote::SLOWEST_BYTE;
+use crate::remote::{GRACE, SLOWEST_BYTE};
 use crate::routing::{Escape, Part, Recipient, Recipients, Setback};
 use crate::slices::{LastCopy, Slices};
 use crate::window::{Mark, Pass, SPAN};
@@ -25,8 +29,6 @@ use crate::{Client, Error, Fault, Observation, OwnParts, Replies, Settled};
 
 /// How long each validator is asked to wait for the answers.
 pub(crate) const WAIT: Duration = Duration::from_secs(10);
-/// The longest that clients support.
-const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(2);
 
 /// News of a cycle's batches, for a caller who may not want to wait for all their answers.
 #[derive(Default)]
@@ -55,6 +57,8 @@ struct Attempt {
     places: Vec<usize>,
     /// Whether it has had no setback. After one, the same validator may have a newer request.
     holds_all: bool,
+    /// Its place among the part's requests, from 1.
+    number: usize,
 }
 
 /// An attempt's next reply and the rest of its response, or `None` if that has ended.
@@ -91,17 +95,30 @@ struct Delivery<'a> {
     is_handed_in: bool,
     /// Who is to be sent the part once the upload that is under way has ended.
     deferred: Vec<Recipient>,
-    last_upload: Option<Upload>,
-    /// The validator that was [guessed](crate::outflow) to be silent, while its upload lasts.
-    suspect: Option<ValidatorId>,
+    requests: usize,
+    /// Those that no validator has read whole, and that have neither stopped nor become late.
+    uploads: Vec<Upload>,
+    /// When the first validator that read the part should have answered it.
+    answer_due_at: Option<Instant>,
 }
 
-#[derive(Clone, Copy)]
+/// An attempt that carries the batches, and does not only ask about them.
 struct Upload {
-    to: Recipient,
-    began: Instant,
-    /// When it has had twice the time that it needs, if the uplink has been measured.
-    late_at: Option<Instant>,
+    number: usize,
+    validator: ValidatorId,
+    bytes: usize,
+    mark: Mark,
+}
+
+impl Upload {
+    /// When it has stopped, or is late. A liar must gain little by reading slowly, so one that still
+    /// moves has only twice its time, and never more than the least uplink needs.
+    fn given_up_at(&self, client: &Client, pass: &Pass) -> Instant {
+        let longest = GRACE + SLOWEST_BYTE * self.bytes as u32;
+        let allowed = pass.time_to_upload(self.mark).map_or(longest, |time| 2 * time.max(SPAN));
+        let late_at = self.mark.at + allowed.min(longest);
+        late_at.min(client.upload_stops_at(self.validator, self.mark.at))
+    }
 }
 
 /// Sends a part's batches to its first recipients, and then to whoever it takes. It gives
@@ -143,8 +160,9 @@ pub(crate) async fn deliver(
         last_copy: Arc::default(),
         is_handed_in: false,
         deferred: Vec::new(),
-        last_upload: None,
-        suspect: None,
+        requests: 0,
+        uploads: Vec::new(),
+        answer_due_at: None,
         batches,
         uploading: FuturesUnordered::new(),
         listening: FuturesUnordered::new(),
@@ -185,13 +203,9 @@ impl Delivery<'_> {
                 self.pass.stuck();
                 return Ok(None);
             }
-            self.leave_stalled_upload();
-            let more = self.recipients.poll(&self.client.ranking(), Instant::now());
-            std::mem::take(&mut self.deferred).into_iter().chain(more).for_each(|it| self.send(it));
-            let deadline = self.recipients.deadline(&self.client.ranking());
-            let late_at = self.copies_wait_until();
+            let deadline = self.send_what_is_due();
             let deadline =
-                [give_up_at, stuck_at, late_at].into_iter().flatten().fold(deadline, Instant::min);
+                [give_up_at, stuck_at].into_iter().flatten().fold(deadline, Instant::min);
             tokio::select! {
                 biased;
                 Some((attempt, heard)) = self.listening.next() => self.hear(attempt, heard),
@@ -207,33 +221,48 @@ impl Delivery<'_> {
         Ok(Some(self.settled.drain(..).flatten().collect()))
     }
 
-    /// Two copies of a full `net` at once would both run out of time. So while one is uploading, this
-    /// says when it no longer needs the uplink.
-    fn copies_wait_until(&self) -> Option<Instant> {
-        let Upload { to, began, late_at } = self.last_upload?;
-        let is_heavy = || self.batches.iter().all(Batch::is_net) && self.pass.fills_the_uplink();
-        if self.is_handed_in || self.uploading.is_empty() || !is_heavy() {
-            return None;
-        }
-        let outflow = &self.client.0.outflow;
-        let mut silent_at = outflow.idle_at(began) + to.round_trip.min(LONGEST_ROUND_TRIP);
-        if !outflow.may_guess() {
-            let bytes: usize = request_sizes(&self.batches).sum();
-            silent_at = silent_at.max(began + SLOWEST_BYTE * bytes as u32 + 2 * SPAN);
-        }
-        Some(late_at.map_or(silent_at, |at| at.min(silent_at)))
+    /// Makes the requests that are due, and says when to call it again if nothing happens first.
+    fn send_what_is_due(&mut self) -> Instant {
+        self.leave_stopped_uploads();
+        std::mem::take(&mut self.deferred).into_iter().for_each(|one| self.send(one));
+        let until = self.copies_wait_until().or_else(|| {
+            let more = self.recipients.poll(&self.client.ranking(), Instant::now());
+            more.into_iter().for_each(|one| self.send(one));
+            self.copies_wait_until()
+        });
+        until.unwrap_or_else(|| self.recipients.deadline(&self.client.ranking()))
     }
 
-    fn leave_stalled_upload(&mut self) {
-        if self.copies_wait_until().is_none_or(|at| Instant::now() < at) {
+    /// Whether the part goes to one validator at a time. Slices that have been read once have
+    /// [their own rules](crate::slices).
+    fn takes_turns(&self) -> bool {
+        !(self.is_handed_in && self.is_sliced()) && self.pass.fills_the_uplink()
+    }
+
+    fn is_sliced(&self) -> bool {
+        let mut batches = self.batches.iter().zip(&self.settled);
+        batches.all(|(batch, settled)| settled.is_some() || batch.slice().is_some())
+    }
+
+    /// When to look again, if no further request may go yet.
+    fn copies_wait_until(&self) -> Option<Instant> {
+        if !self.takes_turns() {
+            return None;
+        }
+        let uploads =
+            self.uploads.iter().map(|upload| upload.given_up_at(&self.client, &self.pass));
+        let is_held = self.is_handed_in && !self.listening.is_empty();
+        uploads.chain(self.answer_due_at.filter(|&at| is_held && at > Instant::now())).min()
+    }
+
+    /// Their requests stay open, since one that was only starved may yet be the first to end.
+    fn leave_stopped_uploads(&mut self) {
+        if !self.takes_turns() || self.uploads.is_empty() {
             return;
         }
-        let (stalled, outflow) = (self.last_upload.take(), &self.client.0.outflow);
-        if outflow.may_guess() {
-            outflow.guess();
-            self.suspect = stalled.map(|upload| upload.to.validator);
-        }
-        if self.deferred.is_empty() {
+        let now = Instant::now();
+        self.uploads.retain(|upload| now < upload.given_up_at(&self.client, &self.pass));
+        if self.uploads.is_empty() && self.deferred.is_empty() && !self.is_handed_in {
             self.recipients.hasten();
         }
     }
@@ -243,24 +272,26 @@ impl Delivery<'_> {
         if self.copies_wait_until().is_some() {
             return self.deferred.push(recipient);
         }
-        let began = Instant::now();
-        let late_at = self.pass.time_to_upload().map(|time| began + 2 * time);
-        self.last_upload = Some(Upload { to: recipient, began, late_at });
         let Recipient { validator, hold, .. } = recipient;
         let places: Vec<_> =
             (0..self.batches.len()).filter(|&place| self.settled[place].is_none()).collect();
         let batches: Vec<_> = places.iter().map(|&place| self.batches[place].clone()).collect();
-        let is_sliced = batches.iter().all(|batch| batch.slice().is_some());
+        let (is_sliced, bytes) = (self.is_sliced(), request_sizes(&batches).sum());
         let only_asks = is_sliced && self.is_handed_in && self.slices.are_on_their_way();
         let is_thin_copy = is_sliced && self.unsent_slices == 0 && self.pass.goes_alone;
         let (slices, last_copy) = (self.slices.clone(), self.last_copy.clone());
         self.client.observe(Observation::Sent { validator, batches: &batches, hold });
-        self.client.ranking().health.sending(validator, request_sizes(&batches).sum());
+        self.client.ranking().health.sending(validator, bytes);
         self.client.0.wakes_survey.notify_one();
 
-        let (attempt, remote) =
-            (Attempt { validator, places, holds_all: true }, self.client.validator(validator));
-        let mark = self.pass.mark();
+        self.requests += 1;
+        let attempt = Attempt { validator, places, holds_all: true, number: self.requests };
+        let (mut remote, mark) = (self.client.validator(validator), self.pass.mark());
+        if !only_asks && !is_thin_copy {
+            self.uploads.push(Upload { number: attempt.number, validator, bytes, mark });
+            remote = remote.patient(self.takes_turns());
+        }
+        self.client.0.outflow.set_pinging(self.client.window().may_be_thin());
         let request = async move {
             let replies = if only_asks {
                 remote.listen(batches, WAIT).await
@@ -275,9 +306,9 @@ impl Delivery<'_> {
     }
 
     fn taken(&mut self, (attempt, mark, replies): Taken) {
-        self.suspect.take_if(|suspect| *suspect == attempt.validator);
-        if replies.is_ok() && self.suspect.take().is_some() {
-            self.client.0.outflow.guessed_right();
+        self.uploads.retain(|upload| upload.number != attempt.number);
+        if replies.is_ok() {
+            self.answer_due_at.get_or_insert(Instant::now() + self.client.options().escape.overdue);
         }
         if replies.as_ref().err().is_none_or(|fault| fault.code() == Some(Code::RetryLater)) {
             self.pass.uploaded(mark);
@@ -295,7 +326,6 @@ impl Delivery<'_> {
             Ok(replies) => self.listen(attempt, replies),
             Err(fault) => self.hear(attempt, Err(fault)),
         }
-        std::mem::take(&mut self.deferred).into_iter().for_each(|one| self.send(one));
     }
 
     fn listen(&mut self, attempt: Attempt, mut replies: Replies) {

@@ -10,13 +10,15 @@ use std::time::Duration;
 
 use tidewater_types::Batch;
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::delivery::WAIT;
 use crate::{Fault, Remote, Replies};
 
 /// A net is given this long to commit after the last of its slices has been uploaded.
 const TIME_TO_COMMIT: Duration = Duration::from_secs(4);
+/// Between two questions to one validator about one part.
+const LEAST_GAP: Duration = Duration::from_millis(100);
 /// Two, so that one validator that stalls holds up nothing.
 const COPIES_AT_ONCE: usize = 2;
 
@@ -62,15 +64,21 @@ impl Slices {
         last: &LastCopy,
         hold: Duration,
     ) -> Result<Replies, Fault> {
+        let mut wait = Duration::ZERO;
         // Asked before any lock is taken, so that a silent validator holds up no other.
-        if !remote.has_gathered(part.clone()).await? {
+        while !remote.has_gathered(part.clone(), wait).await? {
             let mut last = last.lock().await;
-            if last.is_none_or(|at| at.elapsed() >= TIME_TO_COMMIT) {
+            // The last copy may be lost too, and the ledger soon lets go of a net that gains nothing.
+            wait = last.map_or(Duration::ZERO, |at| TIME_TO_COMMIT.saturating_sub(at.elapsed()));
+            if wait.is_zero() {
                 let _turn = self.copying.acquire().await;
                 let replies = remote.submit(part, hold, WAIT).await?;
                 *last = Some(Instant::now());
                 return Ok(replies);
             }
+            // A liar that replies before the wait is over must not be asked in a tight loop.
+            drop(last);
+            sleep(LEAST_GAP).await;
         }
         remote.listen(part, WAIT).await
     }

@@ -25,11 +25,13 @@ const FRAMING_BYTES: usize = 64;
 const TURN_BYTES: usize = 16 << 10;
 const PAUSE: Duration = Duration::from_millis(50);
 
-/// HTTP/2's preface, the head of a frame, and two kinds of frame.
+/// HTTP/2's preface, the head of a frame, three kinds of frame, and a flag.
 const PREFACE_BYTES: usize = 24;
 const HEAD_BYTES: usize = 9;
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
+const PING: u8 = 6;
+const ACK: u8 = 1;
 
 /// The bytes that one connection may yet send, and when time last added to them.
 #[derive(Clone)]
@@ -56,7 +58,7 @@ impl Credit {
 
     /// Wraps the stream that carries HTTP/2.
     pub fn earning<S>(&self, socket: S) -> Watched<S, Earning> {
-        let sent = Frames { left: PREFACE_BYTES, ..Frames::default() };
+        let sent = Frames::of_a_client();
         Watched {
             socket,
             watch: Earning { credit: self.clone(), received: Frames::default(), sent },
@@ -65,16 +67,12 @@ impl Credit {
 }
 
 /// What is told of a stream's bytes.
-pub(crate) trait Watch: Unpin + Sized {
+pub(crate) trait Watch: Unpin {
     fn poll_may_read(&mut self, _: &mut Context<'_>) -> Poll<()> {
         Poll::Ready(())
     }
     fn read(&mut self, bytes: &[u8]);
     fn written(&mut self, _: &[u8]) {}
-
-    fn over<S>(self, socket: S) -> Watched<S, Self> {
-        Watched { socket, watch: self }
-    }
 }
 
 pub(crate) struct Charging {
@@ -123,23 +121,35 @@ impl Watch for Earning {
 
 /// Follows the frames of one direction, however they are cut.
 #[derive(Default)]
-struct Frames {
+pub(crate) struct Frames {
     head: Vec<u8>,
     /// How much of the present frame is still to come, and whether it is of a body.
     left: usize,
     is_body: bool,
+    length: usize,
 }
 
 #[derive(Default)]
-struct Seen {
+pub(crate) struct Seen {
     heads: usize,
     body_bytes: usize,
     framing_bytes: usize,
+    /// For each answer to a ping, where its kind is in the bytes, unless that came earlier.
+    pub pongs: Vec<Option<usize>>,
 }
 
 impl Frames {
-    fn scan(&mut self, mut bytes: &[u8]) -> Seen {
-        let mut seen = Seen::default();
+    pub fn of_a_client() -> Self {
+        Self { left: PREFACE_BYTES, ..Self::default() }
+    }
+
+    /// The length of the last frame, if it is of a body, and the stream is just at its end.
+    pub fn just_ended_body(&self) -> Option<usize> {
+        (self.is_body && self.left == 0 && self.head.is_empty()).then_some(self.length)
+    }
+
+    pub fn scan(&mut self, mut bytes: &[u8]) -> Seen {
+        let (mut seen, all) = (Seen::default(), bytes.len());
         while !bytes.is_empty() {
             let payload = self.left.min(bytes.len());
             self.left -= payload;
@@ -147,10 +157,14 @@ impl Frames {
             let head = (HEAD_BYTES - self.head.len()).min(bytes.len() - payload);
             self.head.extend_from_slice(&bytes[payload..payload + head]);
             bytes = &bytes[payload + head..];
-            if let [a, b, c, kind, _, _, _, _, _] = self.head[..] {
+            if let [a, b, c, kind, flags, _, _, _, _] = self.head[..] {
                 self.head.clear();
                 (self.left, self.is_body) =
                     (u32::from_be_bytes([0, a, b, c]) as usize, kind == DATA);
+                self.length = self.left;
+                if kind == PING && flags & ACK != 0 {
+                    seen.pongs.push((all - bytes.len()).checked_sub(HEAD_BYTES - 3));
+                }
                 seen.heads += usize::from(kind == HEADERS);
                 seen.framing_bytes +=
                     if self.is_body { FRAMING_BYTES.min(self.left / 8) } else { 0 };

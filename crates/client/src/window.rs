@@ -99,7 +99,7 @@ pub(crate) struct Pass<'a> {
 /// The start of a request, from which the uplink's speed is measured.
 #[derive(Clone, Copy)]
 pub(crate) struct Mark {
-    at: Instant,
+    pub at: Instant,
     uploaded_bytes: u64,
 }
 
@@ -157,6 +157,12 @@ impl Window {
         }
     }
 
+    /// Whether the uplink is thin, or has carried too little to tell.
+    pub fn may_be_thin(&self) -> bool {
+        let state = self.state();
+        state.upload_limit < FIRST_UPLOAD_BYTES || state.uploaded_bytes < FIRST_UPLOAD_BYTES as u64
+    }
+
     fn wake(&self) {
         self.freed.notify_waiters();
     }
@@ -197,7 +203,10 @@ impl Pass<'_> {
         let was_full = took > SPAN && state.uploading_bytes[self.lane] > LEAST_UPLOAD_BYTES;
         if was_full || in_a_span > state.upload_limit {
             state.set_upload_limit(in_a_span);
-            state.measured_bytes = in_a_span;
+            // A small part is read before its other copies have left, so it overstates the pace.
+            if was_full || self.lane == LARGE {
+                state.measured_bytes = in_a_span;
+            }
         }
         state.uploading_bytes[self.lane] -= self.all_bytes;
         self.window.wake();
@@ -230,15 +239,23 @@ impl Pass<'_> {
         self.is_uploading && self.bytes.min(uploading - self.all_bytes) > LEAST_UPLOAD_BYTES
     }
 
-    /// Whether one copy of the part is more than the uplink carries in a span.
+    /// Whether a second copy of the part would delay the first by much. One copy is more than the
+    /// uplink carries in a span, or the uplink is not known to carry even the least limit.
     pub fn fills_the_uplink(&self) -> bool {
-        self.bytes > self.window.state().upload_limit
+        let state = self.window.state();
+        self.bytes > state.upload_limit
+            || self.goes_alone && state.measured_bytes <= LEAST_UPLOAD_BYTES
     }
 
-    /// How long one copy should take to upload, if the uplink has been measured since it was stuck.
-    pub fn time_to_upload(&self) -> Option<Duration> {
-        let measured = self.window.state().measured_bytes;
-        (measured > 0).then(|| SPAN.mul_f64(self.bytes as f64 / measured as f64))
+    /// How long a copy that began at `mark` should take, beside all that has shared the uplink with
+    /// it. It is `None` unless the uplink has been measured since it was stuck.
+    pub fn time_to_upload(&self, mark: Mark) -> Option<Duration> {
+        let state = self.window.state();
+        let own = if self.is_uploading { 0 } else { self.bytes };
+        let passed = (state.uploaded_bytes - mark.uploaded_bytes) as usize;
+        let bytes = own + passed + state.uploading_bytes[self.lane];
+        let measured = state.measured_bytes;
+        (measured > 0).then(|| SPAN.mul_f64(bytes as f64 / measured as f64))
     }
 
     /// When the part is stuck, if it is still uploading then.

@@ -12,5 +12,7 @@ The client could not tell which slices the validators lacked, so it copied all o
 ## The fix
 `/v1/answers` says `gathered` of a slice that waits, and the client asks before each copy. A liar that says so falsely only wastes its own turn, since the next recipient is asked afresh. On a private chain a venue may ask of its own batches, whose timing shows nothing of another's. The same test then took 146 s and 1.3 uploads, in one run.
 
+At first, a slice whose copy was lost too waited about 12 s for the next. The ledger could let the net go meanwhile, and the test below came to fail in five runs of five. A request that finds a recent copy now asks again when that has had its 4 s.
+
 ## The test
 `only_the_lost_slice_of_a_net_is_uploaded_again`, in `crates/node/tests/node/api/uplink.rs`.

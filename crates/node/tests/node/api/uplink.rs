@@ -250,7 +250,6 @@ fn fillers(count: usize) -> Cycle {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue busy-uplink-hides-a-silent-carrier")]
 async fn a_net_leaves_a_silent_carrier_although_small_cycles_keep_the_uplink_busy() {
     let small_cycles = async |venue: &Venue| {
         let ids = stream::iter(2..).then(|id| sleep(Duration::from_millis(250)).map(move |()| id));
@@ -260,14 +259,24 @@ async fn a_net_leaves_a_silent_carrier_although_small_cycles_keep_the_uplink_bus
     // A pause of the whole process makes the sockets idle, so one net may be lucky.
     for _ in 0..5 {
         let (held, _) = net_beside_a_silent_carrier_and(small_cycles, 100_000.0).await;
-        let is_in_time = held < Duration::from_secs(6);
-        assert!(is_in_time, "known issue busy-uplink-hides-a-silent-carrier: {held:?}");
+        assert!(held < Duration::from_secs(6), "{held:?}");
     }
+}
+
+/// The small cycles' copies take about two thirds of the uplink.
+#[tokio::test]
+async fn a_net_gets_past_a_silent_carrier_beside_a_heavy_load() {
+    let small_cycles = async |venue: &Venue| {
+        let ids = stream::iter(2..).then(|id| sleep(Duration::from_millis(250)).map(move |()| id));
+        let settle = |id| venue.settle(id, fillers(60)).map(|paid| _ = paid.unwrap());
+        ids.for_each_concurrent(None, settle).await;
+    };
+    let (held, _) = net_beside_a_silent_carrier_and(small_cycles, 100_000.0).await;
+    assert!(held < Duration::from_secs(6), "{held:?}");
 }
 
 /// The cycle has 1 MB, and the uplink 0.55 Mbit/s.
 #[tokio::test]
-#[should_panic(expected = "known issue thin-uplink-carries-many-copies")]
 async fn an_unordered_cycle_crosses_the_least_uplink_less_than_three_times() {
     const RATE: f64 = 68_750.0;
     // How many copies are sent depends on the order in which the first ones arrive.
@@ -300,10 +309,26 @@ async fn an_unordered_cycle_crosses_the_least_uplink_less_than_three_times() {
         tokio::select! {
             paid = timeout(4 * PATIENCE, venue.settle(1, cycle)) => drop(paid.unwrap().unwrap()),
             Ok(_) = total.wait_for(|&bytes| bytes >= 3_000_000) => {
-                panic!("known issue thin-uplink-carries-many-copies");
+                panic!("the uplink has carried the cycle three times");
             }
         }
     }
+}
+
+/// Its carrier reads the cycle in 1.7 s, and does nothing with it. One more copy takes as long.
+#[tokio::test]
+async fn a_censored_cycle_on_the_least_uplink_is_paid_by_its_second_copy() {
+    let network = Network::start().await;
+    let thin = behind(&network, |near, far, free_at| relay(near, far, free_at, 62_500.0));
+    let client = Client::connect(thin, Options::default()).await.unwrap();
+    let venue =
+        Venue::open(client, VenueId(0), venue_key(0), &network.folder().join("journal")).unwrap();
+    timeout(PATIENCE, venue.settle(1, fillers(4000))).await.unwrap().unwrap();
+
+    network.set_manner(0, Manner::Loses(b"rrrr"));
+    let (cycle, started) = (Cycle { via: vec![ValidatorId(0)], ..fillers(1600) }, Instant::now());
+    timeout(PATIENCE, venue.settle(2, cycle)).await.unwrap().unwrap();
+    assert!(started.elapsed() < Duration::from_secs(6), "{:?}", started.elapsed());
 }
 
 /// The client's sockets fall idle at once, although each slice then takes over 4 s.
