@@ -106,6 +106,8 @@ def test_a_thiefs_scattered_ids_stop_no_export(chain: Harbour) -> None:
     shutil.rmtree(chain.home / "w1")
     chain.run("keygen", "venue", "w1")
     chain.hand_over("--orders", chain.write_lines("changes", [{"rekey": 1, "files": ["w1/venue.toml"]}]))
+    chain.run("export-accounts", "scattered", "--validator", 0, "--key", "w0/venue.key")
+    assert (chain.home / "scattered").read_text().count("\n,,1,") >= 4095
     chain.run("withdraw", *chain.desk(1, 10**9), "--through", 10**9 + 8190)
     for own in 10, 20:
         chain.run("submit", chain.write_lines("cycle", [{"noop": {}}]), *chain.desk(1, own))

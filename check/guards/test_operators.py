@@ -3,6 +3,8 @@
 import json
 from typing import Any
 
+import pytest
+
 from consortium import until
 from harbour import LEDGER, Harbour
 
@@ -69,3 +71,14 @@ def test_status_finds_the_validators_that_have_replaced_every_founder(empty: Har
         until("it is seated", lambda v=new: chain.is_healthy(v) and chain.status(v)["epoch"] == v - 3)
     until("the last founder has left", lambda: not chain.is_healthy(3))
     assert [it["validator"] for it in chain.run("status", *reader)["validators"]] == [4, 5, 6, 7]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue a-private-venue-waits-to-reopen")
+def test_a_private_venues_review_does_not_wait_on_others_accounts(empty: Harbour) -> None:
+    chain, reader = empty, ["--key", "w0/venue.key"]
+    others = ", { count = 1000000, asset = 0, venue = 2, balance = 1 }]"
+    ledger = LEDGER.replace("balance = 1000 }]", "balance = 1000 }" + others)
+    chain.set_up(chain.assemble(ledger, "--private"), "--accounts", "openings/accounts.csv")
+    chain.start()
+    began = chain.run("reopen", "--show", *reader, "--journal", "journal", "--timeout", 120)["height"]
+    assert chain.run("account", 0, *reader)["height"] - began < 50, "it takes a commit for every 16 pages"
