@@ -48,6 +48,21 @@ These are the medians, with their ranges.
 - Peak memory fell by 1% in every pair.
 - Protocol 11's run of seed 12001 came first, and its three commands took 68 s. The others took 53 to 55 s. The cause is not known.
 
+## Six more runs
+
+Two late changes could have caused those copies: [turns on the API's thread](../bugs/api/reads-wait-beside-hostile-venues.md), and pings behind uploads. So `f679def4`, which has neither, was timed in turn with `b4810eab`, which has both. The commands and the kind of machine were the same. All 12 runs passed.
+
+| Seed | p99 without | p99 with | `duplicate_share` without | With | Wait for the host without, s | With |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| 12101 | 1,232 | 1,137 | 0.008 | 0.005 | 31.05 | 2.08 |
+| 12102 | 1,123 | 1,142 | 0.012 | 0.013 | 0.91 | 0.40 |
+| 12103 | 1,038 | 1,044 | 0.003 | 0.004 | 0.38 | 0.16 |
+| 12104 | 1,341 | 1,126 | 0.006 | 0.021 | 0.21 | 0.28 |
+| 12105 | 1,200 | 1,101 | 0.037 | 0.013 | 0.28 | 0.18 |
+| 12106 | 1,072 | 1,078 | 0.004 | 0.009 | 0.19 | 0.20 |
+
+The guess was wrong: slow runs and many copies occur without those changes too. With them the median p99 was 1,113 ms, which is level with protocol 11's above. Protocol 11 has only three runs, so it is still unknown whether its copies are as uneven.
+
 ## Execution
 
 Each run executed the same trace, of 1.6 million transactions. Times are wall time in ns a transaction, with the state root. Every result equalled the serial one.

@@ -125,3 +125,10 @@ previews, freed ids, `--split`, the old rules for repeats and read keys, or runn
 - A dishonest council can now replace the validators. The changelog gives that as a feature, and does not say that the council of an
   existing chain gains this power by the upgrade.
 - No other promise was dropped or weakened.
+
+## Two more storms, on `b4810eab`
+
+The authors of the last changes ran the same scripts again, with four validators for 180 s. Neither had a change of epoch or a hand-over.
+
+- An open chain, with a venue's uplink held to 10 Mbit/s, held through 26 faults.
+- On a private chain, with 27 faults, the judge objected to two nets. Four trades credited another venue's frozen account, and failed as `declined`, where the judge knows only `restricted`. That is [the new rule](../../docs/reference/ledger.md#on-a-private-chain). Everything else held.
