@@ -86,3 +86,6 @@ A mutant now names one expression in a crate. All are planted at once behind a v
 Those of progress, memory and the previews went. Two that only a sweep had caught got direct tests, in `syncing.rs`.
 
 Also gone are a few of safety that change a pattern or a field and not an expression, and those that repeat a rule which another covers. All 229 are in `0f4186d4`.
+
+## Timed afterwards
+On `b4810eab`, in a fresh clone pinned to four cores of an idle machine, `cargo test --workspace` took 479 s with its build, and 3.5 GB. Beside a run of CI it took 811 s. All of `.ci/run` took 715 s on 32 cores. [A release took 1,117 CPU-seconds](../measurements/what-protocol-12-cost.md#the-build).
