@@ -110,7 +110,7 @@ class Chain:
             must("keygen", "venue", f"w{venue}")
         Path("ledger.toml").write_text(LEDGER)
         members = [f"v{v}/validator.toml" for v in range(size)] + [f"w{venue}/venue.toml" for venue in range(3)]
-        must("genesis", "assemble", "--name", "rest", "--ledger", "ledger.toml", *["--test"] * test, *members)
+        must("genesis", "assemble", "--name", "rest", "--ledger", "ledger.toml", "--test" if test else "--open", *members)
         file = Path("genesis.toml")
         file.write_text(file.read_text().replace("checkpoint_heights = 4096", f"checkpoint_heights = {checkpoint_heights}"))
         self.genesis = Genesis.load(file)

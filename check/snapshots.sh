@@ -21,7 +21,7 @@ make_keys() {
   tidewater keygen validator birch --address 127.0.0.1:7410 --api 127.0.0.1:7411
   tidewater keygen venue north
   printf 'venues = 1\nassets = ["USD"]\n' > ledger.toml
-  tidewater genesis assemble --name trial --ledger ledger.toml {disk/alder,birch}/validator.toml north/venue.toml
+  tidewater genesis assemble --open --name trial --ledger ledger.toml {disk/alder,birch}/validator.toml north/venue.toml
 } > /dev/null
 
 set_up() {

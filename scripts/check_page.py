@@ -120,7 +120,7 @@ def real_chain(tidewater, folder):
     run(f"keygen validator alder --address {address} --api {api}")
     run("keygen venue north")
     (folder / "ledger.toml").write_text(REAL_LEDGER)
-    run("genesis assemble --name harbour --ledger ledger.toml alder/validator.toml north/venue.toml")
+    run("genesis assemble --open --name harbour --ledger ledger.toml alder/validator.toml north/venue.toml")
     chain_id = json.loads(run("genesis confirm genesis.toml --json"))["chain_id"]
     run(f"setup alder --genesis genesis.toml --chain-id {chain_id}")
     node = subprocess.Popen([tidewater, "node", "--config", folder / "alder/config.toml"])

@@ -24,7 +24,7 @@ printf 'venues = 60\nassets = [%s]\n' "$(seq -f '"A%g",' 20)" > ledger.toml
 for venue in {0..59}; do "$tidewater" keygen venue "venue-$venue" > /dev/null; done
 
 TIMEFORMAT='assembled in %R s'
-time "$tidewater" genesis assemble --name large --ledger ledger.toml --accounts accounts.csv \
+time "$tidewater" genesis assemble --open --name large --ledger ledger.toml --accounts accounts.csv \
   alder/validator.toml venue-*/venue.toml > /dev/null
 sed -i 's/^checkpoint_heights.*/checkpoint_heights = 200/' genesis.toml
 chain=$("$tidewater" genesis confirm genesis.toml --json | jq -r .chain_id)

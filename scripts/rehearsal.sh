@@ -3,6 +3,7 @@
 #
 # The validators alder, birch, cedar and damson serve their APIs on ports 7401, 7411, 7421 and 7431,
 # and their operators' pages one port higher. The venue is north, and reader.key is its read key.
+# The chain is private. Its one councillor is chair, and its auditor is regulator.
 
 declare -A pid
 all='alder birch cedar damson'
@@ -16,6 +17,8 @@ for name in $all; do
   port=$((port + 10))
 done
 tidewater keygen venue north
+tidewater keygen councillor chair
+tidewater keygen auditor regulator
 cat > ledger.toml <<'END'
 venues = 1
 assets = ["USD", "GILT-2030"]
@@ -24,12 +27,13 @@ accounts = [
   { count = 2, asset = 1, venue = 0, balance = 500 },
 ]
 END
-tidewater genesis assemble --name harbour --ledger ledger.toml */validator.toml north/venue.toml
+tidewater genesis assemble --name harbour --ledger ledger.toml --threshold 1 \
+  */validator.toml north/venue.toml chair/councillor.toml regulator/auditor.toml
 chain=$(tidewater genesis confirm genesis.toml --json | jq -r .chain_id)
 
 port=7402
 for name in $all; do
-  tidewater setup $name --genesis genesis.toml --chain-id "$chain"
+  tidewater setup $name --genesis genesis.toml --chain-id "$chain" --accounts openings/accounts.csv
   echo "operator_listen = '127.0.0.1:$port'" >> $name/config.toml
   port=$((port + 10))
 done

@@ -34,7 +34,7 @@ def members(workspace: Workspace) -> Workspace:
 
 
 def assemble(members: Workspace, options: str = "") -> str:
-    members.run(f"genesis assemble --name harbour --ledger ledger.toml {options} {MEMBERS}")
+    members.run(f"genesis assemble --open --name harbour --ledger ledger.toml {options} {MEMBERS}")
     return (members.folder / "genesis.toml").read_text()
 
 
@@ -172,7 +172,7 @@ def test_an_altered_address_is_refused(members: Workspace, true: str, forged: st
     assert_refused_by_every_reader(members, assemble(members).replace(true, forged), words)
     contribution = (members.folder / "alder/validator.toml").read_text()
     members.write("alder/validator.toml", contribution.replace(true, forged))
-    again = f"genesis assemble --name harbour --ledger ledger.toml --out other.toml {MEMBERS}"
+    again = f"genesis assemble --open --name harbour --ledger ledger.toml --out other.toml {MEMBERS}"
     assert members.error_code(again) == "bad_contribution"
 
 
@@ -204,7 +204,7 @@ def test_a_key_of_zeros_is_refused(members: Workspace) -> None:
     # A signature of zeros holds for that key, on any message.
     contribution = (members.folder / "west/venue.toml").read_text().replace(west, zeros)
     members.write("west/venue.toml", re.sub(r"[0-9a-f]{128}", 2 * zeros, contribution))
-    again = f"genesis assemble --name harbour --ledger ledger.toml --out other.toml {MEMBERS}"
+    again = f"genesis assemble --open --name harbour --ledger ledger.toml --out other.toml {MEMBERS}"
     assert "weak key" in members.attempt(again).stderr
 
 

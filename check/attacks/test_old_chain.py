@@ -22,9 +22,8 @@ def start_chain(workspace: Workspace, name: str, accounts: str, kind: str = "") 
         ports = [one.getsockname()[1] for one in (peer, api)]
     run(f"keygen validator {name} --address 127.0.0.1:{ports[0]} --api http://127.0.0.1:{ports[1]}")
     members = f"{name}/validator.toml north/venue.toml"
-    run(
-        f"genesis assemble {kind} --name {name} --ledger {name}.ledger {accounts} --out {name}.toml {members}"
-    )
+    files = f"--ledger {name}.ledger {accounts} --out {name}.toml"
+    run(f"genesis assemble --open {kind} --name {name} {files} {members}")
     chain = workspace.genesis(f"{name}.toml").chain.hex()
     run(f"setup {name} --genesis {name}.toml --chain-id {chain} {accounts}")
     workspace.start("tidewater", "node", "--config", f"{name}/config.toml", until_exists=name)

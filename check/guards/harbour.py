@@ -31,7 +31,10 @@ class Harbour(Consortium):
         self.run("keygen", "validator", f"v{v}", "--address", peers, "--api", api)
 
     def assemble(self, ledger: str, *flags: object) -> str:
-        """It makes a key for each member that has none, and gives the chain id."""
+        """It makes a key for each member that has none, and gives the chain id.
+
+        The chain is open unless `flags` has `--private`. Its auditor is then `regulator`.
+        """
         for v in EVERYONE:
             self.make_validator(v)
         for venue in VENUES:
@@ -42,6 +45,11 @@ class Harbour(Consortium):
         members = [*(f"v{v}/validator.toml" for v in EVERYONE), *VENUES]
         if self.has_council:
             members += ["chair/councillor.toml", "--threshold", "1"]
+        if "--private" in flags:
+            self.run("keygen", "auditor", "regulator")
+            members.append("regulator/auditor.toml")
+        else:
+            members.append("--open")
         terms = ["--name", "harbour", "--ledger", "ledger.toml"]
         return str(self.run("genesis", "assemble", *terms, *flags, *members)["chain_id"])
 

@@ -68,8 +68,7 @@ def replace(chain: Harbour, chain_id: str, old: int, new: int) -> None:
 
 def test_a_private_chain_changes_its_members_under_load(empty: Harbour) -> None:
     chain = empty
-    chain.run("keygen", "auditor", "regulator")
-    chain_id = chain.assemble(LEDGER, "--private", "--notice-s", 1, "regulator/auditor.toml")
+    chain_id = chain.assemble(LEDGER, "--private", "--notice-s", 1)
     chain.set_up(chain_id, *OPENING)
     chain.start()
     payer = Payer(chain)

@@ -62,9 +62,8 @@ def test_a_given_file_of_accounts_is_salted_and_so_is_all_that_follows_from_it(e
 
     (empty.home / "again").mkdir()
     terms = ["--name", "harbour", "--ledger", "ledger.toml", "--out", "again/genesis.toml"]
-    empty.run(
-        "genesis", "assemble", *terms, "--private", "--accounts", "given.csv", "v0/validator.toml", *VENUES
-    )
+    members = ["v0/validator.toml", *VENUES, "regulator/auditor.toml", "--no-council"]
+    empty.run("genesis", "assemble", *terms, "--accounts", "given.csv", *members)
     first, second = ((empty.home / at / "openings/venue-0.csv").read_text() for at in (".", "again"))
     assert first != second
 

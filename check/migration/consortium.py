@@ -70,7 +70,10 @@ class Consortium:
         ledger = f"venues = 2\nassets = ['USD']\naccounts = [{ranges}]"
         (self.home / "ledger.toml").write_text(ledger)
         members = [f"v{v}/validator.toml" for v in EVERYONE] + ["w0/venue.toml", "w1/venue.toml"]
-        self.run("genesis", "assemble", "--name", "old", "--ledger", "ledger.toml", *members, *more_founders)
+        # Earlier releases found an open chain unasked.
+        kind = ["--open"] * (self.program == self.today and "--private" not in more_founders)
+        terms = ["--name", "old", "--ledger", "ledger.toml", *kind]
+        self.run("genesis", "assemble", *terms, *members, *more_founders)
         self.edit("genesis.toml", "checkpoint_heights = 4096", "checkpoint_heights = 100")
         if previews:
             self.edit("genesis.toml", "[protocol]", f"[protocol]\npreview = {list(previews)}")

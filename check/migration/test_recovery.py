@@ -162,7 +162,7 @@ def test_the_numbers_that_a_discarded_height_gave_out_are_retired(programs: Cons
         "--out",
         "next-genesis.toml",
     ]
-    chain.run("genesis", "assemble", *successor, *members)
+    chain.run("genesis", "assemble", "--open", *successor, *members)
     own = ["--contribution", "w0/venue.toml", "--accounts", "accounts.csv", "--list", "own.csv"]
     chain.run("genesis", "confirm", "next-genesis.toml", *own)
     assert len((chain.home / "own.csv").read_text().splitlines()) < 2000

@@ -40,7 +40,8 @@ def chain(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
     tidewater(folder, f"keygen validator alder --address 127.0.0.1:{free_port()} --api 127.0.0.1:{port}")
     tidewater(folder, "keygen venue north")
     tidewater(
-        folder, "genesis assemble --name real --ledger ledger.toml alder/validator.toml north/venue.toml"
+        folder,
+        "genesis assemble --open --name real --ledger ledger.toml alder/validator.toml north/venue.toml",
     )
     chain_id = Genesis.load(folder / "genesis.toml").chain.hex()
     tidewater(folder, f"setup alder --genesis genesis.toml --chain-id {chain_id}")

@@ -123,7 +123,7 @@ def test_the_chain_id_covers_a_file_of_accounts_that_is_never_read(tmp_path: Pat
     run("keygen validator alder --address 127.0.0.1:7400 --api http://127.0.0.1:7401")
     run("keygen venue north")
     files = "--ledger ledger.toml --accounts accounts.csv alder/validator.toml north/venue.toml"
-    assembled = json.loads(run(f"genesis assemble --name harbour {files}"))
+    assembled = json.loads(run(f"genesis assemble --open --name harbour {files}"))
     (tmp_path / "accounts.csv").unlink()
     assert Genesis.load(tmp_path / "genesis.toml").chain.hex() == assembled["chain_id"]
 

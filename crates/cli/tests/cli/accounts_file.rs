@@ -13,7 +13,7 @@ use tidewater_node::{KeyFile, load_chain};
 use tidewater_types::api::Identity;
 use tidewater_types::{AccountId, Instruction, ValidatorId, VenueId};
 
-const ASSEMBLE: &str = "genesis assemble --name harbour --ledger ledger.toml \
+const ASSEMBLE: &str = "genesis assemble --open --name harbour --ledger ledger.toml \
     alder/validator.toml north/venue.toml south/venue.toml --accounts";
 const ACCOUNTS: &str = "account,asset,venue,balance,funder,mandates
 0,0,0,15,2,

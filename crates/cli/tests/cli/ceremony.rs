@@ -11,7 +11,7 @@ use tempfile::TempDir;
 use tidewater_node::NodeConfig;
 use tidewater_types::{Contribution, KeyUse, Role, SecretKey};
 
-const ASSEMBLE: &str = "genesis assemble --name harbour --ledger ledger.toml";
+const ASSEMBLE: &str = "genesis assemble --open --name harbour --ledger ledger.toml";
 const MEMBERS: &str = "alder/validator.toml birch/validator.toml north/venue.toml";
 
 /// A folder in which two validators and a venue have made their keys.
@@ -281,6 +281,33 @@ fn a_genesis_is_not_assembled_from_bad_parts() {
     assert_eq!(with("north/venue.toml"), "bad_genesis");
     assert_eq!(with("alder/validator.toml toy/venue.toml --test"), Value::Null);
     assert_eq!(with(MEMBERS), "file_exists");
+}
+
+#[test]
+fn a_real_chain_is_private_with_an_auditor_and_a_council_unless_its_founders_say_otherwise() {
+    let with = |flags: &str| {
+        let ceremony = Ceremony::new();
+        ceremony.run("keygen auditor inspector");
+        ceremony.run("keygen councillor chair");
+        let made = ceremony.run(&format!("{} {MEMBERS}{flags}", ASSEMBLE.replace(" --open", "")));
+        assert_eq!(ceremony.path("genesis.toml").exists(), made["error"].is_null());
+        assert_eq!(ceremony.path("openings").exists(), made["private"] == true);
+        made
+    };
+    let lacks = |flags: &str| {
+        let refusal = with(flags)["error"].to_string();
+        assert!(refusal.contains("--open"), "{refusal}");
+        ["needs an auditor", "needs a council", "STOLEN"].map(|words| refusal.contains(words))
+    };
+    let (auditor, council) = (" inspector/auditor.toml", " chair/councillor.toml --threshold 1");
+    assert_eq!(lacks(""), [true, true, true]);
+    assert_eq!(lacks(" --private"), [true, true, true]);
+    assert_eq!(lacks(auditor), [false, true, true]);
+    assert_eq!(lacks(council), [true, false, false]);
+    assert_eq!(with(&format!("{auditor}{council}"))["private"], true);
+    assert_eq!(with(&format!("{auditor} --no-council"))["private"], true);
+    assert_eq!(with(" --open")["private"], false);
+    assert_eq!(with(" --test")["private"], false);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use tempfile::TempDir;
 use tidewater_node::{DelayProfile, Partitions};
 use tidewater_types::Versions;
 
-const ASSEMBLE: &str = "genesis assemble --name harbour --ledger ledger.toml --out other.toml \
+const ASSEMBLE: &str = "genesis assemble --open --name harbour --ledger ledger.toml --out other.toml \
     alder/validator.toml birch/validator.toml north/venue.toml south/venue.toml";
 const CONFIRM: &str = "genesis confirm genesis.toml";
 const NODE: &str = "node --config alder/config.toml";

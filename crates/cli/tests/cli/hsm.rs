@@ -74,8 +74,9 @@ fn a_venue_settles_and_a_councillor_decrees_with_keys_that_never_leave_softhsm()
     assert!(!stored.contains("secret") && !stored.contains(site.pin), "{stored}");
 
     let members = "v/validator.toml north/venue.toml chair/councillor.toml";
-    let genesis = site
-        .run(&format!("genesis assemble --name n --ledger ledger.toml --threshold 1 {members}"));
+    let genesis = site.run(&format!(
+        "genesis assemble --open --name n --ledger ledger.toml --threshold 1 {members}"
+    ));
     let chain_id = genesis["chain_id"].as_str().unwrap();
     site.run(&format!("setup v --genesis genesis.toml --chain-id {chain_id} --archive"));
     let config = fs::read_to_string(site.folder.path().join("v/config.toml")).unwrap();

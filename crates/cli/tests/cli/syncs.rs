@@ -95,7 +95,8 @@ fn keys_and_settings_are_synced_with_their_folders() {
     run("keygen validator new/alder --address alder:7400 --api https://alder:7401");
     run("keygen venue north");
     let members = "new/alder/validator.toml north/venue.toml";
-    let made = run(&format!("genesis assemble --json --name one --ledger ledger.toml {members}"));
+    let made =
+        run(&format!("genesis assemble --open --json --name one --ledger ledger.toml {members}"));
     let chain = made["chain_id"].as_str().unwrap();
     run(&format!("setup new/alder --genesis genesis.toml --chain-id {chain}"));
     run("delegate reader.key --key north/venue.key");
@@ -117,7 +118,7 @@ fn a_file_that_cannot_be_looked_at_is_not_taken_for_none() {
     fs::write(home.path().join("ledger.toml"), LEDGER).unwrap();
     run("keygen validator alder --address alder:7400 --api https://alder:7401");
     run("keygen venue north");
-    let assemble = "genesis assemble --json --name one --ledger ledger.toml";
+    let assemble = "genesis assemble --open --json --name one --ledger ledger.toml";
     let assemble = format!("{assemble} alder/validator.toml north/venue.toml");
     refuses(&assemble, "genesis.toml");
     let chain = run(&assemble)["chain_id"].take();

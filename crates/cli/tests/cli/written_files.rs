@@ -47,7 +47,7 @@ impl Site {
         }
         site.write("accounts.csv", &accounts);
         site.write("ledger.toml", &format!("venues = {venues}\nassets = ['USD']"));
-        let assemble = "genesis assemble --name harbour --ledger ledger.toml";
+        let assemble = "genesis assemble --open --name harbour --ledger ledger.toml";
         let made = site.run(&format!("{assemble} --accounts accounts.csv{members}"));
         site.chain_id = made["chain_id"].as_str().unwrap().into();
         site
@@ -187,7 +187,7 @@ async fn files_with_balances_trades_or_keys_are_private_and_are_read_back() {
 
     let members = "v0/validator.toml venue0/venue.toml --out next.toml";
     let files = "--ledger ledger.toml --accounts exported.csv";
-    let next = site.run(&format!("genesis assemble --name next {files} {members}"));
+    let next = site.run(&format!("genesis assemble --open --name next {files} {members}"));
     assert_eq!(next["assets"], site.run(confirm)["assets"]);
     let audited = site.run(&format!("audit --history history --to-height {}", exported["heights"]));
     assert_eq!(audited["state_root"], exported["state_root"]);

@@ -19,6 +19,12 @@ use super::holdings::Holdings;
 use crate::council::{decision_in_words, member};
 use crate::operator::setup::usual_archives;
 
+pub const WITHOUT_A_COUNCIL: &str = "\
+    There is NO COUNCIL. Until a quorum of the validators stops and founds one:\n  \
+    nobody can stop a STOLEN venue key or a defaulter, or replace a lost key\n  \
+    no venue, validator or asset can be added or removed\n  \
+    validators that sign different plans for a hand-over may have to found a new chain";
+
 #[derive(Serialize)]
 pub struct Summary {
     chain_id: Digest,
@@ -191,13 +197,7 @@ impl Summary {
             writeln!(f, "  {}  {key}  READS EVERYTHING", member("auditor", number, name))?;
         }
         let Some(Council { threshold, notice_s, members }) = &self.council else {
-            return writeln!(
-                f,
-                "There is NO COUNCIL. Until a quorum of the validators stops and founds one:\n  \
-                 nobody can stop a STOLEN venue key or a defaulter, or replace a lost key\n  \
-                 no venue, validator or asset can be added or removed\n  \
-                 validators that sign different plans for a hand-over may have to found a new chain"
-            );
+            return writeln!(f, "{WITHOUT_A_COUNCIL}");
         };
         for (number, key) in members.iter().enumerate() {
             let name = self.names.councillors.get(number).map_or("", String::as_str);
@@ -244,12 +244,11 @@ impl fmt::Display for Summary {
         let kind =
             if self.test { "a TEST chain, which strangers may read" } else { "a real chain" };
         writeln!(f, "Name        {:?}, {kind}", self.name)?;
-        if self.private {
-            writeln!(
-                f,
-                "Private     a venue sees its own accounts; validators and auditors see all"
-            )?;
-        }
+        f.write_str(if self.private {
+            "Private     a venue sees its own accounts; operators and auditors see EVERYTHING\n"
+        } else {
+            "Open        every venue sees EVERY trade and balance\n"
+        })?;
         writeln!(f, "Validators  {}, of which {} may fail", self.validators, self.max_faulty)?;
         if !self.archives.is_empty() {
             let archives = Vec::from_iter(self.archives.iter().map(usize::to_string)).join(", ");
