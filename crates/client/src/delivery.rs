@@ -21,10 +21,11 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use crate::denials::{Denials, WAIT_FOR_THE_REST};
+use crate::pacing::{Mark, SPAN};
 use crate::remote::{GRACE, SLOWEST_BYTE};
-use crate::routing::{Escape, Part, Recipient, Recipients, Setback};
+use crate::routing::{Part, Recipient, Recipients, Setback};
 use crate::slices::{LastCopy, Slices};
-use crate::window::{Mark, Pass, SPAN};
+use crate::window::Pass;
 use crate::{Client, Error, Fault, Observation, OwnParts, Replies, Settled};
 
 /// How long each validator is asked to wait for the answers.
@@ -132,15 +133,7 @@ pub(crate) async fn deliver(
     slices: &Arc<Slices>,
 ) -> Result<Option<Vec<Settled>>, Error> {
     assert_eq!(batches.len(), pass.count);
-    let mut escape = client.options().escape;
-    if pass.goes_alone {
-        // Its upload may take two spans, and copies that were sent meanwhile would slow it further.
-        escape = Escape { standbys: 0, overdue: escape.overdue + 2 * SPAN, ..escape };
-        // A slice cannot be cut to fit a span, and its answer is not due before the others have gone.
-        if batches.iter().any(|batch| batch.slice().is_some()) {
-            escape.overdue += WAIT;
-        }
-    }
+    let escape = pass.escape(client.options().escape, &batches);
     let delivery = Delivery {
         pass,
         client: client.clone(),

@@ -27,7 +27,7 @@
 //! Two venues settle a trade together through a [`Draft`]: see [`Venue::draft`].
 //!
 //! A cycle passes through `venue`, `cycle` (cutting), `sender` (signing), `journal`, `routing` (who
-//! gets what), `window` (when), `delivery` (until it is answered), `remote` (one validator's API) and `link`.
+//! gets what), `pacing` (when), `delivery` (until it is answered), `remote` (one validator's API) and `link`.
 
 mod ancestry;
 mod anchors;
@@ -54,6 +54,7 @@ mod options;
 mod outage;
 mod outflow;
 mod own_parts;
+pub mod pacing;
 mod pages;
 mod present;
 mod reads;

@@ -22,6 +22,11 @@ pub use scenario::{Action, Behaviour, Fault, Liars, Scenario};
 pub use timetable::{Blackout, Cut, Standing};
 pub use trace::{Line, Trace, timed_until_ms};
 
+/// The size of the one cycle that the workload `giant` adds.
+pub const GIANT_TRANSACTIONS: usize = 600_000;
+/// The most that the workload `auction` adds. Half of it is one cycle.
+pub const AUCTION_TRANSACTIONS: usize = 2_000_000;
+
 const SCENARIO: FileKind = FileKind::new("scenario", "bad_scenario");
 
 /// A scenario's seconds as milliseconds.

@@ -83,7 +83,7 @@ impl<T> LineJson<T> {
         Line {
             at_ms: self.at_ms as u64,
             venue: self.venue,
-            ordered: self.ordered.unwrap_or_default(),
+            ordered: self.ordered.unwrap_or(true),
             max_batch: self.max_batch,
             first_nonce: self.first_nonce,
             via: self.via.unwrap_or_default(),
@@ -203,6 +203,12 @@ mod tests {
         let expected: Vec<Instruction> = serde_json::from_str(&format!("[{json}]")).unwrap();
         assert_eq!(line(json).transactions().unwrap(), expected);
         assert_eq!(line("").transactions().unwrap(), []);
+    }
+
+    #[test]
+    fn a_line_is_ordered_unless_it_says_otherwise() {
+        let loose = Line::parse(br#"{"at_ms": 0, "venue": 1, "ordered": false, "txs": []}"#);
+        assert!(line("").ordered && !loose.unwrap().ordered);
     }
 
     #[test]

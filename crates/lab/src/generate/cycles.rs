@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 use tidewater_types::VenueId;
-use tidewater_workload::timed_until_ms;
+use tidewater_workload::{AUCTION_TRANSACTIONS, GIANT_TRANSACTIONS, timed_until_ms};
 
 use super::{Name, Options, Stream};
 
@@ -13,7 +13,6 @@ pub const BUSY_VENUES: usize = 60;
 const BUSY_ACTIVITY: u64 = 20;
 /// An auction settles this many seconds' transactions, up to [`AUCTION_TRANSACTIONS`].
 const AUCTION_S: u64 = 50;
-const AUCTION_TRANSACTIONS: u64 = 2_000_000;
 
 /// One line of the trace, before its transactions are drawn.
 pub struct Cycle {
@@ -34,8 +33,8 @@ pub fn weight(venue: usize) -> f64 {
     activity(venue) as f64 / BUSY_ACTIVITY as f64 / (venue + 1) as f64
 }
 
-/// Every cycle, in order of time.
-pub fn schedule(options: &Options) -> Vec<Cycle> {
+/// Every cycle, in order of time, and when the burst is due if there is one.
+pub fn schedule(options: &Options) -> (Vec<Cycle>, Option<u64>) {
     let mut rng = options.rng(Stream::Cycles);
     let mut due = Vec::new();
     for venue in 0..options.venues {
@@ -71,16 +70,26 @@ pub fn schedule(options: &Options) -> Vec<Cycle> {
         })
     };
     let mut cycles = Vec::from_iter(due.into_iter().filter_map(cycle));
-    if options.name == Name::Auction {
-        cycles.extend(auction(options, start_ms + (end_ms - start_ms) / 3));
-        cycles.sort_by_key(|cycle| (cycle.at_ms, cycle.venue));
+    let at_ms = start_ms + (end_ms - start_ms) / 3;
+    match options.name {
+        Name::Auction => cycles.extend(auction(options, at_ms)),
+        Name::Giant => {
+            cycles.push(Cycle {
+                at_ms,
+                venue: VenueId(0),
+                count: GIANT_TRANSACTIONS,
+                cosigner: None,
+            });
+        }
+        _ => return (cycles, None),
     }
-    cycles
+    cycles.sort_by_key(|cycle| (cycle.at_ms, cycle.venue));
+    (cycles, Some(at_ms))
 }
 
 /// Half of an auction is one cycle of the largest venue's, and the others share the rest.
 fn auction(options: &Options, at_ms: u64) -> impl Iterator<Item = Cycle> {
-    let half = (options.rate.saturating_mul(AUCTION_S).min(AUCTION_TRANSACTIONS) / 2) as f64;
+    let half = (options.rate.saturating_mul(AUCTION_S).min(AUCTION_TRANSACTIONS as u64) / 2) as f64;
     let (others, mut owed) = ((1..options.venues).map(weight).sum::<f64>(), 0.0);
     let cycle = move |venue| {
         owed += if venue == 0 { half } else { half * weight(venue) / others };

@@ -1,5 +1,6 @@
 //! The report of a run, made from its machines' records. `docs/reference/lab.md` defines every key.
 
+mod burst;
 mod changes;
 mod conditions;
 mod html;
@@ -138,6 +139,8 @@ struct Report {
     duplicate_share: Option<f64>,
     #[serde(flatten)]
     changes: changes::Changes,
+    #[serde(flatten)]
+    burst: Option<burst::Burst>,
     violations: Vec<Violation>,
     unchecked: Vec<String>,
     targets: Vec<Target>,
@@ -225,6 +228,7 @@ impl Report {
             catch_up_s: venues.catch_ups.iter().map(|catch_up| catch_up.seconds).collect(),
             duplicate_share: duplicates.is_finite().then(|| round(duplicates, 4)),
             changes: changes::Changes::of(venues, &timed),
+            burst: scenario.burst_at_ms.map(|at_ms| burst::Burst::of(at_ms, &venues.lines)),
             violations: merged.violations.clone().into_vec(),
             unchecked: merged.unchecked.clone(),
             targets: Vec::new(),

@@ -41,6 +41,10 @@ impl Report {
             let [netted, gross] = [netted, gross].map(|share| 100.0 * share);
             headlines.push(("Trades settled", format!("{netted:.1}%, and {gross:.1}% if gross")));
         }
+        if let Some(burst) = self.burst {
+            headlines.push(("The burst", format!("{:.0} ms", burst.burst_ms)));
+            headlines.push(("Beside the burst", waits(burst.beside_burst_ms)));
+        }
         if !self.catch_up_s.is_empty() {
             let Waits { p50, max, .. } = Waits::of(self.catch_up_s.iter().copied());
             headlines.push(("Catching up", format!("p50 {p50}, max {max} s")));

@@ -90,6 +90,16 @@ fn an_auction_comes_at_one_instant_and_half_of_it_in_one_cycle() {
     let largest = lines.iter().max_by_key(|line| size(line)).unwrap();
     let all: usize = lines.iter().filter(|line| line.at_ms == largest.at_ms).map(size).sum();
     assert_eq!((size(largest), all), (25_000, 50_000));
+    assert_eq!(workload.scenario.burst_at_ms, Some(largest.at_ms));
+}
+
+#[test]
+fn a_giant_is_one_ordered_cycle_of_600_000() {
+    let dir = tempfile::tempdir().unwrap();
+    let workload = generated(&Options { rate: 100, ..options(Name::Giant, dir.path()) });
+    let lines = workload.trace().unwrap().lines;
+    let burst = lines.iter().filter(|line| Some(line.at_ms) == workload.scenario.burst_at_ms);
+    assert_eq!(Vec::from_iter(burst.map(|line| (line.count, line.ordered))), [(600_000, true)]);
 }
 
 fn percent<T>(items: &[T], counts: impl Fn(&T) -> bool) -> f64 {
@@ -297,7 +307,11 @@ fn every_workload_can_be_as_small_as_its_venues_allow() {
         }
         // The keeper begins with a cap and its room for each of the other venues.
         let grants = if name == Name::Capped { 2 * 59 } else { 0 };
-        let auction = if name == Name::Auction { 50 * 50 } else { 0 };
-        assert_eq!(executed(&generated(&tiny)).len(), 50 + grants + auction);
+        let burst = match name {
+            Name::Auction => 50 * 50,
+            Name::Giant => 600_000,
+            _ => 0,
+        };
+        assert_eq!(executed(&generated(&tiny)).len(), 50 + grants + burst);
     }
 }

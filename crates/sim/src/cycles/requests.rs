@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidewater_client::Fault;
+use tidewater_client::pacing::Mark;
 use tidewater_client::routing::{self, CHECK_TIMEOUT, Recipient, Setback};
 use tidewater_types::ValidatorId;
 use tidewater_types::api::{ApiError, Code};
@@ -20,6 +21,7 @@ pub(crate) struct Request {
     pub part: usize,
     pub to: ValidatorId,
     pub hold: Duration,
+    pub(super) mark: Mark,
     sent: Duration,
 }
 
@@ -94,6 +96,12 @@ impl Cycles {
         agenda.at(at, Event::Venue(turn));
     }
 
+    /// A validator has read a request, and the news starts back.
+    pub(crate) fn acknowledge(&self, request: Request, agenda: &mut Agenda) {
+        let way = self.venues[self.parts[request.part].venue].delays[request.to.index()];
+        agenda.after(way, Event::Venue(Turn::Read(request)));
+    }
+
     /// A validator has ended a request, and the news starts back.
     pub(crate) fn turn_away(&self, request: Request, ending: Ending, agenda: &mut Agenda) {
         let way = self.venues[self.parts[request.part].venue].delays[request.to.index()];
@@ -136,6 +144,10 @@ impl Cycles {
             .iter()
             .for_each(|fault| self.venues[part.venue].ranking.failed(request.to, fault, now));
         part.recipients.set_back(request.to, setback);
+        let is_turned_away = matches!(ending, Ending::Busy | Ending::TimedOut);
+        if is_turned_away && !part.batches.is_empty() && !part.recipients.is_held() {
+            self.venues[part.venue].limits.crowded_out(now);
+        }
         self.poll(request.part, agenda);
     }
 
@@ -164,12 +176,13 @@ impl Cycles {
         let bytes = super::request_bytes(&self.parts[number].batches);
         let (venue, part) = (self.parts[number].venue, &mut self.parts[number]);
         self.uploaded_bytes += bytes as u64;
+        let mark = self.venues[venue].limits.mark(self.origin + sent);
         if !self.megabyte_takes.is_zero() {
             let busy_until = &mut self.venues[venue].uplink_busy_until;
             *busy_until = sent.max(*busy_until) + self.megabyte_takes.mul_f64(bytes as f64 / 1e6);
             sent = *busy_until;
         }
-        let request = Request { part: number, to: to.validator, hold: to.hold, sent };
+        let request = Request { part: number, to: to.validator, hold: to.hold, mark, sent };
         part.requests.push(request);
         part.journey.sent.push((sent, request.to));
         self.venues[venue].ranking.health.sending(request.to, bytes);

@@ -121,6 +121,7 @@ impl World<'_> {
         let Some(certified) = self.hosts[host].process.as_ref().map(|it| it.certified) else {
             return self.cycles.turn_away(request, Ending::Refused, &mut self.agenda);
         };
+        self.cycles.acknowledge(request, &mut self.agenda);
         // As the API does, a validator answers a batch that it has seen commit, and queues it no more.
         if !self.cycles.has_committed(part, certified) {
             let batches = self.cycles.batches(part).to_vec();

@@ -1,0 +1,286 @@
+//! A client's congestion window: how many bytes of batches it has under way.
+//!
+//! A part is **uploading** from when it is admitted until some validator begins to reply, and **out**
+//! until it is answered. Each has a limit, and what does not fit waits here, where it costs nothing.
+//!
+//! | Limit on | Is | So that |
+//! | --- | --- | --- |
+//! | uploading | what the uplink lately carried in [`SPAN`], counting every copy | parts on a thin uplink do not all time out together |
+//! | out | raised by prompt answers, lowered by late ones, and halved when a part finds no room at any validator | a large cycle waits here, where a small one can pass it, and overload does not feed itself |
+//!
+//! Small cycles have a lane of their own, with the same limits. Within a lane, cycles take turns.
+//! `journal/decisions/086-a-window-for-the-venue.md` has the measurements.
+
+use std::time::Duration;
+
+use tidewater_types::Batch;
+use tokio::time::Instant;
+
+use crate::Escape;
+use crate::delivery::WAIT;
+
+/// How long what is uploading should take. It is longer than any round trip on Earth.
+pub(crate) const SPAN: Duration = Duration::from_millis(500);
+/// The first limit on uploading, which is 170 Mbit/s. The largest part fits with all its copies. Below
+/// this the uplink is **thin**.
+const FIRST_UPLOAD_BYTES: usize = 10 << 20;
+/// That is 2 Mbit/s. When no more than this is slow to upload, the validators are the likelier cause.
+const LEAST_UPLOAD_BYTES: usize = 128 << 10;
+/// A cycle of a million, with all its copies.
+const MOST_UPLOAD_BYTES: usize = 128 << 20;
+/// The first limit on what is out. It is a little more than validators carry at once for a venue that
+/// is alone, so more would only wait in their queues. Late answers lower it no further.
+const FIRST_OUT_BYTES: usize = 4 << 20;
+/// An answer is late after this long, or half as long again as the quickest lately, if that is more.
+pub(crate) const LATE_AFTER: Duration = Duration::from_secs(1);
+/// About the main job's largest cycle, so no refusal can make that wait for itself.
+pub(crate) const LEAST_OUT_BYTES: usize = 512 << 10;
+/// Refusals within this time of each other are about the same excess.
+pub(crate) const HALVED_ONCE_IN: Duration = Duration::from_secs(1);
+/// A cycle of up to this size takes the small lane.
+const SMALL_CYCLE_BYTES: usize = 64 << 10;
+/// The most parts that are out in one lane. Each is a request at several validators, however small.
+const MOST_PARTS: usize = 1024;
+/// The two lanes.
+const LARGE: usize = 0;
+const SMALL: usize = 1;
+
+/// One client's limits, and what counts against them.
+pub struct Limits {
+    /// By lane.
+    uploading_bytes: [usize; 2],
+    out_bytes: [usize; 2],
+    out_parts: [usize; 2],
+    upload_limit: usize,
+    /// What the uplink last carried in a span, even if that is below the least limit.
+    measured_bytes: usize,
+    /// When a stuck part last lowered the limit.
+    cut_at: Option<Instant>,
+    /// All that has ever been uploaded.
+    uploaded_bytes: u64,
+    out_limit: usize,
+    halved_at: Option<Instant>,
+    /// The least wait for a large cycle's part. It creeps up, so that an old one is forgotten.
+    least_wait: Duration,
+}
+
+/// Batches that are next in their cycle.
+#[derive(Clone, Copy)]
+pub struct Offer<'a> {
+    /// The size of each. There is one at least.
+    pub sizes: &'a [usize],
+    /// The size of the whole cycle.
+    pub cycle_bytes: usize,
+    /// How many validators they would go to, with standbys.
+    pub copies: usize,
+    /// Whether parts that are out get no answer until these have gone. They then wait only for the
+    /// uplink, and behind no other cycle.
+    pub is_awaited: bool,
+}
+
+/// Leave to send the first batches of an offer, until it is [released](Limits::release).
+pub struct Lease {
+    lane: usize,
+    /// How many batches.
+    pub count: usize,
+    /// Whether they go without standbys, because the cycle's copies would crowd a thin uplink.
+    pub goes_alone: bool,
+    bytes: usize,
+    /// Its bytes in all their copies.
+    all_bytes: usize,
+    is_uploading: bool,
+    admitted_at: Instant,
+}
+
+/// The start of a request, from which the uplink's speed is measured.
+#[derive(Clone, Copy)]
+pub struct Mark {
+    /// When.
+    pub at: Instant,
+    uploaded_bytes: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            uploading_bytes: [0; 2],
+            out_bytes: [0; 2],
+            out_parts: [0; 2],
+            upload_limit: FIRST_UPLOAD_BYTES,
+            measured_bytes: 0,
+            cut_at: None,
+            uploaded_bytes: 0,
+            out_limit: FIRST_OUT_BYTES,
+            halved_at: None,
+            least_wait: Duration::MAX,
+        }
+    }
+}
+
+impl Offer<'_> {
+    pub(crate) fn lane(&self) -> usize {
+        if self.cycle_bytes <= SMALL_CYCLE_BYTES { SMALL } else { LARGE }
+    }
+}
+
+impl Limits {
+    /// Admits as many batches as the uplink should carry in one span, if there is room for any.
+    pub fn admit(&mut self, offer: Offer<'_>, now: Instant) -> Option<Lease> {
+        let (lane, limit) = (offer.lane(), self.upload_limit);
+        let is_full = self.out_bytes[lane] >= self.out_limit || self.out_parts[lane] >= MOST_PARTS;
+        if self.uploading_bytes[lane] >= limit || is_full && !offer.is_awaited {
+            return None;
+        }
+        let goes_alone = limit < FIRST_UPLOAD_BYTES && offer.cycle_bytes * offer.copies > limit;
+        let copies = if goes_alone { 1 } else { offer.copies };
+        let (mut count, mut bytes) = (1, offer.sizes[0]);
+        while let Some(size) = offer.sizes.get(count).filter(|&it| (bytes + it) * copies <= limit) {
+            (count, bytes) = (count + 1, bytes + size);
+        }
+        let (all_bytes, is_uploading) = (bytes * copies, true);
+        self.uploading_bytes[lane] += all_bytes;
+        self.out_bytes[lane] += bytes;
+        self.out_parts[lane] += 1;
+        Some(Lease { lane, count, goes_alone, bytes, all_bytes, is_uploading, admitted_at: now })
+    }
+
+    /// Frees a part's room, whether or not it was answered.
+    pub fn release(&mut self, lease: &Lease) {
+        if lease.is_uploading {
+            self.uploading_bytes[lease.lane] -= lease.all_bytes;
+        }
+        self.out_bytes[lease.lane] -= lease.bytes;
+        self.out_parts[lease.lane] -= 1;
+    }
+
+    /// Takes it that every validator that had a part has said to retry later. One validator's word
+    /// is not enough, or any liar could hold the venue back.
+    pub fn crowded_out(&mut self, now: Instant) {
+        if self.halved_at.is_none_or(|at| now >= at + HALVED_ONCE_IN) {
+            let used = self.out_bytes[LARGE].max(self.out_bytes[SMALL]).min(self.out_limit);
+            (self.out_limit, self.halved_at) = ((used / 2).max(LEAST_OUT_BYTES), Some(now));
+        }
+    }
+
+    /// Notes the start of a request.
+    pub fn mark(&self, now: Instant) -> Mark {
+        Mark { at: now, uploaded_bytes: self.uploaded_bytes }
+    }
+
+    /// Takes it that a validator has read the request that began at `mark`. The first one speaks for
+    /// all the copies, since any other may be dark.
+    pub fn uploaded(&mut self, lease: &mut Lease, mark: Mark, now: Instant) {
+        if !std::mem::take(&mut lease.is_uploading) {
+            return;
+        }
+        let took = now - mark.at;
+        self.uploaded_bytes += lease.all_bytes as u64;
+        let carried = (self.uploaded_bytes - mark.uploaded_bytes) as f64;
+        let in_a_span = (carried * SPAN.div_duration_f64(took)) as usize;
+        // A quick upload shows only the least that the uplink carries.
+        let was_full = took > SPAN && self.uploading_bytes[lease.lane] > LEAST_UPLOAD_BYTES;
+        if was_full || in_a_span > self.upload_limit {
+            self.set_upload_limit(in_a_span);
+            // A small part is read before its other copies have left, so it overstates the pace.
+            if was_full || lease.lane == LARGE {
+                self.measured_bytes = in_a_span;
+            }
+        }
+        self.uploading_bytes[lease.lane] -= lease.all_bytes;
+    }
+
+    /// Takes it that every batch of the part has its answer.
+    pub fn answered(&mut self, lease: &Lease, now: Instant) {
+        let wait = now - lease.admitted_at;
+        if lease.lane == LARGE {
+            self.least_wait = wait.min(self.least_wait.saturating_add(wait / 256));
+        }
+        let is_late = wait > LATE_AFTER.max(self.least_wait.saturating_add(self.least_wait / 2));
+        self.out_limit = match self.out_limit {
+            limit if limit < FIRST_OUT_BYTES => limit + lease.bytes / 2,
+            limit if is_late => (limit - lease.bytes.min(limit)).max(FIRST_OUT_BYTES),
+            // A limit that is far from reached has not been shown to be too low.
+            limit if 2 * self.out_bytes[lease.lane] > limit => limit + lease.bytes,
+            limit => limit,
+        };
+    }
+
+    /// Whether the uplink is thin, or has carried too little to tell.
+    pub(crate) fn may_be_thin(&self) -> bool {
+        self.upload_limit < FIRST_UPLOAD_BYTES || self.uploaded_bytes < FIRST_UPLOAD_BYTES as u64
+    }
+
+    /// Whether other parts are uploading beside this one, which the least limit would have kept
+    /// waiting.
+    pub(crate) fn is_crowded(&self, lease: &Lease) -> bool {
+        let uploading = self.uploading_bytes[lease.lane];
+        lease.is_uploading && lease.bytes.min(uploading - lease.all_bytes) > LEAST_UPLOAD_BYTES
+    }
+
+    /// Whether a second copy of the part would delay the first by much. One copy is more than the
+    /// uplink carries in a span, or the uplink is not known to carry even the least limit.
+    pub(crate) fn is_filled_by(&self, lease: &Lease) -> bool {
+        lease.bytes > self.upload_limit
+            || lease.goes_alone && self.measured_bytes <= LEAST_UPLOAD_BYTES
+    }
+
+    /// How long a copy that began at `mark` should take, beside all that has shared the uplink with
+    /// it. It is `None` unless the uplink has been measured since it was stuck.
+    pub(crate) fn time_to_upload(&self, lease: &Lease, mark: Mark) -> Option<Duration> {
+        let own = if lease.is_uploading { 0 } else { lease.bytes };
+        let passed = (self.uploaded_bytes - mark.uploaded_bytes) as usize;
+        let bytes = own + passed + self.uploading_bytes[lease.lane];
+        let measured = self.measured_bytes;
+        (measured > 0).then(|| SPAN.mul_f64(bytes as f64 / measured as f64))
+    }
+
+    /// Takes it that the part was stuck, and lowers the limit once for all that were admitted with it.
+    pub(crate) fn stuck(&mut self, lease: &Lease, now: Instant) {
+        if self.cut_at.is_none_or(|at| at <= lease.admitted_at) {
+            // The uplink carries under half of this in a span, and the next upload will show how much.
+            let uploading =
+                self.uploading_bytes[lease.lane].max(lease.all_bytes).min(self.upload_limit);
+            self.set_upload_limit(uploading / 16);
+            (self.measured_bytes, self.cut_at) = (0, Some(now));
+        }
+    }
+
+    fn set_upload_limit(&mut self, bytes: usize) {
+        self.upload_limit = bytes.clamp(LEAST_UPLOAD_BYTES, MOST_UPLOAD_BYTES);
+    }
+}
+
+impl Lease {
+    /// How the part, which is these `batches`, gets past a bad carrier.
+    pub fn escape(&self, usual: Escape, batches: &[Batch]) -> Escape {
+        if !self.goes_alone {
+            return usual;
+        }
+        // Its upload may take two spans, and copies that were sent meanwhile would slow it further.
+        let mut overdue = usual.overdue + 2 * SPAN;
+        // A slice cannot be cut to fit a span, and its answer is not due before the others have gone.
+        if batches.iter().any(|batch| batch.slice().is_some()) {
+            overdue += WAIT;
+        }
+        Escape { standbys: 0, overdue, ..usual }
+    }
+
+    /// Whether the part could go again with fewer batches or copies, and is large enough to need that.
+    pub(crate) fn can_shrink(&self) -> bool {
+        (self.count > 1 || self.all_bytes > self.bytes) && self.all_bytes > LEAST_UPLOAD_BYTES
+    }
+
+    /// When the part is stuck, if it is still uploading then.
+    pub(crate) fn stuck_at(&self) -> Option<Instant> {
+        (self.is_uploading && self.can_shrink()).then(|| self.admitted_at + 2 * SPAN)
+    }
+
+    pub(crate) fn is_uploading(&self) -> bool {
+        self.is_uploading
+    }
+
+    #[cfg(test)]
+    pub(crate) fn all_bytes(&self) -> usize {
+        self.all_bytes
+    }
+}

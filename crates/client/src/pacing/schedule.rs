@@ -1,0 +1,108 @@
+//! Which of one cycle's batches go next.
+//!
+//! Invariant: chained batches go one part at a time, in their order. But a net's slices go
+//! all at once, since none is answered until all have come.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use tidewater_types::{Batch, ValidatorId};
+
+use super::Offer;
+use crate::delivery::request_sizes;
+use crate::routing::{Order, Part, Route};
+use crate::sender::is_chained;
+
+/// Batches that travel together.
+pub struct Load {
+    /// Their places in the cycle.
+    pub places: Range<usize>,
+    /// Where among the validators they start.
+    pub part: Part,
+}
+
+/// What one cycle has yet to send, and how much of it is out.
+pub struct Schedule {
+    batches: Vec<Batch>,
+    sizes: Vec<usize>,
+    cycle_bytes: usize,
+    copies: usize,
+    is_chained: bool,
+    waiting: VecDeque<Load>,
+    out: usize,
+    /// No part that is out is answered before every batch below this place has gone.
+    awaited_below: usize,
+}
+
+impl Schedule {
+    /// Cuts a cycle into parts, for the carriers `via` or else the best of `order`.
+    pub fn new(batches: &[Batch], order: &Order, via: &[ValidatorId], standbys: usize) -> Self {
+        let sizes = Vec::from_iter(request_sizes(batches));
+        let is_chained = is_chained(batches) && batches.iter().any(|it| it.slice().is_none());
+        let mut parts = Route { order, via, chained: is_chained }.parts(&sizes);
+        if is_chained {
+            // One carrier takes all of it.
+            let first = Route { order, via, chained: true }.parts(&sizes[..1]).swap_remove(0);
+            for part in &mut parts {
+                let batches = std::mem::replace(part, first.clone()).batches;
+                part.batches = batches;
+            }
+        }
+        let load = |part: Part| Load { places: part.batches.clone(), part };
+        Self {
+            batches: batches.to_vec(),
+            cycle_bytes: sizes.iter().sum(),
+            sizes,
+            copies: via.len().max(1) + standbys,
+            is_chained,
+            waiting: parts.into_iter().map(load).collect(),
+            out: 0,
+            awaited_below: 0,
+        }
+    }
+
+    /// The batches that may go now, if the window has room.
+    pub fn offer(&self) -> Option<Offer<'_>> {
+        let next = self.waiting.front()?;
+        let is_awaited = self.out > 0 && next.places.start < self.awaited_below;
+        let (sizes, cycle_bytes) = (&self.sizes[next.places.clone()], self.cycle_bytes);
+        let offer = Offer { sizes, cycle_bytes, copies: self.copies, is_awaited };
+        (!self.is_chained || is_awaited || self.out == 0).then_some(offer)
+    }
+
+    /// Takes the first `count` batches of the offer. They are out until they are answered or put back.
+    pub fn take(&mut self, count: usize) -> (Load, Vec<Batch>) {
+        let Load { places, part } = self.waiting.pop_front().expect("it was offered");
+        let end = places.start + count;
+        if end < places.end {
+            self.waiting.push_front(Load { places: end..places.end, part: part.clone() });
+        }
+        let places = places.start..end;
+        self.awaited_below = self.awaited_below.max(end_of_nets(&self.batches, &places));
+        self.out += 1;
+        (Load { places: places.clone(), part }, self.batches[places].to_vec())
+    }
+
+    /// Notes that every batch of one load has its answer.
+    pub fn answered(&mut self) {
+        self.out -= 1;
+    }
+
+    /// Has a load offered again, before any other.
+    pub(crate) fn put_back(&mut self, load: Load) {
+        self.out -= 1;
+        self.waiting.push_front(load);
+    }
+
+    /// Whether every batch has its answer.
+    pub fn is_done(&self) -> bool {
+        self.waiting.is_empty() && self.out == 0
+    }
+}
+
+/// The place after the last slice of any net that has a slice at these `places`, or 0.
+fn end_of_nets(batches: &[Batch], places: &Range<usize>) -> usize {
+    let is_later_slice = |batch: &&Batch| batch.slice().is_some_and(|slice| slice.index > 0);
+    let last_slice = places.clone().rfind(|&place| batches[place].slice().is_some());
+    last_slice.map_or(0, |at| at + 1 + batches[at + 1..].iter().take_while(is_later_slice).count())
+}
