@@ -24,30 +24,59 @@ pub struct Options {
     /// The validator's config file.
     #[arg(long, value_name = "FILE")]
     pub config: PathBuf,
-    /// How to lie. Give several, each with its `--from-file`, and the latest to start wins.
-    #[arg(long, required = true)]
-    pub behaviour: Vec<Behaviour>,
-    /// A file that holds, once it exists, when to start: milliseconds since the Unix epoch.
-    #[arg(long, value_name = "FILE", required = true)]
-    pub from_file: Vec<PathBuf>,
-    /// For each behaviour in turn, the liars that share it, such as 1,4,7 [default: all of them].
-    #[arg(long, value_name = "LIST", value_parser = crew)]
-    pub crew: Vec<ValidatorSet>,
-    /// For each behaviour in turn, whether it also sits on batches [default: false].
-    #[arg(long, value_name = "BOOL")]
-    pub sit_on_batches: Vec<bool>,
-    /// The other liars.
-    #[arg(long, value_delimiter = ',', value_parser = clap::value_parser!(u16).range(..MAX_VALIDATORS as i64))]
-    pub accomplices: Vec<u16>,
-    /// The key file of an accomplice, with which it may sign twins. Give one for each.
-    #[arg(long, value_name = "FILE")]
-    pub accomplice_key: Vec<PathBuf>,
     /// Where to keep the count of lies, as JSON.
     #[arg(long, value_name = "FILE")]
     pub tally: PathBuf,
+    /// Stay honest until this file exists. It then holds the options below, one to a line.
+    #[arg(long, value_name = "FILE", conflicts_with = "behaviour")]
+    pub script_file: Option<PathBuf>,
+    #[command(flatten)]
+    script: Script,
 }
 
-impl Options {
+/// What one liar does, when, and with whom.
+#[derive(Clone, Debug, clap::Parser)]
+#[command(no_binary_name = true)]
+struct Script {
+    /// How to lie. Give several, each with its `--from-file`, and the latest to start wins.
+    #[arg(long)]
+    behaviour: Vec<Behaviour>,
+    /// A file that holds, once it exists, when to start: milliseconds since the Unix epoch.
+    #[arg(long, value_name = "FILE")]
+    from_file: Vec<PathBuf>,
+    /// For each behaviour in turn, the liars that share it, such as 1,4,7 [default: all of them].
+    #[arg(long, value_name = "LIST", value_parser = crew)]
+    crew: Vec<ValidatorSet>,
+    /// For each behaviour in turn, whether it also sits on batches [default: false].
+    #[arg(long, value_name = "BOOL")]
+    sit_on_batches: Vec<bool>,
+    /// The other liars.
+    #[arg(long, value_delimiter = ',', value_parser = clap::value_parser!(u16).range(..MAX_VALIDATORS as i64))]
+    accomplices: Vec<u16>,
+    /// The key file of an accomplice, with which it may sign twins. Give one for each.
+    #[arg(long, value_name = "FILE")]
+    accomplice_key: Vec<PathBuf>,
+    /// Send no vertex in a round that it would lead.
+    #[arg(long)]
+    never_lead: bool,
+}
+
+impl Script {
+    /// Gives `role` all that it needs before its first cue.
+    fn brief(&self, role: &Role, chain: &Chain) -> anyhow::Result<()> {
+        ensure!(
+            !self.behaviour.is_empty() && self.behaviour.len() == self.from_file.len(),
+            "give a --behaviour, and one --from-file for each"
+        );
+        let keys = self.accomplice_key.iter().map(|file| key_and_owner(file, chain));
+        role.lend_keys(keys.collect::<anyhow::Result<Vec<_>>>()?);
+        role.conspire(self.accomplices());
+        if self.never_lead {
+            role.keep_from_leading();
+        }
+        Ok(())
+    }
+
     fn accomplices(&self) -> ValidatorSet {
         self.accomplices.iter().copied().map(ValidatorId).collect()
     }
@@ -103,24 +132,22 @@ impl Tally {
 
 /// Runs the liar until it is signalled.
 pub fn run(options: &Options) -> anyhow::Result<()> {
-    ensure!(
-        options.behaviour.len() == options.from_file.len(),
-        "give one --from-file for each --behaviour"
-    );
     start_logging();
-    let role = Arc::new(Role::default());
+    let is_understudy = options.script_file.is_some();
+    let role = Arc::new(if is_understudy { Role::understudy() } else { Role::default() });
     // A liar that is restarted goes on counting.
     role.count(Tally::read(&options.tally).lies as usize);
     let mut config = NodeConfig::load(&options.config)?;
     let chain = load_chain(&config.genesis)?;
-    let keys = options.accomplice_key.iter().map(|file| key_and_owner(file, &chain));
-    role.lend_keys(keys.collect::<anyhow::Result<Vec<_>>>()?);
+    if !is_understudy {
+        options.script.brief(&role, &chain)?;
+    }
     let links = Links::interposed(&mut config, options.tally.with_file_name("links.toml"));
-    let (directed, script) = (role.clone(), options.clone());
+    let (directed, orders) = (role.clone(), options.clone());
     let director = thread::Builder::new().name("role".into());
-    director.spawn(move || direct(&directed, &script, links))?;
+    director.spawn(move || direct(&directed, orders, &chain, links))?;
 
-    serve(&config, &role, options.accomplices())?;
+    serve(&config, &role, options.script.accomplices())?;
     Tally::write(&role, &options.tally).context("cannot write the tally")
 }
 
@@ -172,15 +199,23 @@ impl Links {
 }
 
 /// Follows the cues, cuts links and keeps the tally, for as long as the process lives.
-fn direct(role: &Role, options: &Options, mut links: Links) {
-    let mut starts: Vec<Option<Timestamp>> = vec![None; options.from_file.len()];
+fn direct(role: &Role, options: Options, chain: &Chain, mut links: Links) {
+    let Options { mut script, mut script_file, tally, .. } = options;
+    let mut starts: Vec<Option<Timestamp>> = Vec::new();
     for turn in 0u64.. {
-        for (start, path) in starts.iter_mut().zip(&options.from_file) {
+        if let Some(text) = script_file.as_ref().and_then(|path| fs::read_to_string(path).ok()) {
+            (script, script_file) = (clap::Parser::parse_from(text.lines()), None);
+            if let Err(error) = script.brief(role, chain) {
+                tracing::warn!(%error, "cannot follow its script");
+            }
+        }
+        starts.resize(script.from_file.len(), None);
+        for (start, path) in starts.iter_mut().zip(&script.from_file) {
             *start =
                 start.or_else(|| fs::read_to_string(path).ok()?.trim().parse().ok().map(Timestamp));
         }
         let now = wall_clock();
-        let cues = starts.iter().zip(0..).map(|(at, entry)| (at, options.part(entry)));
+        let cues = starts.iter().zip(0..).map(|(at, entry)| (at, script.part(entry)));
         let due = cues.filter(|(at, _)| at.is_some_and(|at| at <= now));
         if let Some((_, part)) = due.max_by_key(|(at, part)| (**at, part.behaviour)) {
             role.cast(part);
@@ -189,7 +224,7 @@ fn direct(role: &Role, options: &Options, mut links: Links) {
             tracing::warn!(%error, "cannot choose its links");
         }
         if turn % CUES_FOR_A_TALLY == 0
-            && let Err(error) = Tally::write(role, &options.tally)
+            && let Err(error) = Tally::write(role, &tally)
         {
             tracing::warn!(%error, "cannot write the tally");
         }

@@ -31,10 +31,28 @@ pub struct Role {
     keys: OnceLock<BTreeMap<ValidatorId, SecretKey>>,
     unlinked: Mutex<ValidatorSet>,
     is_flat_out: AtomicBool,
+    never_leads: AtomicBool,
+    is_understudy: bool,
+    late_accomplices: OnceLock<ValidatorSet>,
     lies: AtomicU64,
 }
 
 impl Role {
+    /// The role of a validator that may yet be made a liar, by [`Self::conspire`].
+    pub fn understudy() -> Self {
+        Self { is_understudy: true, ..Self::default() }
+    }
+
+    /// Tells it who the liars are, if that was not known at its start. Only the first call counts.
+    pub fn conspire(&self, accomplices: ValidatorSet) {
+        self.late_accomplices.get_or_init(|| accomplices);
+    }
+
+    /// Has it send no vertex in a round that it would lead.
+    pub fn keep_from_leading(&self) {
+        self.never_leads.store(true, Relaxed);
+    }
+
     /// Lies in this way from the next step on, together with every accomplice.
     pub fn assume(&self, behaviour: Behaviour) {
         self.cast(Part { behaviour, crew: None, sits_on_batches: false });
@@ -71,6 +89,18 @@ impl Role {
     /// and how many links it has cut.
     pub fn lies(&self) -> u64 {
         self.lies.load(Relaxed)
+    }
+
+    pub(super) fn is_understudy(&self) -> bool {
+        self.is_understudy
+    }
+
+    pub(super) fn late_accomplices(&self) -> Option<ValidatorSet> {
+        self.late_accomplices.get().copied()
+    }
+
+    pub(super) fn never_leads(&self) -> bool {
+        self.never_leads.load(Relaxed)
     }
 
     pub(super) fn is_flat_out(&self) -> bool {

@@ -1,6 +1,7 @@
 //! Workloads: a ledger, a trace of what venues send, and a scenario. `docs/reference/lab.md` gives
 //! the files.
 
+mod casting;
 mod decrees;
 pub mod netting;
 mod pest;
@@ -15,6 +16,7 @@ use anyhow::Result;
 use tidewater_node::{DelayProfile, FileKind, load_ledger};
 use tidewater_types::{Flaw, Genesis, LedgerFile, SecretKey, ValidatorEntry};
 
+pub use casting::{Leaders, Swaps};
 pub use decrees::PlannedDecree;
 pub use pest::{Pest, PestKind};
 pub use regions::worst_regions_first;

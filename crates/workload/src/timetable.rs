@@ -165,6 +165,7 @@ mod tests {
             at_s: at_s.into(),
             action,
             validators: validators.iter().copied().map(ValidatorId).collect(),
+            with_leader: false,
         };
         Scenario {
             faults: faults.iter().zip(1..).map(fault).collect(),

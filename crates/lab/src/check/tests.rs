@@ -247,8 +247,8 @@ fn one_validator_may_be_behind_another() {
 #[test]
 fn a_line_sent_without_a_quorum_may_commit_only_after_the_heal() {
     let validators = vec![ValidatorId(0), ValidatorId(1)];
-    let cut = Fault { at_s: 1.0, action: Action::Partition, validators };
-    let heal = Fault { at_s: 5.0, action: Action::Heal, validators: vec![] };
+    let cut = Fault { at_s: 1.0, action: Action::Partition, validators, with_leader: false };
+    let heal = Fault { at_s: 5.0, action: Action::Heal, validators: vec![], with_leader: false };
     let scenario = Scenario { faults: vec![cut, heal], ..Scenario::calm(4, "none", 0.0) };
     let broken_by = |due_ms, commit_ms| {
         let (venue, kind, first_commit_ms) = (VenueId(0), LineKind::Ordinary, Some(commit_ms));

@@ -63,7 +63,8 @@ mod tests {
         };
         let cutting = |ids: &[u16]| {
             let validators = ids.iter().copied().map(ValidatorId).collect();
-            let faults = vec![Fault { at_s: 2.5, action: Action::Cut, validators }];
+            let faults =
+                vec![Fault { at_s: 2.5, action: Action::Cut, validators, with_leader: false }];
             plan(&Scenario { faults, ..Scenario::calm(4, "none", 0.0) }, &hosts)
         };
         let cut = &cutting(&[1, 3]).unwrap()[0];

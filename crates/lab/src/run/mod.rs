@@ -6,6 +6,7 @@
 mod cuts;
 mod disk;
 mod hosts;
+mod leaders;
 mod options;
 mod presence;
 
@@ -41,6 +42,11 @@ pub fn run(options: &Options) -> Result<bool> {
     options.hosts.check()?;
     let workload = Workload::open(&options.dir)?;
     if options.print_cuts || options.real_cuts {
+        ensure!(
+            workload.scenario.cast_at_ms().is_none(),
+            "real cuts are planned before the leaders are known; leave out `with_leader` and \
+             `without_leader`, or imitate the cuts"
+        );
         let cuts = cuts::plan(&workload.scenario, &options.hosts)?;
         if options.print_cuts {
             println!("{}", serde_json::to_string(&cuts)?);
@@ -66,12 +72,17 @@ async fn run_alone(options: &Options, workload: &Workload, trace: Trace) -> Resu
     let ports = Ports::claim(workload.scenario.with_spares().size())?;
     let dir = options.data.as_ref().unwrap_or(&options.out).join(&name);
     let scratch = Scratch::new(&dir)?;
-    let site = Site::new(options, workload, &trace, &dir, &name, ports.endpoints())?;
+    let mut site = Site::new(options, workload, &trace, &dir, &name, ports.endpoints())?;
     fs::remove_dir_all(site.logs()).ok();
 
     let mut validators = site.validators()?;
     validators.start(&site.ours)?;
     eprintln!("waiting for {} validators to commit", site.ours.len());
+    if site.run.scenario.cast_at_ms().is_some() {
+        validators.until_ready().await?;
+        site.cast().await?;
+        validators.cast(&site.run.scenario)?;
+    }
     let venues = site.venues(trace, Share { part: 0, parts: 1 })?;
     validators.until_ready().await?;
     let players = venues.connect().await?;
@@ -80,10 +91,12 @@ async fn run_alone(options: &Options, workload: &Workload, trace: Trace) -> Resu
     validators.publish_timetable(&clock, &site.imitated_cuts())?;
     let metering = site.meter(clock, validators.roster());
     let mut supervisor = validators.follow_scenario(clock, 0);
-    let played = tokio::select! {
+    let miscast = site.confirm_cast(clock);
+    let mut played = tokio::select! {
         played = venues.play(players, clock) => played?,
         error = disk::outgrown(options, &dir) => return Err(error),
     };
+    played.unchecked.extend(miscast.await?);
     metering.await?;
     supervisor.stop();
     drop(scratch);
@@ -109,17 +122,18 @@ async fn run_part(
     // deletes it.
     let _tidy = Tidy(dir.clone());
     let endpoints = hosts.endpoints(workload.scenario.with_spares());
-    let site = Site::new(options, workload, &trace, &dir, &name, endpoints)?;
+    let mut site = Site::new(options, workload, &trace, &dir, &name, endpoints)?;
     let path = options.out.join(format!("host-{index}-{}{}", wall_clock(), report::RECORD_SUFFIX));
     match hosts.share() {
         Some(share) => {
             let (_, port) = hosts.presence_addresses(workload.scenario.with_spares())[share.part];
             let _present = presence::show(port).await?;
+            site.cast().await?;
             play_venues(&site, site.venues(trace, share)?, clock, &path).await
         }
         None => {
             drop(trace);
-            hold_validators(&site, clock, &path).await
+            hold_validators(&mut site, clock, &path).await
         }
     }
 }
@@ -132,7 +146,9 @@ async fn play_venues(site: &Site<'_>, venues: Venues, clock: Clock, path: &Path)
         eprintln!("{LATE}");
     }
     let metering = site.meter(clock, meter::Roster::default());
+    let miscast = site.confirm_cast(clock);
     let mut played = venues.play(players, clock).await?;
+    played.unchecked.extend(miscast.await?);
     metering.await?;
     if late {
         played.warnings.push(LATE.into());
@@ -143,16 +159,24 @@ async fn play_venues(site: &Site<'_>, venues: Venues, clock: Clock, path: &Path)
     report::conclude(passed, &unchecked)
 }
 
-async fn hold_validators(site: &Site<'_>, clock: Clock, path: &Path) -> Result<bool> {
+async fn hold_validators(site: &mut Site<'_>, clock: Clock, path: &Path) -> Result<bool> {
     let mut validators = site.validators()?;
     validators.until_folders_are_free().await;
+    let mut waiting = site.ours.clone();
+    if site.run.scenario.cast_at_ms().is_some() {
+        if !site.cast_file().exists() {
+            validators.start(&std::mem::take(&mut waiting))?;
+        }
+        site.cast().await?;
+        validators.cast(&site.run.scenario)?;
+    }
     validators.publish_timetable(&clock, &site.imitated_cuts())?;
     // Faults that fell due while this machine was down are over, but the dead stay dead.
     let next_ms = clock.now_ms().max(0.0).ceil() as u64;
     let dead =
         next_ms.checked_sub(1).map(|ms| site.run.scenario.standing(ms).dead).unwrap_or_default();
-    validators
-        .start(&Vec::from_iter(site.ours.iter().copied().filter(|&id| !dead.contains(id))))?;
+    waiting.retain(|id| !dead.contains(*id));
+    validators.start(&waiting)?;
 
     site.meter(clock, validators.roster());
     let supervisor = validators.follow_scenario(clock, next_ms);
@@ -239,6 +263,30 @@ impl<'a> Site<'a> {
             testnet,
             usage: Arc::default(),
         })
+    }
+
+    /// Puts the leaders where the scenario asks for them. Every machine finds the same ones, and
+    /// one that has lost power goes by what it found before.
+    async fn cast(&mut self) -> Result<()> {
+        if self.run.scenario.cast_at_ms().is_none() {
+            return Ok(());
+        }
+        if let Ok(Ok(saved)) = fs::read(self.cast_file()).map(|it| serde_json::from_slice(&it)) {
+            self.run.scenario = saved;
+            return Ok(());
+        }
+        let leaders = leaders::find(self.testnet.chain()).await?;
+        self.run.scenario = self.run.scenario.clone().cast(&leaders);
+        Ok(fs::write(self.cast_file(), serde_json::to_vec(&self.run.scenario)?)?)
+    }
+
+    fn cast_file(&self) -> PathBuf {
+        self.testnet.dir().join("cast.json")
+    }
+
+    fn confirm_cast(&self, clock: Clock) -> tokio::task::JoinHandle<Option<String>> {
+        let chain = self.testnet.chain().clone();
+        tokio::spawn(leaders::confirm(chain, self.run.scenario.clone(), clock))
     }
 
     fn imitated_cuts(&self) -> Vec<Cut> {

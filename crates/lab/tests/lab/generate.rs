@@ -16,6 +16,8 @@ fn options(name: Name, dir: &Path) -> Options {
     let (dir, network) = (dir.into(), "world".into());
     Options {
         private: false,
+        with_leader: false,
+        without_leader: false,
         name,
         dir,
         validators: 150,

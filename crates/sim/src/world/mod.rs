@@ -194,7 +194,7 @@ impl<'a> World<'a> {
 
     /// The ordering state of the last certified height.
     pub(super) fn orderer(&self) -> Orderer {
-        let last = self.judge.log().last().expect("a height is certified");
+        let Some(last) = self.judge.log().last() else { return Orderer::first(&self.chain) };
         Orderer::resume(&self.chain, &last.resume).expect("an honest validator encoded it")
     }
 

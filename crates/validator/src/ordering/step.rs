@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::finality::Extent;
 use crate::parcels::Progress;
 use crate::parts::{Decided, Parts};
-use crate::proposer::ROUNDS_TO_ACKNOWLEDGE;
+use crate::proposer::{ROUNDS_TO_ACKNOWLEDGE, longest_wait};
 use crate::{Config, Memory, Message, Now, ReadIndex, Urgency};
 
 impl Ordering {
@@ -168,6 +168,11 @@ impl Ordering {
     /// Those who may anchor `round`, the likeliest first.
     pub(crate) fn leaders_of(&self, round: Round) -> Vec<ValidatorId> {
         self.orderer.leaders_in(&self.intake.graph, round)
+    }
+
+    /// See [`longest_wait`].
+    pub(crate) fn longest_wait(&self, round: Round) -> Option<Duration> {
+        longest_wait(&self.intake.graph, &self.orderer, round, self.config.tuning.waits)
     }
 
     /// Whether the vertices of `round` draw lots for its anchor.

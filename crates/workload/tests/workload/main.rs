@@ -1,5 +1,7 @@
 //! A workload's files are read as strictly as an operator's.
 
+mod casting;
+
 use std::fs;
 
 use tidewater_workload::Workload;

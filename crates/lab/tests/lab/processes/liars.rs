@@ -38,6 +38,19 @@ fn promises_hold_when_both_leaders_lie() {
     }
 }
 
+/// They are told only once the chain runs, and must not have to start again.
+#[test]
+fn the_primaries_can_be_made_the_liars() {
+    for behaviour in ["usurp", "hollow"] {
+        let liars = format!(
+            r#"{{ at_s = 0, validators = [0, 1], behaviour = "{behaviour}", with_leader = true }}"#
+        );
+        let scenario = format!("validators = 7\nliars = [{liars}]");
+        let report = Bench::generated("standard", 4).with("scenario.toml", &scenario).passes(&[]);
+        assert!(count(&report["lies"][behaviour]) > 0);
+    }
+}
+
 #[test]
 fn a_liar_that_wrote_its_own_vertices_can_go_on_to_another_behaviour() {
     let scenario = r#"
