@@ -17,6 +17,8 @@ const NS_FOR_A_BYTE_SENT: u64 = 1;
 const NS_FOR_A_BYTE_RECEIVED: u64 = 4;
 const NS_FOR_A_SIGNATURE_ALONE: u64 = 24_000;
 const NS_FOR_A_SIGNATURE_AMONG_OTHERS: u64 = 10_000;
+/// For each vertex that a walk visits, with all else that making a height does with it.
+const NS_FOR_A_VERTEX_VISITED: u64 = 400;
 /// With its share of the state root.
 const NS_FOR_A_TRANSACTION: u64 = 550;
 
@@ -34,14 +36,16 @@ impl Traffic {
     }
 }
 
-/// One step of a validator, in which it took in `received` and made these checks.
-pub(super) fn of_step(received: Traffic, checks: Effort) -> Duration {
+/// One step of a validator, in which it took in `received`, made these checks, and `visited` so
+/// many vertices to make heights.
+pub(super) fn of_step(received: Traffic, checks: Effort, visited: u64) -> Duration {
     Duration::from_nanos(
         NS_FOR_A_STEP
             + received.messages * NS_TO_RECEIVE
             + received.bytes * NS_FOR_A_BYTE_RECEIVED
             + checks.alone * NS_FOR_A_SIGNATURE_ALONE
-            + checks.together * NS_FOR_A_SIGNATURE_AMONG_OTHERS,
+            + checks.together * NS_FOR_A_SIGNATURE_AMONG_OTHERS
+            + visited * NS_FOR_A_VERTEX_VISITED,
     )
 }
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidewater_consensus::dag::walks;
 use tidewater_node::Participant;
 use tidewater_store::{CheckpointWriter, LogWriter, Scrubber, StoreReader};
 use tidewater_types::{AccountId, CertifiedHeader, Chain, Effort, Height};
@@ -115,11 +116,13 @@ impl Process {
 
     /// Steps the validator, and says how long that takes and what it checked. Its effects are queued.
     pub(super) fn step(&mut self, now: Now) -> (Duration, Effort) {
-        let ((), checks) = self.counted(|process| {
-            Effort::of(|| process.queues.effects.extend(process.validator.step(now)))
+        let (((), checks), visited) = self.counted(|process| {
+            walks::count(|| {
+                Effort::of(|| process.queues.effects.extend(process.validator.step(now)))
+            })
         });
         let received = std::mem::take(&mut self.queues.received);
-        (cost::of_step(received, checks), checks)
+        (cost::of_step(received, checks, visited), checks)
     }
 
     pub(super) fn serve(&mut self, request: Request) -> Vec<Bytes> {

@@ -8,6 +8,7 @@ mod graph;
 mod selection;
 mod valid;
 mod vertex;
+pub mod walks;
 
 pub use equivocation::Equivocation;
 pub use graph::{Graph, Node, Obstacle, Row};

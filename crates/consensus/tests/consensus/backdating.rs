@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use tidewater_consensus::testing::{Fixture, all_anchors, layers, parcel, slot};
+use tidewater_consensus::dag::walks;
+use tidewater_consensus::testing::{Figure, Fixture, all_anchors, layers, parcel, slot};
 use tidewater_consensus::{Draft, Graph, Orderer, ParcelId, Valid, Vertex};
 use tidewater_types::Timestamp;
 
@@ -43,6 +44,21 @@ fn paused_laggards_and_liars_cannot_backdate_a_parcel() {
     let mut orderer = Orderer::first(&fixture.chain);
     let height = std::iter::from_fn(|| orderer.next(&graph)).find(|it| it.parcels == [late]);
     assert_eq!(height.unwrap().time.ms, AFTER_THE_PAUSE);
+}
+
+/// Seven of 16 acknowledgements make the parcel ready, and are too few to bear out its time.
+#[test]
+fn a_parcel_that_is_too_young_to_be_borne_out_costs_no_walk_of_the_graph() {
+    let visited = |acks: &str| {
+        let mut figure = Figure::run(&format!(
+            "validators a b c d e f g h i j k l m n o p
+             rounds 1-6: all cite all
+             round 7: a b c d e f g cite all{acks}; others cite all
+             rounds 8-11: all cite all"
+        ));
+        walks::count(|| figure.extend("order all heights")).1
+    };
+    assert_eq!(visited(" and ack a7"), visited(""));
 }
 
 /// Two of four have acknowledged a draft in round 2, and the chain stalls after round 3. The liar
