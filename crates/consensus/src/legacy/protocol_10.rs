@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use tidewater_types::protocol::{CLOCK_SLACK_MS, PRESENCE_SHARE};
 use tidewater_types::{
-    Chain, DecodeError, Height, Protocol, Round, Time, ValidatorSet, Wire, wire_struct,
+    Chain, DecodeError, Height, Protocol, Round, Rules, Time, ValidatorSet, Wire, wire_struct,
 };
 
 use crate::availability::{Readiness, RoundRobin};
@@ -101,7 +101,7 @@ impl Orderer10 {
         let weight = parcels.iter().map(|parcel| u64::from(parcel.weight)).sum();
         *load = Load { of_last_height: weight, total: load.total + weight };
         *height = *height + 1;
-        schedule.advance(anchor, &decisions, &vertices, present, &self.protocol);
+        schedule.advance(anchor, &decisions, &vertices, present, (&self.protocol, Rules::of(10)));
         round_robin.lapse((round - depth).since(floor));
         let (height, time) = (*height, *time);
         Some(Commit { height, time, decisions, vertices, parcels, resume: self.prefix.encode() })

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tidewater_types::protocol::PRESENCE_SHARE;
 use tidewater_types::{
-    Batch, Chain, DecodeError, Height, Protocol, Reader, Round, Timestamp, ValidatorSet, Wire,
-    wire_struct,
+    Batch, Chain, DecodeError, Height, Protocol, Reader, Round, Rules, Timestamp, ValidatorSet,
+    Wire, wire_struct,
 };
 
 use crate::availability::{Readiness, RoundRobin};
@@ -143,7 +143,7 @@ impl Orderer9 {
         let weight = parcels.iter().map(|parcel| u64::from(parcel.weight)).sum();
         *load = Load { of_last_height: weight, total: load.total + weight };
         *height = *height + 1;
-        schedule.advance(anchor, &decisions, &vertices, present, &self.protocol);
+        schedule.advance(anchor, &decisions, &vertices, present, (&self.protocol, Rules::of(9)));
         round_robin.lapse((round - depth).since(floor));
         let (height, time, mut resume) = (*height, (*time).into(), Vec::new());
         self.prefix.put(&mut resume);

@@ -1,7 +1,7 @@
 //! Who is in the leader set, and who anchors when nobody in it does.
 
 use tidewater_consensus::Orderer;
-use tidewater_types::{Protocol, Round, ValidatorId, ValidatorSet};
+use tidewater_types::{Chain, Genesis, Protocol, Round, ValidatorId, ValidatorSet};
 
 use tidewater_consensus::testing::{Figure, set};
 
@@ -71,6 +71,27 @@ fn a_badly_placed_anchor_loses_its_seat_at_round_64_and_never_later() {
         add_round_far_from(&mut figure, round, later);
         assert_eq!(figure.orderer.leader_set(), leader_set);
     }
+}
+
+/// The first primary is cited as often as anyone, as it would be anywhere on earth.
+#[test]
+fn being_waited_for_keeps_no_first_primary_in_its_seat_but_did_in_protocol_11() {
+    let stays = |version| {
+        let mut figure = Figure::run("validators a b c d e f g");
+        let genesis =
+            Genesis { protocol_version: version, ..figure.fixture.chain.genesis().clone() };
+        figure.orderer = Orderer::first(&Chain::new(genesis).unwrap());
+        let primaries = |figure: &Figure, round: u64| {
+            ValidatorSet::from_iter(
+                [0, 1].map(|it| figure.orderer.leaders_of(Round(round + it))[0]),
+            )
+        };
+        let first = primaries(&figure, 2);
+        (1..=80).for_each(|round| add_round(&mut figure, round, None));
+        assert!(figure.orderer.reputations().iter().all(|it| it.strikes == 0));
+        (first & primaries(&figure, 81)).len()
+    };
+    assert_eq!([11, 12].map(stays), [2, 0]);
 }
 
 fn in_line(figure: &Figure, round: u64) -> ValidatorSet {

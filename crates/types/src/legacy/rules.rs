@@ -64,6 +64,8 @@ rules! {
         /// On a private chain a failure, and the answer to a mandate's holder, tell nothing of a
         /// funder, a restriction or a pledge that is not the signers' to read.
         keeps_reasons_private,
+        /// A primary's score stands still while it leads, so the first ones leave at the review.
+        freezes_leaders_scores,
     }
 }
 
