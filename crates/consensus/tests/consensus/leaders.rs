@@ -78,8 +78,11 @@ fn a_badly_placed_anchor_loses_its_seat_at_round_64_and_never_later() {
 fn being_waited_for_keeps_no_first_primary_in_its_seat_but_did_in_protocol_11() {
     let stays = |version| {
         let mut figure = Figure::run("validators a b c d e f g");
-        let genesis =
-            Genesis { protocol_version: version, ..figure.fixture.chain.genesis().clone() };
+        let genesis = Genesis {
+            protocol_version: version,
+            protocol: Protocol::default(),
+            ..figure.fixture.chain.genesis().clone()
+        };
         figure.orderer = Orderer::first(&Chain::new(genesis).unwrap());
         let primaries = |figure: &Figure, round: u64| {
             ValidatorSet::from_iter(

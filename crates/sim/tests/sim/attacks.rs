@@ -27,18 +27,16 @@ fn every_attack_that_was_found_is_safe_and_within_bounds() {
     });
 }
 
-/// Only some draws of the leaders pass the bound, and the first that does ends the test.
 #[test]
-#[should_panic(expected = "known issue C5")]
 fn the_attack_on_links_is_within_bounds_whichever_leaders_are_drawn() {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("attacks/links-10-0.toml");
     let found = Attack::load(&path).unwrap();
-    for renamings in 0..20 {
+    (0..20).into_par_iter().for_each(|renamings| {
         for attack in [found.clone(), Attack { seed: LIARS_LEAD, ..found.clone() }] {
             let figures =
                 attack.play_with(|plan| (plan.version_in_id, plan.renamings) = (11, renamings));
             assert!(figures.violation.is_none() && figures.unanswered == 0, "{figures}");
-            assert!(figures.are_within(attack.bounds()), "known issue C5: {renamings}: {figures}");
+            assert!(figures.are_within(attack.bounds()), "{renamings}: {figures}");
         }
-    }
+    });
 }
