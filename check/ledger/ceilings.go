@@ -80,6 +80,9 @@ func freedIDs(venue *wire.VenueLeaf, number uint64, charter *wire.Charter) (ids 
 func restore(venue *wire.VenueLeaf, freed []wire.Run) {
 	limit, runs := max(forgottenFrom, ceilingAbove(firstFreshID(venue))), slices.Clone(venue.Used)
 	for _, ids := range freed {
+		if ids.Last >= limit {
+			venue.Reopening = wire.Reopening{Set: true}
+		}
 		if ids.First < limit {
 			runs = append(runs, wire.Run{First: wire.NoncesOf(ids.First).First, Last: wire.NoncesOf(min(ids.Last, limit-1)).Last})
 		}

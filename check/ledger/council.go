@@ -215,8 +215,12 @@ func (s *State) begin(next council, handOver wire.Digest) {
 			s.venueTree.touch(uint64(number))
 		}
 	}
+	isUpgrade := s.charter.Version < 12 && next.charter.Version >= 12
 	s.council = next
 	s.handOver = handOver
+	if isUpgrade {
+		s.holdThoseDue()
+	}
 }
 
 func (c *council) nextEpoch() council {

@@ -7,21 +7,41 @@ import (
 	"tidewater/check/wire"
 )
 
-const mostGraceMs = 24 * 60 * 60 * 1000
+const (
+	mostGraceMs = 24 * 60 * 60 * 1000
+	noEndMs     = 1<<53 - 1
+)
 
-// holdAll does what a restart does to every venue. One that is held already keeps its time.
+// holdAll does what a restart does to every venue.
 func (s *State) holdAll() {
 	for number := range s.Venues {
-		venue := uint64(number)
-		s.holds[venue] = s.holds[venue]
-		s.Venues[venue].Reopening = wire.Reopening{Set: true}
-		raiseCeiling(&s.Venues[venue])
-		s.venueTree.touch(venue)
+		s.Venues[number].Reopening = wire.Reopening{Set: true}
+		raiseCeiling(&s.Venues[number])
+		s.venueTree.touch(uint64(number))
+	}
+	s.holdThoseDue()
+}
+
+// holdThoseDue begins a new hold on each venue that has yet to reopen.
+func (s *State) holdThoseDue() {
+	holds := map[uint64]wire.Option{}
+	for number, venue := range s.Venues {
+		if venue.Reopening == (wire.Reopening{Set: true}) {
+			holds[uint64(number)] = wire.Option{}
+		}
+	}
+	if len(holds) > 0 {
+		s.clearLapsedPledges()
+		s.holds = holds
+		s.disputePledges(s.nowMs)
 	}
 }
 
 // dateHolds brings each hold's time down to that of the height which is about to run.
 func (s *State) dateHolds(nowMs uint64) {
+	if slices.Contains(slices.Collect(maps.Values(s.holds)), wire.Option{}) {
+		s.disputePledges(nowMs)
+	}
 	for venue, since := range s.holds {
 		if !since.Set || nowMs < since.Value {
 			s.holds[venue] = wire.Some(nowMs)
@@ -29,17 +49,45 @@ func (s *State) dateHolds(nowMs uint64) {
 	}
 }
 
+// disputePledges marks each pledge that has a held side, and ends before ms.
+func (s *State) disputePledges(ms uint64) {
+	for id, p := range s.profiles {
+		_, isPledgeeHeld := s.holds[p.Pledge.Venue]
+		if p.Restriction == wire.Pledged && p.Pledge.Until < ms && (isPledgeeHeld || s.isHeld(uint64(id))) {
+			s.amend(p.Keeper, uint64(id), func(p *wire.Profile) { p.Pledge.Disputed = true })
+		}
+	}
+}
+
+func (s *State) clearLapsedPledges() {
+	for id, p := range s.profiles {
+		if p.Restriction == wire.Pledged && s.hasLapsed(p) {
+			s.amend(p.Keeper, uint64(id), func(p *wire.Profile) { p.Restriction, p.Pledge = wire.Unrestricted, wire.Pledge{} })
+		}
+	}
+}
+
+func (s *State) isDisputed(id uint64) bool { return s.profiles[id].Pledge.Disputed && s.isPledged(id) }
+
+// concedes says whether this pledge, from this signer, gives a disputed account to its pledgee.
+func (s *State) concedes(signer, id uint64, to wire.Pledge) bool {
+	return s.isDisputed(id) && signer == s.actingKeeper(id) && to.Venue == s.profiles[id].Pledge.Venue && to.Until >= noEndMs
+}
+
 func (s *State) isHeld(id uint64) bool {
 	_, has := s.holds[s.profiles[id].Keeper]
 	return has
 }
 
-// pledgeTime is the time by which a pledge on this account is judged.
-func (s *State) pledgeTime(id uint64) uint64 {
-	if since := s.holds[s.profiles[id].Keeper]; since.Set {
-		return min(since.Value, s.nowMs)
+// hasLapsed judges a pledge by the time of a hold on either side, or else by the height's.
+func (s *State) hasLapsed(p *wire.Profile) bool {
+	ms := s.nowMs
+	for _, side := range [2]uint64{p.Keeper, p.Pledge.Venue} {
+		if since := s.holds[side]; since.Set {
+			ms = min(ms, since.Value)
+		}
 	}
-	return s.nowMs
+	return p.Pledge.Until < ms && !p.Pledge.Disputed
 }
 
 // meetsHold says whether a batch is dropped as on_hold. No transaction of its height has run yet.
@@ -91,18 +139,19 @@ func (s *State) reopen(b *wire.Batch) {
 	s.extendPledges(before)
 }
 
-// extendPledges gives time to the pledgees of each venue that was held before, and no longer is.
+// extendPledges gives time to the pledges of and to each venue that was held before, and no longer is.
 func (s *State) extendPledges(before map[uint64]wire.Option) {
-	if len(before) == len(s.holds) {
-		return
-	}
-	for id, p := range s.profiles {
-		since, wasHeld := before[p.Keeper]
-		until := s.nowMs + min(s.nowMs-since.Value, mostGraceMs)
-		if wasHeld && !s.isHeld(uint64(id)) && p.Restriction == wire.Pledged && since.Value <= p.Pledge.Until && p.Pledge.Until < until {
-			extended := *p
-			extended.Pledge.Until = until
-			s.setProfile(uint64(id), &extended)
+	for _, venue := range slices.Sorted(maps.Keys(before)) {
+		if _, isHeld := s.holds[venue]; isHeld {
+			continue
+		}
+		since := before[venue].Value
+		until := s.nowMs + min(s.nowMs-since, mostGraceMs)
+		for id, p := range s.profiles {
+			isSide := p.Restriction == wire.Pledged && (p.Keeper == venue || p.Pledge.Venue == venue)
+			if isSide && !p.Pledge.Disputed && since <= p.Pledge.Until && p.Pledge.Until < until {
+				s.amend(p.Keeper, uint64(id), func(p *wire.Profile) { p.Pledge.Until = until })
+			}
 		}
 	}
 }

@@ -41,24 +41,28 @@ func (t tentative) commit() {
 // isPledged says whether a pledge on the account is in force.
 func (s *State) isPledged(id uint64) bool {
 	p := s.profiles[id]
-	return p.Restriction == wire.Pledged && s.pledgeTime(id) <= p.Pledge.Until && !s.administrations[p.Keeper].VoidPledges
+	return p.Restriction == wire.Pledged && !s.hasLapsed(p) && !s.administrations[p.Keeper].VoidPledges
 }
 
 func (s *State) controller(id uint64) uint64 {
 	if s.isPledged(id) {
 		return s.profiles[id].Pledge.Venue
 	}
+	return s.actingKeeper(id)
+}
+
+func (s *State) actingKeeper(id uint64) uint64 {
 	if administration, has := s.administrations[s.profiles[id].Keeper]; has {
 		return administration.By
 	}
 	return s.profiles[id].Keeper
 }
 
-// isShutOut says whether the account's controller is its suspended keeper, which does not administer itself.
-func (s *State) isShutOut(id uint64) bool {
+// isShutOut says whether the venue is the account's suspended keeper, which does not administer itself.
+func (s *State) isShutOut(venue, id uint64) bool {
 	keeper := s.profiles[id].Keeper
 	administration, has := s.administrations[keeper]
-	return s.charter.Version >= 12 && s.suspended[keeper] && s.controller(id) == keeper && !(has && administration.By == keeper)
+	return s.charter.Version >= 12 && s.suspended[keeper] && venue == keeper && !(has && administration.By == keeper)
 }
 
 func (s *State) refusesDebits(id uint64) bool {
@@ -108,12 +112,12 @@ func (s *State) allow(signers []uint64, legs []leg) wire.Outcome {
 	for _, l := range legs {
 		_, isAdministered := s.administrations[s.profiles[l.Account].Keeper]
 		isHonoured := s.isPledged(l.Account) && s.honoursPledges[s.profiles[l.Account].Keeper]
-		if l.debit && s.isSuspended(l.Account) && !((isAdministered || isHonoured) && s.controls(signers, l.Account) && !s.isHeld(l.Account) && !s.isShutOut(l.Account)) {
+		if l.debit && s.isSuspended(l.Account) && !((isAdministered || isHonoured) && s.controls(signers, l.Account) && !s.isHeld(l.Account) && !s.isShutOut(s.controller(l.Account), l.Account)) {
 			return naming(wire.Suspended, l.Account)
 		}
 	}
 	for _, l := range legs {
-		if r := s.profiles[l.Account].Restriction; (r == wire.NoMovements && (l.debit || !s.isHidden(signers, l.Account))) || (r == wire.NoDebits && l.debit) {
+		if r := s.profiles[l.Account].Restriction; (r == wire.NoMovements && (l.debit || !s.isHidden(signers, l.Account))) || (l.debit && (r == wire.NoDebits || s.isDisputed(l.Account))) {
 			return naming(wire.Restricted, l.Account)
 		}
 	}

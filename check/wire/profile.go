@@ -17,18 +17,25 @@ const (
 )
 
 // Pledge reserves an account for one venue, until some milliseconds since 1970.
-type Pledge struct{ Venue, Until uint64 }
+type Pledge struct {
+	Venue, Until uint64
+	Disputed     bool // only in a profile, where it has the tag after Pledged
+}
 
 func (w Writer) restriction(to Restriction, pledge Pledge) Writer {
-	if w = w.Byte(byte(to)); to == Pledged {
+	tag := byte(to)
+	if pledge.Disputed {
+		tag++
+	}
+	if w = w.Byte(tag); to == Pledged {
 		return w.Uint(pledge.Venue).Uint(pledge.Until)
 	}
 	return w
 }
 
 func (r *Reader) restriction() (to Restriction, pledge Pledge) {
-	if to = Restriction(r.tag(byte(Pledged))); to == Pledged {
-		pledge = Pledge{r.u16(), r.u64()}
+	if to = Restriction(r.tag(byte(Pledged + 1))); to >= Pledged {
+		return Pledged, Pledge{r.u16(), r.u64(), to > Pledged}
 	}
 	return to, pledge
 }

@@ -93,7 +93,7 @@ fn decrees() {
 fn setback(step: usize) {
     const ALL: u32 = 20_000_000;
     let mut state = State::genesis(&genesis(2, 1, 0, vec![range(ALL, 0, 0, 1)]));
-    let pledged = Restriction::Pledged(Pledge { venue: VenueId(1), until: common::NOW - 1 });
+    let pledged = Restriction::Pledged(Pledge::new(VenueId(1), common::NOW - 1));
     for at in 0..ALL {
         let unlike = [Restriction::None, Restriction::Debits][at as usize % 2];
         let to = if (at as usize).is_multiple_of(step) { pledged } else { unlike };

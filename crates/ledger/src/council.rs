@@ -112,7 +112,11 @@ impl State {
                 leaf.raise_ceiling();
             }
         }
+        let is_upgrade = has_ceilings && !self.rules().has_ceilings();
         self.set_council(next);
+        if is_upgrade {
+            self.hold_those_due();
+        }
     }
 
     /// Takes the state at the base of a hand-over into the epoch of `chain`: it gets that epoch's

@@ -3,7 +3,11 @@
 //! A batch that meets a hold is dropped whole, and can be sent again. If its lines failed instead,
 //! every repeat that came before its counterparty's `reopen` would fail for good.
 //!
-//! Invariant: no account of a held venue is debited, and no pledge on one lapses.
+//! A pledge may have lapsed in lost heights, after which its keeper spent. Or a hold kept it in
+//! force there, or its pledgee took the collateral in time. The state is the same, so a pledge
+//! whose end falls between the base and the first new height is [disputed](Pledge::disputed).
+//!
+//! Invariant: no account of a held venue is debited, and no pledge lapses while either side is held.
 
 use tidewater_types::state::{CouncilState, Hold, Pledge, Profile, Reopening, Restriction};
 use tidewater_types::{AccountId, Batch, Posting, Signers, Timestamp, Transaction, VenueId};
@@ -14,23 +18,48 @@ use crate::{Profiles, State};
 impl State {
     /// Holds every venue, as a restart or a successor chain does.
     pub(crate) fn hold_all(&mut self) {
-        self.change_council(CouncilState::hold_all);
         for venue in (0..=u16::MAX).map(VenueId).take(self.venues.all().len()) {
             let leaf = self.venues.get_mut(venue).expect("numbers are dense");
             leaf.reopening = Some(Reopening::Due);
             // A `reopen` needs an id above all the others.
             leaf.raise_ceiling();
         }
+        self.hold_those_due();
+    }
+
+    /// Begins a new hold on each venue that has yet to reopen. No other is held.
+    pub(crate) fn hold_those_due(&mut self) {
+        let leaves = (0..=u16::MAX).map(VenueId).zip(self.venues.all());
+        let due = leaves.filter(|(_, leaf)| leaf.must_reopen());
+        let holds = Vec::from_iter(due.map(|(venue, _)| Hold { venue, since: None }));
+        if !holds.is_empty() {
+            self.clear_lapsed_pledges();
+            self.change_council(|council| council.holds = holds);
+            // Only the earlier holds kept these in force, and another restart may come at once.
+            self.dispute_pledges_that_end_before(self.profiles.standing.now);
+        }
     }
 
     /// Brings each hold's time down to `now`, the timestamp of the height that is about to run.
     pub(crate) fn date_holds(&mut self, now: Timestamp) {
-        let dated = |hold: &Hold| Hold { since: Some(hold.pledge_time(now)), ..*hold };
-        if self.council().is_some_and(|council| council.holds.iter().any(|it| dated(it) != *it)) {
-            self.change_council(|council| {
-                council.holds = council.holds.iter().map(dated).collect()
-            });
+        let Some(council) = self.council().cloned() else { return };
+        if council.holds.iter().any(|hold| hold.since.is_none()) {
+            self.dispute_pledges_that_end_before(now);
         }
+        let dated = |hold: &Hold| Hold { since: Some(hold.pledge_time(now)), ..*hold };
+        if council.holds.iter().any(|hold| dated(hold) != *hold) {
+            self.change_council(|new| new.holds = council.holds.iter().map(dated).collect());
+        }
+    }
+
+    /// Call it only before the holds' first height, when no recorded pledge is known to have lapsed.
+    fn dispute_pledges_that_end_before(&mut self, time: Timestamp) {
+        let council = self.council().expect("protocol 12 has one").clone();
+        self.profiles.rewrite_pledges(|keeper, pledge| {
+            let is_held = [keeper, pledge.venue].iter().any(|&it| council.hold_on(it).is_some());
+            let disputed = pledge.disputed || is_held && pledge.has_lapsed_at(time);
+            Restriction::Pledged(Pledge { disputed, ..pledge })
+        });
     }
 
     /// Carries out the `reopen` of a batch that has committed at a height with the timestamp `now`.
@@ -43,11 +72,11 @@ impl State {
         }
     }
 
-    /// Gives the pledgees of a venue whose hold has just been lifted time to take their collateral.
+    /// Gives time to the pledgee of each pledge whose clock `hold` had stopped, until it was lifted.
     pub(crate) fn extend_pledges(&mut self, hold: Hold, now: Timestamp) {
         let (held_at, until) = (hold.pledge_time(now), hold.pledges_last_until(now));
         self.profiles.rewrite_pledges(|keeper, pledge| {
-            let is_extended = keeper == hold.venue
+            let is_extended = [keeper, pledge.venue].contains(&hold.venue)
                 && !pledge.has_lapsed_at(held_at)
                 && pledge.has_lapsed_at(until);
             Restriction::Pledged(if is_extended { Pledge { until, ..pledge } } else { pledge })

@@ -318,7 +318,9 @@ impl ToPython for Account {
             self.funder.to_python(py)?,
             PyTuple::new(py, self.mandates.iter().map(|venue| venue.0))?,
             match self.restriction.pledge() {
-                Some(pledge) => make(py, "Pledge", (pledge.venue.0, pledge.until.0))?,
+                Some(pledge) => {
+                    make(py, "Pledge", (pledge.venue.0, pledge.until.0, pledge.disputed))?
+                }
                 None => self.restriction.code().into_pyobject(py)?.into_any(),
             },
             meters,

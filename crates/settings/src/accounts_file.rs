@@ -175,8 +175,8 @@ pub(crate) fn write_account(state: &State, id: AccountId, out: &mut impl Write) 
     write!(out, "{id},{asset},{venue},{},{funder},{mandates},", account.balance)?;
     match account.restriction {
         Restriction::None => {}
-        Restriction::Pledged(Pledge { venue, until }) => {
-            write!(out, "pledged {venue} {}", until.0)?
+        Restriction::Pledged(Pledge { venue, until, disputed }) => {
+            write!(out, "{} {venue} {}", if disputed { "disputed" } else { "pledged" }, until.0)?
         }
         other => write!(out, "{}", other.code())?,
     }
@@ -456,8 +456,11 @@ impl Cell<'_> {
     }
 
     fn pledge(self) -> Option<Pledge> {
-        let (venue, until) = self.1.strip_prefix("pledged ")?.split_once(' ')?;
-        Some(Pledge { venue: VenueId(venue.parse().ok()?), until: Timestamp(until.parse().ok()?) })
+        let (word, terms) = self.1.split_once(' ')?;
+        let (venue, until) = terms.split_once(' ')?;
+        let (venue, until) = (VenueId(venue.parse().ok()?), Timestamp(until.parse().ok()?));
+        let disputed = word == "disputed";
+        (disputed || word == "pledged").then_some(Pledge { venue, until, disputed })
     }
 }
 

@@ -397,6 +397,9 @@ impl TransactionRef<'_> {
     #[inline]
     pub fn check(&self) -> Result<(), Malformed> {
         let problem = match *self {
+            Self::Restrict { to: Restriction::Pledged(pledge), .. } if pledge.disputed => {
+                "only a restart makes a pledge `disputed`"
+            }
             Self::Settle(postings) if !(2..=MAX_POSTINGS).contains(&postings.len()) => {
                 "a settle needs 2 to 16,384 postings"
             }

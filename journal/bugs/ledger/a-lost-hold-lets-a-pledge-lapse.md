@@ -1,7 +1,7 @@
 # A second restart that loses a whole hold lets a pledge lapse
 
-**State:** limit. It is among [the limits](../../../docs/known-issues.md#limits)
-**Cost:** the pledgee loses its collateral, as if the chain had been down from the first restart to the second
+**State:** mended
+**Cost:** one side must give way, or the council decide
 
 ## How it showed
 In an independent test a pledge's time passed while its keeper was held. A second restart went back to the first one's base. The pledge had
@@ -12,8 +12,8 @@ A hold's time is that of its first height, and every such height was lost. The s
 lapse, and spent. To date a hold from its base would instead revive every pledge that lapsed in lost heights, at any restart, which is
 [the opposite fault](a-lost-reopen-revives-a-pledge.md) and a commoner one.
 
-## What helps
-A base at or after the first height of the hold keeps its time.
+## The fix
+Such a pledge is [disputed](../../decisions/360-a-pledge-that-ends-in-a-restart-is-disputed.md), and pays neither side.
 
-## The test
-`a_second_restart_that_loses_the_whole_hold_lets_no_pledge_lapse`, in `crates/ledger/tests/ledger/holds.rs`, is expected to fail.
+## The tests
+In `crates/ledger/tests/ledger/holds.rs`, `a_pledge_that_may_have_lapsed_in_lost_heights_pays_neither_side` and `across_any_restarts…`.

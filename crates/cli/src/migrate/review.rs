@@ -209,7 +209,8 @@ impl fmt::Display for Review {
                 writeln!(
                     f,
                     "Venue {venue}'s freed ids become used, below {FORGOTTEN_FROM}. Its fresh ones \
-                     go from {first_fresh_id} up to its ceiling, {ceiling}."
+                     go from {first_fresh_id} up to its ceiling, {ceiling}. If higher ones may have \
+                     been used and freed, it is ON HOLD until it runs `tidewater reopen`."
                 )?;
             }
         }

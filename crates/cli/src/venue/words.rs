@@ -79,8 +79,9 @@ pub fn transaction(assets: &Assets, transaction: &Transaction) -> Vec<String> {
 }
 
 /// `to venue 3 until 2027-01-04T16:00:00Z`.
-pub fn pledge(Pledge { venue, until }: Pledge) -> String {
-    format!("to venue {venue} until {}", tidewater_books::Time(until))
+pub fn pledge(Pledge { venue, until, disputed }: Pledge) -> String {
+    let dispute = if disputed { ", DISPUTED since a restart, so nobody can debit it" } else { "" };
+    format!("to venue {venue} until {}{dispute}", tidewater_books::Time(until))
 }
 
 /// What an outcome says beyond "ok". Only its `instruction` tells the asset of some amounts.

@@ -10,6 +10,7 @@ use std::slice;
 use std::sync::Arc;
 
 use tidewater_types::api::{Answer, NonceRead};
+use tidewater_types::protocol::ceilings::FORGOTTEN_FROM;
 use tidewater_types::state::{Reopening, VenueState};
 use tidewater_types::{Chain, Header, Instruction, Nonce, Outcome, Transaction};
 
@@ -126,7 +127,9 @@ impl Venue {
             return Ok(None);
         }
         let restart = chain.last_restart().unwrap_or_default();
-        let is_of_restart = |read: &NonceRead| read.certified.header.epoch() >= restart;
+        let is_of_restart = |read: &NonceRead| {
+            read.certified.header.epoch() >= restart && read.proof.leaf.ceiling.is_some()
+        };
         let mut read = self.latest_leaf().await?;
         if read.proof.leaf.must_reopen() || !is_of_restart(&read) {
             // Another machine may have reopened a moment ago.
@@ -141,6 +144,16 @@ impl Venue {
         *self.0.new_ids_from.lock().expect("no panic under the lock") =
             Some((chain.history(), from));
         Ok((id < from).then_some(read.proof.leaf))
+    }
+
+    /// Whether `id` may have been paid and freed, too high for the upgrade to use it up. After a
+    /// restart it is an old id like any other, for which only the venue's books can speak.
+    pub(super) async fn may_be_forgotten(&self, id: u64) -> Result<bool, Error> {
+        let chain = self.client().chain().latest();
+        Ok(id >= FORGOTTEN_FROM
+            && chain.charter().series_of(self.id(), id).is_some()
+            && chain.last_restart().is_none()
+            && self.leaf_if_old(id, &chain).await?.is_some())
     }
 
     /// Whether `id` is an old one that was still unfinished at a restart, given the headers of what

@@ -138,9 +138,8 @@ impl Venue {
                 swept,
             };
             let in_force = |mut account: Account| {
-                let hold = holds.iter().find(|it| it.venue == account.venue);
-                let time = hold.map_or(now.timestamp, |it| it.pledge_time(now.timestamp));
-                if account.restriction.pledge().is_some_and(|it| it.has_lapsed_at(time)) {
+                let (keeper, pledge) = (account.venue, account.restriction.pledge());
+                if pledge.is_some_and(|it| it.has_lapsed_under(keeper, &holds, now.timestamp)) {
                     account.restriction = Restriction::None;
                 }
                 account

@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use tidewater_types::protocol::holding::NO_END_MS;
 use tidewater_types::state::{Capped, Meter, Metering, Profile, Restriction};
 use tidewater_types::{AccountId, AssetId, Failure, Outcome, Transaction, TransactionRef, VenueId};
 
@@ -103,15 +104,25 @@ impl Register<'_> {
         let is_known = restriction.pledge().is_none_or(|new| self.venues.get(new.venue).is_some());
         require(is_known, Failure::UnknownVenue)?;
         let standing = Profiles::standing(self.profiles);
-        // A pledgee may only release: it must not extend its pledge, or close the account.
-        let is_free = standing.restriction(profile).pledge().is_none();
-        let is_allowed = is_free || restriction == Restriction::None;
-        require(is_allowed && standing.controller(profile) == signer, Failure::NotAuthorised(id))?;
+        let is_controller = standing.controller(profile) == signer;
+        let is_allowed = match (standing.restriction(profile).pledge(), restriction) {
+            (None, _) | (_, Restriction::None) => is_controller,
+            // The keeper gives way. If it could name an end, it would name the next moment.
+            (Some(old), Restriction::Pledged(new)) if old.disputed => {
+                standing.acting_keeper(profile) == signer && { new.venue } == { old.venue } && {
+                    new.until
+                }
+                .0
+                    >= NO_END_MS
+            }
+            // A pledgee may only release: it must not extend its pledge, or close the account.
+            (Some(_), _) => false,
+        };
+        require(is_allowed, Failure::NotAuthorised(id))?;
         let is_barred = restriction.pledge().is_some() && standing.is_shut_out(signer, profile);
         require(!is_barred, Failure::Suspended(id))?;
         // As when `until` is in seconds. An `ok` would tell the pledgee that it has collateral.
-        let has_lapsed =
-            restriction.pledge().is_some_and(|new| standing.has_lapsed(profile.venue, new));
+        let has_lapsed = restriction.pledge().is_some_and(|new| new.has_lapsed_at(standing.now));
         require(!(has_lapsed && standing.rules.lapses_are_final()), Failure::PledgeLapsed(id))?;
         let amended = Profile { restriction, ..profile.clone() };
         self.profiles.set(id, amended);

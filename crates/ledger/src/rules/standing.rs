@@ -82,11 +82,7 @@ impl Standing {
 
     /// Whether the account's keeper is held.
     pub(crate) fn is_held(&self, profile: &Profile) -> bool {
-        self.hold_on(profile.venue).is_some()
-    }
-
-    fn hold_on(&self, venue: VenueId) -> Option<Hold> {
-        self.holds.binary_search_by_key(&venue, |hold| hold.venue).ok().map(|at| self.holds[at])
+        Hold::on(profile.venue, &self.holds).is_some()
     }
 
     /// Whether `venue` keeps or administers the account, or is named in its mandates or its pledge.
@@ -111,7 +107,7 @@ impl Standing {
     /// Whether a pledge of one of `keeper`'s accounts has run out. Nothing else judges that.
     #[inline]
     pub(crate) fn has_lapsed(&self, keeper: VenueId, pledge: Pledge) -> bool {
-        pledge.has_lapsed_at(self.hold_on(keeper).map_or(self.now, |it| it.pledge_time(self.now)))
+        pledge.has_lapsed_under(keeper, &self.holds, self.now)
     }
 
     /// The account's restriction, where a pledge that is not in force counts as none.
@@ -131,8 +127,14 @@ impl Standing {
     pub(super) fn controller(&self, profile: &Profile) -> VenueId {
         match self.restriction(profile).pledge() {
             Some(pledge) => pledge.venue,
-            None => self.administration(profile).map_or(profile.venue, |one| one.by),
+            None => self.acting_keeper(profile),
         }
+    }
+
+    /// The administrator of the account's keeper, or else its keeper.
+    #[inline]
+    pub(super) fn acting_keeper(&self, profile: &Profile) -> VenueId {
+        self.administration(profile).map_or(profile.venue, |one| one.by)
     }
 
     #[inline]
@@ -191,7 +193,11 @@ impl Standing {
         if self.is_suspended(profile) && !self.outlasts_suspension(right, profile) {
             return Some(Bar::Suspended);
         }
-        let is_restricted = matches!(profile.restriction, Restriction::Debits | Restriction::All);
+        let is_restricted = match profile.restriction {
+            Restriction::None => false,
+            Restriction::Debits | Restriction::All => true,
+            Restriction::Pledged(pledge) => pledge.disputed && matches!(right, Right::Pledge),
+        };
         is_restricted.then_some(Bar::Restricted)
     }
 

@@ -260,7 +260,7 @@ impl World {
             let until = NOW + self.rng.random_range(0..3) - 1;
             return Transaction::Restrict {
                 account: a,
-                to: Restriction::Pledged(Pledge { venue, until }),
+                to: Restriction::Pledged(Pledge::new(venue, until)),
             };
         }
         if self.odd() {

@@ -36,6 +36,10 @@ fn whole(id: u64) -> Batch {
     ending(0, id..=id)
 }
 
+fn reopening(id: u64) -> Batch {
+    with_part(terms(0, id * CYCLE_NONCES), None, &[], &[Transaction::Reopen {}])
+}
+
 /// The first batch of a cycle, or else all the rest.
 fn part_of(id: u64, is_first: bool) -> Batch {
     let (first, last) = Nonce::all_of(id).into_inner();
@@ -325,14 +329,27 @@ fn a_freeing_that_left_no_record_uses_up_even_the_ids_above_the_first_ceiling() 
     assert_eq!(ledger.drops(&[whole(4), whole(17_027_010_400_017)]), []);
 }
 
+/// The state is the same whether the highest id was a thief's or the venue's own, so only the venue
+/// can say where its new ids begin.
 #[test]
-#[should_panic(expected = "known limit the-last-freed-ids-are-forgotten")]
-fn the_very_last_ids_stay_used_though_they_were_freed() {
-    let mut ledger = Ledger::new(10);
-    assert_eq!(ledger.drops(&[whole(FORGOTTEN_FROM)]), []);
-    ledger.free_from(5);
-    ledger.upgrade(12);
-    assert!(ledger.has_used(FORGOTTEN_FROM), "known limit the-last-freed-ids-are-forgotten");
+fn a_venue_whose_highest_freed_ids_stay_forgotten_pays_nothing_until_it_reopens() {
+    let payment = |id: u64| {
+        let sweep = Transaction::Sweep { from: AccountId(0), to: AccountId(1), keep: 0 };
+        with_part(terms(0, id * CYCLE_NONCES), None, &[], &[sweep])
+    };
+    let cases = [(10, 7, true), (11, FORGOTTEN_FROM, true), (11, FORGOTTEN_FROM - 1, false)];
+    for (version, freed, is_held) in cases {
+        let mut ledger = Ledger::new(version);
+        assert_eq!(ledger.drops(&[whole(FORGOTTEN_FROM - 2), whole(freed)]), []);
+        ledger.free_from(5);
+        ledger.decree(json!([{"resume": 0}, {"version": 12}]), None, Vec::new());
+        let held = Vec::from_iter(ledger.state.council().unwrap().holds.iter().map(|it| it.venue));
+        assert_eq!(held, Vec::from_iter(is_held.then_some(ROBBED)));
+        let drops = ledger.drops(&[payment(FORGOTTEN_FROM)]);
+        assert_eq!(drops, Vec::from_iter(is_held.then_some(DropReason::OnHold)));
+        assert_eq!(ledger.drops(&[reopening(FORGOTTEN_FROM + 1)]), []);
+        assert_eq!(ledger.drops(&[payment(FORGOTTEN_FROM + 2)]), []);
+    }
 }
 
 #[test]

@@ -1,8 +1,13 @@
 //! After a restart nothing of a venue's moves until it reopens, and that costs no pledgee anything.
 
+use std::collections::BTreeSet;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 use tidewater_ledger::{Block, Decision, Listing, State, reference};
-use tidewater_types::state::Reopening;
+use tidewater_types::protocol::holding::NO_END_MS;
+use tidewater_types::state::{Pledge, Reopening};
 use tidewater_types::*;
 
 use crate::common::council::{approved, decree, key, with_council};
@@ -30,6 +35,10 @@ fn pledge(until: u64) -> Value {
 
 fn mandate(account: u32, allow: bool) -> Value {
     json!({"mandate": {"account": account, "venue": OTHER, "allow": allow}})
+}
+
+fn release() -> Value {
+    json!({"restrict": {"account": 0, "to": "none"}})
 }
 
 fn reopen() -> Value {
@@ -107,6 +116,14 @@ impl Run {
         let council = self.state.council().unwrap();
         let decree = Decree { deadline: Time::MAX, ..decree(council, vec![order], || 0) };
         self.send(carrier, json!({"decree": approved(decree, council)}))
+    }
+
+    fn reopen_all(&mut self) {
+        assert_eq!([OTHER, KEEPER, 2].map(|venue| self.send(venue, reopen())), ["ok"; 3]);
+    }
+
+    fn pledge(&self) -> Option<Pledge> {
+        self.state.profiles().get(AccountId(0)).unwrap().restriction.pledge()
     }
 
     /// Who can take from account 0 at the time `ms`.
@@ -204,10 +221,8 @@ fn a_defaulter_gains_nothing_by_reopening_after_its_pledge_has_run_out() {
         run.restart();
         run.send(OTHER, reopen());
         assert_eq!(run.takers_at(1500), [0; 0]);
-        // Neither a second restart nor a setback of the clock lets the pledge go.
-        run.now = Timestamp(4000);
-        run.restart();
-        run.send(OTHER, reopen());
+        // A setback of the clock does not let the pledge go.
+        assert_eq!(run.takers_at(4000), [0; 0]);
         assert_eq!(run.takers_at(3000), [0; 0]);
         assert_eq!(run.takers_at(1000 + held_ms), [0; 0]);
         run.send(KEEPER, reopen());
@@ -217,41 +232,148 @@ fn a_defaulter_gains_nothing_by_reopening_after_its_pledge_has_run_out() {
 }
 
 #[test]
-fn a_hold_revives_no_pledge_that_lapsed_in_the_lost_heights_and_shortens_none() {
+fn a_restart_revives_no_pledge_that_lapsed_in_a_kept_height_and_shortens_none() {
     for (until, taker) in [(2000, KEEPER), (9000, OTHER)] {
         let mut run = Run::new(protocol::VERSION);
         run.send(KEEPER, pledge(until));
-        run.now = Timestamp(2001);
+        run.takers_at(2001);
         run.restart();
         run.now = Timestamp(3000);
-        assert_eq!([OTHER, KEEPER].map(|venue| run.send(venue, reopen())), ["ok"; 2]);
+        run.reopen_all();
         assert_eq!([3000, 9000, 9001].map(|ms| run.takers_at(ms)), [[taker], [taker], [KEEPER]]);
     }
 }
 
 #[test]
-#[should_panic(expected = "known limit a-lost-reopen-revives-a-pledge")]
-fn a_second_restart_that_loses_a_reopen_revives_no_pledge() {
-    let mut kept = Run::new(protocol::VERSION);
-    kept.send(KEEPER, pledge(2000));
-    kept.restart();
-    // In the lost heights the keeper reopened, saw the pledge lapse, and spent.
-    kept.now = Timestamp(5000);
-    kept.restart();
-    assert_eq!([OTHER, KEEPER].map(|venue| kept.send(venue, reopen())), ["ok"; 2]);
-    assert!(kept.takers_at(5000) == [KEEPER], "known limit a-lost-reopen-revives-a-pledge");
+fn a_pledge_does_not_lapse_while_its_pledgee_is_held() {
+    for is_lifted_by_order in [false, true] {
+        let mut run = Run::new(protocol::VERSION);
+        run.send(KEEPER, pledge(2000));
+        run.restart();
+        run.send(KEEPER, reopen());
+        assert_eq!(run.takers_at(5000), [0; 0]);
+        if is_lifted_by_order {
+            run.order(KEEPER, Order::LiftHold(VenueId(OTHER)));
+            assert_eq!(run.takers_at(9000), [0; 0]);
+        } else {
+            run.send(OTHER, reopen());
+            assert_eq!(run.takers_at(9000), [OTHER]);
+        }
+        assert_eq!(run.takers_at(9001), [KEEPER]);
+    }
+}
+
+/// The pledge ended at 2,000, and the chain is restarted at 5,000. In the lost heights it may have
+/// lapsed, after any `reopen`. Or a hold kept it in force, or its pledgee took the collateral.
+fn disputed(earlier_restarts: usize) -> Run {
+    let mut run = Run::new(protocol::VERSION);
+    run.send(KEEPER, mandate(0, true));
+    run.send(KEEPER, pledge(2000));
+    for _ in 0..earlier_restarts {
+        run.restart();
+        run.now = Timestamp(4000);
+        run.height(&[]);
+        // This one makes no height.
+        run.hand_over(protocol::VERSION, true);
+    }
+    run.now = Timestamp(5000);
+    run.restart();
+    run.reopen_all();
+    run
 }
 
 #[test]
-#[should_panic(expected = "known limit a-lost-hold-lets-a-pledge-lapse")]
-fn a_second_restart_that_loses_the_whole_hold_lets_no_pledge_lapse() {
-    let mut kept = Run::new(protocol::VERSION);
-    kept.send(KEEPER, pledge(2000));
-    // A first restart held the keeper in time, and every height since is lost.
-    kept.now = Timestamp(5000);
-    kept.restart();
-    assert_eq!([OTHER, KEEPER].map(|venue| kept.send(venue, reopen())), ["ok"; 2]);
-    assert!(kept.takers_at(5000) == [OTHER], "known limit a-lost-hold-lets-a-pledge-lapse");
+fn a_pledge_that_may_have_lapsed_in_lost_heights_pays_neither_side() {
+    for earlier_restarts in 0..3 {
+        let mut run = disputed(earlier_restarts);
+        assert_eq!([5000, 1500, 30 * DAY_MS].map(|ms| run.takers_at(ms).len()), [0; 3]);
+        assert_eq!(run.send(OTHER, pay(0, 2)), "restricted");
+        assert_eq!(run.send(KEEPER, json!({"funder": {"account": 1, "from": 0}})), "ok");
+        assert_eq!(
+            run.send(KEEPER, json!({"settle": [[1, -150], [2, 150]]})),
+            "insufficient_funds"
+        );
+    }
+}
+
+#[test]
+fn each_side_can_end_a_dispute_only_in_the_others_favour() {
+    let to_third = json!({"pledged": {"venue": 2, "until": NO_END_MS}});
+    let to_third = json!({"restrict": {"account": 0, "to": to_third}});
+    let mut run = disputed(1);
+    for line in [release(), pledge(5001), pledge(NO_END_MS - 1), to_third] {
+        assert_eq!(run.send(KEEPER, line), "not_authorised");
+    }
+    assert_eq!(run.send(OTHER, pledge(NO_END_MS)), "not_authorised");
+    assert_eq!(run.send(KEEPER, pledge(NO_END_MS)), "ok");
+    assert_eq!(run.takers_at(30 * DAY_MS), [OTHER]);
+
+    let mut run = disputed(1);
+    assert_eq!(run.send(OTHER, release()), "ok");
+    assert_eq!(run.send(KEEPER, pay(0, 2)), "ok");
+
+    let pledge = Pledge { disputed: true, ..Pledge::new(VenueId(OTHER), Timestamp(9000)) };
+    let line = [Transaction::Restrict { account: AccountId(0), to: Restriction::Pledged(pledge) }];
+    assert!(Batch::sign(&run.chain, key(0), terms(0, 0), &line).is_err(), "only a restart may");
+}
+
+#[test]
+fn the_council_can_end_a_dispute_either_way() {
+    for (void_pledges, line, taker) in
+        [(false, pledge(NO_END_MS), OTHER), (true, release(), KEEPER)]
+    {
+        let (mut run, venue) = (disputed(1), VenueId(KEEPER));
+        run.order(OTHER, Order::Suspend(Suspension { venue, pledgees: Pledgees::Keep }));
+        run.order(OTHER, Order::Administer(Administration { venue, by: VenueId(2), void_pledges }));
+        assert_eq!(run.send(2, line), "ok");
+        run.order(OTHER, Order::Resume(venue));
+        assert_eq!(run.takers_at(6000).first(), Some(&taker));
+    }
+}
+
+/// Whatever is lost, and whenever the two reopen: once the keeper has had the account back, the
+/// pledgee never takes from it. And the keeper has it back only if the pledge lapsed at a height
+/// that was kept, and the pledgee could take from it in that same history.
+#[test]
+fn across_any_restarts_no_pledge_comes_back_and_none_lapses_unseen() {
+    let mut ends = BTreeSet::new();
+    for seed in 0..100 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut run = Run::new(protocol::VERSION);
+        let genesis = run.chain.genesis().clone();
+        run.send(KEEPER, pledge(rng.random_range(1000..9000)));
+        let mut kept = vec![(restored(&genesis, &mut run.state), run.now)];
+        let (mut had_its_chance, mut has_lapsed, mut takers) = (true, false, Vec::new());
+        for _ in 0..10 {
+            let now = run.now + rng.random_range(0..1500);
+            run.now = now;
+            match rng.random_range(0..7) {
+                0 | 1 => {
+                    kept.truncate(rng.random_range(1..=kept.len()));
+                    let (base, time) = kept.last_mut().unwrap();
+                    // An empty height gives the copy its time.
+                    (run.state, run.now) = (restored(&genesis, base), *time);
+                    run.height(&[]);
+                    let holds = &run.state.council().unwrap().holds;
+                    let is_over = |it: Pledge| it.has_lapsed_under(VenueId(KEEPER), holds, *time);
+                    had_its_chance = run.pledge().is_none_or(is_over);
+                    run.now = now;
+                    run.restart();
+                }
+                2..6 => _ = run.send(rng.random_range(0..2), reopen()),
+                _ => {}
+            }
+            takers = run.takers_at(now.0);
+            assert!(!(has_lapsed && takers.contains(&OTHER)), "seed {seed}: it came back");
+            assert!(had_its_chance || !takers.contains(&KEEPER), "seed {seed}: it lapsed unseen");
+            has_lapsed |= takers.contains(&KEEPER);
+            had_its_chance |= takers.contains(&OTHER);
+            kept.push((restored(&genesis, &mut run.state), now));
+        }
+        ends.insert((takers, run.pledge().is_some_and(|it| it.disputed)));
+    }
+    let wanted = [(vec![], false), (vec![], true), (vec![KEEPER], false), (vec![OTHER], false)];
+    assert_eq!(ends, wanted.into());
 }
 
 #[test]
@@ -261,7 +383,7 @@ fn a_pledge_whose_release_was_lost_gives_nothing_until_its_keeper_has_reopened()
     run.restart();
     run.send(OTHER, reopen());
     assert_eq!(run.send(OTHER, pay(0, 2)), "on_hold");
-    assert_eq!(run.send(OTHER, json!({"restrict": {"account": 0, "to": "none"}})), "ok");
+    assert_eq!(run.send(OTHER, release()), "ok");
     run.send(KEEPER, reopen());
     assert_eq!(run.takers_at(2000), [KEEPER]);
 }
@@ -304,7 +426,7 @@ fn an_upgrade_holds_every_venue_once_if_the_chain_has_ever_given_heights_up() {
 }
 
 #[test]
-fn a_successor_holds_every_venue_and_keeps_the_pledges_of_one_that_was_held() {
+fn a_successor_holds_every_venue_and_disputes_a_pledge_that_only_a_hold_had_kept() {
     let mut run = Run::new(protocol::VERSION);
     run.send(KEEPER, pledge(2000));
     run.restart();
@@ -327,5 +449,7 @@ fn a_successor_holds_every_venue_and_keeps_the_pledges_of_one_that_was_held() {
     (run.state, run.chain) = (listing.finish().unwrap(), Chain::new(genesis).unwrap());
     assert_eq!(run.send(OTHER, pay(2, 3)), "on_hold");
     assert_eq!([OTHER, KEEPER].map(|venue| run.send(venue, reopen())), ["ok"; 2]);
+    assert_eq!(run.takers_at(9000), [0; 0]);
+    assert_eq!(run.send(KEEPER, pledge(NO_END_MS)), "ok");
     assert_eq!(run.takers_at(9000), [OTHER]);
 }

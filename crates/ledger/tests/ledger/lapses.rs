@@ -70,7 +70,7 @@ impl Run {
     }
 
     fn pledge(&mut self, ms: Timestamp, accounts: &[AccountId], until: Timestamp) {
-        let to = Restriction::Pledged(Pledge { venue: VenueId(PLEDGEE), until });
+        let to = Restriction::Pledged(Pledge::new(VenueId(PLEDGEE), until));
         let pledges = accounts.iter().map(|&account| Transaction::Restrict { account, to });
         let open = Transaction::Open { asset: AssetId(0) };
         let outcomes = self.height(ms, KEEPER, &Vec::from_iter(pledges.chain([open])));
@@ -179,7 +179,7 @@ fn a_pledge_that_has_lapsed_at_the_base_of_a_migration_stays_lapsed() {
 #[test]
 fn the_heights_of_protocol_11_keep_their_lapsed_pledges() {
     let (mut run, account) = (Run::new(11), AccountId(0));
-    let to = Restriction::Pledged(Pledge { venue: VenueId(PLEDGEE), until: Timestamp(1500) });
+    let to = Restriction::Pledged(Pledge::new(VenueId(PLEDGEE), Timestamp(1500)));
     assert_eq!(
         run.height(Timestamp(2000), KEEPER, &[Transaction::Restrict { account, to }]),
         ["ok"]

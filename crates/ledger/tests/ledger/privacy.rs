@@ -213,7 +213,7 @@ fn a_venue_is_told_of_an_account_only_as_far_as_its_rights_go() {
 #[test]
 fn a_pledgee_is_told_the_balance_only_while_its_pledge_is_in_force() {
     let (mut private, account, venue) = (three_venues(), AccountId(0), VenueId(1));
-    let to = Restriction::Pledged(Pledge { venue, until: block(&[]).time.ms });
+    let to = Restriction::Pledged(Pledge::new(venue, block(&[]).time.ms));
     private.execute(vec![batch(terms(0, 0), &[Transaction::Restrict { account, to }])]);
     let question = Question { salt: Salt::default(), venue, account, kind: Asked::Account };
     for mut state in [restored(private.chain.genesis(), &mut private.state), private.state] {
@@ -245,7 +245,7 @@ fn lines_of_nets_that_were_netted_together_say_so() {
 #[test]
 fn a_holder_is_told_of_anothers_pledge_only_that_it_refuses_debits() {
     let (mut private, account, venue) = (three_venues(), AccountId(0), VenueId(1));
-    let to = Restriction::Pledged(Pledge { venue: VenueId(2), until: block(&[]).time.ms });
+    let to = Restriction::Pledged(Pledge::new(VenueId(2), block(&[]).time.ms));
     let grant = Transaction::Mandate { account, venue, allow: true };
     private.execute(vec![batch(terms(0, 0), &[grant, Transaction::Restrict { account, to }])]);
     let question = Question { salt: Salt::default(), venue, account, kind: Asked::Account };

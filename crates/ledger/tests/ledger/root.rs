@@ -1,7 +1,9 @@
 //! The model's state root, built from nothing.
 
-use tidewater_types::state::{Metering, Profile, ProfileRun, StateSummary, VenueState, layout};
-use tidewater_types::{Account, Digest};
+use tidewater_types::state::{
+    Metering, Profile, ProfileRun, Reopening, StateSummary, VenueState, layout,
+};
+use tidewater_types::{Account, Digest, VenueId};
 
 use crate::model::{Model, as_set};
 
@@ -31,7 +33,7 @@ impl Model {
                 erased,
                 barred,
                 ceiling: self.ceilings[venue],
-                reopening: None,
+                reopening: self.is_held(VenueId(venue as u16)).then_some(Reopening::Due),
             })
         };
         let summary = StateSummary {

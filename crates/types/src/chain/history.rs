@@ -47,11 +47,12 @@ impl Chain {
     }
 
     /// Whether its venues may have been held by this epoch. Only the state says whether a chain
-    /// that began with a file of accounts is a successor.
+    /// that began with a file of accounts is a successor, or whether freed ids stayed forgotten.
     pub fn may_have_held(&self) -> bool {
         let genesis = self.genesis();
         self.last_restart().is_some()
             || genesis.accounts_file.is_some() && genesis.rules().has_holds()
+            || !self.charter().series.is_empty() && self.rules().has_holds()
     }
 
     /// The last time of `history`, if a known hand-over has ended it.

@@ -53,7 +53,32 @@ pub enum Restriction {
     /// Draws, and every debit but one venue's, until a time. Protocol 9 has no pledges.
     Pledged(Pledge),
 }
-wire_enum!(Restriction { 0 => None, 1 => Debits, 2 => All, 3 => Pledged(pledge) });
+
+impl Wire for Restriction {
+    fn put(&self, out: &mut Vec<u8>) {
+        match *self {
+            Self::None => 0u8.put(out),
+            Self::Debits => 1u8.put(out),
+            Self::All => 2u8.put(out),
+            Self::Pledged(Pledge { venue, until, disputed }) => {
+                (if disputed { 4u8 } else { 3 }, (venue, until)).put(out)
+            }
+        }
+    }
+
+    fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        Ok(match reader.take::<u8>()? {
+            0 => Self::None,
+            1 => Self::Debits,
+            2 => Self::All,
+            tag @ (3 | 4) => {
+                let (venue, until) = reader.take()?;
+                Self::Pledged(Pledge { venue, until, disputed: tag == 4 })
+            }
+            _ => return Err(DecodeError::Invalid("Restriction")),
+        })
+    }
+}
 
 /// Reserves all that an account holds for one venue. It is packed, since every profile has room
 /// for one.
@@ -66,23 +91,22 @@ pub struct Pledge {
     /// The last reading of the chain's clock at which it is in force. This is no [`crate::Time`],
     /// or a setback would release every pledge at once.
     pub until: Timestamp,
+    /// Whether a restart has lost the heights in which it may have lapsed. It then never lapses, and
+    /// nobody can debit the account until one side gives way. No transaction can set this.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub disputed: bool,
 }
 
 impl Pledge {
+    /// One that is not disputed.
+    pub fn new(venue: VenueId, until: Timestamp) -> Self {
+        Self { venue, until, disputed: false }
+    }
+
     /// Whether a height with the timestamp `now` is past its end.
     #[inline]
     pub fn has_lapsed_at(self, now: Timestamp) -> bool {
-        now > { self.until }
-    }
-}
-
-impl Wire for Pledge {
-    fn put(&self, out: &mut Vec<u8>) {
-        (self.venue, self.until).put(out);
-    }
-
-    fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
-        Ok(Self { venue: reader.take()?, until: reader.take()? })
+        now > { self.until } && !self.disputed
     }
 }
 

@@ -9,7 +9,7 @@
 use std::cmp::Reverse;
 use std::ops::RangeInclusive;
 
-use super::VenueState;
+use super::{Reopening, VenueState};
 use crate::protocol::CYCLE_NONCES;
 use crate::protocol::ceilings::{FIRST_CEILING, FORGOTTEN_FROM, IDS_FOR_A_KEY, MOST_RESTORED_RUNS};
 use crate::{Charter, Nonce, VenueId};
@@ -46,7 +46,8 @@ impl VenueState {
     }
 
     /// Gives a leaf that has no ceiling its first. Before that, it uses up every id that may have
-    /// been used and then freed, as `charter` lists.
+    /// been used and then freed, as `charter` lists. If some are too high for that, the venue must
+    /// reopen, since only it knows whether any of those were its own.
     pub fn set_first_ceiling(&mut self, venue: VenueId, charter: &Charter) {
         assert!(self.ceiling.is_none(), "the leaf is of protocol 12 already");
         let (erased, mut freed) = (std::mem::take(&mut self.erased), Vec::new());
@@ -61,6 +62,9 @@ impl VenueState {
         }
         // A thief may have taken the very last ids, and to restore those would leave none.
         self.ceiling = Some(FORGOTTEN_FROM.max(ceiling_above(self.first_fresh_id())));
+        if freed.iter().any(|ids| !self.reaches(*ids.end())) {
+            self.reopening = Some(Reopening::Due);
+        }
         self.use_up(freed);
         self.ceiling = None;
         self.raise_ceiling();

@@ -15,22 +15,28 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{CouncilState, VenueState};
+use super::{CouncilState, Pledge, VenueState};
 use crate::protocol::holding::MOST_GRACE_MS;
 use crate::{Timestamp, VenueId, wire_enum, wire_struct};
 
-/// Nobody may debit this venue's accounts, and its pledges do not lapse.
+/// Nobody may debit this venue's accounts, and no pledge to it or of its own lapses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Hold {
     /// The keeper of the accounts.
     pub venue: VenueId,
-    /// The lowest timestamp of any height under this hold, once there has been one.
+    /// The lowest timestamp of any height since the latest restart, once there has been one.
     pub since: Option<Timestamp>,
 }
 wire_struct!(Hold { venue, since });
 
 impl Hold {
+    /// The hold on `venue` among `holds`, which are in rising order.
+    #[inline]
+    pub fn on(venue: VenueId, holds: &[Self]) -> Option<Self> {
+        holds.binary_search_by_key(&venue, |hold| hold.venue).ok().map(|at| holds[at])
+    }
+
     /// The time by which the venue's pledges are judged, at a height with the timestamp `now`.
     pub fn pledge_time(self, now: Timestamp) -> Timestamp {
         self.since.map_or(now, |since| since.min(now))
@@ -38,10 +44,20 @@ impl Hold {
 
     /// The earliest end of the pledges that it has kept in force, if it is lifted `now`.
     ///
-    /// The keeper chooses that moment, perhaps a night or a holiday. So the pledgee gets as long
+    /// The keeper may choose that moment, perhaps a night or a holiday. So the pledgee gets as long
     /// again as it had to wait, up to a day.
     pub fn pledges_last_until(self, now: Timestamp) -> Timestamp {
         now + now.since(self.pledge_time(now)).min(MOST_GRACE_MS)
+    }
+}
+
+impl Pledge {
+    /// Whether it has run out at `now`, on an account of `keeper`. Its clock stands while either
+    /// side is held, since the pledgee cannot take its collateral then.
+    #[inline]
+    pub fn has_lapsed_under(self, keeper: VenueId, holds: &[Hold], now: Timestamp) -> bool {
+        let time = |side| Hold::on(side, holds).map_or(now, |hold| hold.pledge_time(now));
+        self.has_lapsed_at(time(keeper).min(time(self.venue)))
     }
 }
 
@@ -71,15 +87,7 @@ impl VenueState {
 impl CouncilState {
     /// The hold on the accounts of `venue`, if there is one.
     pub fn hold_on(&self, venue: VenueId) -> Option<Hold> {
-        let found = self.holds.binary_search_by_key(&venue, |hold| hold.venue);
-        found.ok().map(|at| self.holds[at])
-    }
-
-    /// Holds every venue. One that is held already keeps its time, and so its pledges.
-    pub fn hold_all(&mut self) {
-        let venues = (0..=u16::MAX).map(VenueId).take(self.charter.venues.len());
-        let hold = |venue| self.hold_on(venue).unwrap_or(Hold { venue, since: None });
-        self.holds = venues.map(hold).collect();
+        Hold::on(venue, &self.holds)
     }
 
     /// Lifts the hold on `venue`, if there is one. The ledger then extends its pledges.

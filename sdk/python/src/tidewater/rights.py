@@ -71,6 +71,7 @@ def _id(text: str | None) -> int | None:
 def _account_rights(form: dict[str, Any]) -> AccountRights:
     restriction = form["restriction"]
     if isinstance(restriction, dict):
-        restriction = Pledge(restriction["pledged"]["venue"], int(restriction["pledged"]["until"]))
+        terms = restriction["pledged"]
+        restriction = Pledge(terms["venue"], int(terms["until"]), terms.get("disputed", False))
     accounts = range(form["first"], form["last"] + 1)
     return AccountRights(accounts, form["venue"], tuple(form["mandates"]), form["funder"], restriction)

@@ -17,10 +17,14 @@ from .errors import InvalidError
 
 @dataclass(frozen=True)
 class Pledge:
-    """Only `venue` can debit the account or release it, until the chain's clock passes `until_ms`."""
+    """Only `venue` can debit the account or release it, until the chain's clock passes `until_ms`.
+
+    One that a restart has left `disputed` never lapses, and nobody can debit it until one side gives way.
+    """
 
     venue: int
     until_ms: int
+    disputed: bool = False
 
 
 Restriction = Literal["none", "debits", "all"] | Pledge
@@ -206,7 +210,8 @@ def _plain(value: Any) -> object:
     if isinstance(value, Other):
         return value.json
     if isinstance(value, Pledge):
-        return {"pledged": {"venue": value.venue, "until": value.until_ms}}
+        dispute = {"disputed": True} if value.disputed else {}
+        return {"pledged": {"venue": value.venue, "until": value.until_ms, **dispute}}
     if isinstance(value, Mapping):
         return dict(value)
     if not isinstance(value, _Referenced):

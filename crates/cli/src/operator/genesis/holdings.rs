@@ -321,7 +321,9 @@ impl Finding {
             Tie::Pledge => {
                 format!("venue {venue} holds a PLEDGE of {them}, and alone may debit them")
             }
-            Tie::LapsedPledge => format!("the pledge of {them} to venue {venue} has LAPSED"),
+            Tie::LapsedPledge => format!(
+                "the pledge of {them} to venue {venue} has LAPSED, or on a successor is DISPUTED"
+            ),
             Tie::NoMovements => format!("debits and credits are refused on {them}"),
         }
     }

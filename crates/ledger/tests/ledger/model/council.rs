@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidewater_types::state::{AssetState, CouncilState, Pending};
+use tidewater_types::state::{AssetState, CouncilState, Hold, Pending};
 
 use super::*;
 use crate::common::council::key;
@@ -47,6 +47,7 @@ impl Model {
     pub(super) fn is_suspended(&self, id: AccountId) -> bool {
         let keeper = self.accounts[id.index()].venue;
         self.council.as_ref().is_some_and(|state| state.suspended.contains(keeper))
+            || self.is_held(keeper)
     }
 
     pub fn has_ended(&self) -> bool {
@@ -120,7 +121,7 @@ impl Model {
             used.retain(|nonces| !nonces.is_empty());
             self.open[venue.index()].split_off(&from);
         }
-        let next = CouncilState { hand_over, ..next_epoch(state).unwrap() };
+        let mut next = CouncilState { hand_over, ..next_epoch(state).unwrap() };
         let venues = next.charter.venues.len();
         self.used.resize(venues, Vec::new());
         self.open.resize(venues, BTreeMap::new());
@@ -130,13 +131,58 @@ impl Model {
         self.ceilings.resize(venues, None);
         for venue in (0..venues as u16).map(VenueId) {
             if next.charter.version >= 12 && self.ceilings[venue.index()].is_none() {
-                self.restore_freed_ids(venue, &next.charter);
+                let is_held = self.restore_freed_ids(venue, &next.charter);
+                next.holds.extend(is_held.then_some(Hold { venue, since: None }));
+            }
+        }
+        // Those that had lapsed are cleared when a hold begins, and no other outlasts `NOW`.
+        for account in
+            self.accounts.iter_mut().filter(|_| next.holds.iter().any(|it| it.since.is_none()))
+        {
+            if account.restriction.pledge().is_some_and(|it| { it.until } < NOW) {
+                account.restriction = Restriction::None;
             }
         }
         self.council = Some(next);
     }
 
-    fn restore_freed_ids(&mut self, venue: VenueId, charter: &Charter) {
+    /// Nobody reopens in these runs, so a venue that is held stays so.
+    pub fn is_held(&self, venue: VenueId) -> bool {
+        self.council.iter().flat_map(|state| &state.holds).any(|hold| hold.venue == venue)
+    }
+
+    pub(super) fn meets_hold(&self, batch: &Batch) -> bool {
+        let signers = Vec::from_iter(batch.signers().iter());
+        let waits = |id: AccountId, may_draw: bool| {
+            let Some(own) = self.accounts.get(id.index()) else { return false };
+            let is_pledgee =
+                own.restriction.pledge().is_some_and(|it| signers.contains(&{ it.venue }));
+            let may_draw = may_draw && !is_pledgee && !self.is_suspended(id);
+            let funder = own.funder.filter(|_| may_draw).map(|it| &self.accounts[it.index()]);
+            let administrator = self.administration(id).map(|it| it.by);
+            let has_claim = |&it: &VenueId| super::may_debit(it, own) || administrator == Some(it);
+            (self.is_held(own.venue)
+                || funder
+                    .is_some_and(|it| self.is_held(it.venue) && super::may_debit(own.venue, it)))
+                && (is_pledgee || signers.iter().any(has_claim))
+        };
+        let any_waits =
+            |all: &[Posting]| all.iter().any(|it| it.delta < 0 && waits(it.account, true));
+        let is_signer_held = signers.iter().any(|&it| self.is_held(it));
+        batch.transactions().any(|line| {
+            is_signer_held && (signers.len() > 1 || line.moves_money())
+                || match line {
+                    Transaction::Settle(postings) => any_waits(&postings),
+                    Transaction::Net(net) => any_waits(net.postings()),
+                    Transaction::Sweep { from, .. } => waits(from, false),
+                    Transaction::Redeem { account, .. } => waits(account, false),
+                    _ => false,
+                }
+        })
+    }
+
+    /// Says whether any stay forgotten.
+    fn restore_freed_ids(&mut self, venue: VenueId, charter: &Charter) -> bool {
         let (at, ceiling) = (venue.index(), 17_000_000_000_000);
         let unrecorded = (0..).zip(&charter.series).filter(|(place, series)| {
             series.venue == venue && self.erased[at].iter().all(|it| it.0 != *place)
@@ -159,6 +205,7 @@ impl Model {
                 self.open[venue.index()].remove(&id);
             }
         }
+        from.is_some()
     }
 }
 

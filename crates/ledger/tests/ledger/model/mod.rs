@@ -93,6 +93,7 @@ impl Model {
         if self.has_ended() {
             return executed;
         }
+        self.council.iter_mut().flat_map(|it| &mut it.holds).for_each(|it| it.since = Some(NOW));
         let suspended = self.council.clone().map(|state| state.suspended_keys).unwrap_or_default();
         let (mut decrees, mut committed) = (Vec::new(), Vec::new());
         for (at, batch) in batches.iter().enumerate() {
@@ -127,6 +128,7 @@ impl Model {
                 (terms.deadline.is_some_and(|deadline| deadline < NOW.into()), DropReason::Expired),
                 (is_used(venue, nonces.clone()), DropReason::NonceUsed),
                 (signers.iter().any(|&signer| suspended.contains(signer)), DropReason::Suspended),
+                (self.meets_hold(batch), DropReason::OnHold),
                 (
                     terms.after.is_some_and(|n| !is_used(venue, n.0..n.0 + 1)),
                     DropReason::AfterUnused,
@@ -290,8 +292,9 @@ impl Model {
     }
 
     fn is_shut_out(&self, venue: VenueId, id: AccountId) -> bool {
-        self.council.as_ref().is_some_and(|it| it.charter.version >= 12)
-            && self.is_suspended(id)
+        self.council
+            .as_ref()
+            .is_some_and(|it| it.charter.version >= 12 && it.suspended.contains(venue))
             && self.accounts[id.index()].venue == venue
             && self.administration(id).map(|it| it.by) != Some(venue)
     }
@@ -303,7 +306,7 @@ impl Model {
 
     /// The venue of its pledge, if one is in force.
     fn pledgee(&self, id: AccountId) -> Option<VenueId> {
-        let Pledge { venue, until } = self.accounts[id.index()].restriction.pledge()?;
+        let Pledge { venue, until, .. } = self.accounts[id.index()].restriction.pledge()?;
         let is_void = self.administration(id).is_some_and(|one| one.void_pledges);
         (NOW <= until && !is_void).then_some(venue)
     }
@@ -434,7 +437,10 @@ impl Model {
             let is_freed =
                 (self.administration(id).is_some() || is_honoured) && self.controls(signers, id);
             let is_own = self.pledgee(id).is_some_and(|it| self.is_shut_out(it, id));
-            require(!self.is_suspended(id) || is_freed && !is_own, Suspended(id))?;
+            require(
+                !self.is_suspended(id) || is_freed && !is_own && !self.is_held(self.get(id)?.venue),
+                Suspended(id),
+            )?;
         }
         for &Posting { account, delta } in postings {
             match self.get(account)?.restriction {

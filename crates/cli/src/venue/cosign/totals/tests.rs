@@ -30,8 +30,7 @@ fn ledger(dice: &mut StdRng, protocol_version: u32) -> State {
         let mut profile = Profile::new(AssetId(0), VenueId(account % VENUES));
         profile.mandates = [venue()].into_iter().collect();
         if venue().0 < 2 {
-            profile.restriction =
-                Restriction::Pledged(Pledge { venue: venue(), until: Timestamp(9) });
+            profile.restriction = Restriction::Pledged(Pledge::new(venue(), Timestamp(9)));
         }
         listing.push(&profile, BALANCE).unwrap();
     }
