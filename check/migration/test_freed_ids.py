@@ -27,9 +27,9 @@ def desk(number: int, journal: str = "journal") -> list[object]:
     return [*KEY, "--journal", journal, "--id", number]
 
 
-def submit(chain: Consortium, number: int, payee: int, journal: str = "journal") -> Any:
+def submit(chain: Consortium, number: int, payee: int, journal: str = "journal", *flags: str) -> Any:
     (chain.home / "payment").write_text(json.dumps({"settle": [[0, -1], [payee, 1]]}))
-    return chain.attempt("submit", "payment", *desk(number, journal))
+    return chain.attempt("submit", "payment", *desk(number, journal), *flags)
 
 
 def answer(report: Any) -> str:
@@ -122,7 +122,23 @@ def test_a_venue_without_room_is_named_in_time_to_free_the_thiefs_ids(chain: Con
     assert upgrade(chain)["ids"] == [
         {"venue": 0, "first_fresh_id": 2, "ceiling": CEILING, "is_exhausted": False}
     ]
-    assert [answer(submit(chain, number, 2)) for number in (2, LAST_ID)] == ["committed", "bad_id"]
+    assert answer(submit(chain, 2, 2)) == "on_hold"
+    chain.run("reopen", *desk(2))
+    assert [answer(submit(chain, number, 2)) for number in (3, LAST_ID)] == ["committed", "bad_id"]
+
+
+def test_a_freed_id_too_high_to_restore_is_not_paid_again(chain: Consortium) -> None:
+    high = 170_270104_00017
+    assert [answer(submit(chain, number, 1)) for number in (17 * 10**12 - 1, high)] == ["committed"] * 2
+    free_from(chain, 2)
+    upgrade(chain)
+    assert answer(submit(chain, high, 1, "empty")) == "on_hold"
+    chain.run("reopen", *desk(high + 1, "empty"))
+    assert answer(submit(chain, high, 1, "empty")) == "before_restart"
+    assert chain.refusal("withdraw", *desk(high, "empty")) == "used_before"
+    fresh = submit(chain, high + 2, 2, "empty")["batches"][0]
+    assert chain.paid(0, ARCHIVE, fresh["height"]) == 2
+    assert chain.run("audit", "--validator", ARCHIVE, *KEY)["from_height"] == 1
 
 
 def test_a_venue_that_has_used_its_last_id_cannot_stop_the_upgrade(chain: Consortium) -> None:
@@ -142,7 +158,8 @@ def test_a_venue_reopens_though_the_upgrade_lost_an_id_above_its_ceiling(chain: 
     chain.start()
     assert chain.refusal("reopen", *desk(100)) == "bad_id"
     chain.run("reopen", *desk(300))
-    assert [answer(submit(chain, number, 2)) for number in lost] == ["committed", "bad_id"]
+    repeats = [answer(submit(chain, number, 2, "journal", "--repeat-lost")) for number in lost]
+    assert repeats == ["committed", "bad_id"]
 
 
 def test_a_venue_reopens_above_the_ids_of_a_key_whose_epoch_was_given_up(chain: Consortium) -> None:
@@ -161,5 +178,5 @@ def test_a_venue_reopens_above_the_ids_of_a_key_whose_epoch_was_given_up(chain: 
     chain.migrate(*CHAIR, "--give-up", "--height", base)
     chain.start()
     chain.run("reopen", *desk(sent + 100))
-    repeated = submit(chain, sent, 2)["batches"][0]
+    repeated = submit(chain, sent, 2, "journal", "--repeat-lost")["batches"][0]
     assert chain.paid(1, ARCHIVE, repeated["height"]) == 1

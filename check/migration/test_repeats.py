@@ -5,6 +5,7 @@ import json
 import shutil
 import subprocess
 import time
+from collections.abc import Callable
 from contextlib import closing, suppress
 from typing import Any
 
@@ -29,10 +30,16 @@ def pay(source: int, target: int, amount: int) -> dict[str, Any]:
 
 
 def submit(
-    chain: Consortium, venue: int, number: int, lines: list[Any], journal: str = "journal", wait_s: int = 120
+    chain: Consortium,
+    venue: int,
+    number: int,
+    lines: list[Any],
+    journal: str = "journal",
+    wait_s: int = 120,
+    repeats: bool = False,
 ) -> Any:
     (chain.home / "cycle").write_text("\n".join(map(json.dumps, lines)))
-    who = ["--key", f"w{venue}/venue.key", "--journal", f"w{venue}/{journal}"]
+    who = ["--key", f"w{venue}/venue.key", "--journal", f"w{venue}/{journal}"] + ["--repeat-lost"] * repeats
     return chain.attempt("submit", "cycle", "--id", number, "--receipts", "saved", "--timeout", wait_s, *who)
 
 
@@ -58,11 +65,12 @@ def test_a_failed_line_that_was_sent_again_in_another_form_is_paid_once(chain: C
 
     assert submit(chain, 0, 2, again, "another")["error"]["code"] == "on_hold"
     chain.reopen(10)
-    assert failed(submit(chain, 0, 2, again, "another")) == []
+    assert submit(chain, 0, 2, again, "another")["error"]["code"] == "repeat_not_allowed"
+    assert failed(submit(chain, 0, 2, again, "another", repeats=True)) == []
     assert failed(submit(chain, 0, 11, [pay(5, 2, BALANCE)], "new")) == []
-    assert submit(chain, 0, 1, first, "new")["error"]["code"] == "before_restart"
+    assert submit(chain, 0, 1, first, "new", repeats=True)["error"]["code"] == "before_restart"
     for journal in "journal", "journal", "new":
-        assert failed(submit(chain, 0, 1, first, journal)) == [2]
+        assert failed(submit(chain, 0, 1, first, journal, repeats=True)) == [2]
     assert [balance(chain, 1), balance(chain, 3)] == [BALANCE + 5, 2 * BALANCE + 9]
     paid = chain.run("paid", "--id", 1, "--cycle", "cycle", *READER, "--journal", "new")
     assert paid["before_restart"]
@@ -79,6 +87,24 @@ def test_read_keys_end_even_if_no_disk_was_lost(chain: Consortium) -> None:
     assert chain.migrate("--give-up")["restarts"]
     chain.start()
     assert chain.refusal("account", 1, "--key", "reader.key") == "bad_credential"
+
+
+def gateway(chain: Consortium, venue: int) -> Callable[..., Any]:
+    """Starts one, and gives a function that asks it."""
+    port = chain.first_port + 20
+    who = ["--key", f"w{venue}/venue.key", "--journal", f"w{venue}/journal"]
+    command = [chain.today, "gateway", *who, "--listen", f"127.0.0.1:{port}"]
+    chain.children.append(subprocess.Popen(command, cwd=chain.home))
+
+    def ask(method: str, path: str, body: object = None) -> Any:
+        with suppress(OSError), closing(http.client.HTTPConnection("127.0.0.1", port)) as connection:
+            token = (chain.home / f"w{venue}/journal.token").read_text().strip()
+            text = "" if body is None else json.dumps(body)
+            connection.request(method, path, text, {"Authorization": f"Bearer {token}"})
+            response = connection.getresponse()
+            return response.status, json.load(response)
+
+    return ask
 
 
 def mandate(account: int, allow: bool) -> dict[str, Any]:
@@ -109,18 +135,7 @@ def test_a_revocation_that_no_disk_remembers_lets_nobody_debit(chain: Consortium
     assert [(it["first"], it["last"]) for it in shown["accounts"] if it["mandates"]] == [(4, 5)]
     assert shown["undone"] == [{"id": "2", "line": mandate(4, False)}]
 
-    port = chain.first_port + 20
-    gateway = [chain.today, "gateway", *READER, "--journal", "w0/journal", "--listen", f"127.0.0.1:{port}"]
-    chain.children.append(subprocess.Popen(gateway, cwd=chain.home))
-
-    def ask(method: str, path: str, body: object = None) -> Any:
-        with suppress(OSError), closing(http.client.HTTPConnection("127.0.0.1", port)) as connection:
-            token = (chain.home / "w0/journal.token").read_text().strip()
-            text = "" if body is None else json.dumps(body)
-            connection.request(method, path, text, {"Authorization": f"Bearer {token}"})
-            response = connection.getresponse()
-            return response.status, json.load(response)
-
+    ask = gateway(chain, 0)
     assert until("it answers", lambda: ask("GET", "/rights"))[1]["undone"] == shown["undone"]
     for path, status, code in ("/cycles/3", 409, "on_hold"), ("/reopenings/2", 400, "bad_id"):
         answer = ask("PUT", path, mandate(4, False))
@@ -149,7 +164,7 @@ def test_lost_grants_and_sweeps_are_listed_until_a_reopening_is_kept(chain: Cons
 
     who = [*READER, "--journal", "w0/journal"]
     chain.run("reopen", "--id", 10, *who)
-    assert failed(submit(chain, 0, 2, lines)) == [1, 2]
+    assert failed(submit(chain, 0, 2, lines, repeats=True)) == [1, 2]
     assert chain.run("reopen", "--show", *who)["swept"] == shown["swept"]
     assert failed(submit(chain, 0, 11, [mandate(4, True), mandate(4, False)])) == []
     shown = restart(chain)
@@ -173,3 +188,31 @@ def test_a_keeper_that_reopens_late_does_not_get_its_collateral_back(chain: Cons
     chain.reopen(2)
     assert failed(submit(chain, 0, 3, [pay(4, 5, BALANCE)])) == [1]
     assert failed(submit(chain, 1, 2, [pay(4, ACCOUNTS, BALANCE)])) == []
+
+
+def test_a_lost_seizure_is_disputed_and_the_gateway_repeats_it_only_when_allowed(chain: Consortium) -> None:
+    end_s = time.time() + 15
+    pledge = {"venue": 1, "until": int(end_s * 1000)}
+    made = submit(chain, 0, 1, [{"restrict": {"account": 4, "to": {"pledged": pledge}}}])
+    seizure = pay(4, ACCOUNTS, BALANCE)
+    assert failed(made) == failed(submit(chain, 1, 1, [seizure])) == []
+    chain.drain()
+    chain.migrate("--give-up", "--height", made["batches"][0]["height"])
+    time.sleep(max(0, end_s + 1 - time.time()))
+    chain.start()
+    chain.reopen(10)
+    chain.reopen(10, venue=1)
+    assert chain.run("account", 4, *READER)["account"]["restriction"]["pledged"]["disputed"]
+    assert failed(submit(chain, 0, 11, [pay(4, 5, 1)])) == failed(submit(chain, 1, 11, [seizure])) == [1]
+    chain.run("export-accounts", "accounts.csv", "--validator", ARCHIVE, *READER)
+    assert f"disputed 1 {pledge['until']}" in (chain.home / "accounts.csv").read_text()
+
+    conceded = {"pledged": {"venue": 1, "until": 2**53 - 1}}
+    assert failed(submit(chain, 0, 12, [{"restrict": {"account": 4, "to": conceded}}])) == []
+    ask = gateway(chain, 1)
+    status, refusal = until("it answers", lambda: ask("PUT", "/cycles/1", seizure))
+    assert (status, refusal["error"]["code"]) == (409, "repeat_not_allowed")
+    assert ask("PUT", "/repeats/1") == (200, {"id": "1"})
+    assert balance(chain, 4) == BALANCE
+    assert failed(ask("PUT", "/cycles/1", seizure)[1]) == []
+    assert balance(chain, 4) == 0

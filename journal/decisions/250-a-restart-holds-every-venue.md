@@ -1,6 +1,6 @@
 # A restart holds every venue, and only a receipt repeats a payment
 
-**State:** in force
+**State:** partly superseded by [360](360-a-pledge-that-ends-in-a-restart-is-disputed.md) and [361](361-a-venue-allows-each-repeat.md)
 **Area:** operations
 **Decision:** A restart or a successor ends all read keys and holds every venue, until it reopens with an id N above all that it has sent. Below N a client signs only what it has a lost receipt for, and changes no right.
 **Cost:** Each venue runs one command. A cycle that was in flight is settled from the venue's books. While any venue is held, every batch is decoded once more before it runs.
@@ -33,7 +33,7 @@ No plan has a new field. Whether a hand-over is a restart follows from `gives_up
 ## What is left
 A lost id above N counts as new. Only the venue knows its ids, and `reopen` refuses an N that the ledger or its journal refutes.
 
-A lost release leaves the pledge in force, and only the pledgee or the council can end it. The keeper sees it before it reopens, and loses nothing while it waits. A pledge that ran out while the chain was down is not extended. One that lapsed after a lost `reopen` [is in force again](../bugs/ledger/a-lost-reopen-revives-a-pledge.md).
+A lost release leaves the pledge in force, and only the pledgee or the council can end it. The keeper sees it before it reopens, and loses nothing while it waits.
 
 An export of a chain on which no nonce was ever used is not known for a successor's.
 

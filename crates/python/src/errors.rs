@@ -59,6 +59,7 @@ fn of_library(error: &Error) -> PyErr {
         Error::IdInUse(_) | Error::RefusedInUse { .. } => "IdInUseError",
         Error::OnHold(_) => "OnHoldError",
         Error::BeforeRestart(_) => "BeforeRestartError",
+        Error::RepeatNotAllowed(_) => "RepeatNotAllowedError",
         Error::UsedBefore(_) => "UsedBeforeError",
         Error::TooManyRuns(_) => "TooManyRunsError",
         Error::Forked(_) | Error::Refuted(_) | Error::RivalHandOvers(_) => "ForkedError",

@@ -195,6 +195,10 @@ impl Venue {
         self.call_for_receipts(py, |venue| async move { venue.reopen(id.0, corrections).await })
     }
 
+    fn allow_repeat(&self, py: Python<'_>, id: Id) -> PyResult<Call> {
+        self.call(py, |venue| async move { venue.allow_repeat(id.0).await })
+    }
+
     fn close_ids(&self, py: Python<'_>, first: Id, last: Id) -> PyResult<Call> {
         self.call(py, |venue| async move {
             venue.close(first.0..=last.0).await?;

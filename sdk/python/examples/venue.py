@@ -11,7 +11,8 @@ With `--deals` it first settles its deals with other venues, which run this same
 
 After a restart of the chain, run `tidewater reopen --id N`. Then finish the day with `--reopened N FIRST`,
 where FIRST is the lowest of the day's numbers that was never sent. Only the cycles from that one on move
-above N, since the others must be repeated under their own ids.
+above N, since the others must be repeated under their own ids. Name each lost id that you have found
+to be still owed after `--repeat-lost`.
 """
 
 import argparse
@@ -147,6 +148,7 @@ async def main() -> None:
     parser.add_argument("--journal", type=Path, required=True, help="a cache, which is made if missing")
     parser.add_argument("--day", type=date.fromisoformat, required=True, help="such as 2027-01-04")
     parser.add_argument("--reopened", type=int, nargs=2, metavar=("N", "FIRST"), help="see above")
+    parser.add_argument("--repeat-lost", type=int, nargs="+", default=[], metavar="ID", help="see above")
     options = parser.parse_args()
 
     days_first_id = int(f"{options.day:%y%m%d}") * IDS_IN_A_DAY
@@ -161,6 +163,8 @@ async def main() -> None:
     accounts = {account for trades in day.values() for trade in trades for account in trade.postings}
     async with Client(Genesis.load(options.genesis)) as client:
         with Venue(client, Key.load(options.key), options.journal) as venue:
+            for lost_id in options.repeat_lost:
+                await venue.allow_repeat(lost_id)
             unsettled = await settle_deals(venue, client.genesis, deals, options.tray)
             if day:
                 opening = await client.accounts(accounts)

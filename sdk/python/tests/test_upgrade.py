@@ -127,6 +127,7 @@ async def test_its_receipt_is_refused_by_a_chain_that_has_given_that_history_up(
                 assert (rights.reopened_at, rights.accounts[0].accounts[0]) == (10, 0)
                 assert 1 in rights.accounts[0].mandates
                 for old_id in 1, 2:
+                    await north.allow_repeat(old_id)
                     with pytest.raises(BeforeRestartError):
                         await north.settle(old_id, [PAYMENT])
                 [receipt] = await north.settle(11, [PAYMENT])

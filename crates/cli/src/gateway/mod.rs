@@ -166,6 +166,7 @@ fn routes(gateway: Arc<Gateway>) -> Router {
         .route("/cycles/{id}/receipts", get(cycles::receipts))
         .route("/rights", get(reopening::rights))
         .route("/reopenings/{id}", put(reopening::reopen))
+        .route("/repeats/{id}", put(reopening::allow_repeat))
         .route("/drafts/review", post(trades::review))
         .route("/accounts/{number}", get(account))
         .route("/openapi.json", get(Json(Arc::new(openapi::describe()))))

@@ -97,6 +97,13 @@ fn add_reopening(it: &mut Document) {
     route(it, "PUT /reopenings/{id}", "reopen", "Lifts the hold that follows a restart")
         .takes_bytes("Any corrections, as JSON Lines", false)
         .gives::<reopen::Report>("Its rights, as the corrections have left them");
+    route(
+        it,
+        "PUT /repeats/{id}",
+        "allow_repeat",
+        "Lets an id pay again what a restart has undone",
+    )
+    .gives::<super::reopening::AllowedRepeat>("The id may now be repeated. Nothing was sent.");
 }
 
 fn add_reads(it: &mut Document) {

@@ -1,7 +1,9 @@
-//! `/rights` and `/reopenings`: reviewing a venue's rights after a restart, and lifting its hold.
+//! After a restart: reviewing a venue's rights, lifting its hold, and allowing its repeats.
 
 use axum::Json;
 use axum::response::{IntoResponse, Response};
+use schemars::JsonSchema;
+use serde::Serialize;
 use tokio::task::block_in_place;
 
 use super::Shared;
@@ -24,4 +26,15 @@ pub async fn reopen(gateway: Shared, open: Open, Body(body): Body) -> Result<Res
         Ok(Json(reopen::reopen(open.restarted(), corrections).await?).into_response())
     })
     .await
+}
+
+/// An id whose lost payments this gateway will make again, when it is next asked for them.
+#[derive(Serialize, JsonSchema)]
+pub struct AllowedRepeat {
+    /// The id.
+    id: String,
+}
+
+pub async fn allow_repeat(open: Open) -> Result<Json<AllowedRepeat>, Failure> {
+    open.allow_repeat().await.map(|()| Json(AllowedRepeat { id: open.id.to_string() }))
 }

@@ -43,6 +43,10 @@ pub struct Desk {
     /// account that arrives, since a large cycle needs many.
     #[arg(long, value_name = "SECONDS", default_value_t = 120)]
     timeout: u64,
+    /// After a restart, pays again what this id's lost receipts show as paid. First check that it is
+    /// still owed, and never leave this in a script.
+    #[arg(long)]
+    repeat_lost: bool,
 }
 
 /// A desk whose key is a venue's.
@@ -143,7 +147,13 @@ impl Signer<'_> {
                     }
                     sleep(BUSY_PAUSE).await;
                 }
-                opened => return Ok(Open { venue: opened?, id: self.id, deadline, timeout }),
+                opened => {
+                    let open = Open { venue: opened?, id: self.id, deadline, timeout };
+                    if self.desk.repeat_lost {
+                        open.allow_repeat().await?;
+                    }
+                    return Ok(open);
+                }
             }
         }
     }
@@ -167,6 +177,11 @@ impl Open {
     /// The same job with its whole time again, once its input has been read.
     pub fn restarted(self) -> Self {
         Self::new(self.venue, self.id, self.timeout)
+    }
+
+    /// Lets the job's id pay again what a restart has undone.
+    pub async fn allow_repeat(&self) -> Result<(), Failure> {
+        self.before_deadline(self.venue.allow_repeat(self.id)).await
     }
 
     /// Passes on what was made for the job to sign. A refusal gains what is known of the id, which

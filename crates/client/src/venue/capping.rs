@@ -84,8 +84,11 @@ impl Venue {
         loop {
             let epoch = newest_epoch();
             let capped = self.settle_one_signing(first, &cap, &cuts, digest).await?;
-            let Outcome::Metered(meter) = last_outcome(first, &capped[0])? else {
-                unreachable!("a cap gives its meter or fails")
+            let meter = match last_outcome(first, &capped[0]) {
+                Ok(Outcome::Metered(meter)) => meter,
+                Ok(_) => unreachable!("a cap gives its meter or fails"),
+                Err(expired @ Error::Expired(_)) => return Err(expired),
+                Err(for_good) => return self.abandon(grant).await.and(Err(for_good)),
             };
             // The receipt must have been judged in the very epoch that the mandate is signed for.
             if newest_epoch() != epoch {
@@ -101,6 +104,17 @@ impl Venue {
                 return Ok((meter, settled));
             }
         }
+    }
+
+    /// Ends the second id of a grant whose cap has failed, if a mandate was signed under it before a
+    /// restart. Nothing else would ever finish it.
+    async fn abandon(&self, grant: Grant) -> Result<(), Error> {
+        let second = grant.ids[1];
+        let (_turn, mut recorded) = (self.turn(second).await, self.recall(second).await?);
+        if Grant::signed_in(&recorded) == Some(grant) {
+            Box::pin(self.end_id(second, &mut recorded)).await?;
+        }
+        Ok(())
     }
 
     async fn sign_mandate(

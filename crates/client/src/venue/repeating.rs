@@ -1,6 +1,8 @@
 //! Repeating an id whose receipts a restart has given up.
 //!
 //! The batches that were signed before have lapsed, so only the venue can have them run again.
+//! A lost receipt does not show that its payment is still owed: it may be of a fork whose kept side
+//! paid under another id, or of a loan whose pledge was lost too. So the caller must say that.
 //!
 //! Invariant: an [old id](super::reopening) pays nothing but what its lost receipts show as paid,
 //! and changes no right. These lines are [struck out](Instruction::struck_out), and fail:
@@ -19,6 +21,7 @@ use tidewater_types::{
 
 use super::Venue;
 use super::paid::{items, outcomes};
+use crate::id::check_id;
 use crate::journal::{Recorded, Taker};
 use crate::{Cycle, Error};
 
@@ -41,8 +44,29 @@ impl Doubts {
 }
 
 impl Venue {
+    /// Lets the next calls for `id` pay again what its lost receipts show as paid. Until then they
+    /// fail as [`Error::RepeatNotAllowed`]. This lasts until the `Venue` is dropped, or the chain is
+    /// restarted again, and itself sends nothing.
+    ///
+    /// **First check that the payments are still owed:** that the chain does not show them under
+    /// another id, and that any pledge or payment which they relied on is still there.
+    pub async fn allow_repeat(&self, id: u64) -> Result<(), Error> {
+        check_id(id)?;
+        self.client().follow_epochs().await?;
+        let history = self.client().chain().latest().history();
+        self.0.allowed_repeats.lock().expect("no panic under the lock").insert(id, history);
+        Ok(())
+    }
+
+    /// A repeat that has been allowed and signed may be under way, so a later call may finish it.
+    fn is_repeat_allowed(&self, id: u64, recorded: &Recorded, chain: &Chain) -> bool {
+        let allowed = self.0.allowed_repeats.lock().expect("no panic under the lock");
+        allowed.get(&id) == Some(&chain.history())
+            || recorded.signed.first().is_some_and(|it| it.terms().chain == chain.history())
+    }
+
     /// Fails unless every one of `batches` may be signed for the newest history: its id is new, or
-    /// it can no longer commit, or the journal has its lost receipt.
+    /// it can no longer commit, or the journal has its lost receipt and the caller has allowed it.
     ///
     /// Call it after signing and before sending, so that it judges no older history than theirs.
     pub(super) async fn check_repeatable(
@@ -62,11 +86,16 @@ impl Venue {
             _ => !leaf.used.overlaps(Nonce::all_of(id)),
         };
         let was_paid = |batch| recorded.has_lost_receipt_of(batch, &chain);
-        let mut payable = batches.iter().filter(could_commit);
-        match leaf.must_reopen() {
-            true if payable.next().is_some() => Err(Error::OnHold(self.id())),
-            false if !payable.all(was_paid) => Err(Error::BeforeRestart(id)),
-            _ => Ok(()),
+        let moves_money = |batch: &Batch| batch.transactions().any(|it| it.moves_money());
+        let payable = || batches.iter().filter(could_commit);
+        if leaf.must_reopen() && payable().next().is_some() {
+            Err(Error::OnHold(self.id()))
+        } else if !payable().all(was_paid) {
+            Err(Error::BeforeRestart(id))
+        } else if payable().any(moves_money) && !self.is_repeat_allowed(id, recorded, &chain) {
+            Err(Error::RepeatNotAllowed(id))
+        } else {
+            Ok(())
         }
     }
 

@@ -81,6 +81,10 @@ class BeforeRestartError(TidewaterError):
     """This journal cannot repeat an id from before a restart. Withdraw it, and send what your books owe."""
 
 
+class RepeatNotAllowedError(TidewaterError):
+    """A restart has undone this id's payments. If they are still owed, call `Venue.allow_repeat`."""
+
+
 class FailedError(TidewaterError):
     """A transaction on which a further step depends has committed and failed, which used up its id."""
 

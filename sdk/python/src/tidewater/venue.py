@@ -226,6 +226,14 @@ class Venue:
         """
         return receipts_of(await wait(self._native.reopen(above_all_ids, gathered(corrections))))
 
+    async def allow_repeat(self, lost_id: int | str) -> None:
+        """Lets the next calls for this id pay again what a restart has undone. This itself sends nothing.
+
+        First check that the payments are still owed: that the chain does not show them under another id,
+        and that any pledge or payment which they relied on is still there.
+        """
+        await wait(self._native.allow_repeat(lost_id))
+
     async def close_ids(self, first_id: int | str, last_id: int | str) -> None:
         """Uses up what is left of these two ids and all between, and does not say what had been paid.
 

@@ -10,11 +10,11 @@ use tidewater_types::{
     VenueId, Wire,
 };
 
-use super::in_time;
 use super::stage::{REOPENED_AT, Role, Stage, payment};
+use super::{in_time, settle_or_repeat};
 
 async fn settle(venue: &Venue, id: u64) -> Result<Header, Error> {
-    let settled = in_time(venue.settle(id, Cycle::new(vec![payment()]))).await?;
+    let settled = settle_or_repeat(venue, id, Cycle::new(vec![payment()])).await?;
     Ok(settled[0].receipt().unwrap().certified.header)
 }
 

@@ -8,8 +8,8 @@ use tidewater_client::{Client, Cycle, Error, JournalError, Settled, Stage as Pro
 use tidewater_node::wall_clock;
 use tidewater_types::{Receipt, SecretKey, Timestamp, VenueId, Wire};
 
-use super::in_time;
 use super::stage::{Stage, payment, venue_key};
+use super::{in_time, settle_or_repeat};
 
 const HEAD_BYTES: usize = 66;
 
@@ -194,5 +194,8 @@ async fn a_paid_cycle_that_has_lost_its_cut_off_is_not_sent_again_after_a_give_u
     in_time(venue.settle(1, payments(1))).await.unwrap();
     stage.serve(&old.hand_over_at(2, true).reopen());
     client.ask_for_hand_overs().await.unwrap();
-    assert_eq!(in_time(venue.settle(1, payments(1))).await.unwrap_err().code(), "damaged_journal");
+    assert_eq!(
+        settle_or_repeat(&venue, 1, payments(1)).await.unwrap_err().code(),
+        "damaged_journal"
+    );
 }

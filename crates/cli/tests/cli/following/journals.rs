@@ -9,8 +9,8 @@ use tidewater_types::{
     AccountId, Epoch, Header, Height, Instruction, RoomChange, Transaction, VenueId,
 };
 
-use super::in_time;
 use super::stage::{REOPENED_AT, Role, Stage, payment, venue_key};
+use super::{in_time, settle_or_repeat};
 
 #[tokio::test]
 async fn a_cycle_is_paid_with_its_cut_off_whichever_attempt_gave_that() {
@@ -52,7 +52,7 @@ async fn every_given_up_id_is_unfinished_again_and_resuming_repeats_a_withdrawal
     assert_eq!(in_time(venue.resume(2)).await.unwrap_err().code(), "before_restart");
     assert!(in_time(venue.paid(2)).await.unwrap().is_withdrawn);
     assert_eq!(in_time(venue.settle(1, payments(2))).await.unwrap_err().code(), "before_restart");
-    in_time(venue.settle(1, Cycle::new(vec![payment()]))).await.unwrap();
+    settle_or_repeat(&venue, 1, Cycle::new(vec![payment()])).await.unwrap();
     assert!(venue.unfinished().await.is_empty());
 }
 
@@ -75,7 +75,7 @@ async fn receipts_below_the_base_outlive_pruning_and_only_the_given_up_batch_is_
         stage.serve(&new);
         for _ in 0..2 {
             let venue = stage.venue().await;
-            let after = headers(in_time(venue.settle(1, cycle())).await);
+            let after = headers(settle_or_repeat(&venue, 1, cycle()).await);
             assert_eq!((&after[..3], after[3].epoch()), (&before[..3], Epoch(1)));
             let marks = Vec::from_iter(after.iter().map(|it| venue.client().is_anchored(it)));
             // The base names its parent, and nothing joins the first.

@@ -4,12 +4,12 @@ use tidewater_client::{Cycle, Venue};
 use tidewater_types::Epoch;
 use tidewater_types::api::CONFIRMED_FOR;
 
-use super::in_time;
 use super::stage::{REOPENED_AT, Role, Stage, payment};
+use super::{in_time, settle_or_repeat};
 
 /// The epoch of an id's receipt, and whether it is anchored.
 async fn settle(venue: &Venue, id: u64) -> (Epoch, bool) {
-    let settled = in_time(venue.settle(id, Cycle::new(vec![payment()]))).await.unwrap();
+    let settled = settle_or_repeat(venue, id, Cycle::new(vec![payment()])).await.unwrap();
     let header = settled[0].receipt().unwrap().certified.header;
     (header.epoch(), venue.client().is_anchored(&header))
 }

@@ -5,8 +5,8 @@ use tidewater_client::{Consent, Cycle, Draft, Error, Sender, Settled, Venue};
 use tidewater_types::api::Answer;
 use tidewater_types::{AccountId, Epoch, Instruction, Nonce, Plan, Transaction, VenueId};
 
-use super::in_time;
 use super::stage::{Branch, REOPENED_AT, Stage, other_key, payment, venue_key};
+use super::{in_time, settle_or_repeat};
 
 fn pay(from: u32, to: u32, amount: i64) -> Value {
     json!({"settle": [[from, -amount], [to, amount]]})
@@ -30,14 +30,16 @@ fn codes(settled: Result<Vec<Settled>, Error>) -> Vec<&'static str> {
         .collect()
 }
 
+fn cycle(lines: &[Value]) -> Cycle {
+    Cycle::new(serde_json::from_value::<Vec<Instruction>>(lines.into()).unwrap())
+}
+
 async fn settle(venue: &Venue, id: u64, lines: &[Value]) -> Vec<&'static str> {
-    let lines: Vec<Instruction> = serde_json::from_value(lines.into()).unwrap();
-    codes(in_time(venue.settle(id, Cycle::new(lines))).await)
+    codes(settle_or_repeat(venue, id, cycle(lines)).await)
 }
 
 async fn refusal(venue: &Venue, id: u64, lines: &[Value]) -> &'static str {
-    let lines: Vec<Instruction> = serde_json::from_value(lines.into()).unwrap();
-    in_time(venue.settle(id, Cycle::new(lines))).await.unwrap_err().code()
+    in_time(venue.settle(id, cycle(lines))).await.unwrap_err().code()
 }
 
 async fn with_another_journal(stage: &Stage) -> Venue {
@@ -76,6 +78,7 @@ async fn a_given_up_failure_is_paid_once_however_it_was_sent_again() {
         other.client().ask_for_hand_overs().await.unwrap();
         assert_eq!(settle(&other, 2, &second).await, ["ok", "ok"]);
         kept.commit(3, &[transaction(pay(1, 0, 1600))]);
+        venue.allow_repeat(1).await.unwrap();
         assert_eq!(codes(in_time(venue.resume(1)).await), ["ok", "unknown_account"]);
         for venue in [&venue, &other] {
             assert_eq!(settle(venue, 1, &first).await, ["ok", "unknown_account"]);
@@ -214,6 +217,7 @@ async fn a_net_that_striking_out_would_make_too_heavy_is_refused() {
     let venue = stage.venue().await;
     venue.settle(1, Cycle { in_parts: true, ..cycle.clone() }).await.unwrap();
     give_up(&stage, &lost.fork_at(2), &venue, 7).await;
+    venue.allow_repeat(1).await.unwrap();
     assert_eq!(in_time(venue.settle(1, cycle)).await.unwrap_err().code(), "before_restart");
 }
 
@@ -285,20 +289,74 @@ async fn a_cosigner_that_repeats_a_lost_trade_can_still_sign_it_again() {
     in_time(cosigner.reopen(2, Vec::new())).await.unwrap();
     let repeated = in_time(cosigner.conclude(1, &[])).await.unwrap();
     assert!(matches!(repeated.answer, Answer::Expired(_)));
+    for signer in [&drafter, &cosigner] {
+        assert_eq!(
+            in_time(trade()).await.map_err(|it: Error| it.code()).err(),
+            Some("repeat_not_allowed")
+        );
+        signer.allow_repeat(1).await.unwrap();
+    }
     assert_eq!(codes(in_time(trade()).await), ["ok"]);
 }
 
+/// The id 2 has the same lost receipt in both histories. In one its line is still owed. In the other
+/// the kept side of a fork, which the plan does not show, paid that line under the id 1.
 #[tokio::test]
-#[should_panic(expected = "known limit a-forks-repeat-pays-twice")]
-async fn a_fork_that_nobody_knows_of_pays_no_line_twice() {
-    let (stage, lost) = Stage::start().await;
-    let (venue, standby) = (stage.venue().await, with_another_journal(&stage).await);
-    let (kept, lines) = (lost.fork_at(2).commit(1, &[transaction(pay(0, 1, 5))]), [pay(0, 1, 5)]);
-    assert!(in_time(standby.withdraw(1)).await.unwrap().is_empty());
-    settle(&venue, 2, &lines).await;
-    give_up(&stage, &kept, &venue, 7).await;
-    settle(&venue, 2, &lines).await;
-    assert!(balance(&kept, 0) == 995, "known limit a-forks-repeat-pays-twice");
+async fn a_lost_receipt_pays_nothing_by_itself_since_it_may_be_of_an_unknown_fork() {
+    for has_forked in [false, true] {
+        let (stage, lost) = Stage::start().await;
+        let (venue, standby) = (stage.venue().await, with_another_journal(&stage).await);
+        let lines = [pay(0, 1, 5)];
+        let other_side =
+            has_forked.then(|| lost.fork_at(2).commit(1, &[transaction(pay(0, 1, 5))]));
+        assert!(in_time(standby.withdraw(1)).await.unwrap().is_empty());
+        let kept = other_side.unwrap_or_else(|| lost.fork_at(3));
+        settle(&venue, 2, &lines).await;
+        give_up(&stage, &kept, &venue, 7).await;
+        assert_eq!(refusal(&venue, 2, &lines).await, "repeat_not_allowed");
+        assert_eq!(in_time(venue.resume(2)).await.unwrap_err().code(), "repeat_not_allowed");
+
+        // The chain's answer for the id 1 tells the venue which it is.
+        standby.client().ask_for_hand_overs().await.unwrap();
+        if in_time(standby.withdraw(1)).await.unwrap().is_empty() {
+            assert_eq!(settle(&venue, 2, &lines).await, ["ok"]);
+        } else {
+            assert!(in_time(venue.withdraw(2)).await.unwrap().is_empty());
+        }
+        assert_eq!((balance(&kept, 0), venue.unfinished().await), (995, Vec::new()));
+    }
+}
+
+#[tokio::test]
+async fn a_loan_is_not_made_again_by_itself_though_an_earlier_restarts_repeat_was_allowed() {
+    let (stage, mut lost) = Stage::start().await;
+    let (lender, loan) = (stage.venue().await, [pay(0, 1, 500)]);
+    for _ in 0..2 {
+        let kept = lost.fork_at(lost.height());
+        // Only the lender knows that it relied on a pledge, which these heights also have.
+        assert_eq!(settle(&lender, 1, &loan).await, ["ok"]);
+        give_up(&stage, &kept, &lender, 7).await;
+        assert_eq!(refusal(&lender, 1, &loan).await, "repeat_not_allowed");
+        assert_eq!((balance(&kept, 0), lender.unfinished().await), (1000, vec![1]));
+        lost = kept;
+    }
+}
+
+#[tokio::test]
+async fn resuming_a_lost_capped_grant_finishes_both_its_ids_and_grants_nothing() {
+    for order in [[1, 2], [2, 1]] {
+        let (stage, lost) = Stage::start().await;
+        let (venue, kept) = (stage.venue().await, lost.fork_at(2));
+        in_time(venue.grant_capped([1, 2], AccountId(0), VenueId(1), 50)).await.unwrap();
+        give_up(&stage, &kept, &venue, 7).await;
+        assert_eq!(venue.unfinished().await, [1, 2]);
+        for id in order {
+            let answer = in_time(venue.resume(id)).await;
+            assert!(id == 1 || matches!(answer, Err(Error::Failed(1, _))), "{answer:?}");
+        }
+        assert_eq!(venue.unfinished().await, [0; 0]);
+        assert!(in_time(venue.paid(2)).await.unwrap().batches.is_empty());
+    }
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@
 //! retry, repeat, withdraw and reopen in any order. Whatever they do, with a true N:
 //!
 //! - no line is paid twice in one history;
-//! - no repeat changes a right;
+//! - no repeat changes a right, or pays unless it was allowed since the latest restart;
 //! - nothing of a held venue's moves.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -60,6 +60,8 @@ struct Run {
     sent_under: BTreeMap<String, u64>,
     /// The payments that each venue has been told did not happen.
     owed: [Vec<Instruction>; 2],
+    /// Each id whose repeat was allowed, with the epoch in which it was.
+    allowed: BTreeSet<(u64, Epoch)>,
     seen: BTreeSet<&'static str>,
 }
 
@@ -102,6 +104,7 @@ impl Run {
             jobs: Vec::new(),
             sent_under: BTreeMap::new(),
             owed: Default::default(),
+            allowed: BTreeSet::new(),
             seen: BTreeSet::new(),
         }
     }
@@ -190,6 +193,10 @@ impl Run {
     async fn send(&mut self, job: Job) {
         let (own, other) =
             (self.any_machine_of(job.venue).await, self.any_machine_of(1 - job.venue).await);
+        self.send_from(own, other, job).await;
+    }
+
+    async fn send_from(&mut self, own: Venue, other: Venue, job: Job) {
         let sending = async {
             let Some(theirs) = job.theirs else {
                 return own.settle(job.id, Cycle::new(job.lines.clone())).await;
@@ -229,6 +236,14 @@ impl Run {
                 if self.rng.random() {
                     self.withdraw(job).await;
                 }
+            }
+            // No run forks, so whatever has a lost receipt is still owed.
+            Err(Error::RepeatNotAllowed(id)) => {
+                self.seen.insert("repeat_not_allowed");
+                self.allowed.insert((id, self.epoch));
+                let signer = if id == job.id { &own } else { &other };
+                signer.allow_repeat(id).await.unwrap();
+                Box::pin(self.send_from(own, other, job)).await;
             }
             Err(Error::OnHold(_)) => _ = self.seen.insert("on_hold"),
             // One signer of a trade has ended its id, or knows of another history than the other.
@@ -302,6 +317,14 @@ impl Run {
                         Transaction::Reopen {} => is_held[result.venue.index()] = false,
                         Transaction::Settle(postings) => {
                             assert!(paid.insert(reference(&line)), "{line:?} is paid twice");
+                            let id = result.first_nonce.cycle();
+                            let job = self.jobs.iter().find(|job| job.id == id).unwrap();
+                            let is_allowed = |id| self.allowed.contains(&(id, epoch));
+                            assert!(
+                                job.begun_in == epoch
+                                    || is_allowed(id) && job.theirs.is_none_or(is_allowed),
+                                "{line:?} is repeated unasked"
+                            );
                             let debited = postings.iter().filter(|it| it.delta < 0);
                             let signers =
                                 Vec::from_iter(batch.signers().iter().map(|it| it.index()));
@@ -328,6 +351,7 @@ async fn lose_and_repeat_a_trade() -> BTreeSet<&'static str> {
     let (base, id, theirs) = (run.branch.records().len() as u64, run.next_id(), run.next_id());
     let lines = vec![run.line(json!({"settle": [[0, -1], [2, 1]]}))];
     let trade = Job { venue: 0, id, lines, theirs: Some(theirs), begun_in: run.epoch };
+    run.jobs.push(trade.clone());
     run.send(trade.clone()).await;
     run.restart_at(base);
     for venue in 0..2 {
@@ -357,7 +381,13 @@ async fn after_restarts_no_line_is_paid_twice_no_repeat_changes_a_right_and_noth
     let runs = join_all((0..SEEDS).map(|seed| tokio::spawn(Box::pin(run(seed))))).await;
     let seen = (0..).zip(runs).flat_map(|(seed, it)| it.unwrap_or_else(|_| panic!("seed {seed}")));
     let seen = seen.chain(Box::pin(lose_and_repeat_a_trade()).await);
-    let wanted =
-        ["before_restart", "on_hold", "repeated a cycle", "repeated a trade", "waited for a hold"];
+    let wanted = [
+        "before_restart",
+        "on_hold",
+        "repeat_not_allowed",
+        "repeated a cycle",
+        "repeated a trade",
+        "waited for a hold",
+    ];
     assert_eq!(BTreeSet::from_iter(seen), wanted.into());
 }
