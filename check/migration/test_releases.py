@@ -252,7 +252,11 @@ def test_no_id_that_a_release_freed_is_paid_again(programs: Consortium, protocol
         assert chain.refusal(*chain.submission(number, TWO_BATCHES, "empty-journal")) == "used_before"
     # Protocol 10 kept no record of which freed ids had been used, so all below 1.7e13 now are.
     fresh = 17 * 10**12 if 10 in protocols else 3
-    assert outcome(chain, fresh, {"noop": {}}) == "ok"
+    if 10 in protocols:
+        assert chain.refusal(*chain.submission(0, TWO_BATCHES)) == "on_hold"
+        chain.reopen(fresh)
+        assert chain.refusal(*chain.submission(7, TWO_BATCHES, "empty-journal")) == "used_before"
+    assert outcome(chain, fresh + (10 in protocols), {"noop": {}}) == "ok"
     top = chain.run("account", 0, *READER)["height"]
     assert [chain.paid(number, min_height=top) for number in receipts] == [TWO_BATCHES] * 3
     assert chain.run("audit", "--validator", ARCHIVE, *READER)["from_height"] == 1

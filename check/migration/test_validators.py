@@ -214,6 +214,7 @@ def test_a_chain_goes_on_from_a_lower_disk_if_its_base_is_lost(chain: Consortium
     chain.start()
     assert chain.pay(0, journal="empty-journal") == kept
     chain.reopen(3)
+    chain.run(*chain.submission(2, 1), "--repeat-lost")
     assert chain.pay(2) != lost
 
 
