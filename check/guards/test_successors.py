@@ -12,7 +12,7 @@ from harbour import ASSETS, Harbour
 
 
 @contextmanager
-def successor_of(chain: Harbour, has_council: bool = True) -> Iterator[Harbour]:
+def successor_of(chain: Harbour, has_council: bool = True, not_before_s: float = 0) -> Iterator[Harbour]:
     """It runs with the venues' present keys, and the first chain's `ledger.toml`."""
     (chain.home / "next").mkdir()
     chain.run("export-accounts", "next/accounts.csv", "--validator", 0, "--key", "w0/venue.key")
@@ -22,6 +22,7 @@ def successor_of(chain: Harbour, has_council: bool = True) -> Iterator[Harbour]:
         for venue in range(3):
             shutil.copytree(chain.home / f"w{venue}", successor.home / f"w{venue}")
         successor.found_from(ASSETS, "--accounts", "accounts.csv")
+        time.sleep(max(0, not_before_s - time.time()))
         successor.start()
         yield successor
 
@@ -53,6 +54,16 @@ def test_an_export_has_no_pledge_that_has_lapsed(chain: Harbour) -> None:
     exported = (chain.home / "accounts.csv").read_text()
     assert exported.count("pledged") == 1
     assert f"pledged 2 {2**50}" in exported
+
+
+def test_a_pledge_that_ends_between_two_chains_is_disputed_in_every_successor(chain: Harbour) -> None:
+    end_s = time.time() + 20
+    pledge = {"venue": 2, "until": int(end_s * 1000)}
+    assert chain.outcomes(1, [{"restrict": {"account": 100, "to": {"pledged": pledge}}}]) == ["ok"]
+    with successor_of(chain, not_before_s=end_s + 1) as second, successor_of(second) as third:
+        reopen(third, 1, 2)
+        taken = [third.outcomes(venue, [{"settle": [[100, -1], [201, 1]]}])[0] for venue in (1, 2)]
+        assert [list(outcome["failed"]) for outcome in taken] == [["not_authorised"], ["restricted"]]
 
 
 def test_a_successor_keeps_what_the_council_decided(chain: Harbour) -> None:

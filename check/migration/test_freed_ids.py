@@ -45,9 +45,9 @@ def free_from(chain: Consortium, number: int) -> None:
     chain.start()
 
 
-def upgrade(chain: Consortium) -> Any:
+def upgrade(chain: Consortium, *flags: str) -> Any:
     chain.drain()
-    plan = chain.migrate(*CHAIR)
+    plan = chain.migrate(*CHAIR, *flags)
     chain.start()
     return plan
 
@@ -127,11 +127,12 @@ def test_a_venue_without_room_is_named_in_time_to_free_the_thiefs_ids(chain: Con
     assert [answer(submit(chain, number, 2)) for number in (3, LAST_ID)] == ["committed", "bad_id"]
 
 
-def test_a_freed_id_too_high_to_restore_is_not_paid_again(chain: Consortium) -> None:
+@pytest.mark.parametrize("flags", [[], ["--give-up"]])
+def test_a_freed_id_too_high_to_restore_is_not_paid_again(chain: Consortium, flags: list[str]) -> None:
     high = 170_270104_00017
     assert [answer(submit(chain, number, 1)) for number in (17 * 10**12 - 1, high)] == ["committed"] * 2
     free_from(chain, 2)
-    upgrade(chain)
+    upgrade(chain, *flags)
     assert answer(submit(chain, high, 1, "empty")) == "on_hold"
     chain.run("reopen", *desk(high + 1, "empty"))
     assert answer(submit(chain, high, 1, "empty")) == "before_restart"

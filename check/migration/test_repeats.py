@@ -191,7 +191,7 @@ def test_a_keeper_that_reopens_late_does_not_get_its_collateral_back(chain: Cons
 
 
 def test_a_lost_seizure_is_disputed_and_the_gateway_repeats_it_only_when_allowed(chain: Consortium) -> None:
-    end_s = time.time() + 15
+    end_s = time.time() + 20
     pledge = {"venue": 1, "until": int(end_s * 1000)}
     made = submit(chain, 0, 1, [{"restrict": {"account": 4, "to": {"pledged": pledge}}}])
     seizure = pay(4, ACCOUNTS, BALANCE)

@@ -147,12 +147,14 @@ impl Venue {
     }
 
     /// Whether `id` may have been paid and freed, too high for the upgrade to use it up. After a
-    /// restart it is an old id like any other, for which only the venue's books can speak.
+    /// later restart it is an old id like any other, for which only the venue's books can speak.
     pub(super) async fn may_be_forgotten(&self, id: u64) -> Result<bool, Error> {
         let chain = self.client().chain().latest();
+        let had_ceilings =
+            |epoch| chain.in_epoch(epoch).is_some_and(|it| it.rules().has_ceilings());
         Ok(id >= FORGOTTEN_FROM
             && chain.charter().series_of(self.id(), id).is_some()
-            && chain.last_restart().is_none()
+            && !chain.last_restart().is_some_and(|restart| had_ceilings(restart - 1))
             && self.leaf_if_old(id, &chain).await?.is_some())
     }
 
