@@ -44,4 +44,6 @@ that it had kept. So they are also marked as a hold begins.
 
 ## The tests
 `across_any_restarts_no_pledge_comes_back_and_none_lapses_unseen`, in `crates/ledger/tests/ledger/holds.rs`, goes back to any kept height, in
-100 seeds. `check/migration/test_repeats.py` has a dispute on real processes.
+100 seeds. `check/migration/test_repeats.py` has a dispute on real processes. The Go ledger replays
+`vectors/protocol-12/holds.json`. It agreed on all 35 seeds that were tried. The one that is kept is the first that notices each of six faults
+put into `check/ledger/holds.go`.

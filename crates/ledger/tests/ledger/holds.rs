@@ -453,3 +453,50 @@ fn a_successor_holds_every_venue_and_disputes_a_pledge_that_only_a_hold_had_kept
     assert_eq!(run.send(KEEPER, pledge(NO_END_MS)), "ok");
     assert_eq!(run.takers_at(9000), [OTHER]);
 }
+
+/// Random pledges, debits and reopenings through restarts and setbacks, which the Go ledger replays.
+#[test]
+fn the_vectors_of_holds_hold() {
+    let (mut run, mut rng) = (Run::new(protocol::VERSION), ChaCha8Rng::seed_from_u64(4));
+    let (mut heights, mut seen) = (Vec::new(), BTreeSet::new());
+    for height in 1..80 {
+        let restarts = if height % 10 == 0 { rng.random_range(1..3) } else { 0 };
+        (0..restarts).for_each(|_| run.hand_over(protocol::VERSION, true));
+        run.now = run.now + rng.random_range(0..300) + 300 * restarts - 50;
+        let batches = [(); 3].map(|()| {
+            let (account, anyone) = (rng.random_range(0..6), rng.random_range(0..3));
+            let pledge = run.state.profiles().get(AccountId(account)).unwrap().restriction.pledge();
+            let (keeper, pledgee) = (account as u16 / 2, pledge.map_or(anyone, |it| it.venue.0));
+            let restrict = |to| json!({"restrict": {"account": account, "to": to}});
+            let until =
+                |until: u64| restrict(json!({"pledged": {"venue": pledgee, "until": until}}));
+            let (venue, line) = match rng.random_range(0..14) {
+                0..4 => (keeper, until(run.now.0 + rng.random_range(0..900) - 100)),
+                4 => (keeper, until(NO_END_MS)),
+                5 | 6 => (pledgee, restrict(json!("none"))),
+                7 => (keeper, pay(account, (account + 1) % 6)),
+                8 | 9 => (pledgee, pay(account, (account + 1) % 6)),
+                _ => (anyone, reopen()),
+            };
+            run.sign(&[venue], line)
+        });
+        seen.extend(run.height(&batches));
+        let hand_overs = run.chain.hand_overs();
+        let new = hand_overs[hand_overs.len() - restarts as usize..].to_vec();
+        heights.push(json!({
+            "hand_overs": hex::encode(api::Epochs { hand_overs: new }.encode()),
+            "timestamp": run.now,
+            "batches": batches.map(|batch| hex::encode(batch.bytes())),
+            "state_root": run.state.root(),
+        }));
+    }
+    // Only a dispute is `restricted` here.
+    assert!(
+        ["restricted", "on_hold", "pledge_lapsed"].iter().all(|it| seen.contains(it)),
+        "{seen:?}"
+    );
+    super::ceilings::hold_vectors(
+        "holds",
+        &json!({"genesis": run.chain.genesis(), "heights": heights}),
+    );
+}
