@@ -8,8 +8,6 @@ import pytest
 from consortium import EVERYONE, until
 from harbour import ASSETS, VENUES, Harbour
 
-SHOWN = pytest.fail.Exception
-
 
 def found_private(chain: Harbour, *accounts: str) -> None:
     """Each account is given by its fields, and is of asset 0."""
@@ -77,7 +75,6 @@ def test_a_failed_payment_does_not_show_that_a_hidden_account_is_frozen(empty: H
     assert free["failed"] == frozen["failed"]
 
 
-@pytest.mark.xfail(raises=SHOWN, reason="known issue a-net-shows-a-freeze")
 def test_a_net_that_pays_no_other_venue_does_not_show_that_a_hidden_account_is_frozen(empty: Harbour) -> None:
     found_private(
         empty, *["venue = 0, balance = 0"] * 3, "venue = 1, balance = 2", *["venue = 1, balance = 0"] * 2
@@ -92,8 +89,7 @@ def test_a_net_that_pays_no_other_venue_does_not_show_that_a_hidden_account_is_f
         assert "ok" not in outcome["netted"]["trades"][:2]
         return outcome
 
-    if probe(0) != probe(1):
-        pytest.fail("the last two trades settle only if the payee is frozen")
+    assert probe(0) == probe(1)
 
 
 def test_a_mandate_does_not_show_a_pledge_to_another_venue(empty: Harbour) -> None:

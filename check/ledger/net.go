@@ -32,8 +32,8 @@ func (s *State) net(signers []uint64, trades []wire.Tx) wire.Outcome {
 		takenOut = append(takenOut, remaining[at])
 		remaining = slices.Delete(remaining, at, at+1)
 	}
-	unwind := func(trusts bool) {
-		for short := n.lowestShort(trusts); short.Set; short = n.lowestShort(trusts) {
+	unwind := func(hidden funders) {
+		for short := n.lowestShort(hidden); short.Set; short = n.lowestShort(hidden) {
 			debits := func(p wire.Posting) bool { return p.Account == short.Value && p.Delta < 0 }
 			last := len(remaining) - 1
 			for !slices.ContainsFunc(trades[remaining[last]].Postings, debits) {
@@ -42,15 +42,20 @@ func (s *State) net(signers []uint64, trades []wire.Tx) wire.Outcome {
 			takeOut(last)
 		}
 	}
-	if s.isDiscreet() {
-		unwind(true)
+	unwind(generous)
+	isDeclined := func(i int) bool { return s.declines(legsOf(trades[i].Postings)) }
+	paysHidden := func(p wire.Posting) bool { return p.Delta > 0 && s.isHidden(signers, p.Account) }
+	for _, hidden := range []funders{generous, empty} {
+		if !s.isDiscreet() || !slices.ContainsFunc(remaining, isDeclined) && !n.lowestShort(asTheyAre).Set {
+			break
+		}
 		for at := len(remaining) - 1; at >= 0; at-- {
-			if s.declines(legsOf(trades[remaining[at]].Postings)) {
+			if slices.ContainsFunc(trades[remaining[at]].Postings, paysHidden) {
 				takeOut(at)
 			}
 		}
+		unwind(hidden)
 	}
-	unwind(false)
 
 	for _, id := range n.accounts {
 		if n.need(id).Sign() > 0 {
@@ -134,8 +139,16 @@ func (n netting) apply(postings []wire.Posting, sign int64) {
 	}
 }
 
-// lowestShort takes a hidden funder to cover any need below 2^63, if it trusts.
-func (n netting) lowestShort(trusts bool) wire.Option {
+// funders is how a net takes the hidden ones.
+type funders int
+
+const (
+	asTheyAre funders = iota
+	generous          // They cover any need below 2^63.
+	empty
+)
+
+func (n netting) lowestShort(hidden funders) wire.Option {
 	// For each source, the sum of the needs on it, and the lowest account with the largest.
 	sums, neediest := map[uint64]*big.Int{}, map[uint64]uint64{}
 	for _, id := range n.accounts {
@@ -153,9 +166,11 @@ func (n netting) lowestShort(trusts bool) wire.Option {
 	for _, id := range n.accounts {
 		overdraws := func(source uint64) bool { return sums[source].Cmp(n.held(source)) > 0 && neediest[source] == id }
 		need, sources, meter := n.need(id), n.sources(id), n.movedMeter(n.signers, id, true)
-		isTrusted := trusts && n.hasHiddenFunder(n.signers, id)
-		if meter.Set && n.held(meter.Value).Sign() < 0 || !need.IsInt64() ||
-			need.Sign() > 0 && !isTrusted && (len(sources) == 0 || slices.ContainsFunc(sources, overdraws)) {
+		isUncovered := len(sources) == 0 || slices.ContainsFunc(sources, overdraws)
+		if hidden != asTheyAre && n.hasHiddenFunder(n.signers, id) {
+			isUncovered = hidden == empty
+		}
+		if meter.Set && n.held(meter.Value).Sign() < 0 || !need.IsInt64() || need.Sign() > 0 && isUncovered {
 			return wire.Some(id)
 		}
 	}

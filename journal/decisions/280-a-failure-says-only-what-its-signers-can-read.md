@@ -22,4 +22,4 @@ A `sweep` of nothing was a free probe too, so it now succeeds whatever a hidden 
 An account is hidden only if no signer may debit it. So a clearing house with mandates on the funders keeps its lists of shortfalls.
 
 ## Nets
-The order of taking out is a second channel: trades that settle only together show whether a doomed one went before them. So a net first unwinds for readable reasons. That stops a probe which an empty account dooms. One that a known hidden reason dooms [still works](../bugs/ledger/a-net-shows-a-freeze.md).
+The order of taking out is a second channel: trades that settle only together show whether a doomed one went before them. So a net first unwinds for readable reasons. That stops a probe which an empty account dooms. One that a known hidden reason dooms [still worked](../bugs/ledger/a-net-shows-a-freeze.md), until nets [fell back by kinds](351-a-declined-net-falls-back-by-kinds.md).

@@ -1,7 +1,7 @@
 # On a private chain, a crafted net shows whether an account is frozen
 
-**State:** open
-**Cost:** none yet
+**State:** mended
+**Cost:** When something hidden stops a net, it nets less.
 
 ## How it showed
 
@@ -13,10 +13,10 @@ Which trades a net takes out depends on the order in which it finds trouble. The
 
 Nothing reaches another venue, so no keeper sees it. By reading, a draw in place of the credit tests a funder's balance in the same way.
 
-## A possible fix
+## The fix
 
-Taking out every trade that touches anything hidden would close it, but one frozen payee would then undo a whole cycle's netting. A line in the keeper's view for each trade that a net takes out would make the probe visible. Neither was tried.
+A net that something hidden stops [does without a whole kind of hidden thing](../../decisions/351-a-declined-net-falls-back-by-kinds.md), and never only the one at fault.
 
 ## The test
 
-`test_a_net_that_pays_no_other_venue_does_not_show_that_a_hidden_account_is_frozen`, in `check/guards/test_privacy.py`, is expected to fail.
+`test_a_net_that_pays_no_other_venue_does_not_show_that_a_hidden_account_is_frozen`, in `check/guards/test_privacy.py`, is the attack. `a_net_shows_a_freeze_or_a_funder_only_by_a_trade_that_its_keeper_sees`, in `crates/ledger/tests/ledger/privacy.rs`, tries 3,000 drawn nets.

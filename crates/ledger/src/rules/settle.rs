@@ -61,7 +61,7 @@ pub(super) fn settle<'a>(
 
 /// How a pass over the shortfalls takes the funders that are hidden from the signers.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Funders {
+enum Funders {
     AsTheyAre,
     /// As covering every shortfall, so that the result depends on nothing that is hidden.
     Trusted,

@@ -5,6 +5,9 @@ use std::sync::Arc;
 
 use crate::common::{World, batch, block, genesis, range, restored, terms};
 use bytes::Bytes;
+use rand::seq::IteratorRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tidewater_ledger::{Block, Listing, State, reference};
 use tidewater_types::state::{Profile, layout};
 use tidewater_types::*;
@@ -300,6 +303,50 @@ fn a_transaction_that_is_sure_to_move_nothing_shows_neither_a_funder_nor_a_freez
         let seen = worlds.map(|(funds, is_frozen)| outcome_of_probe(funds, is_frozen, probe));
         assert!(seen.iter().all(|outcome| *outcome == seen[0]), "{probe:?}: {seen:?}");
     }
+}
+
+/// Whatever the net, two worlds give it different outcomes only if in the better one it pays the
+/// hidden account, or debits the one with the hidden funder. Their keeper sees either.
+#[test]
+fn a_net_shows_a_freeze_or_a_funder_only_by_a_trade_that_its_keeper_sees() {
+    let (rng, mut unseen) = (&mut ChaCha8Rng::seed_from_u64(0), 0);
+    for _ in 0..3000 {
+        let trades = Vec::from_iter((0..rng.random_range(2..7)).map(|_| {
+            let payer = rng.random_range(2..5);
+            let count = rng.random_range(1..3);
+            let payees = [2, 3, 4, 6, 7].into_iter().filter(|&it| it != payer).sample(rng, count);
+            let mut postings = Vec::from_iter(payees.into_iter().map(|payee| (payee, 1)));
+            postings.push((payer, -(count as i64)));
+            postings.sort_unstable();
+            postings
+        }));
+        let net = net_of(&Vec::from_iter(trades.iter().map(|it| settle(it))));
+        let best = outcome_of_probe(9, false, &net);
+        let Outcome::Netted(netted) = &best else { unreachable!() };
+        let settled = trades.iter().zip(netted.trades.iter());
+        let settled = settled.filter(|(_, outcome)| !matches!(outcome, Outcome::Failed(_)));
+        let moved = Vec::from_iter(settled.flat_map(|(postings, _)| postings));
+        for (is_seen, funds, is_frozen) in [
+            (moved.iter().any(|(id, _)| *id == 6), 9, true),
+            (moved.iter().any(|&&(id, delta)| id == 2 && delta < 0), 0, false),
+        ] {
+            unseen += usize::from(!is_seen);
+            assert!(is_seen || outcome_of_probe(funds, is_frozen, &net) == best, "{trades:?}");
+        }
+    }
+    assert!(unseen > 1000);
+}
+
+#[test]
+fn a_frozen_payee_undoes_no_netting_on_hidden_funders_and_no_other_payment() {
+    // Account 2 can draw only what it owes on balance.
+    let net = net_of(&[pay(2, 4, 100), pay(4, 2, 90), pay(5, 7, 1), pay(5, 6, 1)]);
+    let Outcome::Netted(netted) = outcome_of_probe(10, false, &net) else { unreachable!() };
+    let declined = Outcome::Failed(Failure::Declined);
+    assert_eq!(
+        Vec::from_iter(netted.trades.iter()),
+        [Outcome::Ok, Outcome::Ok, declined, Outcome::Ok]
+    );
 }
 
 #[test]

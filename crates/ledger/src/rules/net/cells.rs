@@ -8,7 +8,7 @@ use foldhash::{HashMap, HashMapExt};
 use tidewater_types::{AccountId, AssetId, Draw, Net, Posting, Signers};
 
 use crate::rules::Directory;
-use crate::rules::settle::{Funders, find_credit_line, has_hidden_funder};
+use crate::rules::settle::{find_credit_line, has_hidden_funder};
 use crate::rules::standing::Bar;
 use crate::{State, prefetch};
 
@@ -29,6 +29,8 @@ pub(super) struct Cell {
     pub asset: AssetId,
     pub bar_to_debit: Option<Bar>,
     pub bar_to_credit: Option<Bar>,
+    /// Whether the signers may not read it.
+    pub is_hidden: bool,
     /// Whether it refuses credits, which the signers may not read.
     pub declines: bool,
     pub has_hidden_funder: bool,
@@ -45,12 +47,6 @@ impl Cell {
     #[inline]
     pub fn need(&self) -> i128 {
         (-self.held).max(0)
-    }
-
-    /// Whether it counts as covered, whatever its sources hold.
-    #[inline]
-    pub fn is_trusted(&self, funders: Funders) -> bool {
-        funders == Funders::Trusted && self.has_hidden_funder
     }
 
     /// Its actor's meter on it.
@@ -140,6 +136,19 @@ impl Cells {
         self.list.iter().any(|cell| cell.declines || cell.has_hidden_funder)
     }
 
+    /// Whether every account that has a hidden funder can draw its need.
+    pub fn do_hidden_funders_cover(&self) -> bool {
+        let mut needs = vec![0; self.count()];
+        let mut needy = self.list.iter().filter(|cell| cell.has_hidden_funder && cell.need() > 0);
+        needy.all(|cell| {
+            let covers = |from: CellId| {
+                needs[from as usize] += cell.need();
+                needs[from as usize] <= self[from].held
+            };
+            cell.sources().next().is_some() && cell.sources().all(covers)
+        })
+    }
+
     #[inline]
     pub fn has_declined_credit(&self, legs: &[Leg]) -> bool {
         legs.iter().any(|leg| leg.delta > 0 && self[leg.cell].declines)
@@ -221,6 +230,7 @@ impl Found {
                 asset: AssetId(0),
                 bar_to_debit: Some(Bar::Unknown),
                 bar_to_credit: Some(Bar::Unknown),
+                is_hidden: false,
                 declines: false,
                 has_hidden_funder: false,
                 suspended_funder: None,
@@ -253,6 +263,7 @@ impl Found {
             asset,
             bar_to_debit,
             bar_to_credit,
+            is_hidden: standing.hides(profile, signers),
             declines: standing.declines(profile, signers),
             has_hidden_funder: has_hidden_funder(directory, profile, signers),
             suspended_funder,

@@ -17,7 +17,6 @@ use self::cells::{Cells, Leg, MOST};
 use self::repaying::repay;
 use self::unwinding::take_out_until_covered;
 use super::require;
-use super::settle::Funders;
 use super::standing::Bar;
 use crate::State;
 use crate::tally::Tally;
@@ -44,10 +43,10 @@ pub(crate) fn joined_nets(state: &mut State, signers: &Signers, nets: &[&Net]) -
 
     let fate = |legs: &&[Leg]| admit(&cells, legs).map_or_else(Fate::Refused, |()| Fate::Remains);
     let mut fates = Vec::from_iter(trades.iter().map(fate));
+    take_out_until_covered(&mut cells, &trades, &mut fates, MOST);
     if state.profiles.standing.is_discreet && cells.has_secrets() {
-        take_out_for_readable_reasons_first(&mut cells, &trades, &mut fates);
+        fall_back_from_secrets(&mut cells, &trades, &mut fates);
     }
-    take_out_until_covered(&mut cells, &trades, &mut fates, Funders::AsTheyAre);
     let mut draws = cover_needs(&mut cells);
 
     let mut outcomes =
@@ -84,16 +83,27 @@ fn admit(cells: &Cells, legs: &[Leg]) -> Result<(), Failure> {
     first.map_or(Ok(()), |(bar, account)| Err(bar.failure(account)))
 }
 
-/// On a private chain, takes out what must go whatever is hidden, and then the declined credits. In
-/// any other order, a trade that the signers have doomed would show what is hidden by which other
-/// trades went out with it. The cells end as they began.
-fn take_out_for_readable_reasons_first(cells: &mut Cells, trades: &[&[Leg]], fates: &mut [Fate]) {
-    take_out_until_covered(cells, trades, fates, Funders::Trusted);
-    for (legs, fate) in trades.iter().zip(fates).filter(|(_, fate)| matches!(fate, Fate::Remains)) {
-        legs.iter().for_each(|&leg| cells.post(leg, -1));
-        if cells.has_declined_credit(legs) {
-            *fate = Fate::TakenOut;
+/// While something hidden stops the remaining trades, does without a whole kind of hidden thing:
+/// first every hidden payee, and then every hidden funder. Step 5 tries their trades one by one.
+///
+/// Taking out only the trades at fault would name them, by which others went out with them, and
+/// nobody need be paid for that. This way the signers learn only what a `settle` tells them: that
+/// a whole set of trades was declined, or else that it has settled, which its keepers see.
+fn fall_back_from_secrets(cells: &mut Cells, trades: &[&[Leg]], fates: &mut [Fate]) {
+    for hidden_credit in [MOST, 0] {
+        let mut remaining = Vec::from_iter(trades.iter().zip(fates.iter_mut()));
+        remaining.retain(|(_, fate)| matches!(fate, Fate::Remains));
+        let is_declined = remaining.iter().any(|(legs, _)| cells.has_declined_credit(legs));
+        if !is_declined && cells.do_hidden_funders_cover() {
+            return;
         }
+        for (legs, fate) in remaining {
+            legs.iter().for_each(|&leg| cells.post(leg, -1));
+            if legs.iter().any(|leg| leg.delta > 0 && cells[leg.cell].is_hidden) {
+                *fate = Fate::TakenOut;
+            }
+        }
+        take_out_until_covered(cells, trades, fates, hidden_credit);
     }
 }
 

@@ -15,22 +15,22 @@ use tidewater_types::AccountId;
 
 use super::Fate;
 use super::cells::{CellId, Cells, Leg, MOST};
-use crate::rules::settle::Funders;
 
 /// The index that no list has.
 const NONE: u32 = u32::MAX;
 
 /// Applies the trades that remain, and then takes out the last remaining debit of the lowest short
-/// account, until none is short.
+/// account, until none is short. It never looks at a hidden funder, which it takes to give each of
+/// its accounts up to `hidden_credit`.
 pub(super) fn take_out_until_covered(
     cells: &mut Cells,
     trades: &[&[Leg]],
     fates: &mut [Fate],
-    funders: Funders,
+    hidden_credit: i128,
 ) {
     let marks = vec![Mark::default(); cells.count()];
     let (sources, suspects, mut debits) = (Vec::new(), BinaryHeap::new(), Vec::new());
-    let mut unwinding = Unwinding { cells, funders, marks, sources, suspects };
+    let mut unwinding = Unwinding { cells, hidden_credit, marks, sources, suspects };
     for (trade, legs) in trades.iter().enumerate() {
         for &leg in legs.iter().filter(|_| matches!(fates[trade], Fate::Remains)) {
             unwinding.cells.post(leg, 1);
@@ -87,7 +87,7 @@ struct Source {
 
 struct Unwinding<'a> {
     cells: &'a mut Cells,
-    funders: Funders,
+    hidden_credit: i128,
     /// One for each cell.
     marks: Vec<Mark>,
     sources: Vec<Source>,
@@ -115,7 +115,7 @@ impl Unwinding<'_> {
     #[inline]
     fn update_need(&mut self, cell: CellId, before: i128) {
         let need = self.cells[cell].need();
-        let counts = need != before && !self.cells[cell].is_trusted(self.funders);
+        let counts = need != before && !self.cells[cell].has_hidden_funder;
         for from in self.cells[cell].sources().filter(|_| counts) {
             if self.mark(from).source == NONE {
                 self.mark(from).source = self.sources.len() as u32;
@@ -184,8 +184,11 @@ impl Unwinding<'_> {
     #[inline]
     fn is_short_by_itself(&self, cell: CellId) -> bool {
         let cell = &self.cells[cell];
-        let can_draw = cell.sources().next().is_some() || cell.is_trusted(self.funders);
-        let may_draw = if can_draw { MOST } else { 0 };
+        let may_draw = match cell.sources().next() {
+            _ if cell.has_hidden_funder => self.hidden_credit,
+            Some(_) => MOST,
+            None => 0,
+        };
         cell.need() > may_draw || cell.meter().is_some_and(|meter| self.cells[meter].held < 0)
     }
 

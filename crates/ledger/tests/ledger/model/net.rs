@@ -12,18 +12,27 @@ impl Model {
             nets.iter().flat_map(|net| net.trades()).map(|trade| trade.postings).collect();
         let refusals: Vec<_> = trades.iter().map(|one| self.allow(signers, one).err()).collect();
         let mut remaining: Vec<_> = (0..trades.len()).filter(|&n| refusals[n].is_none()).collect();
-        let mut trusts = self.is_discreet();
+        let mut refusals_met = 0;
         let (mut tentative, posted) = loop {
             let postings = || remaining.iter().flat_map(|&n| trades[n]);
             let tentative = self.apply(signers, postings());
             let posted: BTreeSet<_> = postings().map(|posting| posting.account).collect();
-            let is_short =
-                |id: &&AccountId| self.is_short(signers, &tentative, &posted, **id, trusts);
-            let Some(&short) = posted.iter().find(is_short) else {
-                if !std::mem::take(&mut trusts) {
+            let is_short = |id: AccountId| self.is_short(signers, &tentative, &posted, id, false);
+            let seems_short = |&&id: &&AccountId| {
+                self.is_short(signers, &tentative, &posted, id, true)
+                    || (refusals_met == 2
+                        && self.has_hidden_funder(signers, id)
+                        && need(&tentative, id) > 0)
+            };
+            let Some(&short) = posted.iter().find(seems_short) else {
+                let is_declined = remaining.iter().any(|&n| self.declines(signers, trades[n]));
+                if !is_declined && !posted.iter().copied().any(is_short) {
                     break (tentative, posted);
                 }
-                remaining.retain(|&n| !self.declines(signers, trades[n]));
+                refusals_met += 1;
+                let pays_hidden =
+                    |it: &Posting| it.delta > 0 && self.is_hidden(signers, it.account);
+                remaining.retain(|&n| !trades[n].iter().any(pays_hidden));
                 continue;
             };
             let debits = |&n: &usize| trades[n].iter().any(|p| p.account == short && p.delta < 0);
