@@ -3,10 +3,8 @@
 import json
 from typing import Any
 
-import pytest
-
 from consortium import until
-from harbour import LEDGER, Harbour
+from harbour import ASSETS, LEDGER, Harbour
 
 PAY = {"settle": [[0, -1], [1, 1]]}
 
@@ -73,7 +71,6 @@ def test_status_finds_the_validators_that_have_replaced_every_founder(empty: Har
     assert [it["validator"] for it in chain.run("status", *reader)["validators"]] == [4, 5, 6, 7]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue a-private-venue-waits-to-reopen")
 def test_a_private_venues_review_does_not_wait_on_others_accounts(empty: Harbour) -> None:
     chain, reader = empty, ["--key", "w0/venue.key"]
     others = ", { count = 1000000, asset = 0, venue = 2, balance = 1 }]"
@@ -82,3 +79,22 @@ def test_a_private_venues_review_does_not_wait_on_others_accounts(empty: Harbour
     chain.start()
     began = chain.run("reopen", "--show", *reader, "--journal", "journal", "--timeout", 120)["height"]
     assert chain.run("account", 0, *reader)["height"] - began < 50, "it takes a commit for every 16 pages"
+
+
+def test_a_private_venue_reviews_and_verifies_accounts_that_lie_scattered(empty: Harbour) -> None:
+    chain, reader = empty, ["--key", "w0/venue.key"]
+    # Venue 0 has one account in each of the first 200 pages, and then 20 whole pages.
+    own = [*range(7, 200 << 10, 1 << 10), *range(300 << 10, 320 << 10)]
+    keepers = dict.fromkeys(range(400 << 10), 1) | dict.fromkeys(own, 0)
+    lines = "".join(f"{account},0,{venue},{account % 5}\n" for account, venue in keepers.items())
+    (chain.home / "given.csv").write_text(f"account,asset,venue,balance\n{lines}")
+    chain_id = chain.assemble(ASSETS, "--private", "--accounts", "given.csv")
+    chain.set_up(chain_id, "--accounts", "openings/accounts.csv")
+    chain.start()
+    assert chain.outcomes(1, [{"settle": [[1, -1], [own[-1], 1]]}]) == ["ok"]
+    runs = chain.run("reopen", "--show", *reader, "--journal", "journal")["accounts"]
+    assert [(it["first"], it["last"]) for it in runs] == [*((n, n) for n in own[:200]), (own[200], own[-1])]
+
+    chain.run("index", *reader, "--venue", 0, "--accounts", "openings/venue-0.csv", "--until", "height:2")
+    report = chain.run("books", "verify", 0, *reader)
+    assert (report["accounts"], report["differences"]) == (len(own), [])

@@ -1,6 +1,6 @@
 //! Proved reads of an account by a venue of a private chain, each of which takes one commit.
 
-use tidewater_types::{Answered, Asked, Question};
+use tidewater_types::{Answered, Question};
 use tokio::time::timeout;
 
 use super::{Api, Refusal};
@@ -15,7 +15,7 @@ const PRICE_FOR_EACH_VALIDATOR: usize = 16;
 impl Api {
     /// Has every validator answer a question, and gives the answer once it is certified.
     pub(super) async fn ask(&self, question: Question) -> Result<Answered, Refusal> {
-        let weight = if question.kind == Asked::Page { PAGE_WEIGHT } else { ACCOUNT_WEIGHT };
+        let weight = if question.kind.is_large() { PAGE_WEIGHT } else { ACCOUNT_WEIGHT };
         let price = PRICE_FOR_EACH_VALIDATOR * self.node.chain().latest().committee().size();
         self.quota.work(0, move || ((), weight * price)).await;
         let answer = self.node.ledger().answer(question);

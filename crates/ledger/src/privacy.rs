@@ -3,13 +3,15 @@
 //! Invariant: a state has a seed exactly if its charter is private. The root covers the seed, since
 //! each of its three trees is blinded with a salt from it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidewater_types::protocol::PAGE_ACCOUNTS;
+use tidewater_types::protocol::notes::MAX_PAGES_IN_STRETCH;
 use tidewater_types::state::{Metering, Profile, ProfileRun, Restriction};
 use tidewater_types::{
     Account, AccountId, Asked, Batch, BatchResult, Digest, Keepers, KeptRun, Question, Salted,
-    Secrets, Seed, Told, VenueId, view_digests,
+    Secrets, Seed, Stretch, Told, VenueId, view_digests,
 };
 
 use crate::State;
@@ -56,6 +58,7 @@ impl State {
             Asked::Account => Told::Account(self.account_for(venue, account)),
             Asked::Label => Told::Account(self.label_for(venue, account)),
             Asked::Page => Told::Page(self.page_for(venue, account)),
+            Asked::Onward => Told::Onward(self.stretch_for(venue, account)),
         }
     }
 
@@ -77,6 +80,48 @@ impl State {
             }
         }
         kept
+    }
+
+    /// It looks only at pages in which the reader has accounts, so that neither the answer nor the
+    /// number of questions depends on other venues'.
+    fn stretch_for(&self, reader: VenueId, id: AccountId) -> Stretch {
+        let administered = self.council().into_iter().flat_map(|it| &it.administrations);
+        let venues = BTreeSet::from_iter(administered.map(|it| it.venue).chain([reader]));
+        let mut pages = Vec::new();
+        for venue in venues.into_iter().filter(|&venue| self.reads_as(reader, venue)) {
+            let own = self.keepers.pages_from(id.0 / PAGE_ACCOUNTS as u32, venue);
+            pages.extend(own.iter().take(MAX_PAGES_IN_STRETCH + 1).map(|&page| (page, venue)));
+        }
+        pages.sort_unstable();
+        let (mut ids, mut next_page) = (Vec::new(), None);
+        for (nth, keepers) in pages.chunk_by(|one, other| one.0 == other.0).enumerate() {
+            let more = keepers.iter().flat_map(|&(page, venue)| self.keepers.kept_in(page, venue));
+            let more = Vec::from_iter(more);
+            if nth == MAX_PAGES_IN_STRETCH || ids.len() + more.len() > PAGE_ACCOUNTS {
+                next_page = Some(keepers[0].0);
+                break;
+            }
+            ids.extend(more);
+        }
+        ids.sort_unstable();
+        let mut runs = Vec::<KeptRun>::new();
+        for id in ids {
+            let (profile, balance) = (self.profiles.get(id).expect("it is kept"), self.balance(id));
+            match runs.last_mut() {
+                Some(run)
+                    if run.first.index() + run.balances.len() == id.index()
+                        && run.profile == *profile =>
+                {
+                    run.balances.push(balance);
+                }
+                _ => runs.push(KeptRun {
+                    first: id,
+                    profile: profile.clone(),
+                    balances: vec![balance],
+                }),
+            }
+        }
+        Stretch { runs, next_page }
     }
 
     /// Its keeper, or the keeper's administrator, may know everything. Whoever else may debit it
@@ -121,8 +166,11 @@ impl State {
         let new = self.keepers.count()..self.profiles.count();
         if self.is_private() && !new.is_empty() {
             let keepers = Arc::make_mut(&mut self.keepers);
-            let profiles = new.filter_map(|id| self.profiles.get(AccountId(id)));
-            profiles.for_each(|profile| keepers.push(profile.venue, profile.asset));
+            let retired = Profile::retired();
+            for profile in new.filter_map(|id| self.profiles.get(AccountId(id))) {
+                let push = if *profile == retired { Keepers::push_unlisted } else { Keepers::push };
+                push(keepers, profile.venue, profile.asset);
+            }
         }
     }
 }

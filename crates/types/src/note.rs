@@ -7,8 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Asked, Digest, HeightRecord, MAX_VALIDATORS, Question, Reader, Secrets, ValidatorId, wire,
-    wire_enum,
+    Digest, HeightRecord, MAX_VALIDATORS, Question, Reader, Secrets, ValidatorId, wire, wire_enum,
 };
 
 /// Begins a list of notes. It is a padded integer, with which no other encoding begins.
@@ -35,7 +34,7 @@ impl Note {
 
     /// How many of `notes` ask for a page.
     pub fn count_pages(notes: &[Self]) -> usize {
-        notes.iter().filter(|it| matches!(it, Self::Question(it) if it.kind == Asked::Page)).count()
+        notes.iter().filter(|it| matches!(it, Self::Question(it) if it.kind.is_large())).count()
     }
 
     /// A height's ordering state, with its notes and their authors' numbers at its head.

@@ -45,8 +45,17 @@ pub enum Asked {
     Label,
     /// The venue's own accounts in that account's page of 1,024.
     Page,
+    /// The same in that page and in later ones, as far as one answer goes.
+    Onward,
 }
-wire_enum!(Asked { 0 => Account, 1 => Label, 2 => Page });
+wire_enum!(Asked { 0 => Account, 1 => Label, 2 => Page, 3 => Onward });
+
+impl Asked {
+    /// Whether its answer can have a page's worth of accounts.
+    pub fn is_large(self) -> bool {
+        matches!(self, Self::Page | Self::Onward)
+    }
+}
 
 /// An answer to a question.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, JsonSchema)]
@@ -56,8 +65,20 @@ pub enum Told {
     Account(Option<Account>),
     /// In rising order.
     Page(Vec<KeptRun>),
+    /// The accounts of several pages.
+    Onward(Stretch),
 }
-wire_enum!(Told { 0 => Account(account), 1 => Page(runs[PAGE_ACCOUNTS]) });
+wire_enum!(Told { 0 => Account(account), 1 => Page(runs[PAGE_ACCOUNTS]), 2 => Onward(stretch) });
+
+/// All of a venue's accounts from one page up to another, which are at most 1,024.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, JsonSchema)]
+pub struct Stretch {
+    /// In rising order.
+    pub runs: Vec<KeptRun>,
+    /// The first later page in which it has any.
+    pub next_page: Option<u32>,
+}
+wire_struct!(Stretch { runs[PAGE_ACCOUNTS], next_page });
 
 /// Consecutive accounts with one profile.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, JsonSchema)]
@@ -78,9 +99,11 @@ fn amounts<S: serde::Serializer>(amounts: &[u64], serializer: S) -> Result<S::Ok
 }
 
 impl Told {
-    /// The accounts of a page, in rising order.
+    /// The accounts of a page or a stretch, in rising order.
     pub fn page(&self) -> Vec<(AccountId, Account)> {
-        let Self::Page(runs) = self else { return Vec::new() };
+        let (Self::Page(runs) | Self::Onward(Stretch { runs, .. })) = self else {
+            return Vec::new();
+        };
         let mut accounts = Vec::new();
         for KeptRun { first, profile, balances } in runs {
             let whole = balances.iter().map(|&balance| profile.with_balance(balance));
@@ -93,7 +116,7 @@ impl Told {
     pub fn account(&self) -> Option<Account> {
         match self {
             Self::Account(account) => account.clone(),
-            Self::Page(_) => None,
+            Self::Page(_) | Self::Onward(_) => None,
         }
     }
 }

@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 
-use tidewater_types::{Asked, Question};
+use tidewater_types::Question;
 
 /// The most of one venue's that wait. A client has at most 16 open for each thing that it does.
 const MAX_OF_ONE_VENUE: usize = 64;
@@ -26,7 +26,7 @@ impl Questions {
 
     /// A venue that has only pages waiting keeps its turn while no page fits.
     pub(crate) fn pop(&mut self, does_a_page_fit: bool) -> Option<Question> {
-        let fits = |question: &Question| does_a_page_fit || question.kind != Asked::Page;
+        let fits = |question: &Question| does_a_page_fit || !question.kind.is_large();
         let mut queues = self.0.iter().enumerate();
         let (turn, at) = queues.find_map(|(turn, it)| Some((turn, it.iter().position(fits)?)))?;
         let mut queue = self.0.remove(turn)?;
@@ -38,7 +38,7 @@ impl Questions {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_types::{AccountId, Salt, VenueId};
+    use tidewater_types::{AccountId, Asked, Salt, VenueId};
 
     use super::*;
 

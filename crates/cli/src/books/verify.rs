@@ -9,7 +9,7 @@ use std::process::ExitCode;
 
 use serde::Serialize;
 use tidewater_books::{Books, Cut};
-use tidewater_client::{Client, Cursor, pages_of};
+use tidewater_client::{Client, Cursor, Scanned, pages_of};
 use tidewater_types::protocol::PAGE_ACCOUNTS;
 use tidewater_types::state::PagesProof;
 use tidewater_types::{AccountId, Chain, Height, Position, VenueId, amount};
@@ -88,28 +88,34 @@ async fn compare(
     let (mut statement, mut height) = (client.statement(venue, cursor), cursor.next - 1);
     let mut pages = possible_pages(client.chain(), venue, end.position);
     pages.extend(pages_of(balances.keys()));
-    for pages in Vec::from_iter(pages).chunks(client.pages_at_once()) {
-        let mut proved = client.at_least(height).pages(pages).await?;
-        report.anchored = Anchored(client.is_anchored(&proved.certified.header));
-        while height < proved.height() {
-            let page = statement.next().await?;
-            height = page.certified.header.height;
-            for movement in page.movements {
-                *balances.entry(movement.account).or_default() += movement.delta;
+    let mut scan = client.scan(&Vec::from_iter(pages));
+    while let parts = scan.next(height).await?
+        && !parts.is_empty()
+    {
+        for proved in parts {
+            report.anchored = Anchored(client.is_anchored(&proved.certified.header));
+            while height < proved.height() {
+                let page = statement.next().await?;
+                height = page.certified.header.height;
+                for movement in page.movements {
+                    *balances.entry(movement.account).or_default() += movement.delta;
+                }
             }
-        }
-        proved.value.retain(|_, one| one.venue == venue && one.meter_of.is_none());
-        // An account that the books lack must have been empty where they end.
-        proved.value.keys().for_each(|&account| _ = balances.entry(account).or_default());
-        for (&account, &books) in &balances {
-            let chain = proved.value.get(&account).map_or(0, |one| one.balance);
-            if books != i128::from(chain)
-                && pages.binary_search(&PagesProof::page_of(account)).is_ok()
-            {
-                report.differences.push(Difference { account, height, books, chain });
+            let Scanned { pages, mut accounts } = proved.value;
+            accounts.retain(|_, one| one.venue == venue && one.meter_of.is_none());
+            // An account that the books lack must have been empty where they end.
+            accounts.keys().for_each(|&account| _ = balances.entry(account).or_default());
+            let onward = balances.range(AccountId(pages.start * PAGE_ACCOUNTS as u32)..);
+            let covered = onward.take_while(|(id, _)| pages.contains(&PagesProof::page_of(**id)));
+            for (&account, &books) in covered {
+                let chain = accounts.get(&account).map_or(0, |one| one.balance);
+                if books != i128::from(chain) {
+                    report.differences.push(Difference { account, height, books, chain });
+                }
             }
         }
     }
+    report.differences.sort_by_key(|difference| difference.account);
     Ok(report)
 }
 

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use futures_util::{StreamExt, stream};
 use schemars::JsonSchema;
 use serde::Serialize;
 use tidewater_types::protocol::PAGE_ACCOUNTS;
@@ -16,9 +15,6 @@ use tidewater_types::{
 
 use super::Venue;
 use crate::Error;
-
-/// On a private chain each read is of one page, and waits for a commit.
-const READS_AT_ONCE: usize = 16;
 
 /// A venue's rights, at `height` or a little later.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, JsonSchema)]
@@ -112,7 +108,8 @@ fn optional_id<S: serde::Serializer>(id: &Option<u64>, to: S) -> Result<S::Ok, S
 }
 
 impl Venue {
-    /// Its mandates, limits and pledges. This reads every account, so it is slow on a large chain.
+    /// Its mandates, limits and pledges. On an open chain this reads every account, so it is slow
+    /// on a large one.
     pub async fn rights(&self) -> Result<Rights, Error> {
         let client = self.client();
         let read_all = || async {
@@ -145,17 +142,16 @@ impl Venue {
                 account
             };
             let pages = pages_in_use(&client.chain().latest(), now.next_position());
-            let groups = Vec::from_iter(pages.chunks(client.pages_at_once()).map(<[u32]>::to_vec));
-            let read = |pages: Vec<u32>| async move { reads.pages(&pages).await };
-            // A read of 64 pages is large, and takes a single round trip.
-            let at_once = if client.pages_at_once() == 1 { READS_AT_ONCE } else { 1 };
-            let mut answers = stream::iter(groups).map(read).buffered(at_once);
-            while let Some(accounts) = answers.next().await {
+            let mut scan = client.scan(&pages);
+            while let parts = scan.next(now.height).await?
+                && !parts.is_empty()
+            {
                 self.note_progress_of_all();
-                for (id, account) in accounts?.value {
+                for (id, account) in parts.into_iter().flat_map(|part| part.value.accounts) {
                     rights.add(self.id(), id, in_force(account));
                 }
             }
+            rights.sort();
             Ok(rights)
         };
         client.in_one_history(read_all).await
@@ -214,7 +210,13 @@ impl Venue {
 }
 
 impl Rights {
-    /// Accounts must come in rising order.
+    /// Puts in order what has come in parts.
+    fn sort(&mut self) {
+        self.limits.sort_by_key(|limit| limit.meter);
+        self.accounts.sort_by_key(|run| run.first);
+        self.accounts.dedup_by(|next, run| run.absorb(next));
+    }
+
     fn add(&mut self, own: VenueId, id: AccountId, account: Account) {
         let Account { venue, mut mandates, funder, restriction, .. } = account;
         if let Some(capped) = account.meter_of {
@@ -231,19 +233,23 @@ impl Rights {
         } else if venue == own || restriction.pledge().is_some_and(|it| { it.venue } == own) {
             mandates.retain(|&holder| holder != venue);
             let next = AccountRights { first: id, last: id, venue, mandates, funder, restriction };
-            match self.accounts.last_mut() {
-                Some(run) if run.is_continued_by(&next) => run.last = id,
-                _ => self.accounts.push(next),
+            if !self.accounts.last_mut().is_some_and(|run| run.absorb(&next)) {
+                self.accounts.push(next);
             }
         }
     }
 }
 
 impl AccountRights {
-    fn is_continued_by(&self, next: &Self) -> bool {
-        self.last.0 + 1 == next.first.0
+    /// Takes in `next` if that continues it, and says whether it does.
+    fn absorb(&mut self, next: &Self) -> bool {
+        let continues = self.last.0 + 1 == next.first.0
             && (self.venue, &self.mandates, self.funder, self.restriction)
-                == (next.venue, &next.mandates, next.funder, next.restriction)
+                == (next.venue, &next.mandates, next.funder, next.restriction);
+        if continues {
+            self.last = next.last;
+        }
+        continues
     }
 }
 

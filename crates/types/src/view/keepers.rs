@@ -13,6 +13,8 @@ type Kept = (VenueId, AssetId);
 pub struct Keepers {
     pages: Vec<Page>,
     count: usize,
+    /// For each venue, the pages in which it keeps anything, in rising order.
+    pages_of: Vec<Arc<Vec<u32>>>,
 }
 
 #[derive(Clone, Debug)]
@@ -29,6 +31,18 @@ impl Keepers {
 
     /// Adds the next account.
     pub fn push(&mut self, keeper: VenueId, asset: AssetId) {
+        if self.pages_of.len() <= keeper.index() {
+            self.pages_of.resize_with(keeper.index() + 1, Arc::default);
+        }
+        let (pages, page) = (&mut self.pages_of[keeper.index()], self.count / PAGE_ACCOUNTS);
+        if pages.last() != Some(&(page as u32)) {
+            Arc::make_mut(pages).push(page as u32);
+        }
+        self.push_unlisted(keeper, asset);
+    }
+
+    /// Adds a number that [`Self::pages_from`] is to pass over.
+    pub fn push_unlisted(&mut self, keeper: VenueId, asset: AssetId) {
         let (kept, offset) = ((keeper, asset), self.count % PAGE_ACCOUNTS);
         self.count += 1;
         let Some(page) = self.pages.last_mut().filter(|_| offset > 0) else {
@@ -41,6 +55,24 @@ impl Keepers {
         }
         if let Page::Mixed(accounts) = page {
             Arc::make_mut(accounts)[offset] = kept;
+        }
+    }
+
+    /// The pages from `first` on in which `venue` keeps anything, in rising order.
+    pub fn pages_from(&self, first: u32, venue: VenueId) -> &[u32] {
+        let pages = self.pages_of.get(venue.index()).map_or(&[][..], |pages| pages);
+        &pages[pages.partition_point(|&page| page < first)..]
+    }
+
+    /// The accounts that `venue` keeps in a page that it has.
+    pub fn kept_in(&self, page: u32, venue: VenueId) -> Vec<AccountId> {
+        let first = page as usize * PAGE_ACCOUNTS;
+        let ids = (first..self.count.min(first + PAGE_ACCOUNTS)).map(|id| AccountId(id as u32));
+        match &self.pages[page as usize] {
+            Page::Uniform((keeper, _)) => ids.take_while(|_| *keeper == venue).collect(),
+            Page::Mixed(all) => {
+                all.iter().zip(ids).filter(|(it, _)| it.0 == venue).map(|(_, id)| id).collect()
+            }
         }
     }
 
