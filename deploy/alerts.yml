@@ -71,7 +71,7 @@ groups:
       - alert: PeerConvicted
         expr: tidewater_peers_convicted > 0
         labels: { severity: warning }
-        annotations: { summary: A peer signed twins. See /v1/evidence., runbook: recovering.md#an-old-backup }
+        annotations: { summary: A peer signed twins. See /v1/evidence., runbook: members.md#a-validator-that-has-lied }
 
       - alert: ReplacedAsLeader
         expr: delta(tidewater_strikes[1h]) > 0

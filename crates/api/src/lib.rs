@@ -115,7 +115,7 @@ pub fn routes(node: Handle, config: &NodeConfig, interface: Interface) -> Router
     routes.add("/v1/answers", BySight, unforked(post(answers::answers)));
     routes.add("/v1/batches", Submitters, unforked(post(submit::submit)));
     if interface == Interface::Operator || config.operator_listen.is_none() {
-        // Each tells how much is traded: even a vertex in evidence has the weights of its parcels.
+        // The status and the metrics tell how much is traded.
         routes.add("/v1/status", Auditors, get(operator::status));
         routes.add("/v1/evidence", Auditors, get(operator::evidence));
         routes.add("/metrics", Auditors, get(operator::metrics));

@@ -11,7 +11,7 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use tidewater_settings::NodeConfig;
 use tidewater_store::{Retention, StoreReader};
-use tidewater_types::{Digest, Height, IncompatiblePeer, Round, ValidatorId, Versions};
+use tidewater_types::{Digest, Height, IncompatiblePeer, Versions};
 use tidewater_validator::{Phase, Status};
 use tokio::time::timeout;
 
@@ -56,14 +56,6 @@ pub(super) struct StatusJson {
 }
 
 #[derive(Serialize, JsonSchema)]
-#[schemars(rename = "Evidence")]
-pub(super) struct EvidenceJson {
-    validator: ValidatorId,
-    round: Round,
-    proof: String,
-}
-
-#[derive(Serialize, JsonSchema)]
 pub(super) struct Health {
     height: Height,
     setbacks: u64,
@@ -83,14 +75,7 @@ pub(super) async fn status(api: Api) -> Result<Response, Refusal> {
 /// `GET /v1/evidence`
 pub(super) async fn evidence(api: Api) -> Result<Response, Refusal> {
     let status = ask_status(&api).await?;
-    let write = move || {
-        let proofs = status.evidence.iter().map(|(slot, proof)| EvidenceJson {
-            validator: slot.author,
-            round: slot.round,
-            proof: hex::encode(proof),
-        });
-        weighed(to_json(&Vec::from_iter(proofs)))
-    };
+    let write = move || weighed(to_json(&status.evidence));
     Ok(written_json(api.quota.work(usize::MAX, write).await))
 }
 

@@ -6,6 +6,7 @@ mod books;
 mod council;
 mod demo;
 mod epochs;
+mod evidence;
 mod feed;
 mod gateway;
 mod localnet;
@@ -78,6 +79,8 @@ enum Command {
     Status(status::Options),
     /// Shows the newest epoch, and the verified hand-overs that lead to it.
     Epochs(epochs::Options),
+    /// Verifies proofs that validators have signed conflicting proposals, offline.
+    Evidence(evidence::Options),
     /// Lists every movement on a venue's accounts, from the verified log.
     Statement(venue::statement::Options),
     /// Follows the verified log into SQLite or PostgreSQL.
@@ -95,7 +98,7 @@ enum Command {
     Certificate(venue::access::ValidatorOptions),
     /// Runs one validator, until SIGTERM or SIGINT. SIGHUP has it read its peers' addresses again.
     Node(node::Options),
-    /// Lists assets, and suspends or resumes venues, on a chain that has a council.
+    /// Passes decrees, which change the members, list assets, and suspend or resume venues.
     #[command(subcommand)]
     Council(council::Step),
     /// Makes a validator's, a venue's or a councillor's key.
@@ -136,6 +139,7 @@ fn main() -> ExitCode {
         Command::Verify(options) => venue::verify::run(&options),
         Command::Status(options) => status::run(&options),
         Command::Epochs(options) => epochs::run(&options),
+        Command::Evidence(options) => evidence::run(&options),
         Command::Statement(options) => venue::statement::run(&options),
         Command::Index(options) => books::index::run(&options),
         Command::Books(question) => books::run(&question),

@@ -25,3 +25,4 @@ pub use participant::Participant;
 pub use port::raise_file_limit;
 pub use tidewater_api::Handle;
 pub use tidewater_settings::*;
+pub use tidewater_validator::Evidence;

@@ -155,6 +155,21 @@ impl NodeConfig {
         Ok(attempts)
     }
 
+    /// Durably keeps the proofs against validators that have signed twins.
+    pub fn save_evidence(&self, evidence: &impl serde::Serialize) -> Result<(), FileError> {
+        self.keep("evidence", |path| write(path, evidence))
+    }
+
+    /// Those that were kept.
+    pub fn load_evidence<T: serde::de::DeserializeOwned>(&self) -> Result<Vec<T>, FileError> {
+        let mut all = Vec::new();
+        for path in self.find("evidence")? {
+            let refuse = |why| EPOCHS.error(&path, format!("it is damaged ({why})"));
+            all.append(&mut serde_json::from_str(&read_text(&path)?).map_err(refuse)?);
+        }
+        Ok(all)
+    }
+
     /// Where the epochs file with this `extension` belongs, and where it goes if that is read only.
     fn places(&self, extension: &str) -> [PathBuf; 2] {
         [&self.epochs_file, &self.data_dir.join("epochs.json")]

@@ -1,10 +1,9 @@
 //! What a validator shows its operator. None of it is certified, and the promises about reads of the
 //! ledger do not apply to it.
 
-use bytes::Bytes;
 use schemars::JsonSchema;
 use serde::Serialize;
-use tidewater_types::{Epoch, Height, Round, Slot, Timestamp, ValidatorId, ValidatorSet};
+use tidewater_types::{Epoch, Height, Round, Timestamp, ValidatorId, ValidatorSet};
 
 use crate::Fork;
 
@@ -82,9 +81,9 @@ pub struct Status {
     pub peers: Vec<PeerStatus>,
     /// The latest rounds of its graph, oldest first.
     pub graph: Vec<RoundStatus>,
-    /// The latest proof against each validator that has signed twins.
+    /// The latest proof against each validator that has signed twins, in any epoch.
     #[serde(skip)]
-    pub evidence: Vec<(Slot, Bytes)>,
+    pub evidence: Vec<crate::Evidence>,
 }
 
 impl Status {

@@ -256,7 +256,7 @@ fn add_operators(it: &mut Document) {
         )
         .gives::<operator::StatusJson>("Its own view, which proves nothing");
     for_operators(it, "GET /v1/evidence", "evidence", "List proofs of equivocation").gives::<Vec<
-        operator::EvidenceJson,
+        tidewater_validator::Evidence,
     >>(
         "The latest against each offender",
     );

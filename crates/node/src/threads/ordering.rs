@@ -35,6 +35,7 @@ pub(crate) struct Outlets {
     pub log: LogQueue,
     pub execution: Sender<Task>,
     pub history: SyncSender<Asked>,
+    pub evidence: Sender<Vec<tidewater_validator::Evidence>>,
     pub recent: Recent,
     pub metrics: Arc<Metrics>,
 }
@@ -289,6 +290,7 @@ impl Outlets {
                 self.recent.push(Certified::new(record, dropped));
             }
             Effect::Halt(halt) => return Err(halt.into()),
+            Effect::Evidence(all) => _ = self.evidence.send(all),
             Effect::LetGo => self.recent.let_go(),
             Effect::Roster(roster) => self.mesh.set_roster(&roster, now),
             Effect::UpgradeNeeded(version) => {

@@ -2,9 +2,9 @@
 //!
 //! Honest validators must agree on this, or those who still cite a liar would force the rest onto the
 //! slow path in every round. So only a proof that anyone can check convicts, every new proof is passed
-//! on, and how long it counts is a function of its round alone. So nothing need be kept on disk: an
-//! expired proof is still expired after a restart. A conviction ends because an honest validator that
-//! has been started on an old copy of its disk can sign twins once.
+//! on, and how long it counts is a function of its round alone. So an expired proof is still
+//! expired after a restart. A conviction ends because an honest validator that has been started on an
+//! old copy of its disk can sign twins once. [The evidence](crate::evidence) stays.
 
 use tidewater_consensus::Equivocation;
 use tidewater_types::{Committee, Round, ValidatorId, ValidatorSet};
@@ -25,12 +25,14 @@ pub(crate) struct Convictions {
     convicted: ValidatorSet,
     /// Those whose proofs have yet to be passed on.
     unsent: ValidatorSet,
+    /// Those whose proofs have yet to be put in evidence.
+    unfiled: ValidatorSet,
 }
 
 impl Convictions {
     pub(super) fn new(committee: Committee) -> Self {
-        let (convicted, unsent) = Default::default();
-        Self { proofs: vec![None; committee.size()], period: 0, convicted, unsent }
+        let (convicted, unsent, unfiled) = Default::default();
+        Self { proofs: vec![None; committee.size()], period: 0, convicted, unsent, unfiled }
     }
 
     pub(super) fn convicted(&self) -> ValidatorSet {
@@ -38,7 +40,7 @@ impl Convictions {
     }
 
     /// The latest proof against `id`, even if it no longer counts.
-    pub(crate) fn proof(&self, id: ValidatorId) -> Option<&Equivocation> {
+    fn proof(&self, id: ValidatorId) -> Option<&Equivocation> {
         self.proofs[id.index()].as_ref()
     }
 
@@ -58,6 +60,7 @@ impl Convictions {
         tracing::warn!(peer = %slot.author, round = %slot.round, "convicted: a validator signed twins");
         self.convicted.insert(slot.author);
         self.unsent.insert(slot.author);
+        self.unfiled.insert(slot.author);
         self.proofs[slot.author.index()] = Some(proof);
     }
 
@@ -82,6 +85,12 @@ impl Convictions {
     pub(crate) fn take_unsent(&mut self) -> Vec<Equivocation> {
         let unsent = std::mem::take(&mut self.unsent);
         self.against(unsent)
+    }
+
+    /// The proofs that have come since the last call.
+    pub(crate) fn take_unfiled(&mut self) -> Vec<Equivocation> {
+        let unfiled = std::mem::take(&mut self.unfiled);
+        self.against(unfiled)
     }
 
     fn against(&self, liars: ValidatorSet) -> Vec<Equivocation> {

@@ -270,7 +270,7 @@ fn a_confession_from_the_far_future_buys_no_immunity() {
     let twins = [0, 1].map(|twin| network.vertex(round + 1, 3, twin, &network.proposals(round)));
     network.publish(&twins, 0..1);
     network.run_ms(200);
-    assert_eq!(network.status(0).evidence[0].0.round, Round(round + 1));
+    assert_eq!(network.status(0).evidence[0].round, Round(round + 1));
 }
 
 #[test]
