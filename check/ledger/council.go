@@ -64,12 +64,12 @@ func (s *State) Enter(h *wire.HandOver) {
 
 // renewQuotas starts the quota of each venue that gets a new key afresh, if all of them fit.
 func (s *State) renewQuotas(ended *council, next *wire.Charter) {
-	renewed := next.Renewable(s.charter)
-	if ended.accountLimit+s.genesis.OpenQuota*uint64(len(renewed)+len(next.Venues)-len(s.charter.Venues)) <= wire.RenewalLimit {
-		for _, venue := range renewed {
+	usual := s.genesis.OpenQuota
+	if ended.accountLimit+next.QuotasRenewed(s.charter, usual)+next.QuotasGained(s.charter, usual) <= wire.RenewalLimit {
+		for _, venue := range next.Renewable(s.charter) {
 			s.Venues[venue].Opened = 0
 			s.venueTree.touch(venue)
-			ended.accountLimit += s.genesis.OpenQuota
+			ended.accountLimit += next.Quota(venue, usual)
 		}
 	}
 }
@@ -232,10 +232,9 @@ func (c *council) nextEpoch() council {
 func (c *council) under(charter *wire.Charter) council {
 	next := c.copy()
 	next.charter, next.pending, next.due, next.ready = charter, nil, 0, nil
+	next.accountLimit += charter.QuotasGained(c.charter, c.genesis.OpenQuota)
 	for number, venue := range charter.Venues {
-		if number >= len(c.charter.Venues) {
-			next.accountLimit += c.genesis.OpenQuota
-		} else if venue.Key != c.charter.Venues[number].Key {
+		if number < len(c.charter.Venues) && venue.Key != c.charter.Venues[number].Key {
 			delete(next.suspendedKeys, uint64(number))
 		}
 	}

@@ -92,6 +92,13 @@ func (v *Verifier) allowsParameters(old *Charter, h *HandOver) bool {
 		}
 	}
 	for name, value := range next {
+		if h.Charter.namesAQuota(name) {
+			// Only a decree may set one.
+			if was, had := old.Parameters[name]; h.Online == nil && (!had || was != value) {
+				return false
+			}
+			continue
+		}
 		if limits, isKnown := parameterRanges[name]; !isKnown || value < limits[0] || value > limits[1] {
 			return false
 		}

@@ -101,13 +101,7 @@ fn check(
             return Err(format!("is not an order that a hand-over takes. Those are {taken}"));
         }
     }
-    // A venue's key is replaced because it was stolen, so it never comes back in any role.
-    let former = ending.former_keys();
-    let had = |new: &&Contribution| former.iter().any(|(_, key)| *key == new.key);
-    if let Some(new) = joining.iter().find(had) {
-        return Err(format!("brings in the key {}, which a member already has or had", new.key));
-    }
-    Ok(())
+    joining.iter().try_for_each(|new| ending.check_not_retired(&new.key))
 }
 
 /// The council's state in the epoch of `ending`, which may be later than that of the base.

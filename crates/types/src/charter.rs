@@ -5,6 +5,7 @@
 //! [`Decree`]. No address is in it, so that a validator can move without a new epoch.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
 use serde::{Deserialize, Deserializer, Serialize, de};
 
@@ -19,6 +20,8 @@ use crate::{
 pub const NOTICE_S: &str = "notice_s";
 /// The parameter that is 1 if venues see only their own parts. An open chain leaves it out.
 pub const PRIVATE: &str = "private";
+/// The parameter that replaces the genesis's quota of accounts. `open_quota.7` is venue 7's own.
+pub const OPEN_QUOTA: &str = "open_quota";
 
 /// A validator, a venue, a councillor or an auditor.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +45,21 @@ impl From<&Contribution> for Member {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 #[serde(transparent)]
 pub struct Parameters(pub BTreeMap<String, u64>);
+
+impl Parameters {
+    /// Those whose names begin as a quota's does.
+    pub fn quotas(&self) -> impl Iterator<Item = (&String, &u64)> {
+        let onward = self.0.range::<str, _>((Bound::Included(OPEN_QUOTA), Bound::Unbounded));
+        onward.take_while(|(name, _)| name.starts_with(OPEN_QUOTA))
+    }
+}
+
+/// Whether a parameter of this name is the quota of all venues, or of one of the first `venues`.
+pub(crate) fn names_a_quota(name: &str, venues: usize) -> bool {
+    let number = name.strip_prefix(OPEN_QUOTA).and_then(|it| it.strip_prefix('.')?.parse().ok());
+    name == OPEN_QUOTA
+        || number.is_some_and(|it: usize| it < venues && name == format!("{OPEN_QUOTA}.{it}"))
+}
 
 /// Refuses a repeated name, of which a map would keep the last and another reader the first.
 impl<'de> Deserialize<'de> for Parameters {
@@ -270,6 +288,34 @@ impl Charter {
     /// How long after a decree has passed validators wait before they act on its charter.
     pub fn notice_s(&self) -> u64 {
         self.parameters.0.get(NOTICE_S).copied().unwrap_or(0)
+    }
+
+    /// How many accounts and meters a venue may open with one key, if the genesis says `usual`.
+    pub fn quota(&self, venue: VenueId, usual: u64) -> u64 {
+        if self.parameters.quotas().next().is_none() || !self.rules().sets_quotas() {
+            return usual;
+        }
+        let get = |name: &str| self.parameters.0.get(name).copied();
+        get(&format!("{OPEN_QUOTA}.{venue}")).or_else(|| get(OPEN_QUOTA)).unwrap_or(usual)
+    }
+
+    /// The sum of these venues' quotas.
+    pub fn quotas_of(&self, venues: impl IntoIterator<Item = VenueId>, usual: u64) -> u64 {
+        venues.into_iter().map(|venue| self.quota(venue, usual)).fold(0, u64::saturating_add)
+    }
+
+    /// How many more accounts venues may open than under the charter `before`, because they are new
+    /// or their quotas are higher. A lower quota gives nothing back, since it may have been used.
+    pub fn quotas_gained(&self, before: &Self, usual: u64) -> u64 {
+        let is_same = self.parameters.quotas().eq(before.parameters.quotas());
+        let venues = (0..=u16::MAX).map(VenueId).take(self.venues.len());
+        let gain = |venue: VenueId| {
+            let had = (venue.index() < before.venues.len()).then(|| before.quota(venue, usual));
+            self.quota(venue, usual).saturating_sub(had.unwrap_or(0))
+        };
+        let unchanged =
+            if is_same && self.version == before.version { before.venues.len() } else { 0 };
+        venues.skip(unchanged).map(gain).fold(0, u64::saturating_add)
     }
 
     /// The next charter, if `decree` takes effect.

@@ -20,8 +20,10 @@ pub fn amend(state: &mut State, signer: VenueId, transaction: TransactionRef) ->
         return None;
     }
     let assets = state.asset_count();
-    let State { opening, profiles, venues, .. } = state;
-    let (open_quota, before) = (opening.open_quota, profiles.count());
+    let usual = state.opening.open_quota;
+    let open_quota = state.council().map_or(usual, |it| it.charter.quota(signer, usual));
+    let State { profiles, venues, .. } = state;
+    let before = profiles.count();
     let result = Register { profiles, venues, assets, open_quota }.amend(signer, transaction);
     state.balances.extend((state.profiles.count() - before) as usize, 0);
     state.summary = None;

@@ -125,10 +125,12 @@ impl Chain {
     }
 
     /// Has this program pass for the next one, whose version has one more rule. Only a test chain
-    /// may, so that an upgrade can be rehearsed. Call it before any hand-over is followed.
+    /// may, or one that is named `rehearsal`, since no later release could run it afterwards. Call
+    /// this before any hand-over is followed.
     pub fn rehearsing_next_version(self) -> Result<Self, NotATestChain> {
         let newest_version = crate::protocol::VERSION + 1;
-        self.genesis.test.then_some(Self { newest_version, ..self }).ok_or(NotATestChain)
+        let may = self.genesis.test || self.genesis.name == "rehearsal";
+        may.then_some(Self { newest_version, ..self }).ok_or(NotATestChain)
     }
 
     /// The highest version of the protocol that a decree can have this program run.

@@ -53,6 +53,8 @@ rules! {
         omits_secrets,
         /// A key that a decree replaces brings a new quota too.
         renews_quotas_by_decree,
+        /// A charter's parameters can replace the genesis's quota.
+        sets_quotas,
         /// Each venue has a ceiling, and no id is ever freed.
         has_ceilings,
         /// A pledge that has lapsed is neither made nor revived.

@@ -278,7 +278,8 @@ impl CouncilState {
     /// hand-over with this digest.
     pub fn next_epoch(&self, decree: &Decree, hand_over: Digest) -> Result<Self, Flaw> {
         let mut next = self.under(self.charter.after(decree)?, hand_over)?;
-        next.claim_numbers(self.renewed_by_decree(&next.charter).len() as u64 * self.open_quota)?;
+        let renewed = self.renewed_by_decree(&next.charter);
+        next.claim_numbers(next.charter.quotas_of(renewed, self.open_quota))?;
         Ok(next)
     }
 
@@ -297,16 +298,17 @@ impl CouncilState {
             self.suspend_accounts(Suspension::blocking(venue));
         }
         plan.suspensions().for_each(|suspension| self.suspend(suspension));
-        self.claim_numbers(self.renewed_under(&plan.charter).len() as u64 * self.open_quota)?;
+        let renewed = self.renewed_under(&plan.charter);
+        self.claim_numbers(plan.charter.quotas_of(renewed, self.open_quota))?;
         self.under(plan.charter.clone(), plan.digest())
     }
 
     /// The state with which the epoch of `charter` begins, after the hand-over with this digest.
     pub fn under(&self, charter: Charter, hand_over: Digest) -> Result<Self, Flaw> {
-        let admitted = (charter.venues.len() - self.charter.venues.len()) as u64;
+        let gained = charter.quotas_gained(&self.charter, self.open_quota);
         let mut next =
             Self { hand_over, charter: Arc::new(charter), pending: None, ..self.clone() };
-        next.claim_numbers(admitted * self.open_quota)?;
+        next.claim_numbers(gained)?;
         for venue in next.charter.rekeyed_since(&self.charter) {
             // The accounts stay suspended while the new key undoes what a thief has done.
             next.suspended_keys = next.suspended_keys.with(venue, false);
@@ -318,15 +320,16 @@ impl CouncilState {
     /// used them up with the keys that it replaces.
     pub fn renewed_under(&self, charter: &Charter) -> Vec<VenueId> {
         let rekeyed = Vec::from_iter(charter.rekeyed_since(&self.charter));
-        let quotas = (rekeyed.len() + charter.venues.len() - self.charter.venues.len()) as u64;
+        let renewed = charter.quotas_of(rekeyed.iter().copied(), self.open_quota);
+        let gained = charter.quotas_gained(&self.charter, self.open_quota);
         let room = RENEWAL_LIMIT.saturating_sub(self.account_limit.into());
-        let fits = quotas.saturating_mul(self.open_quota) <= room;
+        let fits = renewed.saturating_add(gained) <= room;
         if charter.rules().renews_quotas() && fits { rekeyed } else { Vec::new() }
     }
 
     /// Raises `account_limit` by `count`.
     pub fn claim_numbers(&mut self, count: u64) -> Result<(), Flaw> {
-        let limit = u32::try_from(u64::from(self.account_limit) + count);
+        let limit = u32::try_from(count.saturating_add(self.account_limit.into()));
         let problem = "allow more accounts than 32 bits can number".into();
         self.account_limit = limit.or(Err(Flaw { key: "orders".into(), problem }))?;
         Ok(())
@@ -339,11 +342,15 @@ impl Chain {
     pub fn quotas(&self, charter: &Charter) -> u64 {
         let epochs = Vec::from_iter((0..=self.epoch().0).filter_map(|it| self.in_epoch(Epoch(it))));
         let charters = Vec::from_iter(epochs.iter().map(Chain::charter).chain([charter]));
-        let changes = charters.windows(2).filter(|pair| pair[1].rules().renews_quotas());
-        let rekeyed = changes.map(|pair| pair[1].rekeyed_since(pair[0]).count()).sum();
-        let numbers = |quotas: usize| self.genesis().open_quota.saturating_mul(quotas as u64);
-        let room = RENEWAL_LIMIT.saturating_sub(numbers(self.genesis().venues.len()));
-        numbers(charter.venues.len()).saturating_add(numbers(rekeyed).min(room))
+        let usual = self.genesis().open_quota;
+        let founding = usual.saturating_mul(self.genesis().venues.len() as u64);
+        let (mut granted, mut renewed) = (founding, 0u64);
+        for [before, after] in charters.array_windows() {
+            granted = granted.saturating_add(after.quotas_gained(before, usual));
+            let rekeyed = after.rekeyed_since(before).filter(|_| after.rules().renews_quotas());
+            renewed = renewed.saturating_add(after.quotas_of(rekeyed, usual));
+        }
+        granted.saturating_add(renewed.min(RENEWAL_LIMIT.saturating_sub(founding)))
     }
 }
 

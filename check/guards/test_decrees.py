@@ -1,0 +1,177 @@
+"""What a council changes while a real, private chain runs, and the faults that may meet a change."""
+
+import json
+import os
+import shutil
+import subprocess
+from collections.abc import Iterator
+from contextlib import closing
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from consortium import EVERYONE, until
+from harbour import LEDGER, Harbour
+from test_epochs import AUDITOR, COUNCIL, OPENING, Payer, await_epoch, replace
+
+
+class Private(Harbour):
+    chain_id: str
+
+    def begin(self, ledger: str = LEDGER, *flags: str) -> None:
+        self.chain_id = self.assemble(ledger, "--private", "--notice-s", 0, *flags)
+        self.set_up(self.chain_id, *OPENING)
+
+    def change(self, *orders: Any) -> None:
+        epoch = self.run("epochs", *AUDITOR)["epoch"]
+        self.decree(list(orders))
+        await_epoch(self, epoch + 1)
+
+    def draft_error(self, *orders: Any) -> str:
+        file = self.write_lines("orders", list(orders))
+        error = self.attempt("council", "draft", file, "--out", "refused", *AUDITOR)["error"]
+        assert error["code"] == "bad_orders"
+        return str(error["message"])
+
+
+@pytest.fixture
+def private(tmp_path: Path) -> Iterator[Private]:
+    with closing(Private(tmp_path, Path(os.environ["PROGRAMS"], "tidewater"))) as chain:
+        yield chain
+
+
+def test_a_decree_sets_quotas_and_a_restart_allows_for_them(private: Private) -> None:
+    chain = private
+    chain.begin(f"open_quota = 1\n{LEDGER}")
+    chain.start()
+
+    def opens(venue: int) -> int:
+        return sum("failed" not in it for it in chain.outcomes(venue, [{"open": {"asset": 0}}] * 20))
+
+    assert opens(1) == 1
+    chain.change({"set": {"open_quota": 3, "open_quota.1": 10, "open_quota.2": 0}})
+    assert [opens(venue) for venue in range(3)] == [3, 9, 0]
+    assert "no venue" in chain.draft_error({"set": {"open_quota.3": 1}})
+    assert "no parameter" in chain.draft_error({"set": {"open_quota.01": 1}})
+    assert "32 bits" in chain.draft_error({"set": {"open_quota": 2**64 - 1}})
+
+    chain.change({"set": {"open_quota.1": 0}})
+    chain.kill()
+    orders = chain.write_lines("orders", [{"set": {"open_quota": 4}}])
+    restart = ["migrate", "all", *(f"v{v}/config.toml" for v in EVERYONE), "--give-up", *COUNCIL]
+    assert "only a decree" in chain.attempt(*restart, "--orders", orders)["error"]["message"]
+    chain.run(*restart)
+    chain.start()
+    # The 300 accounts of the genesis, one for each asset that could be listed, and the highest quotas.
+    assert chain.get(0, "/v1/epochs")["hand_overs"][-1]["plan"]["retires_below"] == 300 + 2**16 + 3 + 10 + 1
+    chain.run("audit", "--validator", 0, *AUDITOR, *OPENING)
+
+
+def test_a_council_replaces_itself_and_brings_back_no_retired_key(private: Private) -> None:
+    chain = private
+    chain.begin()
+    chain.start()
+    payer = Payer(chain)
+    for role, name in ("venue", "new"), ("councillor", "heir"):
+        chain.run("keygen", role, name)
+    with payer.paying():
+        replace(chain, chain.chain_id, old=0, new=4)
+        chain.change({"rekey": 2, "files": ["new/venue.toml"]})
+        chain.change(
+            {"remove": 2}, {"council": {"threshold": 1, "size": 1}, "files": ["heir/councillor.toml"]}
+        )
+    payer.check_balance()
+    assert "error" in chain.attempt("account", 200, "--key", "new/venue.key")
+    for order in (
+        {"rekey": 2, "files": ["w2/venue.toml"]},
+        {"admit": 3, "files": ["w2/venue.toml"]},
+        {"seat": 0, "files": ["v0/validator.toml"]},
+        {"council": {"threshold": 1, "size": 1}, "files": ["chair/councillor.toml"]},
+    ):
+        assert "has or had" in chain.draft_error(order)
+    shutil.rmtree(chain.home / "chair")
+    (chain.home / "heir").rename(chain.home / "chair")
+    chain.change({"set": {"checkpoint_heights": 512}})
+
+
+def test_evidence_outlasts_an_epoch_and_a_restart_until_its_liar_is_unseated(private: Private) -> None:
+    chain, honest = private, [0, 1, 2]
+    chain.begin(LEDGER, "--test")  # The lab lies on no other.
+    chain.start(honest)
+    (chain.home / "cue").write_text("0")
+    lying = ["liar", "--config=v3/config.toml", "--behaviour=equivocate", "--from-file=cue", "--tally=tally"]
+    liar = subprocess.Popen([chain.program.with_name("tidewater-lab"), *lying], cwd=chain.home)
+    chain.children.append(liar)
+    until("all have saved it", lambda: len(list(chain.home.glob("v[012]/epochs.json.evidence"))) == 3)
+    liar.kill()
+    chain.change({"set": {"checkpoint_heights": 512}})
+    chain.kill()
+    chain.start(honest)
+
+    def marked() -> list[int]:
+        return [it["validator"] for it in chain.status(0)["peers"] if it["equivocated"]]
+
+    def verified(evidence: Any) -> Any:
+        (chain.home / "evidence.json").write_text(json.dumps(evidence))
+        (chain.home / "epochs.json").write_text(json.dumps(chain.get(0, "/v1/epochs")))
+        return chain.attempt("evidence", "evidence.json", "--epochs", "epochs.json")
+
+    [kept] = chain.get(0, "/v1/evidence")
+    [proved] = verified([kept])["proved"]
+    assert (marked(), proved["epoch"], proved["order"]) == ([3], 0, {"unseat": 3})
+    flipped = kept["proof"][:-2] + f"{int(kept['proof'][-2:], 16) ^ 1:02x}"
+    for lie in {"validator": 1}, {"epoch": 1}, {"epoch": 9}, {"round": 0}, {"proof": flipped}, {"proof": "z"}:
+        assert verified([kept | lie])["error"]["code"] == "bad_evidence"
+
+    replace(chain, chain.chain_id, old=3, new=4)
+    assert marked() == []
+    assert verified(chain.get(0, "/v1/evidence"))["proved"] == [proved | {"order": None}]
+
+
+@pytest.mark.parametrize("lost", [[], [1], [1, 2]])
+def test_everyone_dies_in_the_middle_of_a_change(private: Private, lost: list[int]) -> None:
+    """A quorum has signed a hand-over that replaces validator 0, and no founder has saved it."""
+    chain = private
+    chain.begin()
+    chain.start()
+    payer = Payer(chain)
+    payer.pay()
+    obstacles = [chain.home / f"v{v}/epochs.json.draft" for v in range(5)]
+    chain.make_validator(4)
+    chain.set_up(chain.chain_id, *OPENING, "--number", 4, validators=[4])
+    for obstacle in obstacles:
+        obstacle.mkdir()
+    chain.launch(4)
+    file = chain.write_lines("orders", [{"seat": 4, "files": ["v4/validator.toml"]}, {"unseat": 0}])
+    digest = chain.run("council", "draft", file, "--out", "d", *AUDITOR)["digest"]
+    chain.run("council", "sign", "d", *COUNCIL, "--agree", digest, "--out", "d.0")
+    chain.spawn("council", "submit", "d.0", *chain.desk(0))
+    chain.spawn("submit", "payment", *chain.desk(1, 2)[:3], "another-journal", "--id", 2)
+    until("two have stopped", lambda: sum(it.poll() is not None for it in chain.nodes.values()) > 1)
+    for child in chain.children:
+        child.kill()
+        child.wait()
+    chain.nodes.clear()
+    for obstacle in obstacles:
+        obstacle.rmdir()
+    for v in lost:
+        shutil.rmtree(chain.home / f"v{v}/data")
+
+    if len(lost) > 1:
+        chain.migrate("--give-up", *COUNCIL, "--receipt", f"receipts/1-{1 << 20}.json")
+        chain.run("migrate", "apply", "v3/epochs.json", "--config", "v4/config.toml")
+        chain.start([1, 2, 3, 4])
+        chain.reopen(100)
+        chain.reopen(100, 1)
+        balance = int(chain.run("account", 0, "--key", "w0/venue.key")["account"]["balance"])
+        assert balance in (1001, 1002)
+    else:
+        chain.launch(0)
+        del chain.nodes[0]
+        chain.start([1, 2, 3, 4])
+        payer.pay()
+        payer.pay()
+        payer.check_balance()
+    assert chain.run("epochs", *AUDITOR)["validators"] == [1, 2, 3, 4]
+    chain.run("audit", "--validator", 3, *AUDITOR, *OPENING)
