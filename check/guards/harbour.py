@@ -11,7 +11,8 @@ from consortium import EVERYONE, PATIENCE_S, Consortium
 
 # Venue `n` keeps the accounts from `100 n`.
 ACCOUNTS = ", ".join(f"{{ count = 100, asset = 0, venue = {n}, balance = 1000 }}" for n in range(3))
-ASSETS = "venues = 3\nassets = [{ name = 'USD', decimals = 2, issuer = 2 }]\n"
+ISSUER = 2
+ASSETS = f"venues = 3\nassets = [{{ name = 'USD', decimals = 2, issuer = {ISSUER} }}]\n"
 LEDGER = f"{ASSETS}accounts = [{ACCOUNTS}]\n"
 VENUES = [f"w{n}/venue.toml" for n in range(3)]
 

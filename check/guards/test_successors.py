@@ -8,7 +8,7 @@ from typing import Any
 
 import pytest
 
-from harbour import ASSETS, Harbour
+from harbour import ASSETS, ISSUER, Harbour
 
 
 @contextmanager
@@ -96,6 +96,19 @@ def test_a_successor_keeps_what_the_council_decided(chain: Harbour) -> None:
             third.run("audit", "--validator", 0, "--key", "w0/venue.key")
 
 
+def test_a_successor_keeps_a_halt_and_a_freeze(chain: Harbour) -> None:
+    assert chain.outcomes(ISSUER, [{"halt": {"asset": 0}}, {"freeze": {"account": 100}}]) == ["ok", "ok"]
+    debits = [{"settle": [[account, -1], [201, 1]]} for account in (100, 101)]
+    with successor_of(chain) as successor:
+        reopen(successor, 1)
+        assert "venue 2 is ON HOLD" in successor.words("account", 101, "--key", "w1/venue.key")
+        reopen(successor, ISSUER)
+        assert [list(outcome["failed"]) for outcome in successor.outcomes(1, debits)] == [
+            ["frozen"],
+            ["halted"],
+        ]
+
+
 def exported(chain: Harbour, keys: tuple[int, ...] = (0, 1, 2)) -> Harbour:
     """A successor that is not yet assembled. Its venues have the first chain's `keys`, in that order."""
     (chain.home / "next").mkdir()
@@ -137,7 +150,7 @@ def test_a_removed_venues_accounts_stay_suspended_under_a_new_key(chain: Harbour
     chain.run("keygen", "venue", "w1")
     debit = [{"settle": [[100, -1], [201, 1]]}]
     with successor_of(chain) as successor:
-        reopen(successor, 1)
+        reopen(successor, 1, ISSUER)
         assert successor.outcomes(1, debit) != ["ok"]
         successor.decree([{"resume": 1}])
         assert successor.outcomes(1, debit) == ["ok"]
@@ -199,6 +212,7 @@ def test_a_predecessors_id_is_not_paid_again_by_a_new_key(chain: Harbour) -> Non
         assert successor.refusal(*submit, *successor.desk(1, 7)) == "used_before"
         assert successor.refusal(*submit, *successor.desk(1, 9)) == "on_hold"
         successor.reopen(8, venue=1)
+        successor.reopen(8, venue=ISSUER)
         assert successor.refusal(*submit, *successor.desk(1, 6)) == "before_restart"
         assert successor.run(*submit, *successor.desk(1, 9))["run"] == "new"
         successor.run(

@@ -25,6 +25,8 @@ type council struct {
 	pending                  *wire.Decree                   // or nil
 	due                      uint64
 	ready                    wire.Numbers
+	listers                  map[uint64]wire.Lister
+	superseded
 }
 
 func (s *State) foundCouncil() {
@@ -32,7 +34,7 @@ func (s *State) foundCouncil() {
 	s.council = council{genesis: g, chain: g.ChainID(), handOver: g.ChainID(), charter: g.FirstCharter(), assets: g.FirstAssets(),
 		accountLimit: uint64(len(s.balances)) + g.OpenQuota*uint64(len(g.Venues)),
 		suspended:    wire.Numbers{}, suspendedKeys: wire.Numbers{}, honoursPledges: wire.Numbers{}, holds: map[uint64]wire.Option{},
-		administrations: map[uint64]wire.Administration{}}
+		administrations: map[uint64]wire.Administration{}, listers: map[uint64]wire.Lister{}}
 	supply, _ := s.Supply()
 	for asset := range s.assets {
 		s.assets[asset].Outstanding = supply[asset]
@@ -85,7 +87,7 @@ func (s *State) Outstanding() (amounts []uint64) {
 func (c council) copy() council {
 	c.assets, c.suspended, c.suspendedKeys = slices.Clone(c.assets), maps.Clone(c.suspended), maps.Clone(c.suspendedKeys)
 	c.administrations, c.honoursPledges = maps.Clone(c.administrations), maps.Clone(c.honoursPledges)
-	c.holds = maps.Clone(c.holds)
+	c.holds, c.listers = maps.Clone(c.holds), maps.Clone(c.listers)
 	return c
 }
 
@@ -107,6 +109,17 @@ func (c *council) digest() wire.Digest {
 		for _, venue := range slices.Sorted(maps.Keys(c.holds)) {
 			w = w.Uint(venue).Option(c.holds[venue])
 		}
+		halts, count := wire.Writer{}, 0
+		for number, asset := range c.assets {
+			if asset.HaltedSince.Set {
+				halts, count = halts.Count(number).Uint(asset.HaltedSince.Value), count+1
+			}
+		}
+		w = w.Count(count).Raw(halts).Count(len(c.listers))
+		for _, venue := range slices.Sorted(maps.Keys(c.listers)) {
+			w = w.Uint(venue).Text(c.listers[venue].Prefix).Uint(c.listers[venue].Count)
+		}
+		w = c.superseded.put(w)
 	}
 	return wire.Hash("tidewater/state-council", w)
 }
@@ -125,10 +138,10 @@ func (s *State) isSuspended(id uint64) bool {
 
 // enact passes a decree whole, or changes nothing.
 func (s *State) enact(d *wire.Decree, now wire.Time) (outcome wire.Outcome) {
-	switch {
-	case d.Serial == 0 || d.Serial-1 != s.serial:
+	switch stands := s.stillSuspends(d); {
+	case !stands && (d.Serial == 0 || d.Serial-1 != s.serial):
 		return wire.Outcome{Tag: wire.WrongSerial}
-	case d.Chain != s.chain || d.HandOver != s.handOver:
+	case !stands && (d.Chain != s.chain || d.HandOver != s.handOver):
 		return wire.Outcome{Tag: wire.WrongEpoch}
 	case now.IsAfter(d.Deadline):
 		return wire.Outcome{Tag: wire.DecreeExpired}
@@ -139,9 +152,7 @@ func (s *State) enact(d *wire.Decree, now wire.Time) (outcome wire.Outcome) {
 	if !after.obey(d, now.Ms) {
 		return wire.Outcome{Tag: wire.BadOrders}
 	}
-	held := s.holds
 	s.council = after
-	s.extendPledges(held)
 	for _, o := range d.Orders {
 		if o.Kind == wire.List {
 			account := s.add(o.Asset.Outstanding, &wire.Profile{Asset: asset, Keeper: o.Number})
@@ -177,7 +188,9 @@ func (s *State) TakeDecreed(next *wire.Charter, handOver wire.Digest) {
 	if s.charter.Version >= 12 {
 		s.renewQuotas(&ended, next)
 	}
-	s.begin(ended.under(next), handOver)
+	begun := ended.under(next)
+	begun.carrySuspensions(&ended)
+	s.begin(begun, handOver)
 }
 
 func latestThatFit(all []wire.Erased) []wire.Erased {
@@ -231,7 +244,7 @@ func (c *council) nextEpoch() council {
 // under is the council's state as the epoch of a charter begins.
 func (c *council) under(charter *wire.Charter) council {
 	next := c.copy()
-	next.charter, next.pending, next.due, next.ready = charter, nil, 0, nil
+	next.charter, next.pending, next.due, next.ready, next.superseded = charter, nil, 0, nil, superseded{}
 	next.accountLimit += charter.QuotasGained(c.charter, c.genesis.OpenQuota)
 	for number, venue := range charter.Venues {
 		if number < len(c.charter.Venues) && venue.Key != c.charter.Venues[number].Key {
@@ -244,11 +257,17 @@ func (c *council) under(charter *wire.Charter) council {
 // obey carries out the orders, and says whether they were allowed. If not, c is of no more use.
 func (c *council) obey(d *wire.Decree, timestamp uint64) bool {
 	next, err := c.charter.After(d)
+	if c.serial++; len(d.Orders) == 0 && c.charter.Version >= 12 {
+		c.cancelledAt = c.serial
+	}
+	namesNewAsset := func(o wire.Order) bool { return o.Kind == wire.Describe && o.Number >= uint64(len(c.assets)) }
+	if c.charter.Version >= 12 && slices.ContainsFunc(d.Orders, namesNewAsset) {
+		return false
+	}
 	if err != nil || !c.allowsCharter(next) || !c.allowsKeys(d) ||
 		slices.ContainsFunc(d.Orders, func(o wire.Order) bool { return !c.obeyOrder(o) }) {
 		return false
 	}
-	c.serial = d.Serial
 	if d.ChangesCharter() {
 		c.pending, c.ready = d, wire.Numbers{}
 		c.due = timestamp + min(1000*c.charter.Parameters["notice_s"], math.MaxUint64-timestamp)
@@ -307,9 +326,14 @@ func (c *council) obeyOrder(o wire.Order) bool {
 	case wire.Set:
 		return !slices.ContainsFunc(slices.Collect(maps.Keys(o.Parameters)), func(name string) bool { return len(name) > 64 })
 	case wire.Suspend, wire.SuspendKeeping:
+		c.decideOn(o.Number)
 		c.suspend(o.Number, o.Kind == wire.SuspendKeeping)
 		return isVenue && (o.Kind == wire.Suspend || c.charter.Version >= 12)
+	case wire.AllowListing:
+		c.allowListing(o.Number, o.Lister)
+		return isVenue && c.charter.Version >= 12 && wire.IsPlainAssetName(o.Prefix)
 	case wire.Resume:
+		c.decideOn(o.Number)
 		delete(c.suspended, o.Number)
 		delete(c.suspendedKeys, o.Number)
 		delete(c.honoursPledges, o.Number)

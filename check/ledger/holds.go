@@ -53,7 +53,8 @@ func (s *State) dateHolds(nowMs uint64) {
 func (s *State) disputePledges(ms uint64) {
 	for id, p := range s.profiles {
 		_, isPledgeeHeld := s.holds[p.Pledge.Venue]
-		if p.Restriction == wire.Pledged && p.Pledge.Until < ms && (isPledgeeHeld || s.isHeld(uint64(id))) {
+		_, isKeeperHeld := s.holds[p.Keeper]
+		if p.Restriction == wire.Pledged && p.Pledge.Until < ms && (isPledgeeHeld || isKeeperHeld) {
 			s.amend(p.Keeper, uint64(id), func(p *wire.Profile) { p.Pledge.Disputed = true })
 		}
 	}
@@ -74,20 +75,30 @@ func (s *State) concedes(signer, id uint64, to wire.Pledge) bool {
 	return s.isDisputed(id) && signer == s.actingKeeper(id) && to.Venue == s.profiles[id].Pledge.Venue && to.Until >= noEndMs
 }
 
+// isHeld says whether the account's keeper or its asset's issuer is held.
 func (s *State) isHeld(id uint64) bool {
-	_, has := s.holds[s.profiles[id].Keeper]
-	return has
+	_, isKeeperHeld := s.holds[s.profiles[id].Keeper]
+	_, isIssuerHeld := s.holds[s.assetOf(id).Issuer.Value]
+	return isKeeperHeld || isIssuerHeld && s.assetOf(id).Issuer.Set
 }
 
-// hasLapsed judges a pledge by the time of a hold on either side, or else by the height's.
-func (s *State) hasLapsed(p *wire.Profile) bool {
-	ms := s.nowMs
-	for _, side := range [2]uint64{p.Keeper, p.Pledge.Venue} {
-		if since := s.holds[side]; since.Set {
+// pledgeTime is the earliest of the height's time, and those of the holds and the halt that stop a pledge.
+func (c *council) pledgeTime(p *wire.Profile, ms uint64) uint64 {
+	asset := c.assets[p.Asset]
+	stops := []wire.Option{c.holds[p.Keeper], c.holds[p.Pledge.Venue], asset.HaltedSince}
+	if asset.Issuer.Set {
+		stops = append(stops, c.holds[asset.Issuer.Value])
+	}
+	for _, since := range stops {
+		if since.Set {
 			ms = min(ms, since.Value)
 		}
 	}
-	return p.Pledge.Until < ms && !p.Pledge.Disputed
+	return ms
+}
+
+func (s *State) hasLapsed(p *wire.Profile) bool {
+	return p.Pledge.Until < s.pledgeTime(p, s.nowMs) && !p.Pledge.Disputed && !p.Frozen
 }
 
 // meetsHold says whether a batch is dropped as on_hold. No transaction of its height has run yet.
@@ -134,24 +145,20 @@ func (s *State) waits(signers []uint64, id uint64, mayDraw bool) bool {
 // reopen carries out the reopen of a batch that has committed.
 func (s *State) reopen(b *wire.Batch) {
 	s.Venues[b.Venue].Reopening = wire.Reopening{Set: true, At: wire.Some(idsOf(b).First)}
-	before := maps.Clone(s.holds)
 	delete(s.holds, b.Venue)
-	s.extendPledges(before)
 }
 
-// extendPledges gives time to the pledges of and to each venue that was held before, and no longer is.
-func (s *State) extendPledges(before map[uint64]wire.Option) {
-	for _, venue := range slices.Sorted(maps.Keys(before)) {
-		if _, isHeld := s.holds[venue]; isHeld {
+// extendPledges gives time to each pledge whose clock a hold or a halt had stopped before this height.
+func (s *State) extendPledges(before *council) {
+	for id, p := range s.profiles {
+		if p.Restriction != wire.Pledged || p.Pledge.Disputed {
 			continue
 		}
-		since := before[venue].Value
-		until := s.nowMs + min(s.nowMs-since, mostGraceMs)
-		for id, p := range s.profiles {
-			isSide := p.Restriction == wire.Pledged && (p.Keeper == venue || p.Pledge.Venue == venue)
-			if isSide && !p.Pledge.Disputed && since <= p.Pledge.Until && p.Pledge.Until < until {
-				s.amend(p.Keeper, uint64(id), func(p *wire.Profile) { p.Pledge.Until = until })
-			}
+		since, next := before.pledgeTime(p, s.nowMs), s.pledgeTime(p, s.nowMs)
+		if until := s.nowMs + min(s.nowMs-since, mostGraceMs); next > since && since <= p.Pledge.Until && p.Pledge.Until < until {
+			s.amend(p.Keeper, uint64(id), func(p *wire.Profile) { p.Pledge.Until = until })
+		} else if next < since && p.Pledge.Until < since && !p.Frozen {
+			s.amend(p.Keeper, uint64(id), func(p *wire.Profile) { p.Restriction, p.Pledge = wire.Unrestricted, wire.Pledge{} })
 		}
 	}
 }

@@ -66,7 +66,7 @@ func (s *State) isShutOut(venue, id uint64) bool {
 }
 
 func (s *State) refusesDebits(id uint64) bool {
-	return s.profiles[id].Restriction == wire.NoDebits || s.profiles[id].Restriction == wire.NoMovements
+	return s.profiles[id].Restriction == wire.NoDebits || s.profiles[id].Restriction == wire.NoMovements || s.profiles[id].Frozen
 }
 
 // actor is the signer on whose right an account moves.
@@ -102,7 +102,7 @@ func (s *State) movedMeter(signers []uint64, id uint64, debit bool) wire.Option 
 	return wire.Option{}
 }
 
-// allow checks rights, suspensions, and then restrictions.
+// allow checks rights, suspensions, restrictions, and then what issuers have stopped.
 func (s *State) allow(signers []uint64, legs []leg) wire.Outcome {
 	for _, l := range legs {
 		if l.debit && !s.actor(signers, l.Account).Set {
@@ -121,7 +121,7 @@ func (s *State) allow(signers []uint64, legs []leg) wire.Outcome {
 			return naming(wire.Restricted, l.Account)
 		}
 	}
-	return wire.Outcome{}
+	return s.allowByIssuer(legs)
 }
 
 // isDiscreet says whether failures keep what their signers may not read.
@@ -306,7 +306,7 @@ func (s *State) changeSupply(signers []uint64, id uint64, delta int64) wire.Outc
 	if asset.Issuer != wire.Some(signers[0]) {
 		return naming(wire.NotAuthorised, id)
 	}
-	if failure := s.allow(signers, legs); failure.Tag != wire.OK {
+	if failure := s.allow(signers, legs); failure.Tag != wire.OK && failure.Tag != wire.Halted {
 		return failure
 	}
 	if delta > 0 {

@@ -49,6 +49,8 @@ func (s *State) hide(ordered, committed []*wire.Batch, results []wire.Result) {
 			outcome, offset := result.Outcomes[at], result.FirstPosition+uint64(at)-results[0].FirstPosition
 			if tx.Kind == wire.Decreed && (outcome.Tag == wire.OK || outcome.Tag == wire.Listed) {
 				decrees, passed = decrees.Decree(tx.Decree).Outcome(outcome), passed+1
+			} else if outcome.Tag == wire.Listed {
+				decrees, passed = decrees.Decree(asDecree(b.Venue, tx.Listed)).Outcome(outcome), passed+1
 			}
 			for _, m := range movements(tx, outcome, noTrade) {
 				profile := s.profiles[m.account]
@@ -90,7 +92,7 @@ func movements(tx wire.Tx, o wire.Outcome, trade int) (all []movement) {
 		move(tx.Account, tx.Amount, byIssue)
 	case tx.Kind == wire.Redeem && o.Tag == wire.OK:
 		move(tx.Account, -tx.Amount, byRedeem)
-	case o.Tag == wire.Listed:
+	case tx.Kind == wire.Decreed && o.Tag == wire.Listed:
 		account := o.Value
 		for _, order := range tx.Decree.Orders {
 			if order.Kind != wire.List {

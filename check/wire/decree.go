@@ -48,12 +48,25 @@ const SuspendKeeping OrderKind = 14
 // LiftHold is the order `lift_hold`.
 const LiftHold OrderKind = 15
 
+// AllowListing is the order `allow_listing`.
+const AllowListing OrderKind = 16
+
+// Lister is the council's leave for a venue to list so many assets, whose names have a prefix.
+type Lister struct {
+	Prefix string
+	Count  uint64
+}
+
+// IsPlainAssetName says whether an issuer may list a name, or be given it as a prefix.
+var IsPlainAssetName = regexp.MustCompile(`^[ -~]{1,64}$`).MatchString
+
 // Asset is what the ledger holds about one.
 type Asset struct {
 	Name         string
 	Decimals     byte
 	Kind, Issuer Option
 	Outstanding  uint64
+	HaltedSince  Option
 }
 
 // Administration says who acts in a suspended keeper's place.
@@ -70,6 +83,7 @@ type Order struct {
 	Parameters      map[string]uint64
 	Asset           Asset // all of it for List, and its kind and issuer for Describe
 	Administration
+	Lister
 }
 
 // Role is what a contribution offers to be.
@@ -229,6 +243,8 @@ func (d *Decree) unsigned() Writer {
 			w = w.Option(o.Asset.Kind).Option(o.Asset.Issuer)
 		case Describe:
 			w = w.Uint(o.Number).Option(o.Asset.Kind).Option(o.Asset.Issuer)
+		case AllowListing:
+			w = w.Uint(o.Number).Text(o.Prefix).Uint(o.Count)
 		case Administer:
 			w = w.Uint(o.Number).Uint(o.By).Bool(o.VoidPledges)
 		default:
@@ -267,7 +283,7 @@ func readDecree(r *Reader) *Decree {
 }
 
 func readOrder(r *Reader) Order {
-	o := Order{Kind: OrderKind(r.tag(byte(LiftHold)))}
+	o := Order{Kind: OrderKind(r.tag(byte(AllowListing)))}
 	switch o.Kind {
 	case NewCouncil:
 		o.Threshold, o.Size = r.byte(), r.byte()
@@ -278,6 +294,8 @@ func readOrder(r *Reader) Order {
 		o.Asset.Kind, o.Asset.Issuer = r.option(1), r.option(math.MaxUint16)
 	case Describe:
 		o.Number, o.Asset.Kind, o.Asset.Issuer = r.u16(), r.option(1), r.option(math.MaxUint16)
+	case AllowListing:
+		o.Number, o.Prefix, o.Count = r.u16(), r.text(), r.u16()
 	case Administer:
 		o.Number, o.By, o.VoidPledges = r.u16(), r.u16(), r.bool()
 	case Version:

@@ -58,7 +58,11 @@ func (tx Tx) json() any {
 		return postings
 	case Sweep:
 		return object{"from": tx.Account, "to": tx.To, "keep": tx.Keep}
-	case Open:
+	case Freeze, Unfreeze:
+		return object{"account": tx.Account}
+	case ListOwn:
+		return object{"name": tx.Listed.Name, "decimals": tx.Listed.Decimals, "kind": []string{"currency", "security"}[tx.Listed.Kind.Value]}
+	case Open, Halt, EndHalt:
 		return object{"asset": tx.Asset}
 	case Mandate:
 		return object{"account": tx.Account, "venue": tx.Venue, "allow": tx.Allow}

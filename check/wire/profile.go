@@ -59,13 +59,21 @@ type Profile struct {
 	meters        string // a list, or empty for none
 	IsMeter       bool
 	MeterOf       Capped
+	Frozen        bool
 }
+
+// frozenMark comes before the restriction of a frozen account.
+const frozenMark = 8
 
 // Retired is the profile of a number that a hand-over has retired: a meter on no account.
 var Retired = Profile{IsMeter: true, MeterOf: Capped{Account: math.MaxUint32}}
 
 func (w Writer) profile(p Profile) Writer {
-	w = w.Uint(p.Asset).Uint(p.Keeper).Option(p.Funder).Bytes([]byte(p.Mandates)).restriction(p.Restriction, p.Pledge)
+	w = w.Uint(p.Asset).Uint(p.Keeper).Option(p.Funder).Bytes([]byte(p.Mandates))
+	if p.Frozen {
+		w = w.Byte(frozenMark)
+	}
+	w = w.restriction(p.Restriction, p.Pledge)
 	switch {
 	case p.meters != "":
 		return w.Bool(true).Byte(0).Raw([]byte(p.meters))
@@ -77,6 +85,9 @@ func (w Writer) profile(p Profile) Writer {
 
 func readProfile(r *Reader) Profile {
 	p := Profile{Asset: r.u16(), Keeper: r.u16(), Funder: r.option(math.MaxUint32), Mandates: string(r.bytes())}
+	if p.Frozen = len(r.rest) > 0 && r.rest[0] == frozenMark; p.Frozen {
+		r.raw(1)
+	}
 	p.Restriction, p.Pledge = r.restriction()
 	if len(p.Mandates) > (1<<16)/8 || strings.HasSuffix(p.Mandates, "\x00") {
 		r.fail("a malformed set of venues")

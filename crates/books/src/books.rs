@@ -115,6 +115,8 @@ pub struct Movement {
 pub struct Holding {
     /// The account.
     pub account: AccountId,
+    /// Its keeper.
+    pub venue: VenueId,
     /// What it is an account of.
     pub asset: AssetId,
     /// Its balance.
@@ -334,9 +336,11 @@ impl Books {
     /// Whether the books can tell that the chain has this venue.
     fn knows(&mut self, venue: VenueId) -> Result<bool, Error> {
         const ANY: &str = "SELECT account FROM accounts WHERE venue >= $1 AND opened <= $2 LIMIT 1";
-        if schema::counts_venues(&mut *self.database)? {
-            let sql = "SELECT venues FROM books WHERE venues > $1";
-            return Ok(self.database.one(sql, &row![venue.0])?.is_some());
+        const COUNTED: &str = "SELECT venues FROM books WHERE venues > $1";
+        if schema::counts_venues(&mut *self.database)?
+            && self.database.one(COUNTED, &row![venue.0])?.is_some()
+        {
+            return Ok(true);
         }
         // Venues are numbered without a gap, so a later one's account also shows that this one exists.
         Ok(self.database.one(ANY, &row![venue.0, self.summary.height.0])?.is_some())
@@ -344,31 +348,62 @@ impl Books {
 
     /// Every account that `venue` kept at `cut`, in order.
     pub fn holdings(&mut self, venue: VenueId, cut: Cut) -> Result<Vec<Holding>, Error> {
-        self.answer(|books| books.read_holdings(venue, cut))
+        const OF_VENUE: &str =
+            "SELECT account, asset, venue FROM accounts WHERE venue = $1 AND opened <= $2";
+        self.answer(|books| {
+            books.check_keeps(Some(venue))?;
+            books.read_holdings(OF_VENUE, venue.0, cut)
+        })
     }
 
-    fn read_holdings(&mut self, venue: VenueId, cut: Cut) -> Result<Vec<Holding>, Error> {
-        const ACCOUNTS: &str =
-            "SELECT account, asset FROM accounts WHERE venue = $1 AND opened <= $2";
-        if let Some(only) = self.summary.venue.filter(|&only| only != venue) {
-            return Err(Error::OtherVenue(only));
+    /// Every account that held any of `asset` at `cut`, in order: at one venue, or at all.
+    pub fn holders(
+        &mut self,
+        asset: AssetId,
+        venue: Option<VenueId>,
+        cut: Cut,
+    ) -> Result<Vec<Holding>, Error> {
+        const OF_ASSET: &str =
+            "SELECT account, asset, venue FROM accounts WHERE asset = $1 AND opened <= $2";
+        let mut holdings = self.answer(|books| {
+            books.check_keeps(venue)?;
+            books.read_holdings(OF_ASSET, asset.0, cut)
+        })?;
+        holdings.retain(|it| it.balance > 0 && venue.is_none_or(|venue| venue == it.venue));
+        Ok(holdings)
+    }
+
+    /// Fails unless they have every account of `venue`, or with none, of the chain.
+    fn check_keeps(&mut self, venue: Option<VenueId>) -> Result<(), Error> {
+        match (self.summary.venue, venue) {
+            (Some(only), _) if Some(only) != venue => Err(Error::OtherVenue(only)),
+            (None, Some(venue)) if !self.knows(venue)? => Err(Error::UnknownVenue(venue)),
+            _ => Ok(()),
         }
+    }
+
+    /// The accounts that `sql` finds for `key` and a height.
+    fn read_holdings(
+        &mut self,
+        sql: &'static str,
+        key: u16,
+        cut: Cut,
+    ) -> Result<Vec<Holding>, Error> {
         // The cut may be from before a refresh that found the books shorter.
         self.summary.cut(&mut *self.database, Moment::HeightIn(cut.height, cut.epoch))?;
         let (mut holdings, mut balances) = (Vec::new(), Balances::default());
-        self.database.each(ACCOUNTS, &row![venue.0, cut.height.0], &mut |row| {
+        self.database.each(sql, &row![key, cut.height.0], &mut |row| {
             let account = AccountId(row[0].unsigned() as u32);
+            let [asset, venue] = [1, 2].map(|at| row[at].unsigned() as u16);
             holdings.push(Holding {
                 account,
-                asset: AssetId(row[1].unsigned() as u16),
+                venue: VenueId(venue),
+                asset: AssetId(asset),
                 balance: 0,
             });
             balances.keep(account, 0);
             Ok(())
         })?;
-        if holdings.is_empty() && self.summary.venue.is_none() && !self.knows(venue)? {
-            return Err(Error::UnknownVenue(venue));
-        }
         holdings.sort_unstable_by_key(|holding| holding.account);
         balances.load(&mut *self.database, cut)?;
         for (holding, (_, balance)) in holdings.iter_mut().zip(balances.iter()) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_types::api::CouncilRead;
-use tidewater_types::state::{AssetState, CouncilState, Hold};
+use tidewater_types::state::{AssetState, CouncilState, Hold, Stops};
 use tidewater_types::{Asset, AssetId, Batch, Height, VenueId};
 
 use crate::{Client, Error, Proved, Reads, Remote};
@@ -39,6 +39,17 @@ impl Reads<'_> {
             return Ok(Vec::new());
         }
         Ok(self.read_council().await?.proof.state.holds.clone())
+    }
+
+    /// The holds and halts, by which a pledge is judged.
+    pub async fn stops(self) -> Result<Stops, Error> {
+        let chain = self.client.chain().latest();
+        let may_have_issuers =
+            chain.has_council() || chain.genesis().assets.iter().any(|it| it.issuer.is_some());
+        if !(chain.may_have_held() || may_have_issuers && chain.rules().empowers_issuers()) {
+            return Ok(Stops::default());
+        }
+        Ok(Stops::of(&self.read_council().await?.proof.state))
     }
 
     async fn read_council(self) -> Result<CouncilRead, Error> {

@@ -83,7 +83,7 @@ impl Notes {
             let (&Order::Suspend(Suspension { venue, .. }) | &Order::Resume(venue)) = order else {
                 continue;
             };
-            // Only one decree of a serial passes, so a rival of a suspension does not replace it.
+            // Which decree of a serial passes is unknown, so a suspension's rival does not replace it.
             let is_earlier = |it: &Suspended| (it.epoch, it.serial) < (epoch, serial);
             self.suspensions.retain(|it| it.order.venue != venue || !is_earlier(it));
             if let &Order::Suspend(order) = order {
@@ -132,7 +132,13 @@ impl Notes {
                     && (has_new_key || after.suspended_keys.contains(venue))
                     && (pledgees == Pledgees::Keep || !after.honours_pledges.contains(venue))
             };
-        match self.suspensions.iter().find(|it| may_be_lost(it.epoch) && !is_kept(it)) {
+        // One of an earlier epoch may have passed only after the base.
+        let was_waiting = |it: &Suspended| {
+            at_base.is_some_and(|base| base.could_suspend(it.order.venue, it.epoch, it.serial))
+        };
+        let mut lost =
+            self.suspensions.iter().filter(|it| may_be_lost(it.epoch) || was_waiting(it));
+        match lost.find(|it| !is_kept(it)) {
             Some(&Suspended { order, serial, .. }) => {
                 Err(Refusal::DropsSuspension { venue: order.venue, serial })
             }

@@ -175,10 +175,7 @@ impl State {
         let before = self.council().ok_or(Failure::NotApproved)?;
         let (first_asset, account) = (before.assets.len(), AccountId(self.account_count()));
         let after = before.pass(decree, now)?;
-        let lifted = before.holds.iter().filter(|hold| after.hold_on(hold.venue).is_none());
-        let lifted = Vec::from_iter(lifted.copied());
         self.set_council(after);
-        lifted.into_iter().for_each(|hold| self.extend_pledges(hold, now.ms));
         for (new, asset) in decree.listed().zip(first_asset..) {
             self.profiles.extend(1, &Profile::new(AssetId(asset as u16), new.venue));
             self.balances.extend(1, new.supply);
@@ -190,6 +187,19 @@ impl State {
     /// The rules of the epoch in which it stands.
     pub(crate) fn rules(&self) -> Rules {
         self.profiles.standing.rules
+    }
+
+    /// Brings the rules' copy up to date, after the council's state has been changed in place.
+    pub(crate) fn follow_council(&mut self) {
+        if let Some(Hashed { state, digest: None }) = &self.council {
+            self.profiles.standing.follow(state);
+        }
+    }
+
+    pub(crate) fn change_council(&mut self, change: impl FnOnce(&mut CouncilState)) {
+        let mut council = CouncilState::clone(self.council().expect("protocol 12 has one"));
+        change(&mut council);
+        self.set_council(council);
     }
 
     pub(crate) fn set_council(&mut self, council: CouncilState) {

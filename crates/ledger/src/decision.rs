@@ -5,7 +5,8 @@
 use serde::{Deserialize, Serialize};
 use tidewater_types::state::{CouncilState, Hold};
 use tidewater_types::{
-    Administration, Asset, AssetId, Genesis, Pledgees, PublicKey, Suspension, VenueId,
+    Administration, Asset, AssetId, Genesis, Lister, Pledgees, PublicKey, Suspension, Timestamp,
+    VenueId,
 };
 
 /// One fact that a successor must keep, and that the accounts do not show.
@@ -30,6 +31,10 @@ pub enum Decision {
     Removed(VenueId, PublicKey),
     /// A venue has not reopened since a restart. Its pledges outlast the move to a successor too.
     Held(Hold),
+    /// An asset has been halted since this time.
+    Halted(AssetId, Timestamp),
+    /// A venue may list assets of its own.
+    MayList(Lister),
     /// This was a venue's key, so it must not get another venue's number and accounts.
     Numbered(VenueId, PublicKey),
 }
@@ -51,6 +56,8 @@ impl Decision {
             honours_pledges: council.honours_pledges.contains(venue),
         };
         (changed.map(|(id, asset)| Self::Asset(id, asset)))
+            .chain(council.halts().map(|(asset, since)| Self::Halted(asset, since)))
+            .chain(council.listers.iter().cloned().map(Self::MayList))
             .chain(council.suspended.iter().map(suspension))
             .chain(council.holds.iter().copied().map(Self::Held))
             .chain(council.administrations.iter().copied().map(Self::Administered))
@@ -118,6 +125,19 @@ impl Decision {
                     is_next && hold.venue.index() < venues && council.charter.rules().has_holds(),
                     "holds are of venues, come in order, and need protocol 12",
                 )
+            }
+            Self::Halted(id, since) => {
+                require(council.charter.rules().empowers_issuers(), "a halt needs protocol 12")?;
+                let asset = council.assets.get_mut(id.index());
+                asset.ok_or("a halted asset is not in the genesis")?.halted_since = Some(since);
+                Ok(())
+            }
+            Self::MayList(lister) => {
+                require(
+                    lister.venue.index() < venues,
+                    "a venue that may list is not in the genesis",
+                )?;
+                council.allow_listing(lister)
             }
             Self::Numbered(venue, key) => require(
                 council.charter.venue_of(&key).is_none_or(|now| now == venue),

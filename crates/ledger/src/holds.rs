@@ -1,4 +1,4 @@
-//! [Holds](Hold): how they begin, which batches they keep out, and how they end.
+//! Holds: how they begin, which batches they keep out, and how they end.
 //!
 //! A batch that meets a hold is dropped whole, and can be sent again. If its lines failed instead,
 //! every repeat that came before its counterparty's `reopen` would fail for good.
@@ -7,9 +7,10 @@
 //! force there, or its pledgee took the collateral in time. The state is the same, so a pledge
 //! whose end falls between the base and the first new height is [disputed](Pledge::disputed).
 //!
-//! Invariant: no account of a held venue is debited, and no pledge lapses while either side is held.
+//! Invariant: no account that a held venue keeps or issues is debited, and no pledge lapses while
+//! its account or its pledgee is held.
 
-use tidewater_types::state::{CouncilState, Hold, Pledge, Profile, Reopening, Restriction};
+use tidewater_types::state::{Hold, Pledge, Profile, Reopening, Restriction};
 use tidewater_types::{AccountId, Batch, Posting, Signers, Timestamp, Transaction, VenueId};
 
 use crate::venues::Venues;
@@ -40,53 +41,24 @@ impl State {
         }
     }
 
-    /// Brings each hold's time down to `now`, the timestamp of the height that is about to run.
-    pub(crate) fn date_holds(&mut self, now: Timestamp) {
-        let Some(council) = self.council().cloned() else { return };
-        if council.holds.iter().any(|hold| hold.since.is_none()) {
-            self.dispute_pledges_that_end_before(now);
-        }
-        let dated = |hold: &Hold| Hold { since: Some(hold.pledge_time(now)), ..*hold };
-        if council.holds.iter().any(|hold| dated(hold) != *hold) {
-            self.change_council(|new| new.holds = council.holds.iter().map(dated).collect());
-        }
-    }
-
     /// Call it only before the holds' first height, when no recorded pledge is known to have lapsed.
-    fn dispute_pledges_that_end_before(&mut self, time: Timestamp) {
+    pub(crate) fn dispute_pledges_that_end_before(&mut self, time: Timestamp) {
         let council = self.council().expect("protocol 12 has one").clone();
-        self.profiles.rewrite_pledges(|keeper, pledge| {
-            let is_held = [keeper, pledge.venue].iter().any(|&it| council.hold_on(it).is_some());
+        self.profiles.rewrite_pledges(|profile, pledge| {
+            let is_held =
+                [profile.venue, pledge.venue].iter().any(|&it| council.hold_on(it).is_some());
             let disputed = pledge.disputed || is_held && pledge.has_lapsed_at(time);
             Restriction::Pledged(Pledge { disputed, ..pledge })
         });
     }
 
-    /// Carries out the `reopen` of a batch that has committed at a height with the timestamp `now`.
-    pub(crate) fn reopen(&mut self, batch: &Batch, now: Timestamp) {
+    /// Carries out the `reopen` of a batch that has committed.
+    pub(crate) fn reopen(&mut self, batch: &Batch) {
         let (venue, id) = (batch.terms().venue, *batch.ids().start());
         self.venues.get_mut(venue).expect("it has committed").reopening = Some(Reopening::At(id));
-        if let Some(hold) = self.council().and_then(|council| council.hold_on(venue)) {
+        if self.council().is_some_and(|council| council.hold_on(venue).is_some()) {
             self.change_council(|council| council.lift_hold(venue));
-            self.extend_pledges(hold, now);
         }
-    }
-
-    /// Gives time to the pledgee of each pledge whose clock `hold` had stopped, until it was lifted.
-    pub(crate) fn extend_pledges(&mut self, hold: Hold, now: Timestamp) {
-        let (held_at, until) = (hold.pledge_time(now), hold.pledges_last_until(now));
-        self.profiles.rewrite_pledges(|keeper, pledge| {
-            let is_extended = [keeper, pledge.venue].contains(&hold.venue)
-                && !pledge.has_lapsed_at(held_at)
-                && pledge.has_lapsed_at(until);
-            Restriction::Pledged(if is_extended { Pledge { until, ..pledge } } else { pledge })
-        });
-    }
-
-    fn change_council(&mut self, change: impl FnOnce(&mut CouncilState)) {
-        let mut council = CouncilState::clone(self.council().expect("protocol 12 has one"));
-        change(&mut council);
-        self.set_council(council);
     }
 }
 
@@ -101,7 +73,7 @@ pub(crate) fn meets_hold(batch: &Batch, venues: &Venues, profiles: &Profiles) ->
         1 => own.must_reopen() && batch.transactions().any(|it| it.moves_money()),
         _ => batch.signers().iter().any(|signer| leaf(signer).must_reopen()),
     };
-    is_refused || profiles.standing.has_holds() && debits_a_held_account(batch, profiles)
+    is_refused || profiles.standing.stops.has_holds() && debits_a_held_account(batch, profiles)
 }
 
 fn debits_a_held_account(batch: &Batch, profiles: &Profiles) -> bool {

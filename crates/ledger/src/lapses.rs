@@ -6,8 +6,10 @@
 //! Invariant: from protocol 12, each recorded pledge that any header has passed is also past the
 //! timestamp of the header at which the state stands.
 
+use std::cmp::Ordering;
+
 use tidewater_types::Timestamp;
-use tidewater_types::state::Restriction;
+use tidewater_types::state::{Restriction, Stops};
 
 use crate::State;
 
@@ -19,16 +21,55 @@ impl State {
             self.clear_lapsed_pledges();
         }
         self.profiles.standing.now = now;
-        self.date_holds(now);
+        self.date_stops(now);
+    }
+
+    /// Brings the time of each hold and halt down to `now`.
+    fn date_stops(&mut self, now: Timestamp) {
+        let Some(council) = self.council().cloned() else { return };
+        if council.holds.iter().any(|hold| hold.since.is_none()) {
+            self.dispute_pledges_that_end_before(now);
+        }
+        if council.holds.iter().any(|hold| hold.since.is_none_or(|since| since > now))
+            || self.profiles.standing.stops.has_halt_after(now)
+        {
+            self.change_council(|council| {
+                council.holds.iter_mut().for_each(|it| it.since = Some(it.pledge_time(now)));
+                let halts = council.assets.iter_mut().filter_map(|it| it.halted_since.as_mut());
+                halts.for_each(|since| *since = now.min(*since));
+            });
+        }
+    }
+
+    /// Gives time to the pledgees whom a stop kept waiting `before` this height, and no longer does.
+    pub(crate) fn extend_pledges(&mut self, before: &Stops, now: Timestamp) {
+        let after = self.profiles.standing.stops.clone();
+        if !before.may_differ_from(&after) {
+            return;
+        }
+        self.profiles.rewrite_pledges(|profile, pledge| {
+            let [since, next] = [before, &after]
+                .map(|stops| stops.pledge_time(profile.venue, profile.asset, pledge, now));
+            match next.cmp(&since) {
+                Ordering::Greater => Restriction::Pledged(pledge.after_stop(since, now)),
+                // The council has named an issuer that is held, which must revive nothing.
+                Ordering::Less if !profile.frozen && pledge.has_lapsed_at(since) => {
+                    Restriction::None
+                }
+                _ => Restriction::Pledged(pledge),
+            }
+        });
     }
 
     /// Clears each pledge that has lapsed at the header at which the state stands. Besides a
     /// setback, an export needs this, since its successor's clocks may be behind.
     pub fn clear_lapsed_pledges(&mut self) {
         let standing = self.profiles.standing.clone();
-        self.profiles.rewrite_pledges(|keeper, pledge| match standing.has_lapsed(keeper, pledge) {
-            true => Restriction::None,
-            false => Restriction::Pledged(pledge),
+        self.profiles.rewrite_pledges(|profile, pledge| {
+            match standing.has_lapsed(profile, pledge) {
+                true => Restriction::None,
+                false => Restriction::Pledged(pledge),
+            }
         });
         self.summary = None;
     }

@@ -55,6 +55,9 @@ impl Listing {
             pledgee.is_none() || self.council.is_some(),
             "is pledged, which needs protocol 10",
         )?;
+        let can_freeze =
+            self.council.as_ref().is_some_and(|it| it.charter.rules().empowers_issuers());
+        require(can_freeze || !profile.frozen, "is frozen, which needs protocol 12")?;
         let mut venues = profile.mandates.iter().chain([profile.venue]).chain(pledgee);
         require(venues.all(|venue| venue.index() < self.opening.venues), "names an unknown venue")?;
         require(balance < 1 << 63, "holds 2^63 or more")?;

@@ -75,6 +75,12 @@ impl Genesis {
         PyTuple::new(py, self.0.genesis().assets.iter().map(|asset| asset.decimals))
     }
 
+    /// How many accounts and meters a venue may open, in the latest epoch that is known.
+    fn quota(&self, venue: Number<u16>) -> u64 {
+        let venue = tidewater_types::VenueId(venue.0);
+        self.0.latest().charter().quota(venue, self.0.genesis().open_quota)
+    }
+
     #[getter]
     fn venues<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyTuple>> {
         PyTuple::new(py, self.0.genesis().venues.iter().map(|key| key.to_bytes()))

@@ -226,6 +226,7 @@ impl ToPython for Outcome {
                 Ok(ok.bind(py).clone())
             }
             Self::Drew(draws) => make(py, "Ok", (tuple(py, draws)?,)),
+            Self::Listed { asset, account } => make(py, "Listed", (asset.0, account.0)),
             Self::Opened(account) => make(py, "Opened", (account.0,)),
             Self::Swept(amount) => make(py, "Swept", (amount,)),
             Self::Metered(meter) => make(py, "Metered", (meter.0,)),
@@ -280,7 +281,7 @@ impl ToPython for NonceRead {
             open.set_item(id, digest.to_python(py)?)?;
         }
         let (header, used) = (self.certified.to_python(py)?, tuple(py, leaf.used.runs())?);
-        make(py, "NonceRead", (header, used, open, &self.encode()[..], leaf.ceiling))
+        make(py, "NonceRead", (header, used, open, &self.encode()[..], leaf.ceiling, leaf.opened))
     }
 }
 
@@ -325,6 +326,7 @@ impl ToPython for Account {
             },
             meters,
             capped.transpose()?,
+            self.frozen,
         );
         make(py, "Account", fields)
     }
@@ -334,7 +336,8 @@ impl ToPython for Proved<Option<AssetState>> {
     fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
         let asset = self.value.as_ref().map(|it| {
             let (kind, issuer) = (it.kind.map(|kind| kind.name()), it.issuer.map(|venue| venue.0));
-            make(py, "Asset", (&it.name, it.decimals, kind, issuer, it.outstanding))
+            let halted = it.halted_since.is_some();
+            make(py, "Asset", (&it.name, it.decimals, kind, issuer, it.outstanding, halted))
         });
         make(py, "AssetRead", (self.certified.to_python(py)?, asset.transpose()?))
     }

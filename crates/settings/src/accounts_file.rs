@@ -50,6 +50,8 @@ const REQUIRED_COLUMNS: usize = 4;
 const ACCOUNT_COLUMNS: usize = 9;
 /// The last column is written only if some line needs it.
 pub(crate) const UNDECIDED_COLUMNS: usize = 11;
+/// Comes before the restriction of an account that its issuer has frozen.
+const FROZEN_MARK: &str = "frozen";
 /// Begins the line that has the salt.
 const SALT_MARK: &str = "# salt ";
 
@@ -173,8 +175,11 @@ pub(crate) fn write_account(state: &State, id: AccountId, out: &mut impl Write) 
     let mandates: Vec<_> = account.mandates.iter().map(VenueId::to_string).collect();
     let (asset, venue, mandates) = (account.asset, account.venue, mandates.join(" "));
     write!(out, "{id},{asset},{venue},{},{funder},{mandates},", account.balance)?;
+    if account.frozen {
+        write!(out, "{FROZEN_MARK} ")?;
+    }
     match account.restriction {
-        Restriction::None => {}
+        Restriction::None if !account.frozen => {}
         Restriction::Pledged(Pledge { venue, until, disputed }) => {
             write!(out, "{} {venue} {}", if disputed { "disputed" } else { "pledged" }, until.0)?
         }
@@ -374,6 +379,8 @@ impl Accounts {
             }
             _ => return Err("a meter needs both `meter_on` and `meter_for`".into()),
         };
+        let unmarked = restriction.1.strip_prefix(FROZEN_MARK).map(str::trim_ascii_start);
+        let restriction = Cell(restriction.0, unmarked.unwrap_or(restriction.1));
         let profile = Profile {
             asset: AssetId(asset.number()?),
             venue: VenueId(venue.number()?),
@@ -381,6 +388,7 @@ impl Accounts {
             mandates: mandates.venues()?,
             restriction: restriction.restriction()?,
             metering,
+            frozen: unmarked.is_some(),
         };
         Ok((profile, balance.number()?))
     }

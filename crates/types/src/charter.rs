@@ -371,7 +371,7 @@ impl Charter {
             Order::Set(ref parameters) => self.parameters.0.extend(parameters.0.clone()),
             Order::Version(version) => self.version = version,
             Order::Suspend(_) | Order::Resume(_) | Order::List(_) | Order::Asset { .. } => {}
-            Order::LiftHold(_) => {}
+            Order::LiftHold(_) | Order::AllowListing(_) => {}
             Order::Administer(_) => {}
         }
         Ok(())

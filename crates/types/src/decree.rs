@@ -1,7 +1,7 @@
 //! A decree: a reconfiguration transaction, signed by a threshold of the council's keys.
 //!
-//! It names the chain, its serial and the latest hand-over, so it can pass in one place only, and
-//! once. Any venue may carry it, alone in a batch. `docs/reference/ledger.md` gives the rules.
+//! It names the chain, its serial and the latest hand-over, so it can pass in one history only,
+//! and once. Any venue may carry it, alone in a batch. `docs/reference/ledger.md` gives the rules.
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::protocol::council::{MAX_COUNCILLORS, MAX_ORDERS, MAX_PARAMETERS};
 use crate::{
     AccountId, Asset, AssetId, AssetKind, Charter, Claim, Contribution, DecodeError, Digest,
-    Domain, Flaw, Kind, Outcome, Parameters, Pledgees, Reader, SecretKey, Signature, Suspension,
-    Time, ValidatorId, VenueId, Wire, amount, wire, wire_struct,
+    Domain, Flaw, Kind, Lister, Outcome, Parameters, Pledgees, Reader, SecretKey, Signature,
+    Suspension, Time, ValidatorId, VenueId, Wire, amount, wire, wire_struct,
 };
 
 const DECREE: Domain = Domain::new("tidewater/decree");
@@ -61,6 +61,8 @@ pub enum Order {
     Auditors(u8),
     /// Lets others debit the accounts of a venue that has not reopened since a restart.
     LiftHold(VenueId),
+    /// Lets a venue list assets of its own, in place of any earlier leave.
+    AllowListing(Lister),
 }
 
 /// A suspension's tag holds its choice, so that earlier decrees keep their bytes.
@@ -87,6 +89,7 @@ impl Wire for Order {
             Self::Auditors(count) => tagged(13, count, out),
             Self::Suspend(Suspension { venue, pledgees: Pledgees::Keep }) => tagged(14, venue, out),
             Self::LiftHold(venue) => tagged(15, venue, out),
+            Self::AllowListing(lister) => tagged(16, lister, out),
         }
     }
 
@@ -110,6 +113,7 @@ impl Wire for Order {
             13 => Self::Auditors(reader.take()?),
             14 => Self::Suspend(Suspension { venue: reader.take()?, pledgees: Pledgees::Keep }),
             15 => Self::LiftHold(reader.take()?),
+            16 => Self::AllowListing(reader.take()?),
             _ => return Err(DecodeError::Invalid("Order")),
         })
     }
@@ -126,6 +130,7 @@ impl Order {
                 | Self::Asset { .. }
                 | Self::Administer(_)
                 | Self::LiftHold(_)
+                | Self::AllowListing(_)
         )
     }
 

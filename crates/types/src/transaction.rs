@@ -9,8 +9,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::schema::Amount;
 use crate::{
-    AccountId, AssetId, DecodeError, Decree, MAX_POSTINGS, Net, Reader, Restriction, VenueId, Wire,
-    wire, wire_struct,
+    AccountId, AssetId, DecodeError, Decree, MAX_POSTINGS, Net, OwnAsset, Reader, Restriction,
+    VenueId, Wire, wire, wire_struct,
 };
 
 pub(crate) const SETTLE_TAG: u8 = 0;
@@ -68,26 +68,35 @@ pub trait Holding {
     type Net;
     /// How it holds a decree. No executor reads one, so only an owned transaction keeps it.
     type Decree;
+    /// How it holds what a `list` asks for, of which the same is true.
+    type Listed;
 }
 
 impl Holding for Vec<Posting> {
     type Net = Box<Net>;
     type Decree = Arc<Decree>;
+    type Listed = Box<OwnAsset>;
 }
 
 impl<'a> Holding for &'a [Posting] {
     type Net = &'a Net;
     type Decree = ();
+    type Listed = ();
 }
 
 /// One change to the ledger. All but a `net` are all or nothing. `P` is how the postings are held.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
-#[serde(bound(serialize = "P: Serialize, P::Net: Serialize, P::Decree: Serialize"))]
 #[serde(bound(
-    deserialize = "P: Deserialize<'de>, P::Net: Deserialize<'de>, P::Decree: Deserialize<'de>"
+    serialize = "P: Serialize, P::Net: Serialize, P::Decree: Serialize, P::Listed: Serialize"
 ))]
-#[schemars(bound = "P: JsonSchema, P::Net: JsonSchema, P::Decree: JsonSchema")]
+#[serde(bound(
+    deserialize = "P: Deserialize<'de>, P::Net: Deserialize<'de>, P::Decree: Deserialize<'de>, \
+                   P::Listed: Deserialize<'de>"
+))]
+#[schemars(
+    bound = "P: JsonSchema, P::Net: JsonSchema, P::Decree: JsonSchema, P::Listed: JsonSchema"
+)]
 pub enum Transaction<P: Holding = Vec<Posting>> {
     /// Adds each delta to its account.
     Settle(P),
@@ -167,6 +176,28 @@ pub enum Transaction<P: Holding = Vec<Posting>> {
     /// Lifts the hold that a restart has put on its venue. It is alone in its batch, whose id is
     /// above all that the venue has sent.
     Reopen {},
+    /// Stops every transfer of an asset whose issuer is the signer, from the next height.
+    Halt {
+        /// Which asset.
+        asset: AssetId,
+    },
+    /// Ends a halt, from the next height.
+    Resume {
+        /// Which asset.
+        asset: AssetId,
+    },
+    /// Stops the debits of one account, whoever keeps it.
+    Freeze {
+        /// An account of an asset whose issuer is the signer.
+        account: AccountId,
+    },
+    /// Ends a freeze.
+    Unfreeze {
+        /// An account of an asset whose issuer is the signer.
+        account: AccountId,
+    },
+    /// Adds an asset whose issuer is the signer, from the next height, if the council allows that.
+    List(P::Listed),
 }
 
 /// What a `room` asks for. In JSON it is `{"meter": m, "set": n}` or `{"meter": m, "add": d}`.
@@ -252,6 +283,19 @@ impl<P: Holding> Transaction<P> {
                 | Self::Reopen {}
                 | Self::Restrict { to: Restriction::Pledged(_), .. }
         ) || self.changes_supply()
+            || self.is_control()
+    }
+
+    /// Whether it is one of an issuer's controls, which protocol 11 lacks.
+    #[inline]
+    pub fn is_control(&self) -> bool {
+        self.changes_an_asset() || matches!(self, Self::Freeze { .. } | Self::Unfreeze { .. })
+    }
+
+    /// Whether it is a `halt`, a `resume` or a `list`. These run with their height's decrees.
+    #[inline]
+    pub fn changes_an_asset(&self) -> bool {
+        matches!(self, Self::Halt { .. } | Self::Resume { .. } | Self::List(_))
     }
 
     /// Whether it can change a balance. A meter's room is no balance.
@@ -262,6 +306,7 @@ impl<P: Holding> Transaction<P> {
     /// Whether it can change who may move an account, or by how much.
     pub fn changes_rights(&self) -> bool {
         self.amended_account().is_some()
+            || self.changes_an_asset()
             || matches!(self, Self::Room(_) | Self::Decree(_) | Self::Reopen {})
     }
 
@@ -284,17 +329,19 @@ impl<P: Holding> Transaction<P> {
             Self::Mandate { account, .. }
             | Self::Funder { account, .. }
             | Self::Cap { account, .. }
+            | Self::Freeze { account }
+            | Self::Unfreeze { account }
             | Self::Restrict { account, .. } => Some(account),
             Self::Settle(_) | Self::Sweep { .. } | Self::Room(_) => None,
             Self::Issue { .. } | Self::Redeem { .. } => None,
             Self::Open { .. } | Self::Noop {} | Self::Net(_) | Self::Decree(_) => None,
-            Self::Reopen {} => None,
+            Self::Reopen {} | Self::Halt { .. } | Self::Resume { .. } | Self::List(_) => None,
         }
     }
 
     /// The same transaction, held another way.
     #[inline(always)]
-    pub(crate) fn map<'a, Q: Holding<Decree = ()>>(
+    pub(crate) fn map<'a, Q: Holding<Decree = (), Listed = ()>>(
         &'a self,
         convert: impl FnOnce(&'a P) -> Q,
         convert_net: impl FnOnce(&'a P::Net) -> Q::Net,
@@ -316,17 +363,23 @@ impl<P: Holding> Transaction<P> {
             Self::Redeem { account, amount } => Transaction::Redeem { account, amount },
             Self::Decree(_) => Transaction::Decree(()),
             Self::Reopen {} => Transaction::Reopen {},
+            Self::Halt { asset } => Transaction::Halt { asset },
+            Self::Resume { asset } => Transaction::Resume { asset },
+            Self::Freeze { account } => Transaction::Freeze { account },
+            Self::Unfreeze { account } => Transaction::Unfreeze { account },
+            Self::List(_) => Transaction::List(()),
         }
     }
 
-    /// Decodes a transaction, leaving its postings to `take_postings`, a net to `hold_net`, and a
-    /// decree to `hold_decree`.
+    /// Decodes a transaction, leaving its postings to `take_postings`, and its other parts of no
+    /// fixed size to the functions that hold them.
     #[inline(always)]
     pub(crate) fn take_with(
         reader: &mut Reader<'_>,
         take_postings: impl FnOnce(&mut Reader<'_>) -> Result<P, DecodeError>,
         hold_net: impl FnOnce(Box<Net>) -> P::Net,
         hold_decree: impl FnOnce(Arc<Decree>) -> P::Decree,
+        hold_listed: impl FnOnce(Box<OwnAsset>) -> P::Listed,
     ) -> Result<Self, DecodeError> {
         Ok(match reader.take::<u8>()? {
             SETTLE_TAG => Self::Settle(take_postings(reader)?),
@@ -347,6 +400,11 @@ impl<P: Holding> Transaction<P> {
             11 => Self::Redeem { account: reader.take()?, amount: reader.take()? },
             12 => Self::Decree(hold_decree(take_apart(reader)?)),
             13 => Self::Reopen {},
+            14 => Self::Halt { asset: reader.take()? },
+            15 => Self::Resume { asset: reader.take()? },
+            16 => Self::Freeze { account: reader.take()? },
+            17 => Self::Unfreeze { account: reader.take()? },
+            18 => Self::List(hold_listed(take_apart(reader)?)),
             _ => return Err(UNKNOWN_KIND),
         })
     }
@@ -477,13 +535,18 @@ impl Wire for Transaction {
             Self::Redeem { account, amount } => (11u8, (account, amount)).put(out),
             Self::Decree(ref decree) => (12u8, decree.clone()).put(out),
             Self::Reopen {} => out.push(13),
+            Self::Halt { asset } => (14u8, asset).put(out),
+            Self::Resume { asset } => (15u8, asset).put(out),
+            Self::Freeze { account } => (16u8, account).put(out),
+            Self::Unfreeze { account } => (17u8, account).put(out),
+            Self::List(ref asset) => (18u8, asset.clone()).put(out),
         }
     }
 
     fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         let take_postings =
             |reader: &mut Reader<'_>| reader.list(MAX_POSTINGS, "number of postings");
-        Self::take_with(reader, take_postings, |net| net, |decree| decree)
+        Self::take_with(reader, take_postings, |net| net, |decree| decree, |asset| asset)
     }
 }
 

@@ -47,7 +47,12 @@ fn check_holdings(books: &mut Books, history: &History, venue: VenueId) {
     for (moment, height) in by_height.chain(by_time) {
         let kept = history.accounts[height as usize].iter().filter(|(_, one)| one.venue == venue);
         let expected: Vec<_> = kept
-            .map(|(id, one)| Holding { account: *id, asset: one.asset, balance: one.balance })
+            .map(|(id, one)| Holding {
+                account: *id,
+                venue: one.venue,
+                asset: one.asset,
+                balance: one.balance,
+            })
             .collect();
         let cut = books.cut(moment).unwrap();
         assert_eq!(books.holdings(venue, cut).unwrap(), expected, "venue {venue} at {moment}");

@@ -4,6 +4,7 @@
 //! gives amounts in whole units, as the API does. Tables and CSV put in the point.
 
 mod balances;
+mod holders;
 pub mod index;
 mod reference;
 mod sheet;
@@ -36,6 +37,8 @@ pub enum Question {
     Statement(statement::Options),
     /// Every account of a venue, as of a height or a time.
     Balances(balances::Options),
+    /// Every account that holds an asset, as of a height or a time.
+    Holders(holders::Options),
     /// Holds a venue's balances against proofs from the chain. Only this needs the network.
     Verify(verify::Options),
 }
@@ -81,6 +84,7 @@ pub fn run(question: &Question) -> ExitCode {
         Question::Verify(options) => verify::run(options),
         Question::Reference(options) => options.asking.answer(|b, out| options.answer(b, out)),
         Question::Statement(options) => options.asking.answer(|b, out| options.answer(b, out)),
+        Question::Holders(options) => options.asking.answer(|b, out| options.answer(b, out)),
         Question::Balances(options) => options.asking.answer(|b, out| options.answer(b, out)),
     }
 }

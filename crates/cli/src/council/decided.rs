@@ -5,7 +5,7 @@ use std::fmt;
 use serde::Serialize;
 use tidewater_ledger::{Decision, State};
 use tidewater_types::state::{AssetState, CouncilState, VenueSet};
-use tidewater_types::{Administration, Asset, AssetId, Chain, Epoch, Header, VenueId};
+use tidewater_types::{Administration, Asset, AssetId, Chain, Epoch, Header, Lister, VenueId};
 
 #[derive(Serialize)]
 pub struct Decided {
@@ -117,6 +117,10 @@ pub fn decision_in_words(decision: &Decision) -> String {
             format!("venue {venue} is SUSPENDED{pledgees}")
         }
         Decision::Held(hold) => format!("venue {} is ON HOLD", hold.venue),
+        Decision::Halted(asset, _) => format!("asset {asset} is HALTED"),
+        Decision::MayList(Lister { venue, prefix, count }) => {
+            format!("venue {venue} may list {count} more assets, whose names begin with {prefix:?}")
+        }
         Decision::Numbered(venue, key) => format!("the key {key} is venue {venue}'s"),
         Decision::Removed(venue, _) => format!("a key of venue {venue} was REMOVED or replaced"),
         Decision::Administered(Administration { venue, by, void_pledges }) => {

@@ -22,6 +22,8 @@ pub struct Review {
     /// What each order does.
     in_words: Vec<String>,
     warnings: Vec<String>,
+    /// Whether it can still pass after other decrees have.
+    outlasts_others: bool,
     threshold: u8,
     signed_by: Vec<String>,
 }
@@ -44,6 +46,7 @@ impl Review {
             orders: decree.orders.clone(),
             in_words: words::orders(decree, state),
             warnings: warnings(proposal),
+            outlasts_others: decree.only_suspends() && charter.rules().keeps_signed_suspensions(),
             threshold: charter.threshold,
             signed_by: decree.signatures.iter().map(signer).collect(),
         }
@@ -88,7 +91,7 @@ impl fmt::Display for Review {
         let kind = if self.test { "TEST chain" } else { "chain" };
         writeln!(f, "Decree {serial} of the {kind} {chain_name:?}, in epoch {epoch}.")?;
         if self.orders.is_empty() {
-            writeln!(f, "It orders nothing. It uses up its serial, so that no other decree can.")?;
+            writeln!(f, "It orders nothing. It cancels every signed decree that has not passed.")?;
         } else {
             writeln!(
                 f,
@@ -97,6 +100,14 @@ impl fmt::Display for Review {
             )?;
             for (number, order) in (1..).zip(&self.in_words) {
                 writeln!(f, "{number:>2}. {}", order.replace('\n', "\n    "))?;
+            }
+            if self.outlasts_others {
+                writeln!(
+                    f,
+                    "\nIt only suspends, so other decrees do not void it. Whoever has it can use it \
+                     until it expires,\nunless the venue is suspended, resumed or given a new key \
+                     first, or a decree with no orders passes."
+                )?;
             }
             writeln!(f)?;
         }

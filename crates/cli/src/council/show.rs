@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::Serialize;
 use tidewater_types::api::CouncilRead;
 use tidewater_types::state::CouncilState;
-use tidewater_types::{Chain, Committee, Height};
+use tidewater_types::{Chain, Committee, Height, Lister};
 
 use super::words;
 use crate::anchored::Anchored;
@@ -61,6 +61,13 @@ impl fmt::Display for Shown {
         for (number, one) in assets.iter().enumerate() {
             let nature = words::nature(charter, one.kind, one.issuer);
             writeln!(f, "Asset {number:<4} {}, {nature}", one.asset().display(one.outstanding))?;
+            if let Some(since) = one.halted_since {
+                writeln!(f, "           HALTED since {}", tidewater_books::Time(since))?;
+            }
+        }
+        for Lister { venue, prefix, count } in &self.council.listers {
+            let venue = words::venue(charter, *venue);
+            writeln!(f, "May list   {venue}: {count} more, whose names begin with {prefix:?}")?;
         }
         if let Some(pending) = pending {
             let (serial, due) = (pending.decree.serial, tidewater_books::Time(pending.due));

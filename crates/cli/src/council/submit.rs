@@ -120,7 +120,7 @@ impl Report {
 fn explain(refusal: &Refusal) -> &'static str {
     match refusal {
         Refusal::WrongSerial => {
-            "its serial is used, by this very decree or by another. See `council show`, and \
+            "it has passed already, or another decree has voided it. See `council show`, and \
              draft it again if need be"
         }
         Refusal::WrongEpoch => "a new epoch has begun since it was drafted; draft it again",

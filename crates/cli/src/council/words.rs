@@ -7,8 +7,8 @@ use std::fmt::Display;
 
 use tidewater_types::state::{CouncilState, VenueSet};
 use tidewater_types::{
-    Administration, AssetKind, Charter, Contribution, Decree, Member, Order, Pledgees, Role,
-    Suspension, VenueId,
+    Administration, AssetKind, Charter, Contribution, Decree, Lister, Member, Order, Pledgees,
+    Role, Suspension, VenueId,
 };
 
 /// `venue 7 "Alder Bank"`, or without the name if it has none.
@@ -37,7 +37,10 @@ pub fn nature(charter: &Charter, kind: Option<AssetKind>, issuer: Option<VenueId
     };
     match issuer {
         Some(issuer) => {
-            format!("{kind}, issued by {}, which can issue more", venue(charter, issuer))
+            format!(
+                "{kind}, issued by {}, which can issue more, halt it and freeze any holder",
+                venue(charter, issuer)
+            )
         }
         None => format!("{kind}, with no issuer"),
     }
@@ -61,7 +64,8 @@ pub fn orders(decree: &Decree, state: &CouncilState) -> Vec<String> {
         ),
         Order::LiftHold(id) => format!(
             "LIFT THE HOLD on {}, which has not reviewed its rights. Every mandate and pledge on\n\
-             its accounts will work, EVEN IF THE RESTART UNDID ITS END.",
+             its accounts will work, EVEN IF THE RESTART UNDID ITS END. The assets that it issues\n\
+             will move, even if the restart undid a halt or a freeze.",
             venue(charter, id)
         ),
         Order::List(ref new) => format!(
@@ -77,6 +81,14 @@ pub fn orders(decree: &Decree, state: &CouncilState) -> Vec<String> {
             "DECLARE that {} (asset {asset}) is {}.",
             assets[asset.index()].shown_name(),
             nature(charter, kind, issuer)
+        ),
+        Order::AllowListing(Lister { venue: id, count: 0, .. }) => {
+            format!("STOP {} from listing assets of its own.", venue(charter, id))
+        }
+        Order::AllowListing(Lister { venue: id, ref prefix, count }) => format!(
+            "LET {} LIST {count} more assets of its own, with no decree, under ANY NAME that\n\
+             begins with {prefix:?}. It will be their issuer.",
+            venue(charter, id)
         ),
         Order::Administer(Administration { venue: id, by, void_pledges }) => format!(
             "APPOINT {} to administer {}. It will be able to TAKE EVERYTHING\n\

@@ -164,6 +164,7 @@ fn routes(gateway: Arc<Gateway>) -> Router {
         .route("/cycles", get(cycles::unfinished))
         .route("/cycles/{id}", get(cycles::look_up).delete(cycles::withdraw))
         .route("/cycles/{id}/receipts", get(cycles::receipts))
+        .route("/ids", get(ids))
         .route("/rights", get(reopening::rights))
         .route("/reopenings/{id}", put(reopening::reopen))
         .route("/repeats/{id}", put(reopening::allow_repeat))
@@ -194,6 +195,10 @@ async fn account(gateway: Shared, Segment(text): Segment) -> Result<Json<Account
     let message = "an account is a whole number from 0 to 4294967295";
     let number = text.parse().map_err(|_| Failure::new("bad_request", message))?;
     account_report(gateway.venue.client(), AccountId(number)).await.map(Json)
+}
+
+async fn ids(gateway: Shared) -> Result<Json<crate::venue::ids::Report>, Failure> {
+    crate::venue::ids::report(gateway.venue.client(), gateway.venue.id()).await.map(Json)
 }
 
 #[derive(serde::Deserialize, JsonSchema)]

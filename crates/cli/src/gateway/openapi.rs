@@ -13,7 +13,7 @@ use crate::venue::paid::Standing;
 use crate::venue::read::AccountReport;
 use crate::venue::receipt::ReceiptFile;
 use crate::venue::submit::{Fate, Report};
-use crate::venue::{accounts, reopen};
+use crate::venue::{accounts, ids, reopen};
 
 const LINES: &str = "JSON Lines: an `Instruction` on each line";
 
@@ -113,6 +113,8 @@ fn add_reads(it: &mut Document) {
     route(it, "GET /accounts/{number}", "account", "Reads an account or a meter")
         .path::<AccountId>("number")
         .gives::<AccountReport>("Its proved state");
+    route(it, "GET /ids", "ids", "The venue's used ids, and how many accounts it may still open")
+        .gives::<ids::Report>("Its proved state");
     route(it, "GET /events", "events", "The venue's movements and failures, in order")
         .query::<events::Wanted>(&["after", "wait_ms"])
         .gives::<events::Events>("A page of whole heights");

@@ -11,7 +11,9 @@ use serde::Deserialize;
 use serde_json::{Map, Value};
 use tidewater_client::{Cycle, Error};
 use tidewater_types::protocol::CYCLE_NONCES;
-use tidewater_types::{Instruction, Reference, Restriction, Transaction, amount};
+use tidewater_types::{
+    AssetKind, Instruction, OwnAsset, Reference, Restriction, Transaction, amount,
+};
 
 use super::desk::Signer;
 use super::directory::Translator;
@@ -27,10 +29,13 @@ enum Holds {
     Amount,
     Flag,
     Restriction,
+    Name,
+    Decimals,
+    Kind,
 }
 
 /// Each kind of transaction but `settle`, with its fields. A `room` has only one of its amounts.
-const KINDS: [(&str, &[(&str, Holds)]); 10] = [
+const KINDS: [(&str, &[(&str, Holds)]); 15] = [
     ("sweep", &[("from", Holds::Account), ("to", Holds::Account), ("keep", Holds::Amount)]),
     ("open", &[("asset", Holds::Number)]),
     ("mandate", &[("account", Holds::Account), ("venue", Holds::Number), ("allow", Holds::Flag)]),
@@ -41,6 +46,11 @@ const KINDS: [(&str, &[(&str, Holds)]); 10] = [
     ("restrict", &[("account", Holds::Account), ("to", Holds::Restriction)]),
     ("issue", &[("account", Holds::Account), ("amount", Holds::Amount)]),
     ("redeem", &[("account", Holds::Account), ("amount", Holds::Amount)]),
+    ("halt", &[("asset", Holds::Number)]),
+    ("resume", &[("asset", Holds::Number)]),
+    ("freeze", &[("account", Holds::Account)]),
+    ("unfreeze", &[("account", Holds::Account)]),
+    ("list", &[("name", Holds::Name), ("decimals", Holds::Decimals), ("kind", Holds::Kind)]),
 ];
 /// Far more than the largest `net` takes. To explain or translate a line takes 30 times its size.
 const MAX_LINE_BYTES: usize = 8 << 20;
@@ -276,6 +286,12 @@ impl Holds {
                 "a whole number of the asset's smallest unit, below 2^63 in size, with no point, \
                  exponent or plus sign",
             ),
+            Self::Name => (
+                value.as_str().is_some_and(|it| OwnAsset::new(it, 0, AssetKind::Security).is_ok()),
+                "1 to 64 printable ASCII characters, in quotes",
+            ),
+            Self::Decimals => (up_to(18), "a whole number from 0 to 18"),
+            Self::Kind => (AssetKind::deserialize(value).is_ok(), r#""currency" or "security""#),
             Self::Flag => (value.is_boolean(), "true or false"),
             Self::Restriction => (
                 Restriction::deserialize(value).is_ok(),

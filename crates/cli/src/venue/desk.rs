@@ -260,7 +260,7 @@ impl Open {
         let holds = self.venue.client().at_least(Height(0)).holds();
         let holds = timeout_at(Instant::now() + HOLDS_WAIT, holds).await.ok()?.ok()?;
         let venues = Vec::from_iter(holds.iter().map(|hold| hold.venue.to_string())).join(", ");
-        let why = "A batch that debits their accounts waits until they have reopened";
+        let why = "A batch that debits their accounts or moves their assets waits until they have reopened";
         (!holds.is_empty())
             .then(|| format!("These venues are on hold after a restart: {venues}. {why}"))
     }

@@ -1,9 +1,11 @@
-//! `tidewater ids`: which ids a venue can still use, with proof.
+//! `tidewater ids`: which ids a venue can still use, and how many accounts it may open, with proof.
 
 use std::fmt;
 use std::process::ExitCode;
 
+use schemars::JsonSchema;
 use serde::Serialize;
+use tidewater_client::Client;
 use tidewater_types::state::LAST_CEILING;
 use tidewater_types::{Height, VenueId};
 
@@ -23,15 +25,20 @@ pub struct Options {
     format: Format,
 }
 
-#[derive(Serialize)]
-struct Report {
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "Ids")]
+pub struct Report {
     venue: VenueId,
     height: Height,
     /// The first and the last of each range of ids that are wholly or partly used.
-    used: Vec<(u64, u64)>,
+    used: Vec<[u64; 2]>,
     partly_paid: Vec<u64>,
     first_fresh_id: u64,
     ceiling: u64,
+    /// How many accounts and meters it has opened, of its quota.
+    opened: u64,
+    /// How many more it may open.
+    may_open: u64,
     #[serde(skip_serializing_if = "Anchored::holds")]
     anchored: Anchored,
 }
@@ -44,26 +51,32 @@ fn read(options: &Options) -> Result<Report, Failure> {
     let chain = options.genesis.load()?;
     let identity = options.caller.identity(&chain)?;
     let venue = crate::epochs::find_venue(&chain, identity.clone(), options.venue)?;
-    with_client(chain, identity, async |client| {
-        let read = client.now().await?.nonce_read(venue).await?;
-        let (header, leaf) = (&read.certified.header, &read.proof.leaf);
-        Ok(Report {
-            venue,
-            height: header.height,
-            used: leaf.used.runs().map(|run| (run.start().cycle(), run.end().cycle())).collect(),
-            partly_paid: leaf.open.iter().map(|&(id, _)| id).collect(),
-            first_fresh_id: leaf.first_fresh_id(),
-            ceiling: leaf.ceiling.unwrap_or(LAST_CEILING),
-            anchored: Anchored(client.is_anchored(header)),
-        })
+    with_client(chain, identity, async |client| report(&client, venue).await)
+}
+
+pub async fn report(client: &Client, venue: VenueId) -> Result<Report, Failure> {
+    let read = client.now().await?.nonce_read(venue).await?;
+    let (header, leaf) = (&read.certified.header, &read.proof.leaf);
+    let chain = client.chain().in_epoch(header.epoch()).expect("the read is verified");
+    let quota = chain.charter().quota(venue, chain.genesis().open_quota);
+    Ok(Report {
+        venue,
+        height: header.height,
+        used: leaf.used.runs().map(|run| [run.start().cycle(), run.end().cycle()]).collect(),
+        partly_paid: leaf.open.iter().map(|&(id, _)| id).collect(),
+        first_fresh_id: leaf.first_fresh_id(),
+        ceiling: leaf.ceiling.unwrap_or(LAST_CEILING),
+        opened: leaf.opened,
+        may_open: quota.saturating_sub(leaf.opened),
+        anchored: Anchored(client.is_anchored(header)),
     })
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { venue, height, first_fresh_id, ceiling, .. } = self;
+        let Self { venue, height, first_fresh_id, ceiling, opened, may_open, .. } = self;
         writeln!(f, "The ids of venue {venue} at height {height}, verified:")?;
-        for (first, last) in &self.used {
+        for [first, last] in &self.used {
             writeln!(f, "Used            {first} to {last}")?;
         }
         for id in &self.partly_paid {
@@ -74,6 +87,11 @@ impl fmt::Display for Report {
         } else {
             writeln!(f, "First fresh id  none: the last id below the ceiling is used")?;
         }
-        write!(f, "Ceiling         {ceiling}, which only a new key raises{}", self.anchored)
+        writeln!(f, "Ceiling         {ceiling}, which only a new key raises")?;
+        write!(
+            f,
+            "Accounts        {opened} opened, and it may open {may_open} more{}",
+            self.anchored
+        )
     }
 }

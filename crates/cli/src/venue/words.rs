@@ -24,6 +24,7 @@ pub fn change(asset: Option<&Asset>, delta: impl Into<i128>) -> String {
 
 /// What a transaction asks for, a line for each thing.
 pub fn transaction(assets: &Assets, transaction: &Transaction) -> Vec<String> {
+    let name = |id| assets.get(id).map_or(format!("asset {id}"), Asset::shown_name);
     let line = match *transaction {
         Transaction::Settle(ref postings) => {
             let posting = |&Posting { account, delta }: &Posting| {
@@ -35,10 +36,15 @@ pub fn transaction(assets: &Assets, transaction: &Transaction) -> Vec<String> {
             let keep = amount(assets.of(from), keep);
             format!("sweep all above {keep} from account {from} to account {to}")
         }
-        Transaction::Open { asset } => match assets.get(asset) {
-            Some(asset) => format!("open an account of {}", asset.shown_name()),
-            None => format!("open an account of asset {asset}"),
-        },
+        Transaction::Open { asset } => format!("open an account of {}", name(asset)),
+        Transaction::Halt { asset } => format!("halt every transfer of {}", name(asset)),
+        Transaction::Resume { asset } => format!("end the halt of {}", name(asset)),
+        Transaction::Freeze { account } => format!("freeze account {account}"),
+        Transaction::Unfreeze { account } => format!("unfreeze account {account}"),
+        Transaction::List(ref new) => {
+            let new = new.issued_by(Default::default());
+            format!("list the asset {}, with {} decimals", new.shown_name(), new.decimals)
+        }
         Transaction::Mandate { account, venue, allow: true } => {
             format!("give venue {venue} a mandate on account {account}")
         }

@@ -116,7 +116,7 @@ impl Venue {
             let now = client.latest_header().await?.header;
             let reads = client.at_least(now.height);
             let leaf = reads.nonce_read(self.id()).await?.proof.leaf;
-            let holds = reads.holds().await?;
+            let (holds, stops) = (reads.holds().await?, reads.stops().await?);
             // `undone` takes this lock too, so it must be free by then.
             let journals_highest = self.0.journal.lock().await.highest_id(leaf.ceiling);
             let (undone, swept) = self.undone().await?;
@@ -135,8 +135,7 @@ impl Venue {
                 swept,
             };
             let in_force = |mut account: Account| {
-                let (keeper, pledge) = (account.venue, account.restriction.pledge());
-                if pledge.is_some_and(|it| it.has_lapsed_under(keeper, &holds, now.timestamp)) {
+                if stops.has_lapsed(&account, now.timestamp) {
                     account.restriction = Restriction::None;
                 }
                 account

@@ -1,4 +1,5 @@
-//! `open`, `mandate`, `funder`, `cap` and `restrict`: the transactions that change profiles.
+//! The transactions that change profiles: `open`, `mandate`, `funder`, `cap`, `restrict`, `freeze`
+//! and `unfreeze`.
 //!
 //! Invariant: none of them can reach a balance, so an executor may carry them all out first.
 
@@ -50,7 +51,12 @@ impl Register<'_> {
             Transaction::Funder { account, from } => self.funder(signer, account, from),
             Transaction::Cap { account, venue } => self.cap(signer, account, venue),
             Transaction::Restrict { account, to } => self.restrict(signer, account, to),
+            Transaction::Freeze { account } => self.freeze(signer, account, true),
+            Transaction::Unfreeze { account } => self.freeze(signer, account, false),
             Transaction::Settle(_)
+            | Transaction::Halt { .. }
+            | Transaction::Resume { .. }
+            | Transaction::List(())
             | Transaction::Sweep { .. }
             | Transaction::Room(_)
             | Transaction::Net(_)
@@ -123,11 +129,34 @@ impl Register<'_> {
         require(is_allowed, Failure::NotAuthorised(id))?;
         let is_barred = restriction.pledge().is_some() && standing.is_shut_out(signer, profile);
         require(!is_barred, Failure::Suspended(id))?;
+        // A new pledge would promise what its pledgee cannot take, and could not lapse.
+        let is_new =
+            restriction.pledge().is_some() && standing.restriction(profile).pledge().is_none();
+        if let Some(bar) = standing.issuers_bar(profile).filter(|_| is_new) {
+            return Err(bar.failure(id));
+        }
         // As when `until` is in seconds. An `ok` would tell the pledgee that it has collateral.
         let has_lapsed = restriction.pledge().is_some_and(|new| new.has_lapsed_at(standing.now));
         require(!(has_lapsed && standing.rules.lapses_are_final()), Failure::PledgeLapsed(id))?;
         let amended = Profile { restriction, ..profile.clone() };
         self.profiles.set(id, amended);
+        Ok(Outcome::Ok)
+    }
+
+    /// Its outcome depends only on the account's asset, so the issuer learns nothing of the holder.
+    fn freeze(&mut self, signer: VenueId, id: AccountId, frozen: bool) -> Ruling {
+        let (profile, standing) = (self.account(id)?, Profiles::standing(self.profiles));
+        require(standing.stops.issuer(profile.asset) == Some(signer), Failure::NotAuthorised(id))?;
+        if profile.frozen != frozen {
+            let restriction = match profile.restriction.pledge() {
+                // No pledge lapses under a freeze, so one that has must not come back.
+                Some(pledge) if standing.has_lapsed(profile, pledge) => Restriction::None,
+                Some(pledge) if !frozen => Restriction::Pledged(pledge.after_freeze(standing.now)),
+                _ => profile.restriction,
+            };
+            let amended = Profile { frozen, restriction, ..profile.clone() };
+            self.profiles.set(id, amended);
+        }
         Ok(Outcome::Ok)
     }
 

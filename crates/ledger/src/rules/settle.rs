@@ -36,6 +36,7 @@ pub(super) fn settle<'a>(
         if delta < 0 {
             // Whatever else may allow or forbid it is left to `check_rights_and_limits`.
             plain &= profile.may_be_debited_by(signers.venue);
+            plain &= directory.standing().issuers_bar(profile).is_none();
             covered &= view.holds(account, delta.unsigned_abs());
             if profile.funder.is_some() {
                 name_credit_line(view, profile);
@@ -130,7 +131,7 @@ fn each_asset_balances<'a>(
     Ok(sums.all_zero())
 }
 
-/// Actors, then suspensions, then restrictions, and then caps.
+/// Actors, then suspensions, restrictions, freezes, halts, and then caps.
 #[inline(never)]
 fn check_rights_and_limits<'a>(
     view: &mut impl View<'a>,
@@ -171,7 +172,7 @@ pub(super) fn credit_line<'a>(
     find_credit_line(directory, short).ok()?
 }
 
-/// The funder of an account, if it has one that is not restricted and that its keeper may debit.
+/// The funder of an account, if it has one that its keeper may debit and that is free to be.
 /// Who signs makes no difference: a cosigner's right would let any venue name it as a funder.
 ///
 /// An account that is pledged, or whose keeper is suspended, has none: whoever debits that must not
@@ -191,7 +192,7 @@ pub(super) fn find_credit_line<'a>(
     };
     require(!standing.is_suspended(profile), Failure::Suspended(funder))?;
     let line = || CreditLine { funder, meter: profile.meter(short.venue) };
-    Ok(matches!(standing.restriction(profile), Restriction::None).then(line))
+    Ok((!profile.frozen && matches!(standing.restriction(profile), Restriction::None)).then(line))
 }
 
 /// A draw never overdraws a funder, so the short accounts are exactly those short of their own

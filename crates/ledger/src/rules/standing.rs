@@ -1,10 +1,10 @@
-//! Who may move an account at one height: keepers, mandates, pledges, suspensions, holds and
-//! administrators.
+//! Who may move an account at one height: keepers, mandates, pledges, suspensions, holds,
+//! administrators, freezes and halts.
 //!
 //! Invariant: a [`Standing`] is the same throughout a height, so the answers depend only on an
 //! account's profile and a batch's signers.
 
-use tidewater_types::state::{CouncilState, Hold, Pledge, Profile, Restriction, VenueSet};
+use tidewater_types::state::{CouncilState, Pledge, Profile, Restriction, Stops, VenueSet};
 use tidewater_types::{AccountId, Administration, Failure, Rules, Signers, Timestamp, VenueId};
 
 /// What the rules need of a height's time and of the council's state.
@@ -14,15 +14,11 @@ pub struct Standing {
     pub(crate) rules: Rules,
     /// Whether a failure must tell nothing of the accounts that its signers may not read.
     pub(crate) is_discreet: bool,
-    /// The venues whose accounts are suspended or held.
     suspended: VenueSet,
-    /// Those of them that the council has suspended.
-    suspended_by_order: VenueSet,
     honours_pledges: VenueSet,
     /// In rising order of venue.
     administrations: Vec<Administration>,
-    /// In rising order of venue.
-    holds: Vec<Hold>,
+    pub(crate) stops: Stops,
 }
 
 /// The right on which an account's actor moves it.
@@ -44,6 +40,8 @@ pub(super) enum Bar {
     NotAuthorised,
     Suspended,
     Restricted,
+    Frozen,
+    Halted,
 }
 
 impl Bar {
@@ -53,6 +51,8 @@ impl Bar {
             Self::NotAuthorised => Failure::NotAuthorised(account),
             Self::Suspended => Failure::Suspended(account),
             Self::Restricted => Failure::Restricted(account),
+            Self::Frozen => Failure::Frozen(account),
+            Self::Halted => Failure::Halted(account),
         }
     }
 }
@@ -61,28 +61,28 @@ impl Standing {
     pub(crate) fn follow(&mut self, council: &CouncilState) {
         self.rules = council.charter.rules();
         self.is_discreet = council.charter.is_private() && self.rules.keeps_reasons_private();
-        // Nearly every debit that meets a hold is dropped with its batch. The rest, whose right or
-        // funder is only as old as this height, fail as under a suspension.
-        let held = council.holds.iter().map(|hold| hold.venue);
-        self.suspended = council.suspended.iter().chain(held).collect();
-        self.suspended_by_order = council.suspended.clone();
-        self.holds = council.holds.clone();
+        self.suspended = council.suspended.clone();
+        self.stops = Stops::of(council);
         self.honours_pledges = council.honours_pledges.clone();
         self.administrations = council.administrations.clone();
     }
 
     #[inline]
     pub(super) fn has_suspensions(&self) -> bool {
-        !self.suspended.is_empty()
+        !self.suspended.is_empty() || self.stops.has_holds()
     }
 
-    pub(crate) fn has_holds(&self) -> bool {
-        !self.holds.is_empty()
-    }
-
-    /// Whether the account's keeper is held.
+    /// Whether the account's keeper or its asset's issuer is held.
+    #[inline]
     pub(crate) fn is_held(&self, profile: &Profile) -> bool {
-        Hold::on(profile.venue, &self.holds).is_some()
+        self.stops.has_holds() && self.stops.holds_on(profile.venue, profile.asset).next().is_some()
+    }
+
+    /// How the issuer has stopped the account's debits, if it has.
+    #[inline(always)]
+    pub(super) fn issuers_bar(&self, profile: &Profile) -> Option<Bar> {
+        let halted = self.stops.halted_since(profile.asset).map(|_| Bar::Halted);
+        if profile.frozen { Some(Bar::Frozen) } else { halted }
     }
 
     /// Whether `venue` keeps or administers the account, or is named in its mandates or its pledge.
@@ -92,10 +92,13 @@ impl Standing {
             || self.administration(profile).is_some_and(|one| one.by == venue)
     }
 
-    /// Whether the account's keeper is suspended or held.
+    /// Whether the account's keeper is suspended, or the account is held.
+    ///
+    /// Nearly every debit that meets a hold is dropped with its batch. The rest, whose right or
+    /// funder is only as old as this height, fail as under a suspension.
     #[inline]
     pub(crate) fn is_suspended(&self, profile: &Profile) -> bool {
-        self.suspended.contains(profile.venue)
+        self.suspended.contains(profile.venue) || self.is_held(profile)
     }
 
     #[inline]
@@ -104,10 +107,18 @@ impl Standing {
         found.ok().map(|at| self.administrations[at])
     }
 
-    /// Whether a pledge of one of `keeper`'s accounts has run out. Nothing else judges that.
+    /// Whether a pledge of this account has run out. Nothing else judges that.
     #[inline]
-    pub(crate) fn has_lapsed(&self, keeper: VenueId, pledge: Pledge) -> bool {
-        pledge.has_lapsed_under(keeper, &self.holds, self.now)
+    pub(crate) fn has_lapsed(&self, profile: &Profile, pledge: Pledge) -> bool {
+        // No stop makes a pledge end sooner, and most are judged before their ends.
+        pledge.has_lapsed_at(self.now)
+            && !profile.frozen
+            && pledge.has_lapsed_at(self.stops.pledge_time(
+                profile.venue,
+                profile.asset,
+                pledge,
+                self.now,
+            ))
     }
 
     /// The account's restriction, where a pledge that is not in force counts as none.
@@ -115,7 +126,7 @@ impl Standing {
     pub(crate) fn restriction(&self, profile: &Profile) -> Restriction {
         let Some(pledge) = profile.restriction.pledge() else { return profile.restriction };
         let is_void = self.administration(profile).is_some_and(|one| one.void_pledges);
-        if is_void || self.has_lapsed(profile.venue, pledge) {
+        if is_void || self.has_lapsed(profile, pledge) {
             Restriction::None
         } else {
             profile.restriction
@@ -154,7 +165,7 @@ impl Standing {
     pub(super) fn is_shut_out(&self, venue: VenueId, profile: &Profile) -> bool {
         venue == profile.venue
             && self.rules.spares_pledgees()
-            && self.suspended_by_order.contains(venue)
+            && self.suspended.contains(venue)
             && self.administration(profile).is_none_or(|one| one.by != venue)
     }
 
@@ -186,8 +197,8 @@ impl Standing {
     #[inline]
     pub(super) fn bar(&self, profile: &Profile, signers: &Signers, delta: i64) -> Option<Bar> {
         if delta > 0 {
-            let is_frozen = matches!(profile.restriction, Restriction::All);
-            return (is_frozen && !self.hides(profile, signers)).then_some(Bar::Restricted);
+            let is_closed = matches!(profile.restriction, Restriction::All);
+            return (is_closed && !self.hides(profile, signers)).then_some(Bar::Restricted);
         }
         let Some(right) = self.right(profile, signers) else { return Some(Bar::NotAuthorised) };
         if self.is_suspended(profile) && !self.outlasts_suspension(right, profile) {
@@ -198,7 +209,7 @@ impl Standing {
             Restriction::Debits | Restriction::All => true,
             Restriction::Pledged(pledge) => pledge.disputed && matches!(right, Right::Pledge),
         };
-        is_restricted.then_some(Bar::Restricted)
+        is_restricted.then_some(Bar::Restricted).or(self.issuers_bar(profile))
     }
 
     /// The meter that moves when these signers add `delta` to an account: its actor's, if there is

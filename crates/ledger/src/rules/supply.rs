@@ -9,6 +9,7 @@ use tidewater_types::{
     AccountId, Failure, Outcome, Shortfall, Shortfalls, Signers, Transaction, TransactionRef,
 };
 
+use super::standing::Bar;
 use super::{Directory, require};
 use crate::State;
 
@@ -34,7 +35,9 @@ fn add(state: &mut State, signers: &Signers, id: AccountId, delta: i64) -> Resul
     let (profile, standing) = ((&*profiles).account(id)?, Directory::standing(&&*profiles));
     let asset = &council.state.assets[profile.asset.index()];
     require(asset.issuer == Some(signers.venue), Failure::NotAuthorised(id))?;
-    standing.bar(profile, signers, delta).map_or(Ok(()), |bar| Err(bar.failure(id)))?;
+    // A halt binds the holders, and an asset that has matured is redeemed under one.
+    let bar = standing.bar(profile, signers, delta).filter(|&bar| bar != Bar::Halted);
+    bar.map_or(Ok(()), |bar| Err(bar.failure(id)))?;
 
     // An issue moves no meter, or an issuer could give itself room on any account.
     let meter = standing.meter(profile, signers, delta).filter(|_| delta < 0);

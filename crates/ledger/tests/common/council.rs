@@ -92,11 +92,14 @@ pub struct Politics {
     nonce: u64,
     /// Every decree so far, to be replayed.
     earlier: Vec<Decree>,
+    /// Suspensions that are signed, and are sent at later heights.
+    in_reserve: Vec<Decree>,
 }
 
 impl Politics {
     pub fn new(seed: u64) -> Self {
-        Self { rng: ChaCha8Rng::seed_from_u64(!seed), nonce: 1 << 40, earlier: Vec::new() }
+        let rng = ChaCha8Rng::seed_from_u64(!seed);
+        Self { rng, nonce: 1 << 40, earlier: Vec::new(), in_reserve: Vec::new() }
     }
 
     /// Puts a few decrees among `batches`, and batches that use what the council has added.
@@ -117,6 +120,52 @@ impl Politics {
             self.nonce += 3;
             both.into_iter()
                 .for_each(|one| batches.insert(self.rng.random_range(0..=batches.len()), one));
+        }
+        if state.charter.rules().empowers_issuers() {
+            self.control(state, batches);
+        }
+    }
+
+    /// Adds issuers' controls, leave to list, and suspensions that were signed some time ago.
+    fn control(&mut self, state: &CouncilState, batches: &mut Vec<Batch>) {
+        let (venue, prefix) =
+            (self.venue(state, 0), *["A", "AB", ""].choose(&mut self.rng).unwrap());
+        let signed = |order| approved(decree(state, vec![order], || 0), state);
+        let mut lines = Vec::new();
+        match self.rng.random_range(0..12) {
+            0 => self.in_reserve.push(signed(Order::Suspend(Suspension::blocking(venue)))),
+            1 => lines.extend(self.in_reserve.last().cloned()),
+            2 | 3 => {
+                let count = self.rng.random_range(0..4);
+                lines.push(signed(Order::AllowListing(Lister {
+                    venue,
+                    prefix: prefix.into(),
+                    count,
+                })));
+            }
+            _ => {}
+        }
+        let mut added =
+            Vec::from_iter(lines.into_iter().map(|it| carried(venue.0, self.nonce, it)));
+        let controls = Vec::from_iter((0..self.rng.random_range(1..8)).map(|_| {
+            let rng = &mut self.rng;
+            // The first assets have the issuers of the same numbers.
+            let asset = AssetId(if rng.random() { venue.0 } else { rng.random_range(0..6) });
+            let account = AccountId(rng.random_range(0..24));
+            let name = format!("A{}", ['A', 'B', 'C', 'D'].choose(rng).unwrap());
+            match rng.random_range(0..12) {
+                0 => Transaction::Halt { asset },
+                1..=3 => Transaction::Resume { asset },
+                4 | 5 => Transaction::Freeze { account },
+                6..=9 => Transaction::Unfreeze { account },
+                10 => Transaction::Issue { account, amount: 1 },
+                _ => Transaction::List(OwnAsset::new(name, 2, AssetKind::Security).unwrap().into()),
+            }
+        }));
+        added.push(batch(terms(venue.0, self.nonce + 1), &controls));
+        self.nonce += 9;
+        for one in added {
+            batches.insert(self.rng.random_range(0..=batches.len()), one);
         }
     }
 

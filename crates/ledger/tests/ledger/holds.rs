@@ -14,26 +14,26 @@ use crate::common::council::{approved, decree, key, with_council};
 use crate::common::{batch, cosigned, genesis, range, restored, terms};
 
 /// Venue `v` keeps the accounts `2v` and `2v + 1`, with 100 in each.
-const KEEPER: u16 = 0;
-const OTHER: u16 = 1;
-const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+pub const KEEPER: u16 = 0;
+pub const OTHER: u16 = 1;
+pub const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
-struct Run {
-    chain: Chain,
-    state: State,
-    now: Timestamp,
+pub struct Run {
+    pub chain: Chain,
+    pub state: State,
+    pub now: Timestamp,
     next_id: u64,
 }
 
-fn pay(from: u32, to: u32) -> Value {
+pub fn pay(from: u32, to: u32) -> Value {
     json!({"settle": [[from, -10], [to, 10]]})
 }
 
-fn pledge(until: u64) -> Value {
+pub fn pledge(until: u64) -> Value {
     json!({"restrict": {"account": 0, "to": {"pledged": {"venue": OTHER, "until": until}}}})
 }
 
-fn mandate(account: u32, allow: bool) -> Value {
+pub fn mandate(account: u32, allow: bool) -> Value {
     json!({"mandate": {"account": account, "venue": OTHER, "allow": allow}})
 }
 
@@ -41,19 +41,19 @@ fn release() -> Value {
     json!({"restrict": {"account": 0, "to": "none"}})
 }
 
-fn reopen() -> Value {
+pub fn reopen() -> Value {
     json!({"reopen": {}})
 }
 
 impl Run {
-    fn new(protocol_version: u32) -> Self {
+    pub fn new(protocol_version: u32) -> Self {
         let accounts = (0..3).map(|venue| range(2, 0, venue, 100)).collect();
         let genesis = Genesis { protocol_version, ..with_council(genesis(3, 1, 10, accounts)) };
         let (state, chain) = (State::genesis(&genesis), Chain::new(genesis).unwrap());
         Self { chain, state, now: Timestamp(1000), next_id: 0 }
     }
 
-    fn hand_over(&mut self, version: u32, gives_up: bool) {
+    pub fn hand_over(&mut self, version: u32, gives_up: bool) {
         let (ending, none) = (self.chain.latest(), Digest::default());
         let first = Header {
             height: Height(1),
@@ -77,12 +77,12 @@ impl Run {
     }
 
     /// Its first height is at `now`.
-    fn restart(&mut self) {
+    pub fn restart(&mut self) {
         self.hand_over(protocol::VERSION, true);
         self.height(&[]);
     }
 
-    fn sign(&mut self, signers: &[u16], line: Value) -> Batch {
+    pub fn sign(&mut self, signers: &[u16], line: Value) -> Batch {
         self.next_id += 1;
         let (deadline, first) = (Some(Time::MAX), Nonce::all_of(self.next_id).start().0);
         let terms = BatchTerms { deadline, ..terms(signers[0], first) };
@@ -90,7 +90,7 @@ impl Run {
     }
 
     /// Gives the outcome of each batch's one line, or `on_hold`.
-    fn height(&mut self, batches: &[Batch]) -> Vec<&'static str> {
+    pub fn height(&mut self, batches: &[Batch]) -> Vec<&'static str> {
         let block = Block { time: self.now.into(), first_position: Position(0), batches };
         let (committing, root) = (self.state.count_committing(block), self.state.root());
         let (executed, undo) = self.state.with_undo(|state| reference::execute(state, block));
@@ -107,12 +107,12 @@ impl Run {
         batches.iter().map(answer).collect()
     }
 
-    fn send(&mut self, venue: u16, line: Value) -> &'static str {
+    pub fn send(&mut self, venue: u16, line: Value) -> &'static str {
         let batch = self.sign(&[venue], line);
         self.height(&[batch])[0]
     }
 
-    fn order(&mut self, carrier: u16, order: Order) -> &'static str {
+    pub fn order(&mut self, carrier: u16, order: Order) -> &'static str {
         let council = self.state.council().unwrap();
         let decree = Decree { deadline: Time::MAX, ..decree(council, vec![order], || 0) };
         self.send(carrier, json!({"decree": approved(decree, council)}))
@@ -127,7 +127,7 @@ impl Run {
     }
 
     /// Who can take from account 0 at the time `ms`.
-    fn takers_at(&mut self, ms: u64) -> Vec<u16> {
+    pub fn takers_at(&mut self, ms: u64) -> Vec<u16> {
         self.now = Timestamp(ms);
         [KEEPER, OTHER].into_iter().filter(|&venue| self.send(venue, pay(0, 2)) == "ok").collect()
     }
@@ -354,8 +354,9 @@ fn across_any_restarts_no_pledge_comes_back_and_none_lapses_unseen() {
                     // An empty height gives the copy its time.
                     (run.state, run.now) = (restored(&genesis, base), *time);
                     run.height(&[]);
-                    let holds = &run.state.council().unwrap().holds;
-                    let is_over = |it: Pledge| it.has_lapsed_under(VenueId(KEEPER), holds, *time);
+                    let stops = state::Stops::of(run.state.council().unwrap());
+                    let account = run.state.account(AccountId(0)).unwrap();
+                    let is_over = |_| stops.has_lapsed(&account, *time);
                     had_its_chance = run.pledge().is_none_or(is_over);
                     run.now = now;
                     run.restart();

@@ -184,8 +184,8 @@ fn decrees_notes_and_epochs_follow_the_rules_and_a_snapshot_keeps_them() {
         assert_eq!(Vec::from_iter(outstanding), state.supplies(), "seed {seed}");
         series += council.charter.series.len();
     }
-    assert_eq!(seen.len(), 18, "not every outcome came up: {seen:?}");
-    assert_eq!(orders.len(), 14, "not every kind of order passed: {orders:?}");
+    assert_eq!(seen.len(), 23, "not every outcome came up: {seen:?}");
+    assert_eq!(orders.len(), 15, "not every kind of order passed: {orders:?}");
     assert!(series > 10, "ids were freed only {series} times");
 }
 

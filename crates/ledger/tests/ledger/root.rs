@@ -55,7 +55,7 @@ fn profile(account: &Account) -> Profile {
         None => (!meters.is_empty()).then_some(Metering::Meters(meters)),
     };
     let (mandates, metering) = (mandates.into(), metering.map(Into::into));
-    Profile { asset, venue, funder, mandates, restriction, metering }
+    Profile { asset, venue, funder, mandates, restriction, metering, frozen: account.frozen }
 }
 
 fn tree(depth: usize, mut level: Vec<Digest>) -> Digest {

@@ -68,6 +68,10 @@ rules! {
         keeps_reasons_private,
         /// A primary's score stands still while it leads, so the first ones leave at the review.
         freezes_leaders_scores,
+        /// An issuer can halt its asset and freeze an account, and the council can let it list.
+        empowers_issuers,
+        /// A decree that only suspends outlasts the decrees that do not decide on its venues.
+        keeps_signed_suspensions,
     }
 }
 

@@ -36,8 +36,31 @@ pub struct Account {
     pub meters: Vec<Meter>,
     /// Whose room it holds, if it is itself a meter. Its balance is then in no asset's supply.
     pub meter_of: Option<Capped>,
+    /// Whether its asset's issuer has stopped its debits.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub frozen: bool,
 }
-wire_struct!(Account { balance, asset, venue, funder, mandates, restriction, meters, meter_of });
+
+/// Comes before the restriction of a frozen account, so that any other keeps its bytes.
+const FROZEN: [u8; 1] = [8];
+
+impl Wire for Account {
+    fn put(&self, out: &mut Vec<u8>) {
+        ((self.balance, self.asset), (self.venue, self.funder)).put(out);
+        self.mandates.put(out);
+        out.extend(FROZEN.iter().filter(|_| self.frozen));
+        self.restriction.put(out);
+        self.meters.put(out);
+        self.meter_of.put(out);
+    }
+
+    fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let (((balance, asset), (venue, funder)), mandates) = reader.take()?;
+        let frozen = reader.skip_mark(&FROZEN);
+        let (restriction, (meters, meter_of)) = reader.take()?;
+        Ok(Self { balance, asset, venue, funder, mandates, restriction, meters, meter_of, frozen })
+    }
+}
 
 /// Which movements an account refuses.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
@@ -182,14 +205,36 @@ pub struct Profile {
     pub restriction: Restriction,
     /// Behind a pointer, since nearly every account has none.
     pub metering: Option<Arc<Metering>>,
+    /// Whether its asset's issuer has stopped its debits.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub frozen: bool,
 }
-wire_struct!(Profile { asset, venue, funder, mandates, restriction, metering });
+
+impl Wire for Profile {
+    const MIN_BYTES: usize = 6;
+
+    fn put(&self, out: &mut Vec<u8>) {
+        (self.asset, (self.venue, self.funder)).put(out);
+        self.mandates.put(out);
+        out.extend(FROZEN.iter().filter(|_| self.frozen));
+        self.restriction.put(out);
+        self.metering.put(out);
+    }
+
+    #[inline]
+    fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let ((asset, (venue, funder)), mandates) = reader.take()?;
+        let frozen = reader.skip_mark(&FROZEN);
+        let (restriction, metering) = reader.take()?;
+        Ok(Self { asset, venue, funder, mandates, restriction, metering, frozen })
+    }
+}
 
 impl Profile {
     /// The profile of an account that has just been opened.
     pub fn new(asset: AssetId, keeper: VenueId) -> Self {
-        let (mandates, restriction) = Default::default();
-        Self { asset, venue: keeper, funder: None, mandates, restriction, metering: None }
+        let (funder, mandates, restriction, metering, frozen) = Default::default();
+        Self { asset, venue: keeper, funder, mandates, restriction, metering, frozen }
     }
 
     /// The profile of a number that a hand-over has retired, because a height that it gave up may
@@ -240,10 +285,10 @@ impl Profile {
 
     /// The account that has this profile and holds `balance`.
     pub fn with_balance(&self, balance: u64) -> Account {
-        let Self { asset, venue, funder, restriction, .. } = *self;
+        let Self { asset, venue, funder, restriction, frozen, .. } = *self;
         let (mandates, meters) = (self.mandates.iter().collect(), self.meters().to_vec());
         let meter_of = self.meter_of();
-        Account { balance, asset, venue, funder, mandates, restriction, meters, meter_of }
+        Account { balance, asset, venue, funder, mandates, restriction, meters, meter_of, frozen }
     }
 }
 

@@ -21,13 +21,15 @@ use serde::{Deserialize, Serialize};
 use crate::protocol::council::{
     MAX_ASSETS, MAX_COUNCILLORS, MAX_NAME_BYTES, MAX_PARAMETERS, MAX_SERIES,
 };
+use crate::protocol::suspending::SUSPENSION_EPOCHS;
 use crate::protocol::{MAX_BATCH_BYTES, MAX_VALIDATORS};
 use crate::schema::Amount;
-use crate::state::{Hold, StateSummary, VenueSet};
+use crate::state::{Hold, StateSummary, Superseded, VenueSet};
 use crate::{
-    Administration, Asset, AssetKind, Chain, Charter, Committee, DecodeError, Decree, Digest,
-    Domain, Epoch, Failure, Flaw, Genesis, Note, Plan, Pledgees, ProofError, Reader, Suspension,
-    Time, Timestamp, ValidatorId, ValidatorSet, VenueId, Wire, amount, wire_struct,
+    Administration, Asset, AssetId, AssetKind, Chain, Charter, Committee, DecodeError, Decree,
+    Digest, Domain, Epoch, Failure, Flaw, Genesis, Lister, Note, Plan, Pledgees, ProofError,
+    Reader, Suspension, Time, Timestamp, ValidatorId, ValidatorSet, VenueId, Wire, amount,
+    wire_struct,
 };
 
 /// No renewal of a quota takes `account_limit` above this. The other numbers are kept for new venues
@@ -53,10 +55,32 @@ pub struct AssetState {
     #[serde(with = "amount")]
     #[schemars(with = "Amount")]
     pub outstanding: u64,
+    /// If its issuer has halted it, the lowest timestamp of any height since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub halted_since: Option<Timestamp>,
 }
-wire_struct!(AssetState { name, decimals, kind, issuer, outstanding });
+
+/// All but its halt, which [`CouncilState`] puts after the fields that protocol 11 has.
+impl Wire for AssetState {
+    const MIN_BYTES: usize = 5;
+
+    fn put(&self, out: &mut Vec<u8>) {
+        self.name.put(out);
+        ((self.decimals, self.kind), (self.issuer, self.outstanding)).put(out);
+    }
+
+    fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let (name, ((decimals, kind), (issuer, outstanding))) = reader.take()?;
+        Ok(Self::new(Asset { name, decimals, kind, issuer }, outstanding))
+    }
+}
 
 impl AssetState {
+    /// One that is not halted.
+    pub fn new(Asset { name, decimals, kind, issuer }: Asset, outstanding: u64) -> Self {
+        Self { name, decimals, kind, issuer, outstanding, halted_since: None }
+    }
+
     /// All but how much there is.
     pub fn asset(&self) -> Asset {
         let Self { decimals, kind, issuer, .. } = *self;
@@ -112,9 +136,15 @@ pub struct CouncilState {
     /// The venues that have not reopened since a restart, in rising order. Protocol 11 holds none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub holds: Vec<Hold>,
+    /// The venues that may list assets of their own, in rising order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub listers: Vec<Lister>,
+    /// Which signed suspensions can no longer pass.
+    #[serde(default, skip_serializing_if = "Superseded::is_empty")]
+    pub superseded: Superseded,
 }
 
-/// Whether a state with this charter has `honours_pledges` and `holds`, which came together.
+/// Whether a state with this charter has halts and the fields after `pending`, which came together.
 fn has_later_fields(charter: &Charter) -> bool {
     charter.rules().has_holds()
 }
@@ -132,6 +162,9 @@ impl Wire for CouncilState {
         if has_later_fields(&self.charter) {
             self.honours_pledges.put(out);
             self.holds.put(out);
+            Vec::from_iter(self.halts()).put(out);
+            self.listers.put(out);
+            self.superseded.put(out);
         }
     }
 
@@ -151,10 +184,22 @@ impl Wire for CouncilState {
             pending: reader.take()?,
             honours_pledges: VenueSet::default(),
             holds: Vec::new(),
+            listers: Vec::new(),
+            superseded: Superseded::default(),
         };
         if has_later_fields(&state.charter) {
             state.honours_pledges = reader.take()?;
             state.holds = reader.list(1 << u16::BITS, "holds")?;
+            let halts: Vec<(AssetId, Timestamp)> = reader.list(MAX_ASSETS, "halts")?;
+            let is_known = halts.last().is_none_or(|(id, _)| id.index() < state.assets.len());
+            if !is_known || !halts.is_sorted_by(|lower, higher| lower.0 < higher.0) {
+                return Err(DecodeError::Invalid("halts"));
+            }
+            for (asset, since) in halts {
+                state.assets[asset.index()].halted_since = Some(since);
+            }
+            state.listers = reader.list(1 << u16::BITS, "listers")?;
+            state.superseded = reader.take()?;
         }
         Ok(state)
     }
@@ -166,13 +211,7 @@ impl CouncilState {
         assert_eq!(supplies.len(), genesis.assets.len());
         let chain = genesis.chain_id();
         let quotas = genesis.open_quota * genesis.venues.len() as u64;
-        let state = |(Asset { name, decimals, kind, issuer }, &outstanding)| AssetState {
-            name,
-            decimals,
-            kind,
-            issuer,
-            outstanding,
-        };
+        let state = |(asset, &outstanding)| AssetState::new(asset, outstanding);
         Self {
             chain,
             test: genesis.test,
@@ -188,15 +227,23 @@ impl CouncilState {
             pending: None,
             honours_pledges: VenueSet::default(),
             holds: Vec::new(),
+            listers: Vec::new(),
+            superseded: Superseded::default(),
         }
+    }
+
+    /// Each asset that is halted, and since when.
+    pub fn halts(&self) -> impl Iterator<Item = (AssetId, Timestamp)> {
+        let assets = (0..=u16::MAX).map(AssetId).zip(&self.assets);
+        assets.filter_map(|(id, asset)| Some((id, asset.halted_since?)))
     }
 
     /// The most bytes that its encoding can take, while there are no more than this many venues.
     pub fn max_bytes(genesis: &Genesis, venues: usize) -> usize {
         /// Enough for a member, a parameter, a series or an asset: a name, a key and some numbers.
         const ENTRY: usize = MAX_NAME_BYTES + 48;
-        let members = MAX_VALIDATORS + MAX_COUNCILLORS + crate::MAX_AUDITORS + 2 * venues;
-        let entries = members + MAX_PARAMETERS + MAX_SERIES + MAX_ASSETS;
+        let members = MAX_VALIDATORS + MAX_COUNCILLORS + crate::MAX_AUDITORS + 3 * venues;
+        let entries = members + MAX_PARAMETERS + MAX_SERIES + MAX_ASSETS + SUSPENSION_EPOCHS;
         // Nothing bounds the name of an asset of the genesis.
         let names: usize = genesis.assets.iter().map(|asset| asset.name.len()).sum();
         ENTRY * entries + names + MAX_BATCH_BYTES
@@ -246,9 +293,11 @@ impl CouncilState {
     /// What costs most comes last, when the council is known to have signed.
     pub fn pass(&self, decree: &Arc<Decree>, now: Time) -> Result<Self, Failure> {
         let require = |holds: bool, otherwise| if holds { Ok(()) } else { Err(otherwise) };
-        require(decree.serial.checked_sub(1) == Some(self.serial), Failure::WrongSerial)?;
-        let is_current = (decree.chain, decree.hand_over) == (self.chain, self.hand_over);
-        require(is_current, Failure::WrongEpoch)?;
+        if !self.is_standing_suspension(decree) {
+            require(decree.serial.checked_sub(1) == Some(self.serial), Failure::WrongSerial)?;
+            let is_current = (decree.chain, decree.hand_over) == (self.chain, self.hand_over);
+            require(is_current, Failure::WrongEpoch)?;
+        }
         require(now <= decree.deadline, Failure::DecreeExpired)?;
         require(decree.is_approved_by(&self.charter), Failure::NotApproved)?;
         self.carry_out(decree, now.ms).or(Err(Failure::BadOrders))
@@ -280,6 +329,7 @@ impl CouncilState {
         let mut next = self.under(self.charter.after(decree)?, hand_over)?;
         let renewed = self.renewed_by_decree(&next.charter);
         next.claim_numbers(next.charter.quotas_of(renewed, self.open_quota))?;
+        next.carry_suspensions_from(self);
         Ok(next)
     }
 
@@ -306,8 +356,8 @@ impl CouncilState {
     /// The state with which the epoch of `charter` begins, after the hand-over with this digest.
     pub fn under(&self, charter: Charter, hand_over: Digest) -> Result<Self, Flaw> {
         let gained = charter.quotas_gained(&self.charter, self.open_quota);
-        let mut next =
-            Self { hand_over, charter: Arc::new(charter), pending: None, ..self.clone() };
+        let (charter, superseded) = (Arc::new(charter), Superseded::default());
+        let mut next = Self { hand_over, charter, superseded, pending: None, ..self.clone() };
         next.claim_numbers(gained)?;
         for venue in next.charter.rekeyed_since(&self.charter) {
             // The accounts stay suspended while the new key undoes what a thief has done.
@@ -369,8 +419,13 @@ impl CouncilProof {
     /// The council's part of the state that has `state_root`.
     pub fn verify(&self, state_root: Digest) -> Result<&Arc<CouncilState>, ProofError> {
         // In JSON an older state could claim a field that its digest does not cover.
+        let CouncilState { honours_pledges, holds, listers, superseded, .. } = &*self.state;
         let is_covered = has_later_fields(&self.state.charter)
-            || self.state.honours_pledges.is_empty() && self.state.holds.is_empty();
+            || honours_pledges.is_empty()
+                && holds.is_empty()
+                && listers.is_empty()
+                && superseded.is_empty()
+                && self.state.halts().next().is_none();
         if self.summary.root() != state_root {
             Err(ProofError::Mismatch("state summary"))
         } else if Some(self.state.digest()) != self.summary.council || !is_covered {

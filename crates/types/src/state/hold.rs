@@ -15,15 +15,15 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{CouncilState, Pledge, VenueState};
-use crate::protocol::holding::MOST_GRACE_MS;
+use super::{CouncilState, VenueState};
 use crate::{Timestamp, VenueId, wire_enum, wire_struct};
 
-/// Nobody may debit this venue's accounts, and no pledge to it or of its own lapses.
+/// Nobody may debit the accounts that this venue keeps or issues. No pledge of those lapses, nor
+/// does any to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Hold {
-    /// The keeper of the accounts.
+    /// The venue.
     pub venue: VenueId,
     /// The lowest timestamp of any height since the latest restart, once there has been one.
     pub since: Option<Timestamp>,
@@ -40,24 +40,6 @@ impl Hold {
     /// The time by which the venue's pledges are judged, at a height with the timestamp `now`.
     pub fn pledge_time(self, now: Timestamp) -> Timestamp {
         self.since.map_or(now, |since| since.min(now))
-    }
-
-    /// The earliest end of the pledges that it has kept in force, if it is lifted `now`.
-    ///
-    /// The keeper may choose that moment, perhaps a night or a holiday. So the pledgee gets as long
-    /// again as it had to wait, up to a day.
-    pub fn pledges_last_until(self, now: Timestamp) -> Timestamp {
-        now + now.since(self.pledge_time(now)).min(MOST_GRACE_MS)
-    }
-}
-
-impl Pledge {
-    /// Whether it has run out at `now`, on an account of `keeper`. Its clock stands while either
-    /// side is held, since the pledgee cannot take its collateral then.
-    #[inline]
-    pub fn has_lapsed_under(self, keeper: VenueId, holds: &[Hold], now: Timestamp) -> bool {
-        let time = |side| Hold::on(side, holds).map_or(now, |hold| hold.pledge_time(now));
-        self.has_lapsed_at(time(keeper).min(time(self.venue)))
     }
 }
 

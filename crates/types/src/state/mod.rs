@@ -13,6 +13,8 @@ mod nonces;
 mod orders;
 mod pages;
 mod proof;
+mod stops;
+mod superseded;
 mod venue_set;
 
 pub use account::{Account, Capped, Meter, Metering, Pledge, Profile, ProfileRun, Restriction};
@@ -23,6 +25,8 @@ pub use hold::{Hold, Reopening};
 pub use nonces::{UsedNonces, VenueState};
 pub use pages::{PageLeaves, PagesProof};
 pub use proof::{AccountLeaves, AccountProof, NonceProof, StateSummary};
+pub use stops::Stops;
+pub use superseded::{Decided, Superseded};
 pub use venue_set::VenueSet;
 
 pub use crate::protocol::MAX_NONCE_RUNS;

@@ -9,13 +9,14 @@ use std::sync::Arc;
 use crate::asset::MAX_DECIMALS;
 use crate::charter::check_threshold;
 use crate::contribution::is_private_api;
+use crate::listing::is_plain_name;
 use crate::protocol::council::{
     MAX_ASSETS, MAX_NAME_BYTES, MAX_NOTICE_S, MAX_PARAMETERS, MAX_SERIES, MIN_VALIDATORS,
 };
 use crate::state::{AssetState, CouncilState, Pending};
 use crate::{
-    Administration, Charter, Committee, Contribution, Decree, Flaw, KeyUse, NewAsset, Order,
-    PRIVATE, Pledgees, Role, Suspension, Timestamp, ValidatorSet, VenueId,
+    Administration, Charter, Committee, Contribution, Decree, Flaw, KeyUse, Lister, NewAsset,
+    Order, PRIVATE, Pledgees, Role, Suspension, Timestamp, ValidatorSet, VenueId,
 };
 
 /// The rest of a sentence that begins with an order.
@@ -50,10 +51,17 @@ impl CouncilState {
     fn obey_all(&self, decree: &Decree) -> Result<Self, Flaw> {
         self.check_charter(&self.charter.after(decree)?)?;
         let mut after = Self { serial: self.serial + 1, ..self.clone() };
+        after.supersede_by(decree);
         let mut new_keys = BTreeSet::new();
         for (at, (order, joining)) in decree.orders_with_keys()?.into_iter().enumerate() {
             let flaw = |problem| Order::flaw(at, problem);
             after.obey(order).map_err(flaw)?;
+            // An issuer may list meanwhile, and take the number that the councillors had in mind.
+            if matches!(order, Order::Asset { asset, .. } if asset.index() >= self.assets.len())
+                && self.charter.rules().empowers_issuers()
+            {
+                return Err(flaw("names an asset that does not exist before this decree".into()));
+            }
             for contribution in joining {
                 let is_first = new_keys.insert(&contribution.key);
                 Flaw::unless(is_first, format_args!("orders.{at}"), "brings in one key twice")?;
@@ -74,6 +82,7 @@ impl CouncilState {
             Order::Suspend(Suspension { venue, .. }) | Order::Resume(venue) => [Some(venue), None],
             Order::List(NewAsset { venue, issuer, .. }) => [Some(venue), issuer],
             Order::Asset { issuer, .. } => [issuer, None],
+            Order::AllowListing(Lister { venue, .. }) => [Some(venue), None],
             Order::Administer(Administration { venue, by, .. }) => [Some(venue), Some(by)],
             _ => [None, None],
         };
@@ -115,6 +124,7 @@ impl CouncilState {
                 }
             }
             Order::List(ref new) => self.list(new)?,
+            Order::AllowListing(ref lister) => self.allow_listing(lister.clone())?,
             Order::Asset { asset, kind, issuer } => {
                 let unknown = || format!("names asset {asset}, which does not exist");
                 let state = self.assets.get_mut(asset.index()).ok_or_else(unknown)?;
@@ -132,8 +142,22 @@ impl CouncilState {
         self.administrations.retain(|one| one.venue != venue);
     }
 
+    /// Replaces what a venue may list. A count of 0 leaves it nothing.
+    pub fn allow_listing(&mut self, lister: Lister) -> Result<(), &'static str> {
+        if !self.charter.rules().empowers_issuers() {
+            return Err("lets a venue list assets, which needs protocol 12");
+        } else if !is_plain_name(&lister.prefix) {
+            return Err("has a prefix that is not 1 to 64 printable ASCII characters");
+        }
+        self.listers.retain(|it| it.venue != lister.venue);
+        if lister.count > 0 {
+            self.listers.insert(self.listers.partition_point(|it| it.venue < lister.venue), lister);
+        }
+        Ok(())
+    }
+
     fn list(&mut self, new: &NewAsset) -> Result<(), &'static str> {
-        let NewAsset { name, decimals, supply, kind, issuer, .. } = new.clone();
+        let NewAsset { ref name, decimals, supply, .. } = *new;
         if !(1..=MAX_NAME_BYTES).contains(&name.len()) || name.contains('\0') {
             Err("lists an asset whose name is not 1 to 64 bytes, or has a NUL")
         } else if decimals > MAX_DECIMALS {
@@ -143,12 +167,12 @@ impl CouncilState {
             Err("lists an asset with no supply")
         } else if supply >= 1 << 63 {
             Err("lists a supply of 2^63 or more")
-        } else if self.assets.iter().any(|other| other.name == name) {
+        } else if self.assets.iter().any(|other| other.name == *name) {
             Err("lists an asset under a name that another has")
         } else if self.assets.len() == MAX_ASSETS {
             Err("lists more assets than 16 bits can number")
         } else {
-            self.assets.push(AssetState { name, decimals, kind, issuer, outstanding: supply });
+            self.assets.push(AssetState::new(new.asset(), supply));
             Ok(())
         }
     }

@@ -92,11 +92,23 @@ impl HeightRecord {
 }
 
 pub(super) fn decrees(batches: &[Batch], results: &[BatchResult]) -> Vec<Passed> {
-    let passed = |(batch, result): (&Batch, &BatchResult)| {
-        let (decree, outcome) = (batch.decree()?, result.outcomes.get(0)?);
-        (!matches!(outcome, Outcome::Failed(_))).then_some((decree, outcome))
-    };
-    committed(batches, results).filter_map(passed).collect()
+    let mut passed = Vec::new();
+    for (batch, result) in committed(batches, results) {
+        if !batch.is_decree() && !batch.has_controls() {
+            continue;
+        }
+        for (transaction, outcome) in batch.transactions().zip(result.outcomes.iter()) {
+            match (transaction, outcome) {
+                (_, Outcome::Failed(_)) => {}
+                (Transaction::Decree(decree), outcome) => passed.push((decree, outcome)),
+                (Transaction::List(asset), outcome) => {
+                    passed.push((asset.as_decree(result.venue), outcome));
+                }
+                _ => {}
+            }
+        }
+    }
+    passed
 }
 
 /// Calls `moved` with every movement of a height, in order. A plain `settle` is read in place.

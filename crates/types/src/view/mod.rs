@@ -65,7 +65,7 @@ impl Wire for View {
     }
 }
 
-/// A decree that passed, and its outcome.
+/// A decree that passed, or a `list` [as one](crate::OwnAsset::as_decree), and its outcome.
 type Passed = (Arc<Decree>, Outcome);
 
 impl View {

@@ -60,6 +60,9 @@ class Genesis:
     def assets(self) -> tuple[str, ...]: ...
     @property
     def decimals(self) -> tuple[int, ...]: ...
+    def quota(self, venue: int) -> int:
+        """How many accounts and meters a venue may open, in the latest epoch that is known."""
+
     @property
     def venues(self) -> tuple[bytes, ...]: ...
     @property

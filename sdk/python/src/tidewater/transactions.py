@@ -146,6 +146,43 @@ class Redeem(_Referenced):
     amount: int
 
 
+@dataclass(frozen=True)
+class Halt(_Referenced):
+    """Stops every transfer of an asset whose issuer is the signer, from the next height."""
+
+    asset: int
+
+
+@dataclass(frozen=True)
+class Resume(_Referenced):
+    """Ends a halt, from the next height."""
+
+    asset: int
+
+
+@dataclass(frozen=True)
+class Freeze(_Referenced):
+    """Stops the debits of an account at any venue, if the signer is its asset's issuer."""
+
+    account: int
+
+
+@dataclass(frozen=True)
+class Unfreeze(_Referenced):
+    """Ends a freeze."""
+
+    account: int
+
+
+@dataclass(frozen=True)
+class ListAsset(_Referenced):
+    """Adds an asset whose issuer is the signer, if the council has allowed it to."""
+
+    name: str
+    decimals: int
+    kind: Literal["currency", "security"]
+
+
 @dataclass(frozen=True, init=False)
 class Net(_Referenced):
     """Settles trades by their net positions. `Venue.net` makes these of any number."""
@@ -181,6 +218,11 @@ Transaction = (
     | Restrict
     | Issue
     | Redeem
+    | Halt
+    | Resume
+    | Freeze
+    | Unfreeze
+    | ListAsset
     | Net
     | Other
 )
@@ -200,6 +242,11 @@ _FORMS: dict[type[Any], tuple[str, tuple[str, ...]]] = {
     Restrict: ("restrict", ("account", "to")),
     Issue: ("issue", ("account", "amount")),
     Redeem: ("redeem", ("account", "amount")),
+    Halt: ("halt", ("asset",)),
+    Resume: ("resume", ("asset",)),
+    Freeze: ("freeze", ("account",)),
+    Unfreeze: ("unfreeze", ("account",)),
+    ListAsset: ("list", ("name", "decimals", "kind")),
 }
 _CLASSES = {(kind, frozenset(keys)): (cls, keys) for cls, (kind, keys) in _FORMS.items()}
 _AMOUNTS = {"keep", "set", "add", "amount"}  # The library writes these as text.

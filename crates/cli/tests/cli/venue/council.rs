@@ -182,7 +182,8 @@ async fn a_suspended_venue_pays_nothing_and_loses_no_id_until_it_is_resumed() {
 async fn a_decree_is_signed_only_as_it_was_read_and_passes_once() {
     let desk = Desk::with_council().await;
     desk.approve("first", &format!("\u{feff}{EURO}\r\n\r\n"));
-    desk.approve("rival", r#"{"suspend": {"venue": 1, "pledgees": "block"}}"#);
+    desk.approve("rival", r#"{"asset": {"asset": 0, "issuer": 1}}"#);
+    desk.approve("urgent", r#"{"suspend": {"venue": 1, "pledgees": "block"}}"#);
     let digest = desk.json("council review first")["digest"].take();
     let sign = |file: &str, key: &str, out: &str| {
         let digest = digest.as_str().unwrap();
@@ -209,6 +210,8 @@ async fn a_decree_is_signed_only_as_it_was_read_and_passes_once() {
     assert_eq!(desk.hand_in("first.0 first.2", 1), passed);
     assert_eq!(desk.hand_in("first.0 first.2", 2)["outcome"], "wrong_serial");
     assert_eq!(desk.hand_in("rival.0 rival.2", 3)["outcome"], "wrong_serial");
+    let tries = [4, 5].map(|id| desk.hand_in("urgent.0 urgent.2", id)["outcome"].take());
+    assert_eq!(tries, ["ok", "wrong_serial"], "no routine decree voids a suspension");
 }
 
 #[tokio::test]

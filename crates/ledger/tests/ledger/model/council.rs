@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidewater_types::state::{AssetState, CouncilState, Hold, Pending};
+use tidewater_types::state::{AssetState, CouncilState, Decided, Hold, Pending, Superseded};
 
 use super::*;
 use crate::common::council::key;
@@ -33,6 +33,34 @@ fn rekeyed(decree: &Decree) -> Vec<(VenueId, Option<u64>)> {
     orders.zip(offers).filter_map(pair).collect()
 }
 
+/// Whether it only suspends, and was drafted on a state in which nothing that matters was yet to come.
+fn still_suspends(state: &CouncilState, decree: &Decree) -> bool {
+    let Superseded { hand_overs, cancelled_at, venues } = &state.superseded;
+    let all = [&hand_overs[..], &[state.hand_over]].concat();
+    let later = all.iter().rev().take_while(|&&it| it != decree.hand_over).count();
+    let is_open = |order: &Order| {
+        let Order::Suspend(Suspension { venue, .. }) = *order else { return false };
+        let mut own = venues.iter().filter(|it| it.venue == venue);
+        own.all(|it| {
+            it.serial < decree.serial && it.epoch.0 + later as u64 <= state.charter.epoch.0
+        })
+    };
+    state.charter.version >= 12
+        && decree.chain == state.chain
+        && later < all.len()
+        && *cancelled_at < decree.serial
+        && decree.serial <= state.serial + 1
+        && !decree.orders.is_empty()
+        && decree.orders.iter().all(is_open)
+}
+
+fn decide_on(venue: VenueId, state: &mut CouncilState) {
+    let (epoch, serial, all) = (state.charter.epoch, state.serial, &mut state.superseded.venues);
+    all.retain(|it| it.venue != venue);
+    all.push(Decided { venue, epoch, serial });
+    all.sort_by_key(|it| it.venue);
+}
+
 impl Model {
     pub(super) fn found_council(&mut self) {
         let supply = |asset| {
@@ -47,7 +75,7 @@ impl Model {
     pub(super) fn is_suspended(&self, id: AccountId) -> bool {
         let keeper = self.accounts[id.index()].venue;
         self.council.as_ref().is_some_and(|state| state.suspended.contains(keeper))
-            || self.is_held(keeper)
+            || self.is_stopped_by_hold(&self.accounts[id.index()])
     }
 
     pub fn has_ended(&self) -> bool {
@@ -60,8 +88,13 @@ impl Model {
 
     pub(super) fn decree(&mut self, decree: &Arc<Decree>) -> Result<Outcome, Failure> {
         let state = self.council.as_ref().unwrap();
-        require(decree.serial == state.serial + 1, WrongSerial)?;
-        require(decree.chain == state.chain && decree.hand_over == state.hand_over, WrongEpoch)?;
+        if !still_suspends(state, decree) {
+            require(decree.serial == state.serial + 1, WrongSerial)?;
+            require(
+                decree.chain == state.chain && decree.hand_over == state.hand_over,
+                WrongEpoch,
+            )?;
+        }
         require((0, NOW) <= decree.deadline.into(), DecreeExpired)?;
         require(is_approved(&state.charter, decree), NotApproved)?;
         let (mut asset, after) = (state.assets.len() as u16, obey(state, decree).ok_or(BadOrders)?);
@@ -100,6 +133,7 @@ impl Model {
         let state = self.council.as_mut().unwrap();
         (state.charter, state.hand_over) = (plan.charter.clone().into(), plan.digest());
         state.account_limit += state.open_quota as u32;
+        state.superseded = Superseded::default();
         self.opened[venue.index()] = 0;
         self.barred[venue.index()].clear();
     }
@@ -151,6 +185,11 @@ impl Model {
         self.council.iter().flat_map(|state| &state.holds).any(|hold| hold.venue == venue)
     }
 
+    pub(super) fn is_stopped_by_hold(&self, account: &Account) -> bool {
+        let issuer = self.council.as_ref().and_then(|it| it.assets[account.asset.index()].issuer);
+        self.is_held(account.venue) || issuer.is_some_and(|it| self.is_held(it))
+    }
+
     pub(super) fn meets_hold(&self, batch: &Batch) -> bool {
         let signers = Vec::from_iter(batch.signers().iter());
         let waits = |id: AccountId, may_draw: bool| {
@@ -161,9 +200,10 @@ impl Model {
             let funder = own.funder.filter(|_| may_draw).map(|it| &self.accounts[it.index()]);
             let administrator = self.administration(id).map(|it| it.by);
             let has_claim = |&it: &VenueId| super::may_debit(it, own) || administrator == Some(it);
-            (self.is_held(own.venue)
-                || funder
-                    .is_some_and(|it| self.is_held(it.venue) && super::may_debit(own.venue, it)))
+            (self.is_stopped_by_hold(own)
+                || funder.is_some_and(|it| {
+                    self.is_stopped_by_hold(it) && super::may_debit(own.venue, it)
+                }))
                 && (is_pledgee || signers.iter().any(has_claim))
         };
         let any_waits =
@@ -229,10 +269,16 @@ fn obey(before: &CouncilState, decree: &Arc<Decree>) -> Option<CouncilState> {
     ensure(may_follow(now, &charter_after(now, decree)?, decree))?;
     let exists = |venue: &VenueId| venue.index() < now.venues.len();
     state.serial += 1;
+    if decree.orders.is_empty() && now.version >= 12 {
+        state.superseded.cancelled_at = state.serial;
+    }
     for order in decree.orders.clone() {
         match order {
             Order::Suspend(Suspension { venue, .. }) | Order::Resume(venue) => {
                 ensure(exists(&venue))?;
+                if now.version >= 12 {
+                    decide_on(venue, &mut state);
+                }
                 let suspends = order != Order::Resume(venue);
                 let honours = suspends && order != Order::Suspend(Suspension::blocking(venue));
                 ensure(!honours || now.version >= 12)?;
@@ -252,13 +298,20 @@ fn obey(before: &CouncilState, decree: &Arc<Decree>) -> Option<CouncilState> {
                 ensure(exists(&venue) && issuer.iter().all(exists) && supply < 1 << 63)?;
                 // Tests rehearse an upgrade with this rule.
                 ensure(supply > 0 || !state.test || state.charter.version <= 12)?;
-                state.assets.push(AssetState { name, decimals, kind, issuer, outstanding: supply });
+                state.assets.push(AssetState::new(Asset { name, decimals, kind, issuer }, supply));
                 state.account_limit += 1;
             }
             Order::Asset { asset, kind, issuer } => {
                 ensure(issuer.iter().all(exists))?;
+                ensure(now.version < 12 || asset.index() < before.assets.len())?;
                 let asset = state.assets.get_mut(asset.index())?;
                 (asset.kind, asset.issuer) = (kind, issuer);
+            }
+            Order::AllowListing(new) => {
+                ensure(now.version >= 12 && exists(&new.venue) && !new.prefix.is_empty())?;
+                state.listers.retain(|it| it.venue != new.venue);
+                state.listers.extend(Some(new).filter(|it| it.count > 0));
+                state.listers.sort_by_key(|it| it.venue);
             }
             _ => {
                 let (due, decree) = (NOW + 1000 * now.parameters.0["notice_s"], decree.clone());
@@ -283,6 +336,12 @@ fn next_epoch(state: &CouncilState) -> Option<CouncilState> {
     next.charter = Arc::new(charter_after(&state.charter, &decree)?);
     for (venue, _) in rekeyed(&decree) {
         next.suspended_keys = next.suspended_keys.with(venue, false);
+    }
+    if state.charter.version >= 12 {
+        rekeyed(&decree).into_iter().for_each(|(venue, _)| decide_on(venue, &mut next));
+        let earlier = &mut next.superseded.hand_overs;
+        earlier.push(state.hand_over);
+        *earlier = earlier[earlier.len().saturating_sub(16)..].to_vec();
     }
     let admitted = decree.orders.iter().filter(|order| matches!(order, Order::Admit(_))).count();
     let keys = state.charter.venues.iter().zip(&next.charter.venues);
@@ -330,7 +389,7 @@ fn charter_after(now: &Charter, decree: &Decree) -> Option<Charter> {
             Order::Set(set) => next.parameters.0.extend(set.0),
             Order::Version(version) => next.version = version,
             Order::Suspend(_) | Order::Resume(_) | Order::List(_) | Order::Asset { .. } => {}
-            Order::LiftHold(_) => {}
+            Order::LiftHold(_) | Order::AllowListing(_) => {}
             Order::Administer(_) => {}
         }
     }

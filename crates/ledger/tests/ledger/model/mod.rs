@@ -11,6 +11,7 @@ use tidewater_types::*;
 use crate::common::{NOW, block};
 
 mod council;
+mod issuers;
 mod net;
 
 /// No test of the model goes high enough for a new key to raise it.
@@ -46,8 +47,8 @@ fn require(holds: bool, otherwise: Failure) -> Result<(), Failure> {
 }
 
 fn empty(asset: AssetId, venue: VenueId) -> Account {
-    let (balance, funder, mandates, restriction, meters, meter_of) = Default::default();
-    Account { balance, asset, venue, funder, mandates, restriction, meters, meter_of }
+    let (balance, funder, mandates, restriction, meters, meter_of, frozen) = Default::default();
+    Account { balance, asset, venue, funder, mandates, restriction, meters, meter_of, frozen }
 }
 
 fn may_debit(venue: VenueId, account: &Account) -> bool {
@@ -95,7 +96,7 @@ impl Model {
         }
         self.council.iter_mut().flat_map(|it| &mut it.holds).for_each(|it| it.since = Some(NOW));
         let suspended = self.council.clone().map(|state| state.suspended_keys).unwrap_or_default();
-        let (mut decrees, mut committed) = (Vec::new(), Vec::new());
+        let (mut last_to_run, mut committed) = (Vec::new(), Vec::new());
         for (at, batch) in batches.iter().enumerate() {
             let (terms, count) = (batch.terms(), batch.count() as u64);
             let (venue, first, part) = (terms.venue, terms.first_nonce.0, batch.part());
@@ -173,7 +174,7 @@ impl Model {
                     || (low..=high).any(|n| self.count_used(venue, all_of(n)) < 1 << 20)
             });
             self.barred[venue.index()] = barred;
-            decrees.extend(batch.decree().map(|decree| (executed.results.len(), decree)));
+            last_to_run.push(batch);
             committed.push((signers, *terms, batch.unpack()));
             executed.results.push(BatchResult {
                 batch: batch.digest(),
@@ -203,9 +204,11 @@ impl Model {
             }
         }
         executed.results.iter_mut().zip(outcomes).for_each(|(result, all)| result.outcomes = all);
-        for (at, decree) in decrees {
-            let outcome = self.decree(&decree).unwrap_or_else(Outcome::Failed);
-            executed.results[at].outcomes = vec![outcome].into();
+        for (batch, result) in last_to_run.into_iter().zip(&mut executed.results) {
+            let run = |(transaction, outcome)| {
+                self.decide(result.venue, transaction, outcome).unwrap_or_else(Outcome::Failed)
+            };
+            result.outcomes = batch.transactions().zip(result.outcomes.iter()).map(run).collect();
         }
         executed
     }
@@ -281,11 +284,17 @@ impl Model {
                 require(may, NotAuthorised(account))?;
                 let is_escape = to.pledge().is_some() && self.is_shut_out(signer, account);
                 require(!is_escape, Suspended(account))?;
+                if to.pledge().is_some() {
+                    self.allow_by_issuer(&[account])?;
+                }
                 let is_checked = self.council.as_ref().is_some_and(|it| it.charter.version >= 12);
                 let has_lapsed = to.pledge().is_some_and(|it| { it.until } < NOW);
                 require(!is_checked || !has_lapsed, Failure::PledgeLapsed(account))?;
                 self.accounts[account.index()].restriction = to;
             }
+            Transaction::Freeze { account } => self.freeze(signer, account, true)?,
+            Transaction::Unfreeze { account } => self.freeze(signer, account, false)?,
+            Transaction::Halt { .. } | Transaction::Resume { .. } | Transaction::List(()) => {}
             Transaction::Noop {} | Transaction::Decree(()) | Transaction::Reopen {} => {}
         }
         Ok(Outcome::Ok)
@@ -346,7 +355,7 @@ impl Model {
         let before = self.council.as_ref().unwrap().assets[asset].clone();
         require(before.issuer == Some(signers[0]), NotAuthorised(account))?;
         let posting = [Posting { account, delta }];
-        self.allow_each(signers, &posting)?;
+        self.allow_each(signers, &posting).or_else(|why| require(why == Halted(account), why))?;
         let outstanding = i128::from(before.outstanding) + i128::from(delta);
         require(outstanding < 1 << 63, OverLimit(account))?;
         // With no signers there is no actor, and so no meter moves.
@@ -438,7 +447,8 @@ impl Model {
                 (self.administration(id).is_some() || is_honoured) && self.controls(signers, id);
             let is_own = self.pledgee(id).is_some_and(|it| self.is_shut_out(it, id));
             require(
-                !self.is_suspended(id) || is_freed && !is_own && !self.is_held(self.get(id)?.venue),
+                !self.is_suspended(id)
+                    || is_freed && !is_own && !self.is_stopped_by_hold(&self.get(id)?),
                 Suspended(id),
             )?;
         }
@@ -450,7 +460,8 @@ impl Model {
                 Restriction::All => return Err(Restricted(account)),
             }
         }
-        Ok(())
+        let debits = postings.iter().filter(|posting| posting.delta < 0);
+        self.allow_by_issuer(&Vec::from_iter(debits.map(|posting| posting.account)))
     }
 
     fn is_discreet(&self) -> bool {
@@ -485,7 +496,7 @@ impl Model {
         let own = &self.accounts[id.index()];
         let source = &self.accounts[own.funder?.index()];
         let is_restricted = [Restriction::Debits, Restriction::All].contains(&source.restriction);
-        let can = may_debit(own.venue, source) && !is_restricted;
+        let can = may_debit(own.venue, source) && !is_restricted && !source.frozen;
         let can = can && self.allows_draws(id) && self.allows_draws(own.funder?);
         can.then(|| [own.funder, meter(own.venue, source)].into_iter().flatten().collect())
     }

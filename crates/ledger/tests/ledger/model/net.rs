@@ -81,6 +81,7 @@ impl Model {
             next.slice().map(|it| (it.index, it.count)) == Some((slice.index + step, slice.count))
                 && (terms.venue, terms.first_nonce.0) == (first.venue, nonce)
                 && !terms.has_expired_at(NOW.into())
+                && !self.meets_hold(next)
                 && self.count_used(terms.venue, nonce..nonce + 1) == 0
         })
     }

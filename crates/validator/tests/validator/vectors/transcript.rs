@@ -17,8 +17,12 @@ fn line(record: &Arc<HeightRecord>) -> String {
 
 #[test]
 fn transcript_of_protocol_12() {
-    let constants =
-        [protocol::ceilings::CONSTANTS, protocol::holding::CONSTANTS, protocol::notes::CONSTANTS];
+    let constants = [
+        protocol::ceilings::CONSTANTS,
+        protocol::holding::CONSTANTS,
+        protocol::notes::CONSTANTS,
+        protocol::suspending::CONSTANTS,
+    ];
     let transcript = json!({
         "constants": BTreeMap::from_iter(constants.concat()),
         "headers": TODAYS_HISTORY.heights().map(line).collect::<Vec<_>>(),
