@@ -10,9 +10,10 @@ use std::mem;
 use std::sync::Arc;
 
 use tidewater_types::state::{CouncilState, VenueState};
-use tidewater_types::{AccountId, Digest, Seed};
+use tidewater_types::{Digest, Seed};
 
 use crate::State;
+use crate::balances::Delta;
 use crate::council::Hashed;
 use crate::profiles::Replaced;
 use crate::rules::Standing;
@@ -26,7 +27,7 @@ pub struct Undo {
     seed: Option<Seed>,
     standing: Standing,
     /// What was added to each balance, in no order.
-    deltas: Vec<Vec<(AccountId, i64)>>,
+    deltas: Vec<Vec<Delta>>,
     /// Oldest first.
     profiles: Vec<Replaced>,
     venues: BTreeMap<usize, VenueState>,
@@ -63,7 +64,7 @@ impl State {
         profiles.standing = oldest.standing.clone();
 
         // The balances are too large to copy, so they are wound back in place, and lent.
-        deltas().for_each(|(account, delta)| _ = self.balances.add(account, delta.wrapping_neg()));
+        deltas().for_each(|it| _ = self.balances.add(it.account, it.amount.wrapping_neg()));
         let opened = self.balances.split_off(oldest.accounts as usize);
         let mut past = Self {
             opening: self.opening.clone(),
@@ -82,7 +83,7 @@ impl State {
         self.profiles.take_back(past.profiles);
         self.balances = past.balances;
         self.balances.append(opened);
-        deltas().for_each(|(account, delta)| _ = self.balances.add(account, delta));
+        deltas().for_each(|it| _ = self.balances.add(it.account, it.amount));
         self.balances.rehash();
         answer
     }

@@ -4,6 +4,7 @@
 //! array grows without moving until a decree has allowed more and they are all in use. The kernel
 //! supplies it as zeros, which is both an empty account and the digest of an empty subtree.
 
+mod deltas;
 mod partition;
 mod rehash;
 mod shard;
@@ -15,6 +16,8 @@ use ndarray::ArrayViewMut2;
 use tidewater_types::state::layout::{BALANCE_DEPTH, LEAF_ACCOUNTS};
 use tidewater_types::{AccountId, Digest};
 
+pub(crate) use self::deltas::Delta;
+use self::deltas::Deltas;
 use self::partition::Worklist;
 pub use self::partition::{Partition, Partitioning};
 use self::rehash::Backlog;
@@ -242,8 +245,9 @@ impl Balances {
         self.work.iter_mut().for_each(|work| _ = work.undo.get_or_insert_default());
     }
 
-    pub(crate) fn end_undo(&mut self) -> Vec<Vec<(AccountId, i64)>> {
-        self.work.iter_mut().filter_map(Worklist::take_undo).collect()
+    pub(crate) fn end_undo(&mut self) -> Vec<Vec<Delta>> {
+        let undos = self.work.iter_mut().filter_map(|work| work.undo.take());
+        undos.flat_map(Deltas::into_chunks).collect()
     }
 
     pub(crate) fn rehash(&mut self) {

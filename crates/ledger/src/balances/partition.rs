@@ -6,6 +6,7 @@
 use ndarray::ArrayViewMut1;
 use tidewater_types::{AccountId, Digest};
 
+use super::deltas::Deltas;
 use super::rehash::Pending;
 use super::shard::{self, Changes, Shard};
 use crate::prefetch_to_write;
@@ -56,42 +57,16 @@ pub(super) struct Worklist {
     pub roots: Vec<Vec<(u32, Digest)>>,
     pub pending: Vec<Pending>,
     /// While an [`crate::Undo`] is made, what has been added to each balance.
-    pub undo: Option<Vec<(AccountId, i64)>>,
+    pub undo: Option<Deltas>,
 }
 
 impl Worklist {
     #[inline(always)]
     pub fn note(&mut self, account: AccountId, delta: i64) {
         if let Some(undo) = &mut self.undo {
-            if undo.len() == undo.capacity() {
-                merge(undo);
-                undo.reserve_exact(undo.len().max(LEAST_UNDO_ROOM));
-            }
-            undo.push((account, delta));
+            undo.note(account, delta);
         }
     }
-
-    pub fn take_undo(&mut self) -> Option<Vec<(AccountId, i64)>> {
-        let mut undo = self.undo.take()?;
-        if undo.len() > LEAST_UNDO_ROOM {
-            merge(&mut undo);
-        }
-        undo.shrink_to_fit();
-        Some(undo)
-    }
-}
-
-const LEAST_UNDO_ROOM: usize = 4096;
-
-/// Sums each account's deltas, so that a heavy height takes no more than the accounts it touches.
-#[cold]
-fn merge(deltas: &mut Vec<(AccountId, i64)>) {
-    deltas.sort_unstable_by_key(|(account, _)| *account);
-    deltas.dedup_by(|next, kept| {
-        let is_same = next.0 == kept.0;
-        kept.1 = kept.1.wrapping_add(if is_same { next.1 } else { 0 });
-        is_same
-    });
 }
 
 /// Some of the balances. Every account that it is given must be one of its own.
