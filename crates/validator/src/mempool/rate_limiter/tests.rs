@@ -62,14 +62,18 @@ impl Model {
 
     fn step(&mut self) -> usize {
         self.round += 1;
-        let (round, height, mut left) = (self.round, Height(self.round), self.capacity);
+        let (round, height, mut done) = (self.round, Height(self.round), 0);
         let is_due = |slot: &Slot| slot.round.0 + self.unseen_rounds + 4 <= round;
-        while let Some((slot, charges)) = self.parcels.pop_front_if(|it| left > 0 && is_due(&it.0))
+        while let Some((slot, charges)) =
+            self.parcels.pop_front_if(|it| done < self.capacity && is_due(&it.0))
         {
-            left = left.saturating_sub(charges.iter().map(|(_, weight)| weight).sum());
+            done += charges.iter().map(|(_, weight)| weight).sum::<usize>();
             self.limiters.iter_mut().for_each(|limiter| limiter.ordered(slot, height));
         }
         for (id, limiter) in self.limiters.iter_mut().enumerate() {
+            let took =
+                Duration::from_millis(100).mul_f64(done as f64 / self.capacity.max(1) as f64);
+            limiter.executed(height, took, Duration::from_millis(100 * round));
             limiter.certified(height, Round(0), Duration::from_millis(100 * round));
             limiter.enter(Round(round));
             let seen = self.parcels.iter().filter(|(slot, _)| {
@@ -291,9 +295,28 @@ fn a_full_chain_stays_full_with_a_short_backlog_and_a_small_venue_does_not_wait(
         let mut model = Model::new(validators, 0, |_| {});
         model.capacity = 4 * MB;
         assert!(mb_per_s(&model.flooded_by(20)) >= 40);
-        assert!(model.round - model.parcels[0].0.round.0 <= 25);
+        assert!(model.round - model.parcels[0].0.round.0 <= 12);
         assert_eq!(model.rounds_for(40, 1, FULL), 1);
     }
+}
+
+/// Liars keep parcels of many hostile venues before every carrier, and never let them be ordered.
+#[test]
+fn liars_cannot_use_up_the_room_that_execution_has() {
+    for (validators, carriers) in [(7, 7), (150, 34)] {
+        let mut model = Model::new(validators, 40_000 * 40, |_| {});
+        (1..4).for_each(|venue| model.hoard(venue, 100 * MB));
+        assert_eq!(model.rounds_for(0, carriers, 40_000 * 40), 1, "at {validators}");
+    }
+}
+
+/// As if the machine had been paused for a minute, in the middle of a height.
+#[test]
+fn one_slow_height_does_not_hold_back_the_usual_load() {
+    let mut model = Model::new(31, 40_000 * 40, |_| {});
+    let (pause, now) = (Duration::from_secs(60), Duration::from_millis(100 * model.round));
+    model.limiters.iter_mut().for_each(|limiter| limiter.speed.executed(MB, pause, now));
+    assert!(model.rounds_for(0, 8, 40_000 * 20) <= 2);
 }
 
 /// The `k`th venue to flood gets a `k`th of a window, so forty have 4.3 windows between them.
