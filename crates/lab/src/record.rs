@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{AddAssign, Range};
 
 use serde::{Deserialize, Serialize};
-use tidewater_types::{Chain, Digest, Epoch, Height, Protocol, ValidatorId, VenueId};
+use tidewater_types::{
+    Chain, Digest, Epoch, Height, Nonce, Protocol, Timestamp, ValidatorId, VenueId,
+};
 use tidewater_workload::netting::Netting;
 use tidewater_workload::{Behaviour, PestKind, Scenario, to_ms};
 
@@ -264,6 +266,21 @@ pub struct LineRecord {
     pub first_commit_ms: Option<u64>,
     /// From when it was due until its last answer was verified.
     pub cycle_ms: Option<f64>,
+    /// The batch whose receipt came last.
+    pub last_batch: Option<LastBatch>,
+}
+
+/// The batch for which a line waited longest. Validators' timelines name it likewise.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LastBatch {
+    /// Its first nonce.
+    pub first_nonce: Nonce,
+    /// Where it committed.
+    pub height: Height,
+    /// When its line was due, by the wall clock.
+    pub due: Timestamp,
+    /// From then until the line was signed.
+    pub signed_ms: f64,
 }
 
 /// Which lines are timed: only ordinary ones.

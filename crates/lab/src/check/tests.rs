@@ -252,7 +252,15 @@ fn a_line_sent_without_a_quorum_may_commit_only_after_the_heal() {
     let scenario = Scenario { faults: vec![cut, heal], ..Scenario::calm(4, "none", 0.0) };
     let broken_by = |due_ms, commit_ms| {
         let (venue, kind, first_commit_ms) = (VenueId(0), LineKind::Ordinary, Some(commit_ms));
-        let line = LineRecord { venue, due_ms, txs: 1, kind, first_commit_ms, cycle_ms: None };
+        let line = LineRecord {
+            venue,
+            due_ms,
+            txs: 1,
+            kind,
+            first_commit_ms,
+            cycle_ms: None,
+            last_batch: None,
+        };
         let mut violations = Violations::default();
         check_blackouts(&scenario, &BTreeMap::new(), &[line], &mut violations);
         promises(violations)

@@ -37,6 +37,7 @@ mod tests {
             txs: 1,
             kind: LineKind::Ordinary,
             first_commit_ms: None,
+            last_batch: None,
             cycle_ms: Some(ms),
         };
         let lines = [(900, 9e3), (1000, 500.0), (1000, 2e3), (2900, 700.0), (3100, 9e3)].map(line);

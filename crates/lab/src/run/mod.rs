@@ -101,7 +101,11 @@ async fn run_alone(options: &Options, workload: &Workload, trace: Trace) -> Resu
     supervisor.stop();
     drop(scratch);
 
-    let passed = report::publish(vec![site.record(Some(&supervisor), Some(played))], &options.out)?;
+    let record = site.record(Some(&supervisor), Some(played));
+    if options.keep_logs {
+        save(&record, &site.logs().join(format!("host-0{}", report::RECORD_SUFFIX)))?;
+    }
+    let passed = report::publish(vec![record], &options.out)?;
     if passed && !options.keep_logs {
         fs::remove_dir_all(site.logs()).ok();
     }

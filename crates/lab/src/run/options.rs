@@ -23,7 +23,7 @@ pub struct Options {
     /// Also write the committed log and the final balances.
     #[arg(long)]
     pub export: bool,
-    /// Keep the validators' logs in OUT/logs even if the run passes.
+    /// Keep the validators' logs in OUT/logs even if the run passes, and the record of each line.
     #[arg(long)]
     pub keep_logs: bool,
     /// Have venues reach the validators by TLS, as on a real chain.

@@ -8,7 +8,7 @@ use tidewater_workload::Line;
 use super::Outlook;
 use super::tap::{LineLog, Received};
 use crate::check::Evidence;
-use crate::record::{LineKind, LineRecord, VenuesRecord};
+use crate::record::{LastBatch, LineKind, LineRecord, VenuesRecord};
 
 pub fn add_line(
     line: &Line,
@@ -28,6 +28,7 @@ pub fn add_line(
         let verified_ms = clock.ms_at(receipt.verified) as u64;
         outlook.first_seen_ms(receipt.held.height).map_or(verified_ms, |ms| ms.min(verified_ms))
     };
+    let signed_ms = log.signed.map_or(due_ms, |at| clock.ms_at(at));
     record.lines.push(LineRecord {
         venue: line.venue,
         due_ms: line.at_ms,
@@ -35,11 +36,16 @@ pub fn add_line(
         kind,
         first_commit_ms: log.receipts.iter().map(known_ms).min(),
         cycle_ms: log.finished.map(|at| ((clock.ms_at(at) - due_ms) * 10.0).ceil() / 10.0),
+        last_batch: log.receipts.last().map(|Received { held, .. }| LastBatch {
+            first_nonce: held.first_nonce,
+            height: held.height,
+            due: clock.timestamp(line.at_ms),
+            signed_ms: signed_ms - due_ms,
+        }),
     });
 
     record.trades_submitted += if kind == LineKind::Ordinary { line.trades as u64 } else { 0 };
     let is_timed = kind == LineKind::Ordinary && outlook.run.timed().contains(&line.at_ms);
-    let signed_ms = log.signed.map_or(due_ms, |at| clock.ms_at(at));
     for receipt in &log.receipts {
         let verified_ms = clock.ms_at(receipt.verified);
         *record.committed.entry(verified_ms as u64).or_default() += receipt.txs;

@@ -8,6 +8,7 @@ use tidewater_api::LedgerNews;
 use tidewater_store::CheckpointWriter;
 use tidewater_validator::{CheckpointWrite, Execution, Job, Output};
 
+use super::timeline::Timeline;
 use super::{Inbox, Input};
 use crate::NodeError;
 use crate::metrics::Metrics;
@@ -37,7 +38,7 @@ pub(crate) fn run(
     metrics: &Metrics,
 ) -> Result<(), NodeError> {
     news.update(&execution);
-    let mut unwritten = 0;
+    let (mut unwritten, mut timeline) = (0, Timeline::new());
     for task in tasks {
         let mut writes = Vec::new();
         match task {
@@ -46,9 +47,13 @@ pub(crate) fn run(
                     execution.open(opening.read()?);
                 }
                 let started = Instant::now();
+                timeline.began();
                 for output in execution.run(job) {
                     match output {
-                        Output::Report(report) => ordering.send(Input::Executed(report)),
+                        Output::Report(report) => {
+                            timeline.reported(&report);
+                            ordering.send(Input::Executed(report));
+                        }
                         Output::Checkpoint(write) => writes.push(write),
                     }
                 }

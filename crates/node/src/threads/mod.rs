@@ -15,6 +15,7 @@ pub(crate) mod history;
 mod inbox;
 pub(crate) mod log;
 pub(crate) mod ordering;
+mod timeline;
 mod watch;
 
 use std::panic::{self, AssertUnwindSafe};

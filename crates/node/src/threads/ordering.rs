@@ -13,13 +13,14 @@ use bytes::Bytes;
 use tidewater_api::{Certified, Recent, Reply};
 use tidewater_settings::NodeTimers;
 use tidewater_transport::{Event, Mesh};
-use tidewater_types::{Batch, ValidatorId, Verified, Wire};
+use tidewater_types::{Batch, Chain, ValidatorId, Verified, Wire};
 use tidewater_validator::{Effect, Lane, Message, Status, Urgency};
 
 use super::coalescing::Coalescing;
 use super::history::{Asked, Errand};
 use super::inbox::Inputs;
 use super::log::LogQueue;
+use super::timeline::{Timeline, Work};
 use super::watch::Watch;
 use super::{Input, Task};
 use crate::clock::Clock;
@@ -31,6 +32,8 @@ const STATUS_LIFETIME: Duration = Duration::from_millis(50);
 /// Where the validator's effects go.
 pub(crate) struct Outlets {
     pub id: ValidatorId,
+    /// As it was at the start.
+    pub chain: Arc<Chain>,
     pub mesh: Mesh,
     pub log: LogQueue,
     pub execution: Sender<Task>,
@@ -53,6 +56,7 @@ pub(crate) struct Driver<P> {
     outlets: Outlets,
     coalescing: Coalescing,
     watch: Watch,
+    timeline: Timeline,
     /// When the validator must next be stepped.
     deadline: Option<Instant>,
     status: Option<(Instant, Arc<Status>)>,
@@ -86,6 +90,7 @@ impl<P: Participant> Driver<P> {
             outlets,
             coalescing,
             watch,
+            timeline: Timeline::new(),
             deadline: Some(now),
             status: None,
             shown_by: Vec::new(),
@@ -115,8 +120,10 @@ impl<P: Participant> Driver<P> {
     fn drive(&mut self) -> Result<(), NodeError> {
         loop {
             let now = Instant::now();
+            self.timeline.worked(Work::Computing);
             self.outlets.log.flush(now);
             self.outlets.mesh.flush(now);
+            self.timeline.worked(Work::Sending);
             if let Wake::Turn(input, timeout) = self.sleep()
                 && self.turn(input, timeout)?.is_break()
             {
@@ -163,6 +170,7 @@ impl<P: Participant> Driver<P> {
     ) -> Result<ControlFlow<()>, NodeError> {
         let events = self.outlets.mesh.receive(timeout).map_err(NodeError::System)?;
         self.inputs.disarm();
+        self.timeline.worked(Work::Receiving);
         let now = Instant::now();
         self.coalescing.handled(events.len(), now);
         if events.len() > 0 {
@@ -183,14 +191,19 @@ impl<P: Participant> Driver<P> {
 
         if self.deadline.is_some_and(|deadline| deadline <= now) {
             // What fell due while we waited should not also wait for the step.
+            self.timeline.worked(Work::Computing);
             self.outlets.mesh.flush(now);
+            self.timeline.worked(Work::Sending);
             let effects = self.validator.step(self.clock.now());
             self.deadline = self.clock.instant(self.validator.deadline());
             self.outlets.metrics.steps.fetch_add(1, Relaxed);
             let now = Instant::now();
             // Before any vertex leaves, so that no request takes it for unsent afterwards.
             self.outlets.recent.set_read_index(self.validator.read_index());
-            effects.into_iter().try_for_each(|effect| self.outlets.apply(effect, now))?;
+            for effect in effects {
+                self.timeline.effect(&effect, self.outlets.id, &self.outlets.chain);
+                self.outlets.apply(effect, now)?;
+            }
             for reply in self.shown_by.drain(..) {
                 self.status = None;
                 reply.send(());
@@ -209,11 +222,15 @@ impl<P: Participant> Driver<P> {
             self.deadline = Some(now);
         }
         match input {
-            Input::Synced(synced) => self.validator.synced(synced),
+            Input::Synced(synced) => {
+                self.timeline.synced();
+                self.validator.synced(synced);
+            }
             Input::Executed(report) => self.validator.executed(report),
             Input::Submit { batches, hold, reply } => {
                 let submit = |batch: Verified<Batch>| {
                     let venue = batch.terms().venue;
+                    self.timeline.submitted(&batch);
                     let verdict = self.validator.submit(batch, hold);
                     verdict.inspect_err(|_| self.outlets.metrics.refused(venue))
                 };
