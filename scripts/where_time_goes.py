@@ -137,7 +137,7 @@ def follow(line: dict[str, Any], validators: dict[int, Validator]) -> Cycle | No
         "Certificates are sent": when("sent", str(anchor + 2)),
         "The height is ordered": when("ordered", height),
         "It is executed": when("executed", height),
-        "It has `f + 1` signatures": when("certified", height),
+        "The carrier has `f + 1` signatures": when("certified", height, [carrier]),
         "The venue has verified it": {carrier: line["cycle_ms"]},
     }
     return Cycle(line["venue"], line["txs"], line["due_ms"] / 1000, due, line["cycle_ms"], carrier, phases)
@@ -179,7 +179,7 @@ def worked(it: Validator, column: int, window: Span) -> float:
 
 
 def activity_rows(groups: list[list[Cycle]], validators: dict[int, Validator]) -> Iterator[list[str]]:
-    """Shares of the time from when a cycle is due until 90% have certified it."""
+    """Shares of the time from when a cycle is due until 90% have executed it."""
     measures: dict[str, Callable[[Validator, Span], float]] = {
         "Ordering's CPU: computing": lambda it, window: worked(it, 2, window),
         "Ordering's CPU: receiving": lambda it, window: worked(it, 1, window),
@@ -196,10 +196,10 @@ def activity_rows(groups: list[list[Cycle]], validators: dict[int, Validator]) -
         for group in groups:
             spent = whole = 0.0
             for cycle in group[:: max(1, len(group) // 100)]:
-                certified = cycle.phases["It has `f + 1` signatures"]
-                window = (cycle.due, cycle.due + rank(certified.values(), 0.9))
-                spent += sum(measure(validators[id], window) for id in certified)
-                whole += len(certified) * (window[1] - window[0])
+                executed = cycle.phases["It is executed"]
+                window = (cycle.due, cycle.due + rank(executed.values(), 0.9))
+                spent += sum(measure(validators[id], window) for id in executed)
+                whole += len(executed) * (window[1] - window[0])
             row.append(f"{100 * spent / whole:.1f}%")
         yield row
 
@@ -207,8 +207,8 @@ def activity_rows(groups: list[list[Cycle]], validators: dict[int, Validator]) -
 def region_rows(cycles: list[Cycle], validators: dict[int, Validator], regions: list[str]) -> Iterator[list[str]]:
     last: Counter[int] = Counter()
     for cycle in cycles:
-        certified = cycle.phases["It has `f + 1` signatures"]
-        last.update(id for id, ms in certified.items() if ms >= rank(certified.values(), 0.9))
+        executed = cycle.phases["It is executed"]
+        last.update(id for id, ms in executed.items() if ms >= rank(executed.values(), 0.9))
     timed = (min(cycle.due for cycle in cycles), max(cycle.due for cycle in cycles))
 
     def busy(ids: list[int]) -> str:
@@ -245,7 +245,7 @@ def report(folder: Path, paths: dict[int, Path], records: list[dict[str, Any]], 
     print(f"{len(cycles)} of {len(lines)} timed cycles were followed through {len(validators)} validators.\n")
     heading = ["Ms since due: half / 90% / last machine", "Typical cycle", "Slowest 1%"]
     print(table(heading, *phase_rows(groups), *activity_rows(groups, validators)))
-    heading = ["Region", "Of the last 10% to certify", "Ordering's CPU", "That of its last", "Its cycles, p50 / max"]
+    heading = ["Region", "Of the last 10% to execute", "Ordering's CPU", "That of its last", "Its cycles, p50 / max"]
     regions = WORLD.read_text().splitlines()[0].split(",")[1:]
     print(table(heading, *region_rows(cycles, validators, regions)))
     rows = (

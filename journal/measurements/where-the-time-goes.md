@@ -4,3 +4,63 @@
 With a machine for each of 150 validators, where does a cycle's time go: healthy, with 49 faulty, in an auction, and at national size?
 One machine cannot say, since 150 validators wait for its cores there, and it cannot hold 150 states of 250 million accounts.
 The smallest cluster that answers this has 150 machines for validators, and two for the venues of each of the eight regions.
+
+## The method
+The runs are of `cac8b751` with the timeline added, on 10 January 2027, by [the manual's method](../../docs/performance.md), with seed 7301 and 16 machines for venues.
+Each validator had a virtual AMD EPYC of 2 cores. **Their hosts were busy:** in 90 s of its two cores' time, the median machine waited 7 s for its host, and the worst 52 s. Clocks agreed to about 2 ms.
+Cycles were unordered. `national` is `standard` with `--venues 2000 --accounts 250000000 --rate 200000 --private --seconds 30`.
+
+```sh
+TIDEWATER_LOG=info,timeline=trace tidewater-lab run w --out o ...   # on each machine
+scripts/where_time_goes.py --reduce o                               # on each validator's
+scripts/where_time_goes.py collected/
+```
+
+The script follows the batch for which each cycle waited longest. *Typical* is the median of the middle fifth of cycles, and *slow* that of the slowest 1%.
+A phase's cell has the ms from when the cycle was due until half, 90% and all of the running validators had finished it.
+Shares are measured in each validator, from then until 90% had executed the height. The first five run beside the waits, so they do not add up to 100%. What the waits leave is the sync, and under `spoil` the slow path.
+
+## Before the work on bursts, copies and liars
+
+| | `standard`, typical | slow | `crash`, typical | slow | `dark-regions`, typical | slow | `spoil`, typical | slow | `auction`, typical | slow | `national`, typical | slow |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| **Took: p50, and p99** | 737 | 888 | 1,344 | 2,456 | 1,564 | 2,326 | 2,952 | 6,878 | 863 | 4,622 | 1,757 | 5,458 |
+| **The limit** | 400 | | 500 | | 500 | | 500 | | 400 | 1,800 | 400 | |
+| The venue has signed | 2 | 2 | 2 | 2 | 2 | 3 | 2 | 2 | 2 | 43 | 2 | 62 |
+| The carrier has the batch | 6 | 45 | 6 | 7 | 7 | 76 | 8 | 40 | 9 | 392 | 52 | 468 |
+| Its parcel leaves | 7 | 80 | 6 | 7 | 7 | 481 | 20 | 57 | 10 | 3,648 | 68 | 3,295 |
+| Validators hold the parcel | 102 / 173 / 324 | 189 / 296 / 463 | 92 / 153 / 227 | 96 / 172 / 273 | 123 / 161 / 294 | 599 / 647 / 774 | 129 / 192 / 410 | 180 / 247 / 376 | 117 / 181 / 474 | 4,038 / 4,482 / 4,905 | 251 / 822 / 18,832 | 5,406 / 6,262 / 26,923 |
+| The anchor's round is sent | 303 / 331 / 426 | 468 / 499 / 639 | 502 / 555 / 624 | 685 / 725 / 1,455 | 596 / 633 / 735 | 1,408 / 1,459 / 1,543 | 1,050 / 1,142 / 1,347 | 883 / 969 / 1,986 | 380 / 416 / 571 | 4,207 / 4,380 / 5,037 | 702 / 934 / 4,571 | 5,071 / 5,305 / 9,347 |
+| Votes are sent | 423 / 451 / 544 | 598 / 623 / 773 | 753 / 797 / 865 | 1,603 / 1,757 / 1,870 | 877 / 915 / 1,014 | 1,675 / 1,722 / 1,869 | 1,671 / 1,766 / 1,974 | 1,031 / 1,184 / 2,098 | 517 / 560 / 730 | 4,362 / 4,468 / 5,292 | 960 / 1,160 / 4,820 | 5,401 / 5,579 / 6,562 |
+| Certificates are sent | 543 / 573 / 668 | 716 / 743 / 864 | 998 / 1,044 / 1,120 | 2,089 / 2,131 / 2,254 | 1,159 / 1,197 / 1,303 | 2,003 / 2,052 / 2,225 | 2,174 / 2,224 / 2,450 | 1,199 / 1,292 / 2,186 | 651 / 691 / 874 | 4,518 / 4,606 / 5,292 | 1,219 / 1,408 / 5,186 | 5,667 / 5,837 / 7,141 |
+| The height is ordered | 653 / 678 / 727 | 823 / 848 / 886 | 1,238 / 1,293 / 1,329 | 2,361 / 2,415 / 2,450 | 1,439 / 1,470 / 1,528 | 2,355 / 2,383 / 2,417 | 2,770 / 2,807 / 2,906 | 6,887 / 6,960 / 7,061 | 770 / 798 / 931 | 4,659 / 4,739 / 5,775 | 1,429 / 1,538 / 6,331 | 6,211 / 6,403 / 9,268 |
+| It is executed | 666 / 693 / 759 | 838 / 869 / 913 | 1,256 / 1,311 / 1,394 | 2,387 / 2,436 / 2,543 | 1,460 / 1,499 / 1,620 | 2,394 / 2,441 / 2,553 | 2,841 / 2,934 / 3,201 | 6,910 / 6,980 / 7,087 | 785 / 817 / 996 | 4,685 / 5,031 / 6,647 | 1,681 / 2,938 / 11,400 | 6,311 / 7,345 / 13,984 |
+| The carrier has `f + 1` signatures | 732 | 913 | 1,340 | 2,485 | 1,555 | 2,519 | 2,956 | 7,033 | 854 | 5,201 | 1,790 | 8,767 |
+| The venue has verified it | 737 | 924 | 1,344 | 2,489 | 1,564 | 2,516 | 2,944 | 7,040 | 863 | 4,804 | 1,754 | 6,461 |
+| Ordering's CPU: computing | 14.5% | 14.9% | 7.5% | 6.2% | 7.4% | 8.4% | 13.4% | 12.4% | 15.3% | 21.0% | 18.7% | 19.8% |
+| Ordering's CPU: receiving | 3.4% | 3.5% | 3.6% | 3.6% | 3.3% | 4.0% | 5.3% | 5.5% | 3.4% | 5.4% | 4.3% | 4.2% |
+| Ordering's CPU: sending | 2.4% | 2.5% | 2.3% | 2.0% | 2.3% | 3.5% | 5.9% | 6.5% | 2.5% | 5.8% | 5.2% | 5.2% |
+| Executing, on its own threads | 7.1% | 8.8% | 7.1% | 4.1% | 7.2% | 5.5% | 7.8% | 4.9% | 9.7% | 33.3% | 68.5% | 69.2% |
+| On disk: a sync is awaited | 7.6% | 7.9% | 3.1% | 2.8% | 3.8% | 7.3% | 13.2% | 16.9% | 6.6% | 21.1% | 17.6% | 20.2% |
+| The next vertex waits for a quorum's vertices | 91.3% | 90.5% | 96.2% | 72.0% | 95.3% | 71.2% | 11.8% | 8.8% | 83.9% | 77.5% | 76.6% | 72.6% |
+| The next vertex waits for the leader's vertex | 0.3% | 0.7% | 0.0% | 0.0% | 0.1% | 5.9% | 24.1% | 26.2% | 8.4% | 5.5% | 4.6% | 6.8% |
+| The next vertex waits for a timer | 0.1% | 0.1% | 0.1% | 0.1% | 0.2% | 12.9% | 10.5% | 11.1% | 0.3% | 0.9% | 0.5% | 0.8% |
+| **Why the last were last** | Distance | Upload, and a round missed | Slower machines | The fault's onset | Slower machines | Onset, and standbys | Waiting for liars | Undecided slots | Distance | Windows | Slower machines | A large venue's queue |
+
+The first five runs passed the lab's checks. In `national` we stopped the checker a minute after the trace, when four of the 16 venues' machines had finished, so its column is of their 289 cycles, which passed.
+The auction's largest cycle, of a million, took 13.7 s. A second run of `crash`, of 26 s with seed 7302, took 1,351 and 1,973.
+
+**The limit** is the speed of light over [these round trips](../../crates/settings/profiles/world.csv), for a median cycle, with free CPUs and disks: the batch goes to a leader in Virginia, and then two rounds of votes reach the venue's region.
+That is 124 + 270 ms, or 141 + 365 when all 101 survivors are needed. [With no leader at all](../../scripts/latency_model.py) it would be 334.
+An auction adds 0.6 µs to sign and upload each of the largest cycle's million, and at least as much to execute.
+
+## What it shows
+- **Healthy, the machines wait.** For 91% of the time a validator waits for a quorum's vertices, and its ordering thread is busy for 20%. The cycle is 1.8 times its limit. Only fewer hops can close that: the parcel takes 300 ms to reach an anchor, where light needs 124.
+  From 90% to the last machine is 66 ms, and no venue waits for it. São Paulo and Sydney are 63% of the last tenth, whose CPU use is only a tenth above their neighbours'.
+- **With 49 down, the tail is everything.** Every survivor is needed, so a round takes 245 ms where light needs 155. We traced 37 rounds of the second run backwards, by the last vertex that each signer awaited.
+  The path kept passing through six machines, which had waited 26 to 52 s for their hosts. On it a sync took about 50 ms, where the median of all was 6.
+  **A wrong guess:** we took this for a regression, since protocol 10 had taken [1,166](protocol-10-on-many-machines.md). The trace points at the hosts, but protocol 10 was not run beside it.
+  A real committee has slow disks too. Taking the sync off each round's path is the cut that this suggests.
+- **Under `spoil`, coordination is the cost.** Rounds take over 500 ms, and the slowest cycles wait 5.7 s between their certificates and being ordered.
+- **An auction waits for windows.** The last batch of the largest cycle reached its carrier after 10.6 s, and others' parcels left after 3.6 s. Copies were 33% of what was committed.
+- **At national size the machines are busy.** Execution takes 69% of the time, or 3.4 µs of wall time for a transaction. Over the run it took 8 s on the quickest machine and 32 s on the slowest, which fell 10 s behind. The largest venue's 118,000 waited up to 4 s for a parcel.
