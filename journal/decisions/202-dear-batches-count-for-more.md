@@ -1,6 +1,6 @@
 # Dear batches count for more, afterwards
 
-**State:** in force
+**State:** superseded by [342](342-pricing-a-batch-in-advance.md)
 **Area:** ledger
 **Decision:** Weights stay. Execution estimates what one batch of each height really cost, and carriers multiply that venue's weight by the ratio.
 **Cost:** A first burst is not held back.

@@ -1,7 +1,7 @@
 //! What the costliest nets take of a validator's processor, for each unit of their weight. A unit
 //! stands for 15 ns. The same trades as plain `settle`s are beside them.
 //!
-//! `cargo run --release -p tidewater-executor --example net_costs`
+//! `cargo run --release -p tidewater-executor --example net_costs [PART OF A ROW'S NAME]`
 
 use std::hint::black_box;
 use std::time::Duration;
@@ -174,7 +174,8 @@ fn net_of(trades: Vec<Transaction>) -> Net {
 
 fn main() {
     println!("{:24} {:>12} {:>12} {:>22}", "", "net, ns", "settles, ns", "131,072 trades, ms");
-    for shape in &SHAPES {
+    let wanted = std::env::args().nth(1).unwrap_or_default();
+    for shape in SHAPES.iter().filter(|shape| shape.name.contains(&wanted)) {
         let mut bench = Bench::new(shape.lines);
         let net = bench.cost(shape, |trades| vec![net_of(trades).into()]);
         let settles = bench.cost(shape, |trades| trades);

@@ -146,7 +146,8 @@ impl Page {
 
     /// How many of its profiles have no [`Common`] encoding, plus the meters that those list.
     pub fn own_entries(&self) -> usize {
-        self.own.iter().map(|profile| 1 + profile.meters().len()).sum()
+        let own = self.own.iter().map(|profile| 1 + profile.meters().len());
+        own.sum::<usize>() + self.first.meters().len()
     }
 
     pub fn runs(&self, common: &Common) -> Vec<ProfileRun> {
@@ -195,6 +196,12 @@ impl Page {
             return &self.own[own - 1];
         }
         &common.profiles[usize::from(self.slots[self.starts.rank(start) - own - 1])].0
+    }
+
+    /// The same, unless the profile is [`Common`].
+    pub fn get_own(&self, offset: usize) -> Option<&Profile> {
+        let Some(start) = self.starts.latest(offset) else { return Some(&self.first) };
+        self.own_starts.contains(start).then(|| &self.own[self.own_starts.rank(start) - 1])
     }
 
     pub fn extend(&mut self, count: usize, profile: &Profile, common: &mut Common) {

@@ -1,7 +1,7 @@
 # A `settle` can cost far more than its weight
 
 **State:** partly mended
-**Cost:** a venue whose batches reach many different meters and funders has a smaller rate limit; one batch of each height is decoded again
+**Cost:** a batch that reaches many different meters and funders takes more of its venue's rate limit
 
 ## How it showed
 [A benchmark](../../decisions/095-what-a-net-costs.md) gave each of a million accounts a meter, a funder and a meter on that. A `settle` of 16,384 scattered postings then took 19 times its weight on an idle machine, and about 50 times on a busy one. Every validator pays that.
@@ -10,11 +10,11 @@
 A posting weighs the same whether it moves one balance or four, and whether or not its profile is in the cache. Weight must be known from a batch's bytes, before it is ordered.
 
 ## The fix
-[A venue whose batch has cost several times its weight counts so many times](../../decisions/202-dear-batches-count-for-more.md) against its rate limit. In a model of ten carriers, a flood that is 16 times as dear then gets between half and twice the work of a plain one.
-It was not measured on real validators.
+[Each batch is priced before it is sent](../../decisions/342-pricing-a-batch-in-advance.md), from a copy of the profiles. At first its venue was [charged afterwards](../../decisions/202-dear-batches-count-for-more.md), which let a first
+window of 8 MiB through, or 2.4 s of work. Neither was measured on real validators.
 
 ## What is left
-A venue's first window of 8 MiB goes out before any of it has run, which by the benchmark is 2.4 s of work. Lying carriers obey no rate limit.
+Lying carriers obey no rate limit, and a height's cap counts only weight. Nothing is charged for a height that ends an asset's halt, which scans every page of profiles.
 
 One smaller step was built, and undone. A venue was charged 16 for each posting beyond eight a transaction, while parcels kept their weights, so that no header changed. The test below then passed.
 But by the benchmark's figures the worst `settle` would still cost 8 times its weight on an idle machine, and narrow ones 6 times, as now. A carrier's window also held three honest wide batches where it had held four.
@@ -38,8 +38,7 @@ These are from `tidewater-lab measure --validators 10 --seconds 12 --seeds 0..2`
 
 A count of each venue's meters, known in advance, was only argued. Any keeper can cap an honest venue on its own accounts, and so could shrink that venue's limit.
 
-Two ways remain, and neither was tried. A carrier could work out the surcharge when it admits a batch, from a copy of the profiles. Or a wide `settle` could read each profile once, as a `net` does. Only that would help against liars.
 
 ## The test
-`a_settle_is_charged_afterwards_for_each_balance_that_it_changes` and `a_flood_of_dear_batches_gets_about_as_much_work_as_any_flood_until_it_is_forgiven`. The first fails without the surcharge, and the second without the multiplier. No test covers the path from execution to the limiter.
+`a_settle_is_charged_in_advance_for_each_balance_that_it_changes` and `a_first_burst_of_dear_settles_is_held_back_by_what_it_will_cost`.
 `a_settle_weighs_at_least_a_posting_for_each_balance_that_it_changes`, in `crates/ledger/tests/nets.rs`, is expected to fail. It counts balances, since a test may not depend on speed.

@@ -4,16 +4,20 @@
 mod blocks;
 
 use std::collections::VecDeque;
+use std::hint::black_box;
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use bytes::Bytes;
 use cpu_time::{ProcessTime, ThreadTime};
 use serde::Serialize;
 use tidewater_executor::Executor;
 use tidewater_ledger::{Block, Executed, State, reference};
-use tidewater_types::{Batch, Chain, Digest, Position, SecretKey, Timestamp, UnpackedAllowance};
+use tidewater_types::{
+    Batch, Chain, Digest, HeightRecord, Outline, Position, SecretKey, Timestamp, UnpackedAllowance,
+};
 use tidewater_workload::Workload;
 use tidewater_workload::netting::{Netting, Shares};
 
@@ -36,9 +40,9 @@ pub struct Options {
 /// What one side took for each transaction.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Cost {
-    /// Wall time of execution.
+    /// Wall time of execution, with its undo log.
     pub execute_ns: f64,
-    /// Wall time of the state root, which is taken after every block.
+    /// Wall time of the state root and of a header's other digests, which are taken after every block.
     pub root_ns: f64,
     /// Wall time to make the venues' views, on a private chain.
     pub views_ns: f64,
@@ -177,14 +181,19 @@ impl Run<'_> {
             let batches = &arrived.pop_front().expect("at least one block arrives");
             let block = Block { time: Timestamp(0).into(), first_position: position, batches };
             let start = Instant::now();
-            let executed = side.execute(&mut state, block);
+            let (executed, undo) = state.with_undo(|state| side.execute(state, block));
             let middle = Instant::now();
             let root = side.root(&mut state);
-            hashing += middle.elapsed();
-            execution += middle - start;
             let last = Instant::now();
-            std::hint::black_box(state.secrets(batches, &executed.results, &[]));
-            viewing += last.elapsed();
+            let secrets = state.secrets(batches, &executed.results, &[]);
+            let views_took = last.elapsed();
+            let results = HeightRecord::tree_of(&executed.results, secrets.as_ref()).root();
+            let body = Outline::body(&Bytes::new(), batches, &executed.results);
+            black_box((undo, results, Batch::order_digest(batches), Outline::of(&body).digest()));
+            drop((body, state.tariff_change()));
+            hashing += middle.elapsed() - views_took;
+            execution += middle - start;
+            viewing += views_took;
 
             let aside = ThreadTime::now();
             position = executed.results.iter().fold(position, |at, r| at + r.outcomes.len() as u64);

@@ -4,7 +4,7 @@
 mod gathering;
 
 use crate::common::{World, batch, block, genesis, range, terms};
-use tidewater_ledger::{State, reference, rules};
+use tidewater_ledger::{State, Tariff, reference, rules};
 use tidewater_types::*;
 
 const LARGE: u32 = 131_072;
@@ -220,7 +220,7 @@ fn joined_nets_may_draw_for_more_accounts_than_one_receipt_can_list() {
 /// A `settle` whose every debit changes four balances: its weight, its surcharge, and the weight of a
 /// posting for each balance. Reading, writing and hashing those is most of what a transfer costs.
 fn costs_of_a_settle_on_credit_lines() -> [usize; 3] {
-    const MEMBERS: u32 = 200;
+    const MEMBERS: u32 = 2000;
     let members = (0..MEMBERS).map(|n| open_to_all(funded(1, 1, MEMBERS + n)));
     let accounts = members.chain([open_to_all(range(MEMBERS + 1, 0, 2, 9))]).collect();
     let state = &mut State::genesis(&genesis(3, 1, MEMBERS.into(), accounts));
@@ -231,8 +231,14 @@ fn costs_of_a_settle_on_credit_lines() -> [usize; 3] {
             [Transaction::Cap { account: AccountId(first + n), venue }, room]
         };
         let caps = Vec::from_iter((0..MEMBERS).flat_map(cap));
-        reference::execute(state, block(&[batch(terms(keeper, 0), &caps)]));
+        for (caps, nonce) in caps.chunks(1000).zip((0..).step_by(1000)) {
+            reference::execute(state, block(&[batch(terms(keeper, nonce), caps)]));
+        }
     }
+    let mut tariff = Tariff::default();
+    state.root();
+    tariff.apply(state.tariff_change().unwrap());
+    assert!(state.tariff_change().is_none());
     let debits = (0..MEMBERS).map(|n| Posting { account: AccountId(n), delta: -1 });
     let credit = Posting { account: AccountId(2 * MEMBERS), delta: MEMBERS.into() };
     let settle = [batch(terms(0, 0), &[Transaction::Settle(debits.chain([credit]).collect())])];
@@ -242,12 +248,21 @@ fn costs_of_a_settle_on_credit_lines() -> [usize; 3] {
     let due = changed * protocol::POSTING_WEIGHT as usize;
     let plain = [(2 * MEMBERS, -1), (MEMBERS, 1)]
         .map(|(n, delta)| Posting { account: AccountId(n), delta });
-    assert_eq!(state.surcharge(&batch(terms(2, 0), &[Transaction::Settle(plain.into())])), 0);
-    [weight_of(&settle[0]), state.surcharge(&settle[0]), due]
+    assert_eq!(tariff.surcharge(&batch(terms(2, 0), &[Transaction::Settle(plain.into())]), 0), 0);
+    let amendment =
+        batch(terms(1, 0), &[Transaction::Funder { account: AccountId(0), from: None }]);
+    assert!(tariff.surcharge(&amendment, 0) > 1024, "its whole page is hashed again");
+    // One account that is named again and again stays in the cache.
+    let busy =
+        [(0, -1), (2 * MEMBERS, 1)].map(|(n, delta)| Posting { account: AccountId(n), delta });
+    let busy = batch(terms(0, 0), &vec![Transaction::Settle(busy.into()); 1000]);
+    assert!((0..100).all(|salt| tariff.surcharge(&busy, salt) < weight_of(&busy) / 4));
+    let least = (0..100).map(|salt| tariff.surcharge(&settle[0], salt)).min().unwrap();
+    [weight_of(&settle[0]), least, due]
 }
 
 #[test]
-fn a_settle_is_charged_afterwards_for_each_balance_that_it_changes() {
+fn a_settle_is_charged_in_advance_for_each_balance_that_it_changes() {
     let [weight, surcharge, due] = costs_of_a_settle_on_credit_lines();
     assert!(weight + surcharge >= due);
 }

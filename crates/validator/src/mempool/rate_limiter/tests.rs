@@ -368,17 +368,3 @@ fn liars_hold_back_no_carriers_heaviest_batch() {
     let carried: usize = model.run(32).iter().sum();
     assert!(carried == 5 * MB, "known issue liars-use-up-a-venues-limit");
 }
-
-#[test]
-fn a_flood_of_dear_batches_gets_about_as_much_work_as_any_flood_until_it_is_forgiven() {
-    let flood = |times, rounds_before| {
-        let mut model = Model::new(10, MB, |_| {});
-        model.limiters.iter_mut().for_each(|limiter| limiter.note_dear(VenueId(0), times));
-        model.run(rounds_before);
-        model.hand(0, 10, 1000 * MB);
-        model.run(200).iter().sum::<usize>()
-    };
-    let (plain, dear) = (flood(1, 0), flood(16, 0));
-    assert!((plain / 2..2 * plain).contains(&(16 * dear)), "{dear} beside {plain}");
-    assert!(flood(2, DEAR_ROUNDS as usize) > plain * 9 / 10);
-}
