@@ -3,7 +3,6 @@
 //! The [`Queue`] holds them and chooses what goes into the next parcel, within the venues'
 //! [rate limits](rate_limiter). The [`Window`] and the [`Uplink`] say how large that parcel may be.
 
-mod copies;
 mod kinds;
 pub(crate) mod queue;
 pub(crate) mod rate_limiter;

@@ -176,51 +176,6 @@ fn a_hold_starts_again_when_nothing_could_be_carried() {
     assert_eq!([1199, 1200].map(|ms| pack(&mut queue, 0, ms)), [vec![], vec![0]]);
 }
 
-/// Copies nonces 0 and 3 in round 1. Then says in which round a third batch goes, which has this hold.
-fn round_of_the_next(under_way: usize, needless: &[(u64, u64)], hold_ms: u64) -> u64 {
-    let mut queue = queue();
-    queue.limiter.charge(slot(1, 1), VenueId(9), under_way);
-    queue.enter(Round(1), ms(0));
-    assert!([0, 3].iter().all(|nonce| submit(&mut queue, &batch(0, *nonce), 200)));
-    assert_eq!(pack(&mut queue, 0, 200), [0, 3]);
-    assert!(submit(&mut queue, &batch(1, 4), hold_ms));
-    let goes = |round: &u64| {
-        queue.enter(Round(*round), ms(200));
-        let seen = needless.iter().filter(|(at, _)| at == round);
-        seen.for_each(|(_, nonce)| queue.seen_elsewhere(&batch(0, *nonce)));
-        pack(&mut queue, 0, 200) == [4]
-    };
-    (2..100).find(goes).unwrap()
-}
-
-#[test]
-fn a_standby_rests_only_after_a_needless_copy_on_a_crowded_chain_and_not_for_long() {
-    assert_eq!(round_of_the_next(4 * MB, &[(2, 0)], 200), 18);
-    assert_eq!(round_of_the_next(4 * MB, &[(2, 0), (10, 0), (18, 3)], 200), 18);
-    assert_eq!(round_of_the_next(4 * MB, &[], 200), 2, "a carrier that only sits");
-    assert_eq!(round_of_the_next(3 * MB, &[(2, 0)], 200), 2, "a chain with room");
-    assert_eq!([0, 1].map(|hold_ms| round_of_the_next(4 * MB, &[(2, 0)], hold_ms)), [2, 2]);
-}
-
-/// Venue 1 has had less carried, so its batch goes first whenever a rest ends. That uses up the uplink, and liars copy it.
-#[test]
-fn one_venues_needless_copies_do_not_keep_a_standby_from_anothers_batch() {
-    let (mut queue, honest) = (queue(), batch(0, 0));
-    queue.limiter.charge(slot(1, 1), VenueId(0), 4 * MB);
-    assert!(submit(&mut queue, &honest, 200));
-    let goes = |&round: &u64| {
-        let (at_ms, hostile) = (round * 110, sized(1, round * 1024, 1024));
-        queue.enter(Round(round), ms(at_ms));
-        assert!(submit_at(&mut queue, &hostile, 20, at_ms - 20));
-        let capacity = Capacity { bytes: hostile.bytes().len(), ..AMPLE };
-        queue.pack(slot(round, 0), Round(0), capacity, |_| Elsewhere::Unseen, ms(at_ms));
-        queue.seen_elsewhere(&hostile);
-        queue.remove(&hostile);
-        queue.has_carried(&honest)
-    };
-    assert_eq!((1..1000).find(goes), Some(32));
-}
-
 /// In every round venue 1 hands in two batches, and the uplink has room for one. So every hold starts again.
 #[test]
 fn a_venue_that_keeps_the_uplink_full_does_not_keep_a_standby_from_anothers_batch() {
