@@ -370,9 +370,7 @@ None of this affects what a height orders or computes, so each operator may set 
 - **One rate limiter** bounds what each venue has under way at all carriers together. See below.
 - **Standbys hold back.** A hold starts again whenever the standby could not have carried anyway.
   A validator whose own queue for a venue is a second behind takes no standbys from it.
-- **A standby rests after a needless copy,** which is one of a batch that another carrier turns out to have carried too. For 16 rounds it then carries no copy
-  while 4 MiB or more are under way. Otherwise [copies feed an overload](../bugs/mempool/H13-overload-collapses.md). On so busy a chain, liars can thus add 16 rounds to the wait of a batch that they sit on,
-  or [32 with a hostile venue](../bugs/mempool/rests-keep-a-batch-out.md). No rest holds back a batch that is older than that.
+- **Standbys wait longer while the committee lags,** up to eightfold. Otherwise [copies feed an overload](../decisions/320-standbys-wait-for-a-busy-committee.md).
 - **None of these waits lasts for ever.** A venue's oldest batch is [forced](../bugs/mempool/a-standbys-wait-never-ends.md#the-fix) after 64 rounds, or more if it is heavy: it goes first, whatever its holds and the rate limiter say.
 - **A venue backs off as a whole** when every validator to which it has handed batches says to retry.
 

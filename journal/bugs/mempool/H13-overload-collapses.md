@@ -1,7 +1,7 @@
 # H13: Beyond its capacity, a chain that is short of CPU commits less
 
-**State:** partly mended
-**Cost:** while 4 MiB are under way, liars can add 16 rounds to the wait of a batch that they sit on, or 32 with a hostile venue; at 200,000 tx/s among 13, `smother` took p99 from 2.1 to 3.2 s, and at 40,000 nothing changed
+**State:** mended
+**Cost:** while the committee is short of CPU, a standby waits up to eight times as long for a carrier that sits on a batch
 
 ## How it showed
 On seven real processes, four times the capacity [lowered the rate by 30 to 45%](../../decisions/075-one-rate-limiter.md#the-result), and cycles waited 100 s. The simulator shows it with seven validators whose ordering
@@ -23,7 +23,9 @@ When execution or the uplink was the limit, the rate did not fall.
 
 A wait of 100 s is not a cause of its own. If four times the capacity is offered for 30 s, the last of it must wait that long.
 
-## The fix
+## The first fix
+Its first part has been [replaced](#the-second-fix).
+
 1. A standby that finds that another carrier also carried a batch which it copied **rests** for 16 rounds. It then copies nothing while 4 MiB are under way, which is about four times the usual at 40,000 tx/s.
    Liars cannot bring that about without a venue. When a rest ends all that is due may go, and [no rest holds back a batch for over 32 rounds](rests-keep-a-batch-out.md), so they can delay a batch and not stop it.
 2. What was lately certified also fades with time. Nothing changes while a height takes under 110 ms.
@@ -48,7 +50,7 @@ Commits come in bursts, so a figure of 15 s can be a tenth out. These are one ru
 Its narrowest margin is 31,823 against 30,000. Its runs, and those of the expected failure below, committed exactly the same when repeated on a busy machine.
 Beside the code: `a_standby_rests_only_after_a_needless_copy…` and `slow_heights_do_not_raise_the_limit`.
 
-## What is left
+## What that left
 Near its capacity, a larger committee still spends up to half its work on copies. Thirteen at 70 times the price, offered 50,000, carried 0.16 to 0.78 for each that committed, and committed 42,000 to 53,000, on twelve seeds at 5921227. Nothing stops copies below 4 MiB, and all that is due goes when a rest ends.
 Holding back more would let liars starve a venue. `costs::a_larger_committee_at_its_capacity_carries_few_copies` is expected to fail.
 
@@ -68,3 +70,7 @@ The rate also fell as an overload went on, and at 22 validators by over a quarte
 Those 22 now commit 67,000 of 70,000, 114,000 of 150,000 and 136,000 of 300,000, in the last 10 s of one run each.
 
 Nothing was run at 150. Where rounds alone fill the processors, as in [the check's runs there](../../reviews/runs-of-the-check.md#at-150-validators-at-97d446f), this fix may change little.
+
+## The second fix
+[Standbys wait for a busy committee](../../decisions/320-standbys-wait-for-a-busy-committee.md), and the rests are gone. `costs::a_larger_committee_at_its_capacity_carries_few_copies` passes on its twelve seeds.
+`costs::a_chain_that_is_short_of_cpu_is_about_as_quick_with_standbys_as_with_none` is new.

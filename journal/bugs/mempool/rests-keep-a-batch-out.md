@@ -1,7 +1,7 @@
 # One venue could keep standbys from ever carrying another's batch
 
-**State:** mended
-**Cost:** on a crowded chain a standby may copy a batch that it has held for 32 rounds, even while it rests
+**State:** gone, with [the rests](../../decisions/320-standbys-wait-for-a-busy-committee.md) and their test
+**Cost:** none
 
 ## How it showed
 In a script of one standby's queue, on a chain with 4 MiB under way. An honest venue's batch was not carried in 1,000 rounds. It was not played on a whole chain.
