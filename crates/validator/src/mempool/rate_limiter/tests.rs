@@ -1,5 +1,6 @@
 //! A model of the carriers alone. A round takes 100 ms and certifies a height. A parcel is seen by
-//! the others some rounds after it is sent, and is certified four rounds after that if the chain has room.
+//! the others some rounds after it is sent. It is common two rounds after that, and certified after two
+//! more if the chain has room.
 
 use std::collections::VecDeque;
 
@@ -82,6 +83,9 @@ impl Model {
             for (slot, charges) in seen {
                 charges.iter().for_each(|&(venue, weight)| limiter.charge(*slot, venue, weight));
             }
+            let common = self.parcels.iter().map(|(slot, _)| *slot);
+            let common = common.filter(|slot| slot.round.0 + self.unseen_rounds + 2 == round);
+            common.for_each(|slot| limiter.note_sure(slot));
         }
         let slot = |id| Slot { round: Round(round), author: ValidatorId(id as u16) };
         let honest = HONEST.map(|venue| (VenueId(venue), self.honest / 100));
@@ -201,7 +205,7 @@ fn the_largest_usual_cycle_goes_at_once_although_liars_have_used_up_its_limit() 
 }
 
 #[test]
-fn a_flood_keeps_to_its_rate_when_carriers_use_their_own_parts() {
+fn a_flood_keeps_to_its_rate_when_only_its_sure_parcels_count() {
     for validators in [7, 31, 150] {
         let mut model = Model::new(validators, 2 * MB, |_| {});
         model.hoard(0, 100 * MB);
@@ -217,7 +221,9 @@ fn on_a_full_chain_a_flood_has_at_most_two_limits_under_way() {
     for validators in [4, 31] {
         let mut model = Model::new(validators, 2 * MB, |_| {});
         model.capacity = 300 << 10;
-        model.limiters.iter_mut().for_each(|limiter| limiter.wary_until = Round(u64::MAX));
+        for limiter in &mut model.limiters {
+            limiter.wary_until.insert(VenueId(0), Round(u64::MAX));
+        }
         model.hand(0, usize::MAX, 1 << 40);
         for round in 0..1200 {
             model.step();
@@ -359,12 +365,11 @@ fn nothing_is_kept_of_a_venue_that_has_gone_quiet() {
 }
 
 #[test]
-#[should_panic(expected = "known issue liars-use-up-a-venues-limit")]
 fn liars_hold_back_no_carriers_heaviest_batch() {
     let mut model = Model::new(150, 40_000 * 40, |_| {});
     model.batch = MB;
     model.hoard(0, 100 * MB);
     model.hand(0, 5, MB);
     let carried: usize = model.run(32).iter().sum();
-    assert!(carried == 5 * MB, "known issue liars-use-up-a-venues-limit");
+    assert_eq!(carried, 5 * MB);
 }
