@@ -335,7 +335,7 @@ Idle peers do not count. Liars and a few slow honest validators [can keep this u
 | Round robin under a height's cap | `availability/round_robin` | A height weighs 16 MiB, and liars get a third of it | `a_carrier_of_full_heights_gets_no_more` |
 | A limit on a carrier's unordered parcels | `parcels/inbox` | For each carrier, 2 MiB held and 1 MiB waiting | `twice_its_window_unordered` |
 | A budget for waste | `parcels/waste` | For each carrier, 56 kB/s of batches that are repeated, or have been dead for 2 s | `replays_are_held_to_the_floor` |
-| Reading the small parcels of a carrier that is over that budget | `parcels/debtors` | An honest one still has 64 KiB a round read | `a_carrier_in_debt_has_a_light_parcel_read` |
+| Reading the clean parcels of a carrier that is over that budget | `parcels/waste` | Debt delays only parcels with waste | `a_carrier_in_debt_has_a_light_parcel_read` |
 | Standbys | `mempool/queue` | A carrier that sits on a batch costs one hold | `only_the_standbys_see_delay_a_batch` |
 | A carrier's window | `mempool/window` | A carrier has 1 MiB unordered, and half as much after each lapse | `a_carrier_sends_a_window_at_a_time` |
 | Dating parcels ahead after a lapse | `mempool/window` | A carrier that is up to eight rounds too slow still has its parcels ordered | `lapse_on_the_way_dates_them_ahead` |
@@ -390,8 +390,8 @@ can always have the whole 8 MiB under way. A parcel counts as at least 32 KiB. A
 the same moment, so it takes only a part of the room: `4/n` for a cycle that fits in that, and otherwise `1/n`, or its
 share of what the venue lately had certified if that is more.
 
-Liars can fill the left side with parcels that lapse. So for 1,024 rounds after another's parcel has lapsed, a carrier also goes on while
-the rule holds for its own parcels alone, against `1/n` of the limit. All those parts together are at most one more limit.
+Liars could fill the left side with parcels that they never let be ordered. So for 1,024 rounds after a parcel of a venue's has lapsed, or has not become common in ten rounds,
+others' parcels count against that venue only from when they are common or ordered.
 
 | At 150 validators, with rounds of 110 ms | 40,000 tx/s | 400,000 | 1,000,000 |
 | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Liars that hold many of a venue's batches can use up its rate limit
 
-**State:** partly mended
-**Cost:** all carriers together may send one `venue_window_mb` of a venue's in 64 rounds although it is over its limit; for 1,024 rounds after a parcel was overdue a flood gets up to about 20% more in a model, and on a full chain it can have twice as much under way
+**State:** mended
+**Cost:** once in 1,024 rounds, liars that hold a limit's worth of a venue's batches can delay it by ten rounds, or by a parcel's life if they let that become common; all carriers together may send one `venue_window_mb` of a venue's in 64 rounds although it is over its limit
 
 ## How it showed
 In a script at 64 validators with default settings. Liars held 400 small batches of a venue. They showed an honest carrier ten in each round, one to a parcel, and again when those had lapsed. Nobody else saw them, so none was ordered.
@@ -11,7 +11,9 @@ That carrier then took one more batch of the venue's, and did not carry it in 20
 [The rate limiter](../../../docs/design/protocol.md) counts a batch from when it is first seen in a parcel, and a parcel as at least 32 KiB. A lapse makes it unseen again.
 So liars that hold a limit's worth of live batches keep the venue at its limit without ever delivering one. On an idle chain that is 8 MiB, or 256 batches. A venue hands most batches to some liar, so a backlog gives them that.
 
-## The fix
+## The first fix
+Its second and third rules have been [replaced](#the-second-fix).
+
 1. [A batch that has waited for 64 rounds is forced](a-standbys-wait-never-ends.md#the-fix), whatever the limiter says. So none stays out for ever, but that alone left a trickle.
 2. For 1,024 rounds after another's parcel has gone unordered for ten, a carrier may also go on while **its own parcels keep to `1/n` of the limit**, by the same rule.
    No liar's parcel counts against that part. All the parts make one limit, so a liar that causes a lapse for a hostile venue gains it no more than that.
@@ -41,11 +43,13 @@ On a chain that could certify only 3 MiB/s, what was under way after 20 s was up
 **Not built.** Not counting a lapsed batch again still lets each batch of a large hoard count once. Not counting a carrier whose parcels lapse lets liars take turns, and stops counting honest carriers in an overload.
 Without the wait for a lapse the rule is simpler, but a flood's worst second then passed the 14 MiB that the model's test allows.
 
-## What is left
+## What that left
 - A batch of `k` parts goes at one carrier in `k`, and at the others waits for the next draw, or to be forced. At 150 validators on an idle chain the part is 55 KiB: a full batch of settles fits, and the widest does not.
 - The venue waits until the first parcel is overdue. That is ten rounds, where waiting for its lapse took up to 48. It then has one part for each honest validator that it hands batches to.
 
+## The second fix
+[A venue that has had an overdue parcel is charged only for sure ones](../../decisions/322-charging-for-sure-parcels.md). It then has its whole limit, for batches of any weight.
+
 ## The test
-In `crates/validator/tests`, with 31 validators, `hogging::liars_that_use_up_a_venues_limit_do_not_keep_its_batch_out_for_ever` fails with neither rule, and `nor_do_they_slow_it_to_a_trickle` without the second.
-Beside the limiter: `the_largest_usual_cycle_goes_at_once_although_liars…` and `a_flood_keeps_to_its_rate_when_carriers_use_their_own_parts`.
-For the third rule, `a_batch_that_is_heavier_than_a_carriers_part…` and `a_flood_of_batches_that_are_heavier…`. `liars_hold_back_no_batch_before_their_first_parcel_lapses` failed while the second rule waited for a lapse. `liars_hold_back_no_carriers_heaviest_batch` is expected to fail.
+In `crates/validator/tests`, with 31 validators, `hogging::liars_that_hold_a_venues_batches_add_no_round_to_its_wait` and the three around it.
+Beside the limiter, `liars_hold_back_no_carriers_heaviest_batch` was expected to fail.

@@ -1,7 +1,7 @@
 # A venue can put honest carriers in debt by handing the same batch to all of them
 
-**State:** open
-**Cost:** none yet
+**State:** mended
+**Cost:** a liar in debt can have each parcel that it sends hashed once, where it was only received
 
 ## How it showed
 An independent check looked for a way round [D8](D8-expiring-batches.md). No validator lies. One venue hands every validator the same heavy batches at the same moment, and another sends a cycle each second.
@@ -21,8 +21,8 @@ The aim is a median within 1.5 times the usual one. Every cycle committed. It wa
 All carry the batch before they see each other's parcels. Its fifth copy and later ones are waste, which is charged to their carriers as well as to the venue. Peers then leave those carriers' heavier parcels unread, with honest batches in them.
 With the budget for waste lifted, the fourth row's cycles took 650 / 730 ms. [The design foresaw this](../../decisions/058-a-pace-for-each-venue.md#what-a-hostile-venue-can-still-do), and nobody had measured it.
 
-## What is left
-All of it. The venue's rate limit and [the reading of debtors' parcels](liars-indebt-a-carrier.md) limit the harm. A peer cannot tell such a carrier from a liar that copies, and none of these is in the code:
+## What did not work
+A peer cannot tell such a carrier from a liar that copies.
 
 | Option | What stands in its way |
 | --- | --- |
@@ -30,5 +30,8 @@ All of it. The venue's rate limit and [the reading of debtors' parcels](liars-in
 | Read a debtor's clean parcels, however heavy | Tried: the median stayed 850 ms, and the longest rose from 1,770 to 3,410. |
 | Have a batch name its carriers | It changes what venues sign, and a venue could no longer try other carriers with the same batch. |
 
+## The fix
+[Debt delays only waste](../../decisions/321-debt-delays-only-waste.md), and a carrier keeps such a venue's batches out of the others' parcels.
+
 ## The test
-`copying::nor_do_the_same_batches_at_every_carrier`, in `crates/validator/tests/validator`, is the fourth row, and is expected to fail. The test before it has different batches.
+`copying::nor_do_the_same_batches_at_every_carrier`, in `crates/validator/tests/validator`, is the fourth row, and was expected to fail. The tests after it add deadlines, and a steady stream at a few carriers.

@@ -1,7 +1,7 @@
 //! Other carriers' parcels, from their arrival until they are checked.
 //!
 //! Carriers are served round robin, a bounded amount in each step. A carrier's parcels wait here while
-//! it is over its budget for waste, or while we hold too much of its weight that is not yet ordered.
+//! we hold too much of its weight that is not yet ordered, and those with waste while it is in debt.
 //! Both limits are local policy: another validator may acknowledge a parcel that this one does not.
 
 use std::collections::VecDeque;
@@ -17,13 +17,19 @@ const MAX_WAITING: usize = 32;
 /// A parcel's signatures are checked this many together, so that a false one ends the work early.
 pub const CHECKED_TOGETHER: usize = 256;
 
+#[derive(Clone)]
+pub(super) struct Waiting {
+    pub(super) parcel: Parcel,
+    /// The round from which it is due to be checked. That is usually when it came.
+    due: Round,
+    /// Whether a glance has found waste in it.
+    has_waste: bool,
+}
+
 pub(super) struct Inbox {
     /// The graph's round.
     pub(super) top: Round,
-    /// Each with the round from which it is due to be checked. That is usually when it came.
-    waiting: Vec<VecDeque<(Parcel, Round)>>,
-    /// The highest round of each carrier's that [`Inbox::glance`] has returned.
-    glanced: Vec<Round>,
+    waiting: Vec<VecDeque<Waiting>>,
     /// Until which round [`Inbox::take_stale`] gives nothing more of each carrier's.
     rests_until: Vec<Round>,
     /// The carriers that have any.
@@ -35,16 +41,8 @@ pub(super) struct Inbox {
 impl Inbox {
     pub(super) fn new(committee: Committee, me: ValidatorId) -> Self {
         let waiting = vec![VecDeque::new(); committee.size()];
-        let glanced = vec![Round(0); committee.size()];
-        let rests_until = glanced.clone();
-        Self {
-            top: Round(0),
-            waiting,
-            glanced,
-            rests_until,
-            carriers: ValidatorSet::default(),
-            turn: me,
-        }
+        let rests_until = vec![Round(0); committee.size()];
+        Self { top: Round(0), waiting, rests_until, carriers: ValidatorSet::default(), turn: me }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -52,23 +50,12 @@ impl Inbox {
     }
 
     pub(super) fn bytes(&self) -> usize {
-        self.waiting.iter().flatten().map(|(parcel, _)| parcel.bytes()).sum()
+        self.waiting.iter().flatten().map(|it| it.parcel.bytes()).sum()
     }
 
     /// Those who have a parcel waiting.
     pub(super) fn carriers(&self) -> ValidatorSet {
         self.carriers
-    }
-
-    /// Peeks at a carrier's next parcel of at most `bytes`, without removing it. No round is returned
-    /// twice.
-    pub(super) fn glance(&mut self, carrier: ValidatorId, bytes: usize) -> Option<Parcel> {
-        let glanced = &mut self.glanced[carrier.index()];
-        let is_new = |parcel: &&Parcel| parcel.slot().round > *glanced && parcel.bytes() <= bytes;
-        let due = self.waiting[carrier.index()].iter().filter(|(_, due)| *due <= self.top);
-        let parcel = due.map(|(parcel, _)| parcel).find(is_new)?;
-        *glanced = parcel.slot().round;
-        Some(parcel.clone())
     }
 
     /// Takes a carrier's oldest parcel, if that has waited for so many `rounds` and the carrier does not [rest](Self::rest).
@@ -79,9 +66,8 @@ impl Inbox {
         top: Round,
     ) -> Option<Parcel> {
         let rests_until = self.rests_until[carrier.index()];
-        take_first(&mut self.waiting[carrier.index()], |due| {
-            top >= rests_until.max(due) && top.since(due) >= rounds
-        })
+        let is_stale = |it: &Waiting| top >= rests_until.max(it.due) && top.since(it.due) >= rounds;
+        take_first(&mut self.waiting[carrier.index()], is_stale).map(|it| it.parcel)
     }
 
     pub(super) fn rest(&mut self, carrier: ValidatorId, until: Round) {
@@ -92,7 +78,7 @@ impl Inbox {
     pub(super) fn in_slot(&self, slot: Slot) -> Option<&Parcel> {
         self.waiting[slot.author.index()]
             .iter()
-            .map(|(parcel, _)| parcel)
+            .map(|it| &it.parcel)
             .find(|parcel| parcel.slot() == slot)
     }
 
@@ -100,33 +86,42 @@ impl Inbox {
     pub(super) fn add(&mut self, parcel: Parcel, due: Round, most_bytes: usize) -> u64 {
         let carrier = parcel.slot().author;
         let waiting = &mut self.waiting[carrier.index()];
-        waiting.push_back((parcel, due));
+        waiting.push_back(Waiting { parcel, due, has_waste: false });
         self.carriers.insert(carrier);
         let before = waiting.len();
         while waiting.len() > MAX_WAITING
-            || waiting.iter().map(|(parcel, _)| parcel.bytes()).sum::<usize>() > most_bytes
+            || waiting.iter().map(|it| it.parcel.bytes()).sum::<usize>() > most_bytes
         {
             waiting.pop_front();
         }
         (before - waiting.len()) as u64
     }
 
-    /// The oldest parcel of the next carrier that `may` have one checked, passing over any that
-    /// could no longer be acknowledged.
+    /// Takes back what [`Inbox::next`] has just given, since a glance has found waste in it.
+    pub(super) fn put_back_as_waste(&mut self, taken: Waiting) {
+        let carrier = taken.parcel.slot().author;
+        let waiting = &mut self.waiting[carrier.index()];
+        let place = waiting.iter().take_while(|it| it.has_waste).count();
+        waiting.insert(place, Waiting { has_waste: true, ..taken });
+        self.carriers.insert(carrier);
+    }
+
+    /// The next carrier's oldest parcel that `may` be checked, given whether it is known to have
+    /// waste. It passes over any that could no longer be acknowledged.
     pub(super) fn next(
         &mut self,
-        may: impl Fn(ValidatorId) -> bool,
+        may: impl Fn(ValidatorId, bool) -> bool,
         store: &ParcelStore,
         resume: &Resume,
-    ) -> Option<Parcel> {
+    ) -> Option<Waiting> {
         let (before, after): (Vec<_>, Vec<_>) =
             self.carriers.iter().partition(|id| *id <= self.turn);
         for carrier in after.into_iter().chain(before) {
             let waiting = &mut self.waiting[carrier.index()];
-            waiting.retain(|(parcel, _)| {
+            waiting.retain(|Waiting { parcel, .. }| {
                 resume.is_open(parcel.slot()) && !store.has_checked_slot(parcel.slot())
             });
-            let parcel = take_first(waiting, |due| due <= self.top && may(carrier));
+            let parcel = take_first(waiting, |it| it.due <= self.top && may(carrier, it.has_waste));
             if waiting.is_empty() {
                 self.carriers.remove(carrier);
             }
@@ -139,12 +134,9 @@ impl Inbox {
     }
 }
 
-fn take_first(
-    waiting: &mut VecDeque<(Parcel, Round)>,
-    may: impl Fn(Round) -> bool,
-) -> Option<Parcel> {
-    let place = waiting.iter().position(|(_, due)| may(*due))?;
-    waiting.remove(place).map(|(parcel, _)| parcel)
+fn take_first(waiting: &mut VecDeque<Waiting>, may: impl Fn(&Waiting) -> bool) -> Option<Waiting> {
+    let place = waiting.iter().position(may)?;
+    waiting.remove(place)
 }
 
 /// Whether the carrier's signature on the parcel is valid, and so is every signature on its batches.

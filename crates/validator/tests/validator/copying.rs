@@ -1,6 +1,8 @@
 //! A venue chooses who is handed its batches, and so can have every honest carrier carry the same ones.
 
-use tidewater_types::{AccountId, Batch, BatchTerms, Nonce, Posting, Transaction, VenueId};
+use tidewater_types::{
+    AccountId, Batch, BatchTerms, Nonce, Posting, Timestamp, Transaction, VenueId,
+};
 use tidewater_validator::Tuning;
 
 use crate::network::{Network, cosigner_key};
@@ -8,31 +10,53 @@ use crate::network::{Network, cosigner_key};
 const CYCLES: u64 = 10;
 const BATCHES_IN_A_CYCLE: u64 = 8;
 
-/// How long each of venue 0's cycles takes, shortest first, while venue 1 hands every validator four heavy batches
-/// every 2 s. They are the same four for all, or different ones for each. No validator lies.
-fn cycles_ms(size: u16, are_the_same: bool) -> Vec<u64> {
+/// What venue 1 hands to validators.
+#[derive(Clone, Copy)]
+struct Flood {
+    /// Whether they all get the same batches, or each gets different ones.
+    are_the_same: bool,
+    /// How many validators get them. Those are the ones that venue 0 uses first.
+    carriers: u16,
+    batches: usize,
+    every_ms: u64,
+    /// In each of a batch's two transactions.
+    postings: u32,
+    has_deadline: bool,
+}
+
+const HEAVY: Flood = Flood {
+    are_the_same: true,
+    carriers: u16::MAX,
+    batches: 4,
+    every_ms: 2000,
+    postings: 16_384,
+    has_deadline: false,
+};
+
+/// How long each of venue 0's cycles takes beside that flood, shortest first. No validator lies.
+fn cycles_ms(size: u16, flood: Flood) -> Vec<u64> {
     let mut network = Network::of(size);
     (network.world, network.tuning) = (true, Tuning::default());
     (0..size).for_each(|id| network.start(id));
     network.run_ms(3000);
     let posting = |account| Posting { account: AccountId(account), delta: 1 << 20 };
-    let wide = vec![Transaction::Settle((0..16_384).map(posting).collect()); 2];
+    let wide = vec![Transaction::Settle((0..flood.postings).map(posting).collect()); 2];
     let trades = vec![Transaction::Settle((70_000..70_004).map(posting).collect()); 1024];
     let (chain, mut nonces) = (network.chain.clone(), (0..).step_by(2));
+    let deadline = flood.has_deadline.then(|| Timestamp(network.now_ms() + 100_000).into());
     let mut sign = || {
         let venue = VenueId(1);
         let first_nonce = Nonce(nonces.next().unwrap());
-        let terms =
-            BatchTerms { chain: chain.id(), venue, first_nonce, deadline: None, after: None };
+        let terms = BatchTerms { chain: chain.id(), venue, first_nonce, deadline, after: None };
         Batch::sign(&chain, &cosigner_key(), terms, &wide).unwrap()
     };
     let mut seen = network.height(0);
     let mut committed_at = vec![None; (CYCLES * BATCHES_IN_A_CYCLE) as usize];
     for now in (0..1000 * CYCLES + 60_000).step_by(10) {
-        for _ in (0..4).filter(|_| now % 2000 == 0) {
+        for _ in (0..flood.batches).filter(|_| now % flood.every_ms == 0) {
             let shared = sign();
-            for id in 0..size {
-                network.offer(id, &if are_the_same { shared.clone() } else { sign() }, 0);
+            for id in 0..size.min(flood.carriers) {
+                network.offer(id, &if flood.are_the_same { shared.clone() } else { sign() }, 0);
             }
         }
         let cycle = now / 1000;
@@ -66,15 +90,27 @@ fn cycles_ms(size: u16, are_the_same: bool) -> Vec<u64> {
 
 #[test]
 fn different_batches_at_every_carrier_delay_no_other_venue() {
-    let cycles = cycles_ms(16, false);
+    let cycles = cycles_ms(16, Flood { are_the_same: false, ..HEAVY });
     assert!(cycles.iter().all(|ms| *ms < 1000), "{cycles:?}");
 }
 
 /// All carry them before they see each other's parcels, and the fifth copy and later ones are charged to their carriers as waste.
 #[test]
-#[should_panic(expected = "known issue one-batch-indebts-every-carrier")]
 fn nor_do_the_same_batches_at_every_carrier() {
-    let cycles = cycles_ms(16, true);
-    let is_quick = cycles.iter().all(|ms| *ms < 1000);
-    assert!(is_quick, "known issue one-batch-indebts-every-carrier: {cycles:?}");
+    let cycles = cycles_ms(16, HEAVY);
+    assert!(cycles.iter().all(|ms| *ms < 1000), "{cycles:?}");
+}
+
+#[test]
+fn the_same_batches_with_deadlines_delay_no_other_venue() {
+    let cycles = cycles_ms(16, Flood { has_deadline: true, ..HEAVY });
+    assert!(cycles.iter().all(|ms| *ms < 1000), "{cycles:?}");
+}
+
+/// These come in every round, so a carrier has some to pack whenever an honest batch comes.
+#[test]
+fn a_stream_of_the_same_batches_at_another_venues_carriers_does_not_delay_it() {
+    let stream = Flood { carriers: 12, batches: 1, every_ms: 100, postings: 2048, ..HEAVY };
+    let cycles = cycles_ms(31, stream);
+    assert!(cycles.iter().all(|ms| *ms < 1000), "{cycles:?}");
 }

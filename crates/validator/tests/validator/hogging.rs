@@ -3,14 +3,18 @@
 use std::ops::Range;
 
 use tidewater_consensus::Resume;
-use tidewater_types::{Batch, Transaction};
+use tidewater_types::{AccountId, Batch, Posting, Transaction};
 use tidewater_validator::Message;
 
 use crate::network::Network;
 
 /// The honest validators have run until parcels can lapse. Returns the liars too.
 fn running(size: u16) -> (Network, Range<u16>) {
-    let mut network = Network::of(size);
+    started(Network::of(size))
+}
+
+fn started(mut network: Network) -> (Network, Range<u16>) {
+    let size = network.chain.committee().size() as u16;
     let liars = network.chain.committee().quorum() as u16..size;
     (0..liars.start).for_each(|id| network.start(id));
     while network.status(0).round.0 < 40 {
@@ -54,14 +58,56 @@ fn nor_do_they_slow_it_to_a_trickle() {
     assert!(are_ordered_beside_a_hoard(10));
 }
 
+fn collected(network: &Network) -> u64 {
+    let last = network.records(0).next_back().unwrap();
+    Resume::decode(&network.chain, &last.resume).unwrap().collected.0
+}
+
+/// How many rounds validator 0 takes over eight batches of 200 kB of weight. In each round the liars
+/// show so many validators the venue's hoard, in parcels that name the round that `named` gives.
+fn rounds_beside_a_hoard(shown_to: u16, named: fn(&Network) -> u64) -> u64 {
+    let mut network = Network::of(31);
+    network.tuning.queue_bytes = 8 << 20;
+    let (mut network, liars) = started(network);
+    let posting = |account| Posting { account: AccountId(account), delta: i64::MAX };
+    let wide = [Transaction::Settle((0..12_000).map(posting).collect())];
+    let signed = Vec::from_iter((0..408).map(|nonce| network.batch(nonce, u64::MAX, &wide)));
+    let (hoard, new) = signed.split_at(400);
+    let has_all = |round: &u64| {
+        for (liar, batch) in liars.clone().zip(&hoard[*round as usize % 40 * 10..]) {
+            let parcel = network.parcel(named(&network), liar, &[batch.bytes().clone()]);
+            network.tell(liar, 0..shown_to, Message::Parcel(parcel));
+        }
+        if *round == 80 {
+            new.iter().for_each(|batch| network.submit(0, batch, 0));
+        }
+        while network.status(0).round.0 <= *round {
+            network.run_ms(10);
+        }
+        network.overhear();
+        let results = network.records(0).flat_map(|record| &record.results);
+        results.filter(|result| result.first_nonce.0 >= 400).count() == new.len()
+    };
+    (40..180).find(has_all).expect("they are ordered") - 80
+}
+
+#[test]
+fn liars_that_hold_a_venues_batches_add_no_round_to_its_wait() {
+    let current = |network: &Network| network.status(0).round.0;
+    assert_eq!(rounds_beside_a_hoard(1, current), rounds_beside_a_hoard(0, current));
+}
+
+/// All acknowledge those, too late for any height to order them.
+#[test]
+fn liars_gain_nothing_by_showing_everyone_parcels_that_are_about_to_lapse() {
+    let dying = |network: &Network| collected(network) + 3;
+    assert_eq!(rounds_beside_a_hoard(21, dying), rounds_beside_a_hoard(0, dying));
+}
+
 /// The liar's parcel is about to lapse, and the next comes in the very step in which it does. That passes for the first sighting.
 #[test]
 fn a_liar_cannot_renew_a_standbys_wait_for_ever() {
     let (mut network, liars) = running(16);
-    let collected = |network: &Network| {
-        let last = network.records(0).next_back().unwrap();
-        Resume::decode(&network.chain, &last.resume).unwrap().collected.0
-    };
     let before = collected(&network);
     while collected(&network) == before {
         network.run_ms(10);

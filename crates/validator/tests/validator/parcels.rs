@@ -401,6 +401,22 @@ fn a_carrier_in_debt_has_a_light_parcel_read_if_it_holds_no_waste() {
 }
 
 #[test]
+fn a_carrier_in_debt_has_a_heavy_parcel_read_at_once_if_it_holds_no_waste() {
+    let (mut network, mut liars) = in_debt();
+    let posting = |account| Posting { account: AccountId(account), delta: i64::MAX };
+    let wide = [Transaction::Settle((0..14_000).map(posting).collect())];
+    let [_, cosigned] = draft_and_cosigned(&network);
+    let batches = [network.batch(1, u64::MAX, &wide), cosigned];
+    for batch in &batches {
+        assert_eq!(Batch::glance(batch.bytes()), Some((*batch.terms(), batch.digest())));
+    }
+    let clean = network.parcel(liars.round, 9, &batches.map(|batch| batch.bytes().clone()));
+    carry(&mut network, &clean, 8..9);
+    liars.run_ms(&mut network, 500, HONEST, &[]);
+    assert_eq!(network.acknowledgers(&clean).len(), 1);
+}
+
+#[test]
 fn a_parcel_that_was_left_unread_is_not_fetched_when_it_is_ordered() {
     let (mut network, mut liars) = in_debt();
     let dead = network.batch(1, 0, &[Transaction::Noop {}]).bytes().clone();
