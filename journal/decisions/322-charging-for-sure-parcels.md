@@ -28,3 +28,5 @@ Only the last was built.
 - **Waiting out the 1,024 rounds** gains the liars the first wait again.
 
 The limiter's model keeps its bounds on a flood with the rule on: `a_flood_keeps_to_its_rate_when_only_its_sure_parcels_count`, and `on_a_full_chain_a_flood_has_at_most_two_limits_under_way`.
+
+**A wrong guess** was that the later news would cost nothing. Heavy batches go by a draw in each round, so a flood of them began with 33 MiB, and went on at 5.6 MiB a second where 4 is the bound. Such a venue's draws now last three rounds.

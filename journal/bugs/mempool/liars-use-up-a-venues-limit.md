@@ -1,6 +1,6 @@
 # Liars that hold many of a venue's batches can use up its rate limit
 
-**State:** mended
+**State:** partly mended
 **Cost:** once in 1,024 rounds, liars that hold a limit's worth of a venue's batches can delay it by ten rounds, or by a parcel's life if they let that become common; all carriers together may send one `venue_window_mb` of a venue's in 64 rounds although it is over its limit
 
 ## How it showed
@@ -48,8 +48,9 @@ Without the wait for a lapse the rule is simpler, but a flood's worst second the
 - The venue waits until the first parcel is overdue. That is ten rounds, where waiting for its lapse took up to 48. It then has one part for each honest validator that it hands batches to.
 
 ## The second fix
-[A venue that has had an overdue parcel is charged only for sure ones](../../decisions/322-charging-for-sure-parcels.md). It then has its whole limit, for batches of any weight.
+[A venue that has had an overdue parcel is charged only for sure ones](../../decisions/322-charging-for-sure-parcels.md). It then has its whole limit.
+A batch that is too heavy for a quarter of the carriers to send at once goes by lot, and such a venue's lots are drawn a third as often.
 
 ## The test
 In `crates/validator/tests`, with 31 validators, `hogging::liars_that_hold_a_venues_batches_add_no_round_to_its_wait` and the three around it.
-Beside the limiter, `liars_hold_back_no_carriers_heaviest_batch` was expected to fail.
+Beside the limiter, `liars_hold_back_no_carriers_heaviest_batch` is expected to fail.
