@@ -8,6 +8,9 @@
 //! Validators fail together, and the client is not told which share a region or a provider. So
 //! when any one goes down or comes back, it checks them all: a **sweep**.
 //!
+//! Where validators or the venue are short of CPU, some check is always late, and sweeps would take
+//! much of what CPU is left. So checks are given longer while most answers come late.
+//!
 //! Whatever validators do, each has at most one check under way, and there is at most one sweep
 //! in each [`CHECK_TIMEOUT`]. At 150 validators that is 85 checks a second, beside those for parts.
 
@@ -27,6 +30,10 @@ const ROTATION_GAP: Duration = Duration::from_millis(100);
 const CHECKS_OF_ALL_VENUES_PER_S: u32 = 250;
 /// What is allowed for a check beyond two round trips, for queues and scheduling at both ends.
 const SLACK: Duration = Duration::from_millis(50);
+/// The slack grows by this many times the median lateness of the answers. The slowest of a
+/// thousand is about ten times as late as the median, and the usual round trips allow for the rest.
+const SLACK_FOR_LATENESS: u32 = 8;
+const MOST_SLACK: Duration = Duration::from_secs(1);
 /// How many round trips are remembered for each validator.
 const SAMPLES: usize = 8;
 /// This many are taken at once, since the first are slowed by all the other handshakes.
@@ -45,6 +52,7 @@ pub struct Health {
     /// Who is next in the rotation, and when.
     rotation: (usize, Instant),
     rotation_gap: Duration,
+    slack: Duration,
     wants_sweep: bool,
     next_sweep_at: Instant,
 }
@@ -52,6 +60,11 @@ pub struct Health {
 #[derive(Clone, Default)]
 struct Peer {
     round_trips: VecDeque<Duration>,
+    /// Their median, and by how much the last exceeded the least.
+    usual: Option<Duration>,
+    lateness: Duration,
+    /// Whether it is down only since the check that is under way is late.
+    is_only_late: bool,
     /// When the check that is under way began.
     asked_at: Option<Instant>,
     /// How many bytes of parts that check, or the next, may be queued behind.
@@ -60,10 +73,17 @@ struct Peer {
 
 impl Peer {
     /// When its check will be late. Nothing is expected of one that has never answered.
-    fn late_at(&self) -> Option<Instant> {
+    fn late_at(&self, slack: Duration) -> Option<Instant> {
         let asked_at = self.asked_at?;
         let round_trips = flights(self.uploaded_bytes) + 1;
-        Some(asked_at + round_trips * median(&self.round_trips)? + SLACK)
+        Some(asked_at + round_trips * self.usual? + slack)
+    }
+
+    fn measured(&mut self, round_trip: Duration) {
+        remember(&mut self.round_trips, round_trip, SAMPLES);
+        self.usual = median(&self.round_trips);
+        self.lateness =
+            round_trip - self.round_trips.iter().copied().fold(round_trip, Duration::min);
     }
 }
 
@@ -77,6 +97,7 @@ impl Health {
             wanted: (0..validators as u16).map(ValidatorId).collect(),
             rotation: (first % validators, now + ROTATION_GAP),
             rotation_gap: ROTATION_GAP,
+            slack: SLACK,
             wants_sweep: false,
             next_sweep_at: now,
         }
@@ -121,9 +142,10 @@ impl Health {
     pub fn start_checks(&mut self, now: Instant) -> ValidatorSet {
         for id in self.ids() {
             if !self.down.contains(id)
-                && self.peers[id.index()].late_at().is_some_and(|at| at <= now)
+                && self.peers[id.index()].late_at(self.slack).is_some_and(|at| at <= now)
             {
                 self.set_up(id, false);
+                self.peers[id.index()].is_only_late = true;
             }
         }
         if self.wants_sweep && self.next_sweep_at <= now {
@@ -145,7 +167,7 @@ impl Health {
     /// When to call [`Health::start_checks`] if nothing happens first.
     pub fn deadline(&self) -> Instant {
         let up = self.ids().filter(|&id| !self.down.contains(id));
-        let late = up.filter_map(|id| self.peers[id.index()].late_at());
+        let late = up.filter_map(|id| self.peers[id.index()].late_at(self.slack));
         late.chain(self.wants_sweep.then_some(self.next_sweep_at))
             .fold(self.rotation.1, Instant::min)
     }
@@ -164,16 +186,29 @@ impl Health {
 
     /// A validator has answered its check, and says whether it is fit to carry.
     pub fn answered(&mut self, id: ValidatorId, round_trip: Duration, is_fit: bool) {
+        let peer = &self.peers[id.index()];
+        // Whoever was late together with it has a check under way too, so a sweep would find nothing.
+        if is_fit && peer.is_only_late {
+            self.down.remove(id);
+        }
         self.set_up(id, is_fit);
         let peer = &mut self.peers[id.index()];
         peer.asked_at = None;
         // A check that waited behind an upload says nothing about distance.
         if std::mem::take(&mut peer.uploaded_bytes) == 0 {
-            remember(&mut peer.round_trips, round_trip, SAMPLES);
+            peer.measured(round_trip);
         }
         if peer.round_trips.len() < FIRST_SAMPLES {
             self.wanted.insert(id);
         }
+        self.slack = MOST_SLACK.min(SLACK + SLACK_FOR_LATENESS * self.median_lateness());
+    }
+
+    /// Liars are too few to raise it beyond an honest validator's.
+    fn median_lateness(&self) -> Duration {
+        let mut all = Vec::from_iter(self.ids().map(|id| self.peers[id.index()].lateness));
+        let middle = (all.len() - 1) / 2;
+        *all.select_nth_unstable(middle).1
     }
 
     /// A check has failed, or has been given up.
@@ -192,6 +227,7 @@ impl Health {
         if !self.members.contains(id) {
             return;
         }
+        self.peers[id.index()].is_only_late = false;
         self.wants_sweep |= is_up == self.down.contains(id);
         if is_up {
             self.down.remove(id);
@@ -251,6 +287,46 @@ mod tests {
         assert_eq!(health.down(), set([16]));
         run(&mut health, &mut now, ms(2 * 68 + 50), dark);
         assert_eq!(health.down(), dark);
+    }
+
+    /// Runs for 20 s, while each answer takes `late_ms` longer than usual. Says how many checks began.
+    fn run_late(
+        health: &mut Health,
+        now: &mut Instant,
+        mut late_ms: impl FnMut(u16) -> u64,
+    ) -> usize {
+        let (mut answers, mut begun) = (Vec::new(), 0);
+        for _ in 0..20_000 {
+            for id in health.start_checks(*now).iter() {
+                let takes = round_trip(id) + ms(late_ms(id.0));
+                answers.push((*now + takes, id, takes));
+                begun += 1;
+            }
+            *now += ms(1);
+            for (_, id, takes) in answers.extract_if(.., |(at, ..)| *at <= *now) {
+                health.answered(id, takes, true);
+            }
+        }
+        begun
+    }
+
+    #[test]
+    fn a_committee_that_is_short_of_cpu_is_not_swept_again_and_again() {
+        let (mut now, mut turns) = (Instant::now(), 0..);
+        let mut health = virginia(150, now).health;
+        let late_ms = |_| [5, 40, 10, 30, 200, 20, 80][turns.next().unwrap() % 7];
+        let (checks, rotation) = (run_late(&mut health, &mut now, late_ms), 200);
+        assert!(checks <= rotation + 2 * 150, "{checks}");
+    }
+
+    #[test]
+    fn liars_that_answer_late_do_not_hide_a_validator_that_goes_dark() {
+        let mut now = Instant::now();
+        let mut health = virginia(150, now).health;
+        run_late(&mut health, &mut now, |id| if id > 100 { 1500 } else { 0 });
+        health.sending(ValidatorId(16), 22_000);
+        run(&mut health, &mut now, ms(54), set([16]));
+        assert!(health.down().contains(ValidatorId(16)));
     }
 
     #[test]
