@@ -53,6 +53,6 @@ At `06cb2c21`, seed 9800024 with 28 validators and `--rigour cargo` [passed its 
 Protocol 11 changed every simulated chain's id, and so its leaders, and three tests then failed. The attack `links-10-0` made a cycle wait 5.6 s where 4.5 s is allowed, and `spoil` at 31 validators 5.03 s where 5 s is.
 In the third, `lead-twins` on the next core led to no conviction. None was traced, and nothing was mended: simulated chains were given their earlier ids back, and with those draws all three pass under the new rules.
 
-Those draws are now played too, and [the third was no bug](../../reviews/restoring-the-fault-tests.md). `such_convictions_keep_the_target_whichever…` is expected to fail, and so is `leaders_that_use_up_every_wait…`, in which `usurp` has the first four leaders.
+Those draws are now played too, and [the third was no bug](../../reviews/restoring-the-fault-tests.md). `such_convictions_keep_the_target_whichever…` was expected to fail by 30 ms. It has passed since standbys wait for a busy committee, and 80 draws took 4.8 s at most, which may be chance. Still expected to fail is `leaders_that_use_up_every_wait…`, in which `usurp` has the first four leaders.
 Since the first primaries retire at round 64, the attack on links takes at most 3.7 s in 96 draws, and its test must pass. That mends nothing: liars can be the next primaries too.
 So is `a_liar_that_follows_a_failed_leader…`, which is seed 9800024 again: it passed its bound in 3 draws of 16.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rayon::prelude::*;
 use tidewater_sim::{
     Bounds, Count, Figures, Plan, Promise, Rigour, Tally, Traitor, Violation, simulate, sweep,
 };
@@ -35,17 +36,15 @@ fn a_conviction_in_every_third_round_does_not_keep_the_slots_undecided() {
     assert!(keeps_the_target(Spoil, 31, 9).of(Count::Convictions) >= 5);
 }
 
-/// Only some draws of the leaders pass the target, and the first that does ends the test.
 #[test]
-#[should_panic(expected = "known issue C5")]
 fn such_convictions_keep_the_target_whichever_leaders_are_drawn() {
-    for renamings in 0..20 {
+    (0..20).into_par_iter().for_each(|renamings| {
         let plan = Plan { version_in_id: 11, renamings, ..among(Spoil, 31, 9) };
         let figures = Figures::of(&plan, ONSET, 12 * TARGET);
         assert!(figures.violation.is_none() && figures.unanswered == 0, "{figures}");
         let longest = Duration::from_millis(figures.longest_ms());
-        assert!(longest <= TARGET, "known issue C5: {renamings}: {figures}");
-    }
+        assert!(longest <= TARGET, "{renamings}: {figures}");
+    });
 }
 
 /// With fewer validators two full vertices fit one share.

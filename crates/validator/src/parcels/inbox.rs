@@ -53,6 +53,11 @@ impl Inbox {
         self.waiting.iter().flatten().map(|it| it.parcel.bytes()).sum()
     }
 
+    /// The same without the parcels that are known to have waste, which may never be checked.
+    pub(super) fn clean_bytes(&self) -> usize {
+        self.waiting.iter().flatten().filter(|it| !it.has_waste).map(|it| it.parcel.bytes()).sum()
+    }
+
     /// Those who have a parcel waiting.
     pub(super) fn carriers(&self) -> ValidatorSet {
         self.carriers
