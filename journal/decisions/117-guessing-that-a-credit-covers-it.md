@@ -47,7 +47,7 @@ balances, and another third stand behind stores to lanes that other cores have r
 
 A `net` runs on one thread, at about 200 ns a trade, so `netting` gains only in hashing: 1.1 times.
 
-[A later trial](../set-aside/screening.md) has figures from an idle machine, and a design with no lanes.
+[A later trial](343-screening-side-by-side.md) has figures from an idle machine, and a design with no lanes.
 
 ## Wrong guess
 We expected the filters to help `short-maker`, whose maker is always credited. They make every one of its failures a second execution, as the exact read did before.

@@ -63,6 +63,21 @@ fn check_seed(seed: u64, world: fn(u64, u32) -> World) {
     assert!(pair.executor.stats().max_executions <= MAX_EXECUTIONS);
 }
 
+/// Two or three threads never guess, so every large window is screened.
+#[test]
+fn screened_blocks_agree_under_decrees_suspensions_and_amendments() {
+    for seed in 0..16 {
+        let (mut world, mut politics) = (World::new(seed, 30), Politics::new(seed));
+        let mut pair = Pair::new(&with_council(world.genesis.clone()), 2 + seed as usize % 2);
+        for number in 0..BLOCKS_A_SEED {
+            let mut batches = world.batches(3000);
+            politics.meddle(&pair.state.council().unwrap().clone(), &mut batches);
+            assert!(pair.results_agree(&batches), "seed {seed}, block {number}");
+            assert!(pair.roots_agree(), "seed {seed}, root {number}");
+        }
+    }
+}
+
 /// A snapshot is under way meanwhile, and must not notice.
 #[test]
 fn what_any_number_of_threads_has_done_can_be_wound_back() {

@@ -111,12 +111,16 @@ impl Balances {
         }
     }
 
-    /// Starts loading all that [`Self::add`] will touch for `account`, which exists.
+    /// Starts loading all that [`Self::add`] will touch for `account`, which need not exist.
     #[inline]
     pub fn prefetch_to_add(&self, account: AccountId) {
         let number = shard::number(account);
-        prefetch_to_write(shard::balance(&self.memory.shards()[number], account));
-        prefetch_to_write(&self.changes[number]);
+        if let Some((shard, changes)) =
+            self.memory.shards().get(number).zip(self.changes.get(number))
+        {
+            prefetch_to_write(shard::balance(shard, account));
+            prefetch_to_write(changes);
+        }
     }
 
     /// Adds `delta` to `account`, which exists, and returns its balance before. The sum is modulo

@@ -1,10 +1,14 @@
 # Screening side by side, and applying in order
 
-**This is not in the product.** It was measured too late for the release. [The patch](screening.patch) is a trial, whose parts are chosen by letters in the variable `TRIAL`.
-Every run below gave the reference's outcomes and roots. The executor's tests on hostile input were not run on it.
+**State:** in force
+**Area:** ledger
+**Decision:** Where the executor does not guess, its threads check all of each `settle` that needs no balance, and one thread then compares and adds, in order.
+**Cost:** One more meeting of the threads in each such window. A transaction that is short, or is not plain, is checked twice.
+
+The trial's parts were chosen by letters, and `w` and `s` were kept. Every run gave the reference's outcomes and roots.
 
 ## The problem
-[The executor](../decisions/117-guessing-that-a-credit-covers-it.md) misses its targets on 8 threads, of 5 times the reference on `standard` and 2.5 on `short-maker`, and can lose on 1 or 2.
+[The executor](117-guessing-that-a-credit-covers-it.md) misses its targets on 8 threads, of 5 times the reference on `standard` and 2.5 on `short-maker`, and can lose on 1 or 2.
 Guessing waits on balances and lanes that other cores hold. Where guessing does not pay, only hashing is shared.
 
 | Letter | Change |
