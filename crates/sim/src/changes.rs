@@ -1,6 +1,7 @@
 //! Plans in which the council keeps changing the charter, while validators fail at each step.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 use rand::{Rng, RngExt, SeedableRng};
@@ -12,10 +13,10 @@ use tidewater_types::{
 };
 use tidewater_workload::Behaviour;
 
-use crate::council;
 use crate::judge::tolerated;
 use crate::plan::{Crash, Fault, Harm, Moment, Plan, Traitor, ms, pick};
 use crate::venues::{VENUES, key, validator_key};
+use crate::{council, cycles};
 
 impl Plan {
     /// The same plan with `spares` more machines, and a council that begins a new epoch as often as
@@ -55,6 +56,23 @@ impl Plan {
         plan
     }
 
+    /// The same with five changes after `from`, as in the lab's workload `epochs`. The fourth
+    /// replaces the `leavers`. It needs a steady load.
+    pub(crate) fn with_five_changes(self, from: Duration, leavers: ValidatorSet) -> Self {
+        let mut plan = self.changing_epochs(leavers.len());
+        let spares = ValidatorSet::below(plan.size) - ValidatorSet::below(plan.founders());
+        let changes = [
+            vec![Order::Admit(VenueId(VENUES + cycles::VENUES))],
+            vec![set_checkpoint_heights(512)],
+            vec![Order::Rekey(VenueId(1))],
+            spares.iter().map(Order::Seat).chain(leavers.iter().map(Order::Unseat)).collect(),
+            vec![set_checkpoint_heights(4096)],
+        ];
+        let times = (1..).map(|nth| from + (plan.calm - from) * (2 * nth - 1) / 11);
+        plan.decrees = times.zip(changes).collect();
+        plan
+    }
+
     /// The size of the first committee.
     pub(crate) fn founders(&self) -> usize {
         self.size - self.spares
@@ -68,24 +86,16 @@ pub(crate) fn new_key(serial: u64) -> SecretKey {
 
 /// A decree that needs a new epoch.
 pub(crate) fn draw(state: &CouncilState, plan: &Plan, rng: &mut impl Rng) -> Arc<Decree> {
-    let (mut orders, mut keys) = (Vec::new(), Vec::new());
-    let for_venue = || Contribution::sign(&new_key(state.serial + 1), KeyUse::Test, Role::Venue);
+    let mut orders = Vec::new();
     match rng.random_range(0..6) {
-        0 => {
-            orders.push(Order::Admit(VenueId(state.charter.venues.len() as u16)));
-            keys.push(for_venue());
-        }
+        0 => orders.push(Order::Admit(VenueId(state.charter.venues.len() as u16))),
         1 | 2 => {
             let (venue, is_stolen) =
                 (VenueId(rng.random_range(1..VENUES)), pick(rng, &[false, true]));
             orders.extend(is_stolen.then_some(Order::Suspend(Suspension::blocking(venue))));
             orders.push(Order::Rekey(venue));
-            keys.push(for_venue());
         }
-        _ => {
-            let heights = ("checkpoint_heights".into(), pick(rng, &[3, 8, 16, 4096]));
-            orders.push(Order::Set(Parameters([heights].into())));
-        }
+        _ => orders.push(set_checkpoint_heights(pick(rng, &[3, 8, 16, 4096]))),
     }
     let seated = state.charter.validator_set();
     let idle = ValidatorSet::below(plan.size) - seated - plan.traitors_who(|_| true);
@@ -93,14 +103,27 @@ pub(crate) fn draw(state: &CouncilState, plan: &Plan, rng: &mut impl Rng) -> Arc
     let joiners = idle.iter().sample(rng, count);
     let count = rng.random_range(0..=seated.len() + joiners.len() - plan.founders());
     orders.extend(seated.iter().sample(rng, count).into_iter().map(Order::Unseat));
-    for number in joiners {
-        let (address, api) = (format!("v{number}:1"), format!("http://v{number}:2"));
-        let key = validator_key(number);
-        orders.push(Order::Seat(number));
-        keys.push(
-            Contribution::unsigned(key.public(), KeyUse::Test, Role::Validator { address, api })
-                .signed_by(&key),
-        );
-    }
+    orders.extend(joiners.into_iter().map(Order::Seat));
+    decree(state, orders)
+}
+
+/// The next decree, with the keys that its `orders` bring in.
+pub(crate) fn decree(state: &CouncilState, orders: Vec<Order>) -> Arc<Decree> {
+    let contribution = |order: &Order| match *order {
+        Order::Admit(_) | Order::Rekey(_) => {
+            Some(Contribution::sign(&new_key(state.serial + 1), KeyUse::Test, Role::Venue))
+        }
+        Order::Seat(number) => {
+            let (address, api) = (format!("v{number}:1"), format!("http://v{number}:2"));
+            let (key, role) = (validator_key(number), Role::Validator { address, api });
+            Some(Contribution::unsigned(key.public(), KeyUse::Test, role).signed_by(&key))
+        }
+        _ => None,
+    };
+    let keys = orders.iter().filter_map(contribution).collect();
     council::approved(state, orders, keys, Time::MAX)
+}
+
+fn set_checkpoint_heights(heights: u64) -> Order {
+    Order::Set(Parameters([("checkpoint_heights".into(), heights)].into()))
 }

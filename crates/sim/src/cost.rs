@@ -21,6 +21,8 @@ const NS_FOR_A_SIGNATURE_AMONG_OTHERS: u64 = 10_000;
 const NS_FOR_A_VERTEX_VISITED: u64 = 400;
 /// With its share of the state root.
 const NS_FOR_A_TRANSACTION: u64 = 550;
+/// For a transaction's lines in the views of a private chain.
+const NS_FOR_VIEWS: u64 = 150;
 
 /// Messages, and their bytes.
 #[derive(Clone, Copy, Debug, Default)]
@@ -53,6 +55,8 @@ pub(super) fn of_sending(bytes: usize) -> Duration {
     Duration::from_nanos(NS_TO_SEND + bytes as u64 * NS_FOR_A_BYTE_SENT)
 }
 
-pub(super) fn of_executing(transactions: u64) -> Duration {
-    Duration::from_nanos(transactions * NS_FOR_A_TRANSACTION)
+pub(super) fn of_executing(transactions: u64, is_private: bool) -> Duration {
+    Duration::from_nanos(
+        transactions * (NS_FOR_A_TRANSACTION + NS_FOR_VIEWS * u64::from(is_private)),
+    )
 }

@@ -179,7 +179,10 @@ impl Process {
                 }
             })
         })?;
-        Ok(cost::of_executing(self.execution.transactions() - before))
+        Ok(cost::of_executing(
+            self.execution.transactions() - before,
+            self.chain.charter().is_private(),
+        ))
     }
 
     pub(super) fn report(&mut self) {

@@ -8,7 +8,7 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
 use tidewater_types::state::CouncilState;
-use tidewater_types::{AccountId, Batch, Chain, Decree, Time, Verified};
+use tidewater_types::{AccountId, Batch, Chain, Decree, Height, Time, Verified};
 
 use super::World;
 use super::demands::Act;
@@ -68,6 +68,25 @@ impl World<'_> {
         Ok(())
     }
 
+    /// Sends the next of the plan's decrees, once it is due and the last one's epoch has begun.
+    pub(crate) fn decree_as_planned(&mut self) {
+        let (plan, now) = (self.plan, self.agenda.now());
+        if !plan.decrees.is_empty() {
+            self.decree(|state, _| {
+                let (at, orders) = plan.decrees.get(state.serial as usize)?;
+                (*at <= now && state.pending.is_none())
+                    .then(|| changes::decree(state, orders.clone()))
+            });
+            self.venues.overdue(now).iter().for_each(|batch| self.send_batch(batch));
+        }
+    }
+
+    /// The last height of a host that serves venues: it runs, and has a seat.
+    fn serving(&self, host: HostId) -> Option<Height> {
+        let Host { id, process, .. } = &self.hosts[host];
+        process.as_ref().filter(|it| it.chain.seat_of(*id).is_some()).map(|it| it.certified)
+    }
+
     /// Sends the council's next decree, if there is a council and its last has been answered.
     fn decree(&mut self, next: impl FnOnce(&CouncilState, &mut ChaCha8Rng) -> Option<Arc<Decree>>) {
         let may_decree = self.plan.has_council && !self.venues.is_carrying();
@@ -91,8 +110,7 @@ impl World<'_> {
             Turn::Reaches(request) => self.hand_over(request),
             Turn::CheckArrives(check) => {
                 let host = check.of.index();
-                let (is_up, heard_from) =
-                    (self.hosts[host].process.is_some(), self.heard_from(host));
+                let (is_up, heard_from) = (self.serving(host).is_some(), self.heard_from(host));
                 self.cycles.check_arrives(check, is_up, heard_from, &mut self.agenda);
             }
             _ => {
@@ -118,7 +136,7 @@ impl World<'_> {
         if self.heard_from(host) > self.agenda.now() {
             return self.cycles.held_up(request, self.heard_from(host), &mut self.agenda);
         }
-        let Some(certified) = self.hosts[host].process.as_ref().map(|it| it.certified) else {
+        let Some(certified) = self.serving(host) else {
             return self.cycles.turn_away(request, Ending::Refused, &mut self.agenda);
         };
         self.cycles.acknowledge(request, &mut self.agenda);
