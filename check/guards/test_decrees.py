@@ -13,7 +13,8 @@ import pytest
 
 from consortium import EVERYONE, until
 from harbour import LEDGER, Harbour
-from test_epochs import AUDITOR, COUNCIL, OPENING, Payer, await_epoch, replace
+from test_epochs import AUDITOR, COUNCIL, OPENING, PAYMENT, Payer, await_epoch, replace
+from test_stolen_keys import connect
 
 
 class Private(Harbour):
@@ -93,6 +94,25 @@ def test_a_council_replaces_itself_and_brings_back_no_retired_key(private: Priva
     shutil.rmtree(chain.home / "chair")
     (chain.home / "heir").rename(chain.home / "chair")
     chain.change({"set": {"checkpoint_heights": 512}})
+
+
+@pytest.mark.parametrize("key", ["w1/venue.key", "clerk.key"])
+def test_a_request_that_outlasts_its_key_gets_nothing_of_the_new_keys(private: Private, key: str) -> None:
+    chain = private
+    chain.begin()
+    chain.start()
+    chain.run("delegate", "clerk.key", "--key", "w1/venue.key")
+    chain.run("keygen", "venue", "new")
+    # It waits for the first transaction after the decree.
+    path = f"/v1/venues/1/views?from_position={chain.next_position() + 1}&wait_ms=30000"
+    with connect(chain, key) as link:
+        link.request("GET", path)
+        chain.change({"rekey": 1, "files": ["new/venue.toml"]})
+        secret = chain.write_lines("secret", [PAYMENT | {"ref": "a secret"}])
+        chain.run("submit", secret, "--key", "new/venue.key", "--journal", "new-journal", "--id", 1)
+        answer = link.getresponse().read()
+    assert b"a secret" not in answer
+    assert b"bad_credential" in answer or json.loads(answer)["heights"] == []
 
 
 def test_evidence_outlasts_an_epoch_and_a_restart_until_its_liar_is_unseated(private: Private) -> None:

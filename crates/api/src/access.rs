@@ -81,7 +81,7 @@ impl Api {
     pub(super) fn sight(&self) -> Sight {
         let chain = self.node.chain();
         let sees_all = match self.quota.party() {
-            _ if self.is_revoked() => false,
+            _ if self.lapse().is_some() => false,
             Party::Venue(venue) | Party::Reader(venue) => return Sight::Venue(venue),
             Party::Operator => true,
             Party::Auditor(key) => {

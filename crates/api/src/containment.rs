@@ -2,7 +2,7 @@
 //!
 //! A suspended key keeps what it needs to learn what became of its own ids: its receipts, the heights
 //! that hold them, the council's state with its assets, headers, and every venue's used nonces. A
-//! revoked key keeps nothing. A private chain has stricter rules, in [`crate::access`].
+//! key that is revoked, replaced or expired keeps nothing. A private chain has stricter rules, in [`crate::access`].
 //!
 //! Invariant: whatever shows a trade or a balance is checked after it is read, by a state that is at
 //! least as new. So nothing is gained by asking early, or by asking a validator that is behind.
@@ -15,10 +15,6 @@ use super::access::Sight;
 use super::waiting::signed_in;
 use super::{Api, Refusal};
 
-pub(super) fn revoked() -> Refusal {
-    Refusal::new(Code::BadCredential, "its venue has revoked this read key")
-}
-
 /// Whether a batch that `venue` signed has committed in a height. None can after its suspension.
 pub(super) fn has_commit_of(record: &HeightRecord, venue: VenueId) -> bool {
     let is_signed = signed_in(record, Sight::Venue(venue));
@@ -26,15 +22,15 @@ pub(super) fn has_commit_of(record: &HeightRecord, venue: VenueId) -> bool {
 }
 
 impl Api {
-    pub(super) fn is_revoked(&self) -> bool {
-        let read_key = self.quota.party().venue().zip(self.revoking_id);
-        read_key.is_some_and(|(venue, id)| self.node.ledger().has_revoked(venue, id))
+    /// Why the caller's key has stopped working since its request began.
+    pub(super) fn lapse(&self) -> Option<Refusal> {
+        self.credential?.lapse(self.node.chain(), Some(self.node.ledger()))
     }
 
-    /// Refuses a revoked key, and a suspended one unless what it asks for `is_own`.
+    /// Refuses a lapsed key, and a suspended one unless what it asks for `is_own`.
     pub(super) fn check_key(&self, is_own: impl FnOnce(VenueId) -> bool) -> Result<(), Refusal> {
         match self.suspended_venue() {
-            _ if self.is_revoked() => Err(revoked()),
+            _ if let Some(refusal) = self.lapse() => Err(refusal),
             Some(venue) if !is_own(venue) => Err(Refusal::new(
                 Code::NotPermitted,
                 format!(

@@ -74,7 +74,7 @@ struct Api {
     /// Its caller's.
     quota: Quota,
     /// See [`Caller`].
-    revoking_id: Option<u64>,
+    credential: Option<server::Credential>,
 }
 
 fn wall_clock() -> Timestamp {
@@ -138,6 +138,6 @@ pub fn router(node: Handle) -> Router {
     routes(node, &NodeConfig::default(), Interface::Public).layer(Extension(Caller {
         quota,
         refusal: None,
-        revoking_id: None,
+        credential: None,
     }))
 }

@@ -96,7 +96,7 @@ async fn serve(
         let _place = place;
         while started.elapsed() < STREAM_TIME {
             let first = cursor.next(deadline, Format::Binary).await?.ok()?;
-            // A new epoch may have revoked the caller's key, which only a new request checks.
+            // A new request tells the caller of the new epoch.
             if cursor.api.node.chain().latest().epoch() != epoch {
                 break;
             }

@@ -24,6 +24,7 @@ use crate::party::Party;
 
 /// The DER that precedes an Ed25519 public key (RFC 8410).
 const KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+use crate::LedgerNews;
 
 /// A venue, its readers or an auditor, and until when a connection is theirs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,6 +113,31 @@ impl Member {
             return now.charter().auditors.iter().all(|auditor| auditor.key.to_bytes() != key);
         }
         self.party.venue().is_some_and(|venue| then.venue_key(venue) != now.venue_key(venue))
+    }
+}
+
+/// A member's key, which was good in the epoch `known_in`.
+#[derive(Clone, Copy)]
+pub(crate) struct Credential {
+    pub(super) member: Member,
+    pub(super) known_in: Epoch,
+}
+
+impl Credential {
+    /// Why it is good no longer. A request can last 40 s, so this is asked again after each read.
+    pub(crate) fn lapse(&self, chain: &Chain, ledger: Option<&LedgerNews>) -> Option<Refusal> {
+        let Member { party, until, revoking_id } = self.member;
+        let read_key = party.venue().zip(revoking_id).zip(ledger);
+        let why = if until.is_some_and(|until| until < crate::wall_clock()) {
+            "the read key has expired; have its venue delegate another"
+        } else if self.member.is_revoked(self.known_in, chain) {
+            "the council has replaced or removed this venue's or auditor's key"
+        } else if read_key.is_some_and(|((venue, id), ledger)| ledger.has_revoked(venue, id)) {
+            "its venue has revoked this read key"
+        } else {
+            return None;
+        };
+        Some(Refusal::new(Code::BadCredential, why))
     }
 }
 
