@@ -201,7 +201,9 @@ impl<'a> World<'a> {
     /// The lies that were told, and what the first honest validator has seen.
     pub(super) fn tally_of_one(&self) -> Tally {
         let mut tally = Tally::default();
-        for count in [Count::VouchesForTraitors, Count::CargoBytes, Count::CargoTwins] {
+        for count in
+            [Count::EpochChanges, Count::VouchesForTraitors, Count::CargoBytes, Count::CargoTwins]
+        {
             tally.add(count, self.tally.of(count));
         }
         tally.add(Count::Lies, self.hosts.iter().map(|host| host.role.lies()).sum());
