@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewater_types::state::PagesProof;
 use tidewater_types::{Account, AccountId};
 
+use crate::scan::onward;
 use crate::{Client, Error, Proved, Reads, Remote};
 
 impl Client {
-    /// The most pages that one read can prove: 64, or 1 for a venue of a private chain.
+    /// The most pages that one read is sure to prove: 64, or 1 for a venue of a private chain.
     pub fn pages_at_once(&self) -> usize {
         if self.confined_to().is_some() { 1 } else { PagesProof::MAX_PAGES }
     }
@@ -27,10 +28,20 @@ impl Reads<'_> {
     }
 
     /// Every account of up to 64 pages, all at one height. A venue of a private chain gets only its
-    /// own, [a page at a time](Client::pages_at_once).
+    /// own, and may have at most 1,024 from the first of those pages to the last.
     pub async fn pages(self, pages: &[u32]) -> Result<Proved<BTreeMap<AccountId, Account>>, Error> {
-        if !(1..=self.client.pages_at_once()).contains(&pages.len()) {
-            return Err(Error::BadPages(pages.len()));
+        let too_many = Error::BadPages(pages.len());
+        if !(1..=PagesProof::MAX_PAGES).contains(&pages.len()) {
+            return Err(too_many);
+        } else if pages.len() > self.client.pages_at_once() {
+            let wanted = BTreeSet::from_iter(pages.iter().copied());
+            let ends = wanted.first().zip(wanted.last()).expect("there are several");
+            let span = *ends.0..ends.1.saturating_add(1);
+            let Proved { mut value, certified } =
+                onward(self.client, span.clone(), self.floor).await?;
+            value.accounts.retain(|&id, _| wanted.contains(&PagesProof::page_of(id)));
+            let read = Proved { value: value.accounts, certified };
+            return (value.pages == span).then_some(read).ok_or(too_many);
         }
         let read = |remote: Remote| async move { remote.pages(pages).await };
         let Proved { value, certified } = self.client.ask(self.floor, read).await?;

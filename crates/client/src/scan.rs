@@ -85,7 +85,7 @@ impl Scan<'_> {
 }
 
 /// As many of the first of `pages` as one answer has.
-async fn onward(
+pub(crate) async fn onward(
     client: &Client,
     pages: Range<u32>,
     floor: Height,
