@@ -59,7 +59,9 @@ func (d *driver) govern(ctx context.Context) {
 		carry(asItIs, 2, suspend, wire.Order{Kind: wire.Unseat, Number: 255})
 		// This begins an epoch, which another reader may follow before the receipt comes.
 		ended := len(d.verifier.HandOvers())
-		pass(wire.Order{Kind: wire.Set, Parameters: map[string]uint64{"notice_s": serial % 2}})
+		set := map[string]uint64{"notice_s": serial % 2, "open_quota": uint64(d.OpenQuota) + serial%3}
+		set[fmt.Sprint("open_quota.", serial%uint64(d.Venues))] = uint64(d.OpenQuota) + serial
+		pass(wire.Order{Kind: wire.Set, Parameters: set})
 		epoch = d.awaitEpoch(ended)
 	}
 }
