@@ -305,6 +305,9 @@ func (c *council) canGoOn() bool {
 func (c *council) allowsCharter(next *wire.Charter) bool {
 	joiners := slices.DeleteFunc(next.Sitting(), c.charter.Sits)
 	isSame := slices.Equal(next.Sitting(), c.charter.Sitting())
+	if !isSame && next.Version != c.charter.Version && c.charter.Version >= 12 {
+		return false
+	}
 	return len(joiners) <= min(c.charter.MaxFaulty(), next.MaxFaulty()) && (isSame || len(next.Validators) >= minValidators) &&
 		len(next.Parameters) <= wire.MaxParameters && next.Parameters["notice_s"] <= maxNotice && len(next.Series) <= maxSeries
 }

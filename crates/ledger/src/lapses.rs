@@ -22,6 +22,18 @@ impl State {
         }
         self.profiles.standing.now = now;
         self.date_stops(now);
+        self.bound_notice(now);
+    }
+
+    /// A decree that passed while the clocks were a year ahead would otherwise wait that year.
+    fn bound_notice(&mut self, now: Timestamp) {
+        let Some(council) = self.council().filter(|_| self.rules().bounds_notices()) else {
+            return;
+        };
+        let latest = now + 1000 * council.charter.notice_s();
+        if council.pending.as_ref().is_some_and(|pending| pending.due > latest) {
+            self.change_council(|it| it.pending.iter_mut().for_each(|it| it.due = latest));
+        }
     }
 
     /// Brings the time of each hold and halt down to `now`.

@@ -365,6 +365,7 @@ fn one_bad_order_fails_the_whole_decree_and_is_named() {
         (json!([{"council": {"threshold": 4, "size": 3}}]), "must be a majority"),
         (json!([{"council": {"threshold": 0, "size": 0}}]), "has 0 councillors"),
         (json!([{"version": protocol::VERSION}]), "must rise"),
+        (json!([{"version": protocol::VERSION + 1}, {"seat": 4}]), "takes two decrees"),
         (json!([{"set": many}]), "more than 64 parameters"),
         (json!([{"set": {"notice_s": u64::MAX}}]), "a notice of over"),
         (json!([{"asset": {"asset": 2}}]), "does not exist"),
@@ -424,6 +425,19 @@ fn a_new_key_must_be_fresh_and_have_signed_for_its_role() {
         };
         assert_eq!(ledger.submit(approved(decree, ledger.council())), expected, "{one:?}");
     }
+}
+
+#[test]
+fn a_decree_that_passed_on_fast_clocks_waits_only_its_notice_once_they_are_set_back() {
+    let mut ledger = Ledger::new();
+    assert_eq!(ledger.order(json!([{"seat": 4}])), "ok");
+    let (notes, corrected) = (ready(ledger.council(), 0..4), Timestamp(NOW.0 / 2));
+    let time = Time { setbacks: 1, ms: corrected };
+    reference::execute(&mut ledger.state, Block { time, ..block(&[]) });
+    ledger.state.take_notes(&notes, corrected + 4999);
+    assert_eq!(ledger.state.closing_decree(), None);
+    ledger.state.take_notes(&notes, corrected + 5000);
+    assert!(ledger.state.closing_decree().is_some());
 }
 
 #[test]

@@ -55,6 +55,10 @@ rules! {
         renews_quotas_by_decree,
         /// A charter's parameters can replace the genesis's quota.
         sets_quotas,
+        /// A setback leaves a pending decree no more than its whole notice to wait.
+        bounds_notices,
+        /// No decree changes both the version and the validators.
+        upgrades_alone,
         /// Each venue has a ceiling, and no id is ever freed.
         has_ceilings,
         /// A pledge that has lapsed is neither made nor revived.

@@ -183,6 +183,10 @@ impl CouncilState {
         let (size, new) = (after.len(), (after - before).len());
         let problem = format_args!("leave {size} validators, and must leave {MIN_VALIDATORS}");
         Flaw::unless(before == after || size >= MIN_VALIDATORS, "orders", problem)?;
+        // Only the present validators say which programs they run.
+        let keeps_one = before == after || next.version == self.charter.version;
+        let problem = "change both the version and the validators, which takes two decrees";
+        Flaw::unless(keeps_one || !self.charter.rules().upgrades_alone(), "orders", problem)?;
         // Those who stay are then a quorum, even if every newcomer fails.
         let most = Committee::of(size.min(before.len())).max_faulty();
         let problem = format_args!("seat {new} validators, and may seat {most} in one epoch");

@@ -418,5 +418,6 @@ fn may_follow(now: &Charter, next: &Charter, decree: &Decree) -> bool {
     });
     let smaller = before.len().min(after.len());
     let committee = after.len() >= 4 && after.difference(&before).count() <= (smaller - 1) / 3;
-    orders && keys && committee && next.parameters.0["notice_s"] <= 90 * 86_400
+    let is_alone = before == after || next.version == now.version || now.version < 12;
+    orders && keys && is_alone && committee && next.parameters.0["notice_s"] <= 90 * 86_400
 }
