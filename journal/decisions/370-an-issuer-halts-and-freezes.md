@@ -3,7 +3,7 @@
 **State:** in force
 **Area:** ledger
 **Decision:** A halt is public, and acts from the next height. A freeze is a flag in the profile, and stops only debits. Both stop pledges' clocks, and after a restart an asset waits for its issuer. The council can let an issuer list assets under a prefix.
-**Cost:** Five kinds of transaction, one order and five failures. A height that ends a halt looks at every page of profiles once. After a restart, one slow issuer holds back every holder of its asset.
+**Cost:** Five kinds of transaction, one order and five failures. A height that ends a halt looks at the pages that have a pledge of its asset. At first it looked at every page, which any issuer could have repeated. After a restart, one slow issuer holds back every holder of its asset.
 
 ## The problem
 An independent test ran a real chain as a bond's issuer. It could not halt the bond, end it at maturity or freeze a holder: its

@@ -56,10 +56,15 @@ impl State {
     /// Gives time to the pledgees whom a stop kept waiting `before` this height, and no longer does.
     pub(crate) fn extend_pledges(&mut self, before: &Stops, now: Timestamp) {
         let after = self.profiles.standing.stops.clone();
-        if !before.may_differ_from(&after) {
+        // An issuer may end a halt in every other height, but holds change only after a restart.
+        let pages = match before.has_holds_of(&after) {
+            true => self.profiles.pages_with_pledges_of(before.assets_changed_by(&after)),
+            false => self.profiles.all_pages().collect(),
+        };
+        if pages.is_empty() {
             return;
         }
-        self.profiles.rewrite_pledges(|profile, pledge| {
+        self.profiles.rewrite_pledges_in(pages, |profile, pledge| {
             let [since, next] = [before, &after]
                 .map(|stops| stops.pledge_time(profile.venue, profile.asset, pledge, now));
             match next.cmp(&since) {
@@ -84,5 +89,42 @@ impl State {
             }
         });
         self.summary = None;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_types::state::layout::PAGE_ACCOUNTS;
+    use tidewater_types::state::{Pledge, Profile};
+    use tidewater_types::{AccountId, AssetId, VenueId};
+
+    use super::*;
+    use crate::profiles::Profiles;
+
+    fn pledged(asset: u16) -> Profile {
+        let restriction = Restriction::Pledged(Pledge::new(VenueId(1), Timestamp(9)));
+        Profile { restriction, ..Profile::new(AssetId(asset), VenueId(0)) }
+    }
+
+    #[test]
+    fn the_end_of_a_halt_looks_only_at_pages_with_a_pledge_of_its_asset() {
+        let (mut profiles, free) = (Profiles::none(), Profile::new(AssetId(1), VenueId(0)));
+        let in_page = |page: usize| AccountId((page * PAGE_ACCOUNTS + 7) as u32);
+        let pages = |profiles: &mut Profiles, asset| {
+            Vec::from_iter(profiles.pages_with_pledges_of([AssetId(asset)]))
+        };
+        profiles.extend(4 * PAGE_ACCOUNTS, &pledged(0));
+        profiles.extend(4 * PAGE_ACCOUNTS, &free);
+        // The second and third share a common profile.
+        [2, 4, 5].into_iter().for_each(|page| profiles.set(in_page(page), pledged(1)));
+        assert_eq!(pages(&mut profiles, 0), [0, 1, 2, 3]);
+        assert_eq!(pages(&mut profiles, 1), [2, 4, 5]);
+
+        profiles.set(in_page(4), free);
+        profiles.set(in_page(7), pledged(1));
+        profiles.extend(PAGE_ACCOUNTS + 1, &pledged(2));
+        assert_eq!(pages(&mut profiles, 1), [2, 5, 7]);
+        assert_eq!(pages(&mut profiles, 2), [8, 9]);
+        assert_eq!(pages(&mut profiles, 3), [0; 0]);
     }
 }

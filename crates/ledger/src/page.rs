@@ -173,6 +173,12 @@ impl Page {
         }
     }
 
+    /// The profile of each of its runs, in no order.
+    pub fn profiles<'a>(&'a self, common: &'a Common) -> impl Iterator<Item = &'a Profile> {
+        let shared = self.slots.iter().map(|&slot| &common.profiles[usize::from(slot)].0);
+        self.own.iter().chain([&self.first]).chain(shared)
+    }
+
     /// Whether any of its profiles passes `test`. `common` says that of each of the [`Common`].
     pub fn has_any(&self, test: impl Fn(&Profile) -> bool, common: &[bool]) -> bool {
         self.own.iter().chain([&self.first]).any(test)

@@ -79,13 +79,18 @@ impl Stops {
         !account.frozen && account.restriction.pledge().is_some_and(|it| it.has_lapsed_at(time(it)))
     }
 
-    /// False only if every pledge time is the same under `next`, at the height that brought that in.
-    pub fn may_differ_from(&self, next: &Self) -> bool {
-        let mut assets = self.assets.iter().zip(next.assets.iter());
-        self.holds != next.holds
-            || assets.any(|(old, new)| {
-                old.1.is_some() && old.1 != new.1 || self.has_holds() && old.0 != new.0
-            })
+    /// Whether `next` has the same holds.
+    pub fn has_holds_of(&self, next: &Self) -> bool {
+        self.holds == next.holds
+    }
+
+    /// If it has, only these assets' pledge times can differ under it, at the height that brought it in.
+    pub fn assets_changed_by(&self, next: &Self) -> impl Iterator<Item = AssetId> {
+        let assets = self.assets.iter().zip(next.assets.iter()).enumerate();
+        let changed = assets.filter(|(_, (old, new))| {
+            old.1.is_some() && old.1 != new.1 || self.has_holds() && old.0 != new.0
+        });
+        changed.map(|(asset, _)| AssetId(asset as u16))
     }
 }
 
