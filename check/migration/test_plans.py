@@ -38,15 +38,15 @@ def draft(chain: Consortium, name: str, validators: tuple[int, ...]) -> list[str
     return ["--agree", review["digest"]]
 
 
-def sign_decree(chain: Consortium, order: Any) -> None:
-    (chain.home / "orders").write_text(json.dumps(order))
+def sign_decree(chain: Consortium, *orders: Any) -> None:
+    (chain.home / "orders").write_text("".join(f"{json.dumps(order)}\n" for order in orders))
     digest = chain.run("council", "draft", "orders", "--out", "decree", *VENUE)["digest"]
     for key in COUNCIL[:2]:
         chain.run("council", "sign", "decree", "--key", key, "--agree", digest, "--out", "decree")
 
 
-def submit_decree(chain: Consortium) -> list[object]:
-    return ["council", "submit", "decree", *VENUE, "--journal", "decrees", "--id", 900]
+def submit_decree(chain: Consortium, number: int = 0) -> list[object]:
+    return ["council", "submit", "decree", *VENUE, "--journal", "decrees", "--id", 900 + number]
 
 
 @pytest.mark.parametrize("protocol", [10, 11, None])
@@ -132,6 +132,40 @@ def test_a_suspension_that_no_report_shows_is_not_dropped(programs: Consortium) 
     assert chain.refusal(*restart) == "bad_orders"
     assert not list(chain.home.glob("v*/data/sealed*"))
     chain.run(*restart, "--orders", "orders")
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_nor_is_one_that_was_signed_in_an_earlier_epoch(programs: Consortium, is_cancelled: bool) -> None:
+    """It may have passed in heights that are lost, unless the base is proved to have ended it."""
+    chain = found(programs, programs.today)
+    chain.start()
+    sign_decree(chain, SUSPEND)
+    (chain.home / "orders").rename(chain.home / "suspension")
+    for number, orders in enumerate([[{"set": {"notice_s": 1}}]] + [[]] * is_cancelled):
+        (chain.home / "decree").unlink()
+        sign_decree(chain, *orders)
+        chain.run(*submit_decree(chain, number))
+        until("all have saved it", lambda: len(list(chain.home.glob("v*/epochs.json"))) == 4)
+    chain.pay(0)
+    chain.kill()
+    for v in EVERYONE:
+        chain.run("migrate", "report", *config(v), "--out", f"report-{v}")
+    drafting = ["migrate", "draft", *(f"report-{v}" for v in EVERYONE), "--give-up", "--out", "plan"]
+
+    def answer(*flags: str, proves_the_base: bool = True) -> str:
+        epochs = ["--epochs", "v0/epochs.json"]
+        digest = chain.run(*drafting, *epochs, *flags)["digest"]
+        if not proves_the_base:
+            plan = json.loads((chain.home / "plan").read_text())
+            del plan["council"]
+            (chain.home / "plan").write_text(json.dumps(plan))
+        signing = ["migrate", "sign", "plan", "--agree", digest, "--key", COUNCIL[0], "--out", "called"]
+        signed = chain.attempt(*signing, *epochs)
+        return str(signed["error"]["code"] if "error" in signed else signed["approval"])
+
+    assert answer() == ("call" if is_cancelled else "bad_orders")
+    assert answer(proves_the_base=False) == "bad_orders"
+    assert answer("--orders", "suspension") == "call"
 
 
 def test_a_restart_first_finishes_a_change_of_epoch_that_was_cut_short(programs: Consortium) -> None:

@@ -132,9 +132,10 @@ impl Notes {
                     && (has_new_key || after.suspended_keys.contains(venue))
                     && (pledgees == Pledgees::Keep || !after.honours_pledges.contains(venue))
             };
-        // One of an earlier epoch may have passed only after the base.
-        let was_waiting = |it: &Suspended| {
-            at_base.is_some_and(|base| base.could_suspend(it.order.venue, it.epoch, it.serial))
+        // One of an earlier epoch may have passed only after the base, unless that is proved to have ended it.
+        let was_waiting = |it: &Suspended| match at_base {
+            Some(base) => base.could_suspend(it.order.venue, it.epoch, it.serial),
+            None => ending.charter().rules().keeps_signed_suspensions(),
         };
         let mut lost =
             self.suspensions.iter().filter(|it| may_be_lost(it.epoch) || was_waiting(it));
