@@ -109,6 +109,17 @@ def test_a_successor_keeps_a_halt_and_a_freeze(chain: Harbour) -> None:
         ]
 
 
+def test_an_issuer_halts_and_freezes_in_its_corrections(chain: Harbour) -> None:
+    chain.outcomes(0, [{"noop": {}}])
+    debits = [{"settle": [[account, -1], [201, 1]]} for account in (100, 101)]
+    with successor_of(chain) as successor:
+        reopen(successor, 1)
+        lines = successor.write_lines("lines", [{"halt": {"asset": 0}}, {"freeze": {"account": 100}}])
+        successor.run("reopen", lines, *successor.desk(ISSUER))
+        failures = [list(outcome["failed"]) for outcome in successor.outcomes(1, debits)]
+        assert failures == [["frozen"], ["halted"]]
+
+
 def exported(chain: Harbour, keys: tuple[int, ...] = (0, 1, 2)) -> Harbour:
     """A successor that is not yet assembled. Its venues have the first chain's `keys`, in that order."""
     (chain.home / "next").mkdir()

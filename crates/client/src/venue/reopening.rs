@@ -34,6 +34,7 @@ impl Venue {
         check_id(id)?;
         let is_correction = |line: &Instruction| {
             line.transaction.is_amendment()
+                || line.transaction.is_control()
                 || matches!(line.transaction, Transaction::Room(_) | Transaction::Noop {})
         };
         if !corrections.iter().all(is_correction) {
