@@ -123,3 +123,21 @@ def test_a_newcomer_waits_for_its_seat(empty: Harbour, hand_overs: int) -> None:
         return (status.get("phase"), status.get("epoch")) == ("unseated", hand_overs)
 
     until("it waits", is_waiting)
+
+
+def test_assets_may_have_equal_supplies(empty: Harbour) -> None:
+    empty.assemble("venues = 3\nassets = ['USD', 'EUR']\n", "--private")
+    assert len(empty.run("genesis", "confirm", "genesis.toml")["assets"]) == 2
+
+
+def test_a_suspended_key_that_repeats_a_paid_id_is_told_to_wait(empty: Harbour) -> None:
+    """It may not read the receipt, which is no reason to end the id as `used_before`."""
+    found_private(empty, "venue = 1, balance = 9", "venue = 1, balance = 0")
+    empty.start()
+    cycle = empty.write_lines("cycle", [{"settle": [[0, -1], [1, 1]]}])
+    paying = ["submit", cycle, "--key", "w1/venue.key", "--id", 1, "--journal"]
+    [paid] = empty.run(*paying, "first")["batches"]
+    empty.decree([{"suspend": {"venue": 1, "pledgees": "block"}}])
+    assert empty.refusal(*paying, "second") == "suspended"
+    empty.decree([{"resume": 1}])
+    assert [it["batch"] for it in empty.run(*paying, "second")["batches"]] == [paid["batch"]]

@@ -40,7 +40,7 @@ pub use tuning::{Allowance, Tuning, Waits};
 
 const GENESIS: FileKind = FileKind::new("genesis file", "bad_genesis")
     .versioned("genesis_wrong_version")
-    .with_sequences(&["serials"]);
+    .with_sequences(&["serials", "supplies"]);
 const LEDGER: FileKind = FileKind::new("ledger file", "bad_ledger");
 
 /// Reads and checks a genesis file.
