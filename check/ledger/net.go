@@ -101,8 +101,11 @@ func (s *State) repay(signers []uint64, netted *wire.Outcome) {
 			isFunder[draws[0].Funder] = true
 		}
 		id := ids[max(0, slices.IndexFunc(ids, func(id uint64) bool { return !isFunder[id] }))]
-		for _, draw := range slices.Backward(owed[id]) {
+		for nth, draw := range slices.Backward(owed[id]) {
 			amount := min(draw.Amount, n.held(id).Uint64())
+			if nth == 0 && s.hasHiddenFunder(signers, id) && s.profiles[id].Keeper != s.profiles[draw.Funder].Keeper {
+				amount = min(amount, draw.Amount-1)
+			}
 			draw.Amount -= amount
 			n.move(id, big.NewInt(-int64(amount)))
 			for _, source := range n.sources(id) {

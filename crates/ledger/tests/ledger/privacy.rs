@@ -350,6 +350,20 @@ fn a_frozen_payee_undoes_no_netting_on_hidden_funders_and_no_other_payment() {
 }
 
 #[test]
+fn a_third_venue_sees_a_draw_on_its_funder_though_the_net_pays_it_back() {
+    let to = |venue| Some(Mandates::Venues(vec![VenueId(venue)]));
+    let funder = AccountRange { mandates: to(1), ..range(1, 0, 2, 100) };
+    let funded = AccountRange { mandates: to(0), funder: Some(AccountId(0)), ..range(1, 0, 1, 0) };
+    let ranges = vec![funder, funded, range(1, 0, 0, 1), range(1, 0, 0, 0)];
+    let mut private = Private::new(&genesis(3, 1, 9, ranges));
+    // The first trade has the others taken out, and they then settle one by one.
+    let net = net_of(&[pay(2, 3, 5), settle(&[(1, -100), (2, -1), (3, 101)]), pay(3, 1, 100)]);
+    let record = private.execute(vec![batch(terms(0, 0), &[net])]);
+    assert_eq!(Vec::from_iter(private.view(&record, 2).lines().map(|it| it.delta)), [-1]);
+    assert_eq!(private.balances(), [99, 1, 0, 1]);
+}
+
+#[test]
 fn a_payment_that_only_something_hidden_stops_is_declined() {
     let payment = pay(2, 6, 50);
     assert!(matches!(outcome_of_probe(50, false, &payment), Outcome::Drew(_)));

@@ -34,6 +34,8 @@ pub(super) struct Cell {
     /// Whether it refuses credits, which the signers may not read.
     pub declines: bool,
     pub has_hidden_funder: bool,
+    /// Whether a third venue keeps that, which sees nothing of a net but its draws.
+    pub has_outside_funder: bool,
     /// The funder that it could draw on, if that funder's keeper were not suspended.
     pub suspended_funder: Option<AccountId>,
     /// The meter that a debit of it moves, and the one that a credit moves.
@@ -233,6 +235,7 @@ impl Found {
                 is_hidden: false,
                 declines: false,
                 has_hidden_funder: false,
+                has_outside_funder: false,
                 suspended_funder: None,
                 meters: [NONE; 2],
                 line: [NONE; 2],
@@ -256,7 +259,9 @@ impl Found {
             Ok(None) => ([NONE; 2], None),
             Err(suspended) => ([NONE; 2], suspended.account()),
         };
-        let asset = profile.asset;
+        let (asset, has_hidden_funder) =
+            (profile.asset, has_hidden_funder(directory, profile, signers));
+        let is_outside = |id| directory.profile(id).is_some_and(|it| it.venue != profile.venue);
         self.list[index] = Cell {
             held,
             number,
@@ -265,7 +270,8 @@ impl Found {
             bar_to_credit,
             is_hidden: standing.hides(profile, signers),
             declines: standing.declines(profile, signers),
-            has_hidden_funder: has_hidden_funder(directory, profile, signers),
+            has_hidden_funder,
+            has_outside_funder: has_hidden_funder && profile.funder.is_some_and(is_outside),
             suspended_funder,
             meters,
             line,

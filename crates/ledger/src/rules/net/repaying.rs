@@ -1,7 +1,8 @@
 //! Step 6 of a `net`: undoing the draws that later trades of the same net made needless.
 //!
 //! Invariant: an account that still has a draw ends with nothing, unless funders form a ring. So
-//! only its net shortfall is drawn.
+//! only its net shortfall is drawn. But one unit stays drawn from a third venue's hidden funder, or
+//! the signers could measure that funder by draws of which its keeper saw nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -67,7 +68,7 @@ fn repay_in_turn(
     let mut repaid = BTreeMap::new();
     while let Some((_, account)) = turns.pop_first() {
         let Some(Debt { cell, funder, drawn, .. }) = debts.remove(&account) else { continue };
-        let amount = drawn.min(cells[cell].held);
+        let amount = (drawn - i128::from(cells[cell].has_outside_funder)).min(cells[cell].held);
         cells.lend(cell, -amount);
         cells[cell].sources().for_each(|from| cells[from].held = cells[from].held.min(MOST));
         repaid.insert(account, amount);

@@ -61,7 +61,7 @@ impl Model {
         };
         let mut all = Vec::from_iter(refusals.into_iter().enumerate().map(outcome));
         if self.council.as_ref().is_some_and(|council| council.charter.version >= 11) {
-            self.repay(&mut draws, &mut all);
+            self.repay(signers, &mut draws, &mut all);
         }
         let share = |net: &&Net| {
             let trades = all.drain(..net.trade_count()).collect();
@@ -86,7 +86,7 @@ impl Model {
         })
     }
 
-    fn repay(&mut self, covering: &mut Vec<Draw>, outcomes: &mut [Outcome]) {
+    fn repay(&mut self, signers: &[VenueId], covering: &mut Vec<Draw>, outcomes: &mut [Outcome]) {
         let alone = outcomes.iter_mut().flat_map(|outcome| match outcome {
             Outcome::Drew(draws) => &mut draws[..],
             _ => &mut [],
@@ -95,8 +95,11 @@ impl Model {
         let turn = |left: &[&mut Draw], id| (left.iter().any(|it| it.funder == id), id);
         while let Some((_, id)) = left.iter().map(|it| turn(&left, it.account)).min() {
             let own = Vec::from_iter(left.extract_if(.., |it| it.account == id));
-            for draw in own.into_iter().rev() {
-                let amount = draw.amount.min(self.accounts[id.index()].balance);
+            let keeper = |id: AccountId| self.accounts[id.index()].venue;
+            let shows = self.has_hidden_funder(signers, id) && keeper(id) != keeper(own[0].funder);
+            for (nth, draw) in own.into_iter().enumerate().rev() {
+                let amount = (draw.amount - u64::from(shows && nth == 0))
+                    .min(self.accounts[id.index()].balance);
                 draw.amount -= amount;
                 self.accounts[id.index()].balance -= amount;
                 for source in self.sources(id).unwrap() {
