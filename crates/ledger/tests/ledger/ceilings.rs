@@ -5,10 +5,10 @@ use std::ops::RangeInclusive;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
-use tidewater_ledger::{Listing, State, reference};
+use tidewater_ledger::{Block, Listing, State, reference};
 use tidewater_types::protocol::ceilings::{FIRST_CEILING, FORGOTTEN_FROM, IDS_FOR_A_KEY};
 use tidewater_types::protocol::{CYCLE_NONCES, MAX_NONCE_RUNS, MAX_OPEN_CYCLES, SPARE_LIMIT};
-use tidewater_types::state::{LAST_CEILING, VenueState};
+use tidewater_types::state::{LAST_CEILING, Pledge, VenueState};
 use tidewater_types::*;
 
 use crate::common::council::{
@@ -350,6 +350,31 @@ fn a_venue_whose_highest_freed_ids_stay_forgotten_pays_nothing_until_it_reopens(
         assert_eq!(ledger.drops(&[reopening(FORGOTTEN_FROM + 1)]), []);
         assert_eq!(ledger.drops(&[payment(FORGOTTEN_FROM + 2)]), []);
     }
+}
+
+/// A restart holds every venue, so only this upgrade shows whose hold disputes a pledge.
+#[test]
+fn a_hold_on_one_venue_disputes_only_the_pledges_that_it_gave_or_took_and_that_have_ended() {
+    let (mut ledger, resumed_at) = (Ledger::new(11), NOW + 9000);
+    let ended = resumed_at - 1;
+    // Each is the keeper, the pledgee and the end of the pledge on one new account.
+    let pledges = [(0, 1, ended), (1, 0, ended), (1, 2, ended), (1, 0, resumed_at)];
+    for (id, (keeper, pledgee, until)) in (1..).zip(pledges) {
+        let to = Restriction::Pledged(Pledge::new(VenueId(pledgee), until));
+        let lines = [
+            Transaction::Open { asset: AssetId(0) },
+            Transaction::Restrict { account: AccountId(id), to },
+        ];
+        let first_nonce = u64::from(id) * CYCLE_NONCES;
+        assert_eq!(ledger.drops(&[with_part(terms(keeper, first_nonce), None, &[], &lines)]), []);
+    }
+    assert_eq!(ledger.drops(&[whole(FORGOTTEN_FROM)]), []);
+    ledger.free_from(5);
+    ledger.decree(json!([{"resume": 0}, {"version": 12}]), None, Vec::new());
+    reference::execute(&mut ledger.state, Block { time: resumed_at.into(), ..block(&[]) });
+
+    let pledge = |id| ledger.state.account(AccountId(id)).unwrap().restriction.pledge().unwrap();
+    assert_eq!([1, 2, 3, 4].map(|id| pledge(id).disputed), [true, true, false, false]);
 }
 
 #[test]
