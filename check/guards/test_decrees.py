@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 from typing import Any
@@ -113,6 +114,26 @@ def test_a_request_that_outlasts_its_key_gets_nothing_of_the_new_keys(private: P
         answer = link.getresponse().read()
     assert b"a secret" not in answer
     assert b"bad_credential" in answer or json.loads(answer)["heights"] == []
+
+
+@pytest.mark.parametrize("query", ["", "&as=onward&proof=true"])
+def test_a_read_that_outlasts_its_key_gets_no_later_balance(private: Private, query: str) -> None:
+    chain = private
+    chain.begin()
+    chain.start()
+    chain.run("keygen", "venue", "new")
+    height, status = chain.run("account", 100, "--key", "w1/venue.key")["height"], 200
+    with connect(chain, "w1/venue.key") as link, ThreadPoolExecutor() as pool:
+        change = pool.submit(chain.change, {"rekey": 1, "files": ["new/venue.toml"]})
+        # One read is always waiting for a later height, so one is under way as the key is replaced.
+        while status != 401 and not (change.done() and change.exception()):
+            link.request("GET", f"/v1/accounts/100?min_height={height + 20}{query}")
+            response = link.getresponse()
+            status, answer = response.status, json.load(response)
+            height = answer.get("height", height)
+        change.result()
+    [hand_over] = chain.run("epochs", *AUDITOR)["hand_overs"]
+    assert height <= hand_over["plan"]["base"]["height"]
 
 
 def test_evidence_outlasts_an_epoch_and_a_restart_until_its_liar_is_unseated(private: Private) -> None:
