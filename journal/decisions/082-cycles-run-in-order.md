@@ -1,6 +1,6 @@
 # Cycles run in order
 
-**State:** in force
+**State:** partly superseded by [330](330-early-batches-wait.md)
 **Area:** clients
 **Decision:** A cycle's batches are chained by default, and order is no part of the cycle's digest.
 **Cost:** An ordered cycle takes one carrier, so a very large one is slower. Under an id that is really reused, a cycle is tried twice.

@@ -34,7 +34,7 @@ struct Latest {
     keepers: Arc<Keepers>,
     /// Each venue's, in their order.
     barred: Vec<Barred>,
-    /// The slices that wait for the rest of their nets.
+    /// The batches that have been ordered, and wait for others.
     gathered: HashSet<(VenueId, Digest)>,
 }
 
@@ -47,8 +47,8 @@ impl LedgerNews {
         let (height, state) = (execution.height(), execution.state());
         let (council, keepers) = (state.council().cloned(), state.keepers().clone());
         let barred = state.venues().iter().map(|leaf| leaf.barred.clone()).collect();
-        let slices = execution.gathering().slices();
-        let gathered = slices.iter().map(|slice| (slice.terms().venue, slice.digest())).collect();
+        let waiting = execution.gathering().batches();
+        let gathered = waiting.map(|batch| (batch.terms().venue, batch.digest())).collect();
         self.latest.send_replace(Latest { height, council, keepers, barred, gathered });
         for question in execution.questions() {
             if let Some(asker) = self.awaited().remove(question) {
@@ -62,8 +62,8 @@ impl LedgerNews {
         self.latest.borrow().council.clone()
     }
 
-    pub(crate) fn has_gathered(&self, venue: VenueId, slice: Digest) -> bool {
-        self.latest.borrow().gathered.contains(&(venue, slice))
+    pub(crate) fn has_gathered(&self, venue: VenueId, batch: Digest) -> bool {
+        self.latest.borrow().gathered.contains(&(venue, batch))
     }
 
     /// Whether `venue` has barred the id that revokes one of its read keys.

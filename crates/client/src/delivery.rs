@@ -101,6 +101,8 @@ struct Delivery<'a> {
     uploads: Vec<Upload>,
     /// When the first validator that read the part should have answered it.
     answer_due_at: Option<Instant>,
+    /// How long that validator took to read it.
+    upload_took: Option<Duration>,
 }
 
 /// An attempt that carries the batches, and does not only ask about them.
@@ -156,6 +158,7 @@ pub(crate) async fn deliver(
         requests: 0,
         uploads: Vec::new(),
         answer_due_at: None,
+        upload_took: None,
         batches,
         uploading: FuturesUnordered::new(),
         listening: FuturesUnordered::new(),
@@ -210,7 +213,9 @@ impl Delivery<'_> {
             }
         }
         self.pass.answered();
-        self.recipients.finish(&mut self.client.ranking(), Instant::now());
+        // On a thin uplink the upload says nothing of how long validators usually take.
+        let upload = self.upload_took.filter(|_| self.pass.goes_alone).unwrap_or_default();
+        self.recipients.finish(&mut self.client.ranking(), Instant::now() - upload);
         Ok(Some(self.settled.drain(..).flatten().collect()))
     }
 
@@ -301,6 +306,7 @@ impl Delivery<'_> {
     fn taken(&mut self, (attempt, mark, replies): Taken) {
         self.uploads.retain(|upload| upload.number != attempt.number);
         if replies.is_ok() {
+            self.upload_took.get_or_insert(mark.at.elapsed());
             self.answer_due_at.get_or_insert(Instant::now() + self.client.options().escape.overdue);
         }
         if replies.as_ref().err().is_none_or(|fault| fault.code() == Some(Code::RetryLater)) {

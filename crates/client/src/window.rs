@@ -109,13 +109,38 @@ mod tests {
     const PART: usize = LEAST_OUT_BYTES / 2;
     const HUGE: usize = 1 << 30;
 
+    fn steady() -> Window {
+        Window { limits: Limits::steady().into(), ..Window::default() }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_cycle_of_a_million_goes_at_once_after_a_quiet_time_and_not_after_a_refusal() {
+        const MILLION: usize = 23 << 20;
+        let window = Window::default();
+        let fits = || {
+            let admit = || tokio::task::unconstrained(async { admit(&window, &[PART], HUGE) });
+            let out = std::iter::from_fn(|| {
+                let mut pass = admit().now_or_never()??;
+                pass.uploaded(pass.mark());
+                Some(pass)
+            });
+            Vec::from_iter(out).len() * PART
+        };
+        assert!(fits() > MILLION && fits() < MILLION / 4);
+        advance(Duration::from_secs(60)).await;
+        assert!(fits() > MILLION);
+        advance(Duration::from_secs(60)).await;
+        window.crowded_out();
+        assert!(fits() < MILLION / 4);
+    }
+
     fn admit<'a>(window: &'a Window, sizes: &[usize], cycle_bytes: usize) -> Option<Pass<'a>> {
         window.admit(Offer { sizes, cycle_bytes, copies: 5, is_awaited: false }).now_or_never()
     }
 
     #[tokio::test(start_paused = true)]
     async fn slices_that_others_wait_for_pass_a_full_window_and_whoever_queues_at_it() {
-        let window = Window::default();
+        let window = steady();
         let _out = fill(&window);
         let offer = |is_awaited| Offer { sizes: &[PART], cycle_bytes: HUGE, copies: 5, is_awaited };
         let mut queued = Box::pin(window.admit(offer(false)));
@@ -153,7 +178,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn the_window_halves_once_for_each_excess_and_answers_open_it_again() {
-        let window = Window::default();
+        let window = steady();
         let out = fill(&window);
         window.crowded_out();
         window.crowded_out();
@@ -173,7 +198,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_chain_opens_the_window_and_a_growing_queue_closes_it() {
-        let (window, usual) = (Window::default(), 2 * LATE_AFTER);
+        let (window, usual) = (steady(), 2 * LATE_AFTER);
         let first = round(&window, usual).await;
         assert!(round(&window, usual).await > first);
         assert!(round(&window, 3 * usual).await > first);

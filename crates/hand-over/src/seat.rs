@@ -178,7 +178,7 @@ impl Seat<'_> {
         Ok(report.signed(&chain, &self.key))
     }
 
-    /// The state at `record`, or at a lower height from which the slices that wait there follow.
+    /// The state at `record`, or at a lower height from which the batches that wait there follow.
     fn snapshot(
         &self,
         folder: &Stopped,

@@ -63,6 +63,8 @@ pub struct Tuning {
     pub queue_bytes: usize,
     /// The weight that all carriers together may have under way for a venue, however little the others send.
     pub venue_window: usize,
+    /// How many of those a venue may have carried beyond its limit, after a quiet minute.
+    pub burst_windows: usize,
     /// How fast it can send to all its peers together.
     pub uplink_mbit: u64,
     /// How much of the uplink's time one parcel may take. There is one parcel a round, so less than a
@@ -170,6 +172,8 @@ impl Default for Tuning {
             // About 170,000 settles, which is five times the largest cycle at 40,000 transactions a
             // second.
             venue_window: 8 << 20,
+            // A cycle of 2^20 ordinary transactions weighs 51 MiB.
+            burst_windows: 7,
             uplink_mbit: 1000,
             uplink_burst: ms(150),
             window_weight: 64 << 20,

@@ -167,7 +167,12 @@ impl Judge {
     /// Whether a batch has a final answer: one of its nonces has committed, or it has expired.
     pub(super) fn is_settled(&self, batch: &Batch) -> bool {
         let terms = batch.terms();
-        self.has_used(terms.venue, &batch.nonces())
+        // No slice commits once any of its net has lost its nonce.
+        let nonces = batch.slice().map_or(batch.nonces(), |slice| {
+            let first = terms.first_nonce - u64::from(slice.index);
+            first..=first + u64::from(slice.count - 1)
+        });
+        self.has_used(terms.venue, &nonces)
             || self.log.last().is_some_and(|last| terms.has_expired_at(last.header().time()))
     }
 

@@ -13,4 +13,4 @@ Every part of a cycle that had any slice counted as awaited by the others, so th
 A part is awaited only while it begins inside a net that is under way. The same test then took 6 s and was logged once, in one run.
 
 ## The test
-`the_parts_of_an_ordered_cycle_go_one_at_a_time_after_a_net_in_slices`, in `crates/node/tests/node/api/uplink.rs`.
+Parts now leave together on purpose, since [early batches wait](../../decisions/330-early-batches-wait.md). `the_parts_of_an_ordered_cycle_with_a_net_in_slices_are_never_dropped`, in `crates/node/tests/node/api/uplink.rs`.

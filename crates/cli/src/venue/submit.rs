@@ -41,8 +41,8 @@ pub struct Options {
     /// Runs the transactions in the file's order, which is the default.
     #[arg(long)]
     ordered: bool,
-    /// Lets batches of 1,024 transactions run in any order. A very large cycle is quicker so, but a
-    /// payment that needs the money of an earlier line may fail.
+    /// Lets batches of 1,024 transactions run in any order. A batch that is held up then delays no
+    /// other, but a payment that needs the money of an earlier line may fail.
     #[arg(long, conflicts_with = "ordered")]
     unordered: bool,
     /// Settles the lines together, on their net positions. Each must be a settle, and has its own

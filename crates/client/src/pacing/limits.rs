@@ -8,6 +8,8 @@
 //! | uploading | what the uplink lately carried in [`SPAN`], counting every copy | parts on a thin uplink do not all time out together |
 //! | out | raised by prompt answers, lowered by late ones, and halved when a part finds no room at any validator | a large cycle waits here, where a small one can pass it, and overload does not feed itself |
 //!
+//! After a quiet time the largest cycle may all be out at once, on an **allowance for bursts**.
+//!
 //! Small cycles have a lane of their own, with the same limits. Within a lane, cycles take turns.
 //! `journal/decisions/086-a-window-for-the-venue.md` has the measurements.
 
@@ -31,6 +33,12 @@ const MOST_UPLOAD_BYTES: usize = 128 << 20;
 /// The first limit on what is out. It is a little more than validators carry at once for a venue that
 /// is alone, so more would only wait in their queues. Late answers lower it no further.
 const FIRST_OUT_BYTES: usize = 4 << 20;
+/// What may go beyond the limit on what is out, after a quiet time. Validators have the same
+/// allowance for bursts, in weight.
+const BURST_BYTES: usize = 28 << 20;
+const BURST_REFILLS_IN: Duration = Duration::from_secs(60);
+/// What a byte of a cycle adds to the wait for its answers. A cycle of a million adds about a second.
+const TO_CARRY_A_BYTE: Duration = Duration::from_nanos(50);
 /// An answer is late after this long, or half as long again as the quickest lately, if that is more.
 pub(crate) const LATE_AFTER: Duration = Duration::from_secs(1);
 /// About the main job's largest cycle, so no refusal can make that wait for itself.
@@ -59,6 +67,8 @@ pub struct Limits {
     /// All that has ever been uploaded.
     uploaded_bytes: u64,
     out_limit: usize,
+    /// When the allowance for bursts is whole again, if it has been used.
+    burst_whole_at: Option<Instant>,
     halved_at: Option<Instant>,
     /// The least wait for a large cycle's part. It creeps up, so that an old one is forgotten.
     least_wait: Duration,
@@ -86,6 +96,7 @@ pub struct Lease {
     /// Whether they go without standbys, because the cycle's copies would crowd a thin uplink.
     pub goes_alone: bool,
     bytes: usize,
+    cycle_bytes: usize,
     /// Its bytes in all their copies.
     all_bytes: usize,
     is_uploading: bool,
@@ -111,6 +122,7 @@ impl Default for Limits {
             cut_at: None,
             uploaded_bytes: 0,
             out_limit: FIRST_OUT_BYTES,
+            burst_whole_at: None,
             halved_at: None,
             least_wait: Duration::MAX,
         }
@@ -127,7 +139,12 @@ impl Limits {
     /// Admits as many batches as the uplink should carry in one span, if there is room for any.
     pub fn admit(&mut self, offer: Offer<'_>, now: Instant) -> Option<Lease> {
         let (lane, limit) = (offer.lane(), self.upload_limit);
-        let is_full = self.out_bytes[lane] >= self.out_limit || self.out_parts[lane] >= MOST_PARTS;
+        let burst_whole_at = self.burst_whole_at.map_or(now, |at| at.max(now));
+        let is_burst = self.out_bytes[lane] >= self.out_limit;
+        let may_burst = lane == LARGE
+            && self.out_limit >= FIRST_OUT_BYTES
+            && burst_whole_at < now + BURST_REFILLS_IN;
+        let is_full = is_burst && !may_burst || self.out_parts[lane] >= MOST_PARTS;
         if self.uploading_bytes[lane] >= limit || is_full && !offer.is_awaited {
             return None;
         }
@@ -137,11 +154,25 @@ impl Limits {
         while let Some(size) = offer.sizes.get(count).filter(|&it| (bytes + it) * copies <= limit) {
             (count, bytes) = (count + 1, bytes + size);
         }
+        if is_burst && may_burst {
+            let refills_in = BURST_REFILLS_IN.mul_f64(bytes as f64 / BURST_BYTES as f64);
+            self.burst_whole_at = Some(burst_whole_at + refills_in);
+        }
         let (all_bytes, is_uploading) = (bytes * copies, true);
         self.uploading_bytes[lane] += all_bytes;
         self.out_bytes[lane] += bytes;
         self.out_parts[lane] += 1;
-        Some(Lease { lane, count, goes_alone, bytes, all_bytes, is_uploading, admitted_at: now })
+        let cycle_bytes = offer.cycle_bytes;
+        Some(Lease {
+            lane,
+            count,
+            goes_alone,
+            bytes,
+            cycle_bytes,
+            all_bytes,
+            is_uploading,
+            admitted_at: now,
+        })
     }
 
     /// Frees a part's room, whether or not it was answered.
@@ -159,6 +190,7 @@ impl Limits {
         if self.halved_at.is_none_or(|at| now >= at + HALVED_ONCE_IN) {
             let used = self.out_bytes[LARGE].max(self.out_bytes[SMALL]).min(self.out_limit);
             (self.out_limit, self.halved_at) = ((used / 2).max(LEAST_OUT_BYTES), Some(now));
+            self.burst_whole_at = self.burst_whole_at.max(Some(now + BURST_REFILLS_IN));
         }
     }
 
@@ -245,6 +277,12 @@ impl Limits {
         }
     }
 
+    /// Limits whose allowance for bursts is used up for good.
+    #[cfg(test)]
+    pub(crate) fn steady() -> Self {
+        Self { burst_whole_at: Some(Instant::now() + 1000 * BURST_REFILLS_IN), ..Self::default() }
+    }
+
     fn set_upload_limit(&mut self, bytes: usize) {
         self.upload_limit = bytes.clamp(LEAST_UPLOAD_BYTES, MOST_UPLOAD_BYTES);
     }
@@ -253,6 +291,8 @@ impl Limits {
 impl Lease {
     /// How the part, which is these `batches`, gets past a bad carrier.
     pub fn escape(&self, usual: Escape, batches: &[Batch]) -> Escape {
+        let overdue = usual.overdue + TO_CARRY_A_BYTE * self.cycle_bytes.min(BURST_BYTES) as u32;
+        let usual = Escape { overdue, ..usual };
         if !self.goes_alone {
             return usual;
         }

@@ -1,7 +1,9 @@
 //! Which of one cycle's batches go next.
 //!
-//! Invariant: chained batches go one part at a time, in their order. But a net's slices go
-//! all at once, since none is answered until all have come.
+//! Parts leave in their order, as fast as the window lets them, and to any carriers. The ledger has a
+//! chained batch wait for the one before it, and a slice for the rest of its net.
+//!
+//! Invariant: a part that is out never waits for one that the window holds back.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -30,7 +32,7 @@ pub struct Schedule {
     is_chained: bool,
     waiting: VecDeque<Load>,
     out: usize,
-    /// No part that is out is answered before every batch below this place has gone.
+    /// Some part that is out has no answer until every batch below this place has gone.
     awaited_below: usize,
 }
 
@@ -38,23 +40,14 @@ impl Schedule {
     /// Cuts a cycle into parts, for the carriers `via` or else the best of `order`.
     pub fn new(batches: &[Batch], order: &Order, via: &[ValidatorId], standbys: usize) -> Self {
         let sizes = Vec::from_iter(request_sizes(batches));
-        let is_chained = is_chained(batches) && batches.iter().any(|it| it.slice().is_none());
-        let mut parts = Route { order, via, chained: is_chained }.parts(&sizes);
-        if is_chained {
-            // One carrier takes all of it.
-            let first = Route { order, via, chained: true }.parts(&sizes[..1]).swap_remove(0);
-            for part in &mut parts {
-                let batches = std::mem::replace(part, first.clone()).batches;
-                part.batches = batches;
-            }
-        }
+        let parts = Route { order, via }.parts(&sizes);
         let load = |part: Part| Load { places: part.batches.clone(), part };
         Self {
             batches: batches.to_vec(),
             cycle_bytes: sizes.iter().sum(),
             sizes,
             copies: via.len().max(1) + standbys,
-            is_chained,
+            is_chained: is_chained(batches),
             waiting: parts.into_iter().map(load).collect(),
             out: 0,
             awaited_below: 0,
@@ -66,8 +59,7 @@ impl Schedule {
         let next = self.waiting.front()?;
         let is_awaited = self.out > 0 && next.places.start < self.awaited_below;
         let (sizes, cycle_bytes) = (&self.sizes[next.places.clone()], self.cycle_bytes);
-        let offer = Offer { sizes, cycle_bytes, copies: self.copies, is_awaited };
-        (!self.is_chained || is_awaited || self.out == 0).then_some(offer)
+        Some(Offer { sizes, cycle_bytes, copies: self.copies, is_awaited })
     }
 
     /// Takes the first `count` batches of the offer. They are out until they are answered or put back.
@@ -78,7 +70,9 @@ impl Schedule {
             self.waiting.push_front(Load { places: end..places.end, part: part.clone() });
         }
         let places = places.start..end;
-        self.awaited_below = self.awaited_below.max(end_of_nets(&self.batches, &places));
+        let follows = if self.is_chained { places.start } else { 0 };
+        self.awaited_below =
+            end_of_nets(&self.batches, &places).max(follows).max(self.awaited_below);
         self.out += 1;
         (Load { places: places.clone(), part }, self.batches[places].to_vec())
     }
@@ -88,10 +82,11 @@ impl Schedule {
         self.out -= 1;
     }
 
-    /// Has a load offered again, before any other.
+    /// Has a load offered again, before any that follows it.
     pub(crate) fn put_back(&mut self, load: Load) {
         self.out -= 1;
-        self.waiting.push_front(load);
+        let place = self.waiting.partition_point(|it| it.places.start < load.places.start);
+        self.waiting.insert(place, load);
     }
 
     /// Whether every batch has its answer.

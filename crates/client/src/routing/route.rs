@@ -36,8 +36,6 @@ pub struct Route<'a> {
     pub order: &'a Order,
     /// The carriers that the venue asked for, if any.
     pub via: &'a [ValidatorId],
-    /// Chained batches stay together, since only one validator's queue keeps their order.
-    pub chained: bool,
 }
 
 impl Route<'_> {
@@ -51,7 +49,7 @@ impl Route<'_> {
 
     /// The size at which a part is closed.
     fn part_bytes(&self, cycle_bytes: usize) -> usize {
-        if self.chained || !self.via.is_empty() {
+        if !self.via.is_empty() {
             return MAX_REQUEST_BYTES / 2;
         }
         let most = step_bytes(self.order);
@@ -91,30 +89,25 @@ mod tests {
     const FULL_BATCH: usize = 22 << 10;
 
     /// How many batches each part has.
-    fn lengths(validators: u16, chained: bool, batches: usize) -> Vec<usize> {
+    fn lengths(validators: u16, batches: usize) -> Vec<usize> {
         let order = &virginia(validators, Instant::now()).order(Instant::now());
-        let parts = Route { order, via: &[], chained }.parts(&vec![FULL_BATCH; batches]);
+        let parts = Route { order, via: &[] }.parts(&vec![FULL_BATCH; batches]);
         parts.iter().map(|part| part.batches.len()).collect()
     }
 
     #[test]
     fn a_cycle_is_spread_over_the_near_validators() {
-        assert_eq!(lengths(150, false, 19), [1; 19]);
-        assert_eq!(lengths(150, false, 38), [2; 19]);
+        assert_eq!(lengths(150, 19), [1; 19]);
+        assert_eq!(lengths(150, 38), [2; 19]);
     }
 
     #[test]
     fn with_few_near_validators_parts_grow_before_they_go_far() {
-        assert_eq!(lengths(7, false, 15), [12, 3]);
+        assert_eq!(lengths(7, 15), [12, 3]);
     }
 
     #[test]
     fn in_a_large_committee_a_part_is_no_more_than_its_carrier_sends_at_once() {
-        assert_eq!(lengths(150, false, 300), [3; 100]);
-    }
-
-    #[test]
-    fn chained_batches_stay_together() {
-        assert_eq!(lengths(150, true, 20), [20]);
+        assert_eq!(lengths(150, 300), [3; 100]);
     }
 }

@@ -4,6 +4,7 @@ mod ceilings;
 #[path = "../common/mod.rs"]
 mod common;
 mod council;
+mod early;
 mod footprint;
 mod holds;
 mod issuers;

@@ -140,9 +140,11 @@ impl World<'_> {
             return self.cycles.turn_away(request, Ending::Refused, &mut self.agenda);
         };
         self.cycles.acknowledge(request, &mut self.agenda);
-        // As the API does, a validator answers a batch that it has seen commit, and queues it no more.
+        // As the API does, a validator answers a batch that it has seen commit, and queues neither
+        // that nor one that waits for another.
         if !self.cycles.has_committed(part, certified) {
-            let batches = self.cycles.batches(part).to_vec();
+            let mut batches = self.cycles.batches(part).to_vec();
+            batches.retain(|batch| !self.process(host).execution.gathering().holds(batch));
             if batches.iter().filter(|batch| !self.submit(host, batch, hold)).count() > 0 {
                 return self.cycles.turn_away(request, Ending::Busy, &mut self.agenda);
             }

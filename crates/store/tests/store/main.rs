@@ -8,6 +8,7 @@ mod history;
 mod maintenance;
 mod mending;
 mod parcels;
+mod repeats;
 mod restores;
 mod ripeness;
 mod script;

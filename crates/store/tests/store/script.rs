@@ -60,6 +60,10 @@ pub fn chain(name: &str) -> Arc<Chain> {
 }
 
 fn batch(chain: &Chain, round: u64, number: u16) -> Batch {
+    batch_after(chain, round, number, None)
+}
+
+pub fn batch_after(chain: &Chain, round: u64, number: u16, after: Option<Nonce>) -> Batch {
     let (venue, half) = (number / 2, u64::from(number % 2));
     let first_nonce = Nonce((round - 1) * ROUND_NONCES + half * ROUND_NONCES / 2);
     let payment = |at: u64| {
@@ -67,13 +71,8 @@ fn batch(chain: &Chain, round: u64, number: u16) -> Batch {
             |account: u64, delta| Posting { account: AccountId(account as u32 % 9), delta };
         Transaction::Settle(vec![posting(at + round, -7), posting(at + round + 1, 7)])
     };
-    let terms = BatchTerms {
-        chain: chain.id(),
-        venue: VenueId(venue),
-        first_nonce,
-        deadline: None,
-        after: None,
-    };
+    let terms =
+        BatchTerms { chain: chain.id(), venue: VenueId(venue), first_nonce, deadline: None, after };
     let transactions: Vec<_> = (0..ROUND_NONCES / 2).map(payment).collect();
     Batch::sign(chain, &key(venue), terms, &transactions).unwrap()
 }
@@ -130,7 +129,7 @@ impl Replay for Serial {
     }
 }
 
-fn execute(
+pub fn execute(
     chain: &Chain,
     state: &mut State,
     last: Option<Header>,

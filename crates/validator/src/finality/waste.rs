@@ -3,21 +3,64 @@
 //! Nearly all are second copies of a batch. Only heights that were ordered here are counted, since
 //! a height that comes from a peer does not name its carriers.
 
-use tidewater_types::{Batch, BatchResult, Committee, ValidatorId};
+use std::collections::{HashMap, HashSet};
 
-use crate::Status;
+use tidewater_ledger::Gathering;
+use tidewater_types::protocol::early::EARLY_HEIGHTS;
+use tidewater_types::{Batch, BatchResult, Committee, Digest, Height, ValidatorId, ValidatorSet};
+
+use super::Computed;
+use crate::{Status, weight_of};
 
 /// Who carried a height's batches: in their order, each carrier with how many it brought.
 pub(crate) type Carriers = Vec<(ValidatorId, usize)>;
 
+/// What a height makes of a batch that it orders.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Fate {
+    Commits,
+    /// It has this weight, and begins to wait for another.
+    Waits(Digest, usize),
+    /// It has so many transactions, and is a copy or is dropped.
+    Wasted(usize),
+}
+
+/// A height's ordered batches, each with whether it was waiting already.
+pub(super) struct Arrivals(Vec<(Batch, bool)>);
+
+impl Arrivals {
+    pub(super) fn new(ordered: &[Batch], before: &Gathering) -> Self {
+        Self(ordered.iter().map(|batch| (batch.clone(), before.holds(batch))).collect())
+    }
+
+    pub(super) fn fates(self, results: &[BatchResult], after: &Gathering) -> Vec<Fate> {
+        let committed: HashSet<_> = results.iter().map(|result| result.batch).collect();
+        let mut seen = HashSet::new();
+        let fate = |(batch, was_waiting): (Batch, bool)| {
+            let is_first = !was_waiting && seen.insert(batch.digest());
+            if is_first && committed.contains(&batch.digest()) {
+                Fate::Commits
+            } else if is_first && after.holds(&batch) {
+                Fate::Waits(batch.digest(), weight_of(&batch))
+            } else {
+                Fate::Wasted(batch.count())
+            }
+        };
+        self.0.into_iter().map(fate).collect()
+    }
+}
+
 pub(super) struct Waste {
+    /// Who carried each batch that has lately begun to wait, and when, and its weight.
+    waiting: HashMap<Digest, (ValidatorId, Height, usize)>,
     committed: u64,
     dropped_by_carrier: Vec<u64>,
 }
 
 impl Waste {
     pub(super) fn new(committee: Committee) -> Self {
-        Self { committed: 0, dropped_by_carrier: vec![0; committee.size()] }
+        let dropped_by_carrier = vec![0; committee.size()];
+        Self { waiting: HashMap::new(), committed: 0, dropped_by_carrier }
     }
 
     /// Goes on counting by seat, whoever sits there now.
@@ -25,24 +68,36 @@ impl Waste {
         self.dropped_by_carrier.resize(committee.size(), 0);
     }
 
-    /// Takes one height. Its `results` are those of the `batches` that committed, in order.
+    /// Takes one height. Gives those who carried what it orders or commits, and how much more weight
+    /// it has run than it has ordered.
     pub(super) fn count(
         &mut self,
         carriers: &Carriers,
-        batches: &[Batch],
-        results: &[BatchResult],
-    ) {
-        let each = carriers.iter().flat_map(|&(id, count)| std::iter::repeat_n(id, count));
-        // Slices that waited make the list longer, and shift the blame within that height.
-        let each = each.chain(carriers.last().into_iter().map(|(id, _)| *id).cycle());
-        let mut results = results.iter().peekable();
-        for (batch, carrier) in batches.iter().zip(each) {
-            let count = match results.next_if(|result| result.batch == batch.digest()) {
-                Some(_) => &mut self.committed,
-                None => &mut self.dropped_by_carrier[carrier.index()],
-            };
-            *count += batch.count() as u64;
+        fates: &[Fate],
+        Computed { header, executed, .. }: &Computed,
+    ) -> (ValidatorSet, isize) {
+        self.committed += header.transactions;
+        let (mut concerned, mut more) =
+            (ValidatorSet::from_iter(carriers.iter().map(|it| it.0)), 0);
+        for (carrier, _, weight) in
+            executed.results.iter().filter_map(|it| self.waiting.remove(&it.batch))
+        {
+            concerned.insert(carrier);
+            more += weight as isize;
         }
+        self.waiting.retain(|_, (_, since, _)| header.height.since(*since) < EARLY_HEIGHTS);
+        let each = carriers.iter().flat_map(|&(id, count)| std::iter::repeat_n(id, count));
+        for (&fate, carrier) in fates.iter().zip(each) {
+            match fate {
+                Fate::Commits => {}
+                Fate::Waits(digest, weight) => {
+                    self.waiting.insert(digest, (carrier, header.height, weight));
+                    more -= weight as isize;
+                }
+                Fate::Wasted(count) => self.dropped_by_carrier[carrier.index()] += count as u64,
+            }
+        }
+        (concerned, more)
     }
 
     pub(super) fn describe(&self, status: &mut Status) {

@@ -296,6 +296,7 @@ fn a_validator_whose_execution_is_far_behind_carries_nothing_until_it_has_caught
     for (unexecuted, carries) in [(4, false), (3, true)] {
         let mut network = running(|network| {
             network.tuning.venue_window = 4 * weight_of(&wide(network, 0));
+            network.tuning.burst_windows = 0;
         });
         network.stuck.insert(0);
         for (nonce, carrier) in (0..unexecuted).map(|nonce| (nonce, 1)).chain([(unexecuted, 0)]) {

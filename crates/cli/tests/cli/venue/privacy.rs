@@ -11,7 +11,7 @@ use tidewater_client::{Client, Options, Relay};
 use tidewater_node::{KeyFile, NodeConfig};
 use tidewater_types::api::{Awaited, Code, Progress, Reply};
 use tidewater_types::{
-    Batch, BatchTerms, Chain, DropReason, Height, Instruction, Nonce, Protocol, Slice, ValidatorId,
+    Batch, BatchTerms, Chain, DropReason, Height, Instruction, Nonce, Protocol, Time, ValidatorId,
     VenueId, Wire,
 };
 
@@ -297,27 +297,31 @@ async fn a_private_chain_lets_a_venue_await_only_its_own_answers_without_submitt
 
 /// No height lists that slice, so only the request shows that it is the caller's own.
 #[tokio::test]
-async fn a_venue_is_told_of_a_slice_that_a_change_of_epoch_lets_go() {
+async fn a_venue_is_told_of_an_early_batch_that_is_let_go_by_a_height_that_does_not_list_it() {
     let desk = Desk::of_three_venues(true).await;
     let (testnet, venue) = (&desk.network.testnet, VenueId(1));
     let (chain, key) = (testnet.chain(), testnet.venue_key(venue));
-    let net: Instruction =
-        serde_json::from_str(r#"{"net": [{"settle": [[2, -1], [3, 1]]}]}"#).unwrap();
+    let noop: [Instruction; 1] = [serde_json::from_str(r#"{"noop": {}}"#).unwrap()];
     let terms =
         BatchTerms { chain: chain.id(), venue, first_nonce: Nonce(0), ..Default::default() };
-    let place = (None, Some(Slice { index: 0, count: 2 }));
-    let slice = Batch::of_slice(0, chain, &key, terms, place, &[], &[net]).unwrap();
+    let first = Batch::sign(chain, &key, terms, &noop).unwrap();
+    // A batch with no deadline does not release one that has one.
+    let deadline = Some(Time { setbacks: u64::MAX >> 1, ..Time::MAX });
+    let terms = BatchTerms { first_nonce: Nonce(1), after: Some(Nonce(0)), deadline, ..terms };
+    let early = Batch::sign(chain, &key, terms, &noop).unwrap();
     let options = Options { identity: Some(testnet.reader(venue)), ..Options::default() };
     let carrier = Client::unsurveyed(chain.clone(), options).unwrap().validator(ValidatorId(0));
 
-    desk.approve("decree", r#"{"set": {"notice_s": 1}}"#);
-    let submitted = carrier.submit(vec![slice], Duration::ZERO, Duration::from_secs(30));
+    let submitted = carrier.submit(vec![early], Duration::ZERO, Duration::from_secs(30));
     let mut replies = submitted.await.unwrap();
-    desk.json(&format!("council submit decree.0 decree.2 {}", signer(0, 1)));
+    let later = BatchTerms { first_nonce: Nonce(9), after: None, ..terms };
+    let later = vec![Batch::sign(chain, &key, later, &noop).unwrap()];
+    let submitted = carrier.submit(later, Duration::ZERO, Duration::from_secs(30));
+    assert!(matches!(submitted.await.unwrap().next().await, Ok(Some((_, Reply::Final(_))))));
+    let _first = carrier.submit(vec![first], Duration::ZERO, Duration::ZERO).await.unwrap();
     let (_, reply) = replies.next().await.unwrap().unwrap();
     let let_go = Progress::Dropped(DropReason::AfterUnused);
     assert!(matches!(reply, Reply::NotFinal(progress) if progress == let_go), "{reply:?}");
-    assert_eq!(desk.json("epochs --key auditor.key")["epoch"], 1);
 }
 
 #[tokio::test]

@@ -7,7 +7,7 @@ const ESCAPE: Escape = Escape { standbys: 4, step: ms(100), overdue: ms(1000) };
 
 fn cycle(ranking: &Ranking, via: &[u16], batches: usize, now: Instant) -> Vec<Recipients> {
     let (order, via) = (&ranking.order(now), &Vec::from_iter(via.iter().copied().map(ValidatorId)));
-    let parts = Route { order, via, chained: false }.parts(&vec![FULL_BATCH; batches]);
+    let parts = Route { order, via }.parts(&vec![FULL_BATCH; batches]);
     parts.into_iter().map(|part| Recipients::new(part, ESCAPE, order, now)).collect()
 }
 
@@ -164,7 +164,7 @@ fn a_long_part_is_left_to_its_carrier_until_that_is_down() {
     let now = Instant::now();
     let mut ranking = virginia(150, now);
     let order = &ranking.order(now);
-    let part = Route { order, via: &[], chained: true }.parts(&[FULL_BATCH; 25]).remove(0);
+    let part = Route { order, via: &[] }.parts(&[25 * FULL_BATCH]).remove(0);
     let mut recipients = Recipients::sized(part, 25 * FULL_BATCH, ESCAPE, order, now);
     let [carrier, next, ..] = *recipients.first() else { panic!("it has standbys") };
     let at_1_gbit = ms(25 * FULL_BATCH as u64 * 149 * 8 / 1_000_000);

@@ -35,14 +35,14 @@ impl Heights {
     /// A checkpoint that orders these. It gives how many slices wait after it.
     fn checkpoint(&mut self, ordered: &[Batch], sweeps: bool) -> usize {
         let height = Height(if sweeps { WAITING_HEIGHTS } else { 1 });
-        let batches = self.1.at_checkpoint(ordered, &self.0, NOW.into(), height).unwrap();
+        let batches = self.1.at_checkpoint(ordered.into(), &self.0, NOW.into(), height);
         assert_eq!(reference::execute(&mut self.0, block(&batches)).results, []);
         let mut restarted = Gathering::default();
         for gathering in [&mut self.1, &mut restarted] {
             gathering.note(block(&batches), height, &self.0, || true, &mut Vec::new());
         }
         assert!(restarted == self.1);
-        self.1.slices().len()
+        self.1.batches().count()
     }
 
     /// How many trades settle in a height that orders these.
@@ -161,7 +161,7 @@ impl Heights {
                     unsent.extend(slices.iter().find(|it| it.digest() == digest).cloned());
                 }
             }
-            let held: usize = self.1.slices().iter().map(|it| it.bytes().len()).sum();
+            let held: usize = self.1.batches().map(|it| it.bytes().len()).sum();
             assert!(held <= WAITING_BYTES);
             if ordered.iter().any(|it| held + it.bytes().len() > WAITING_BYTES) {
                 self.2 += dropped.len();
@@ -245,7 +245,7 @@ fn a_checkpoint_in_a_full_room_gives_the_first_nets_turn_to_no_newcomer() {
     for venue in 0..5 {
         heights.checkpoint(&Upload::new(venue, 0, 54, 1).slices[..53], false);
     }
-    let held: usize = heights.1.slices().iter().map(|it| it.bytes().len()).sum();
+    let held: usize = heights.1.batches().map(|it| it.bytes().len()).sum();
     assert!(WAITING_BYTES - held < first[0].bytes().len() + 64, "the room is full");
     assert_eq!(heights.order(&first[20..]).results.len(), 54);
 }
@@ -277,7 +277,7 @@ fn a_checkpoint_with_many_nets_of_one_slice_fits_a_height() {
     (0..4).for_each(|venue| _ = heights.order(&firsts(venue)));
     let ordered = firsts(4);
     assert!(ordered.iter().map(weight_of).sum::<usize>() as u64 <= protocol.height_weight);
-    let list = heights.1.at_checkpoint(&ordered, &heights.0, NOW.into(), Height(1)).unwrap();
+    let list = heights.1.at_checkpoint(ordered, &heights.0, NOW.into(), Height(1));
     assert!(
         list.iter().map(|it| it.bytes().len() as u64).sum::<u64>() <= protocol.most_batch_bytes()
     );

@@ -426,7 +426,9 @@ async fn behave(
             Response::from_parts(head, Body::from_stream(chunks.map(Ok::<_, Infallible>)))
         }
         (Manner::Bloats(status), _) => {
-            let body = (256u32 << 20).to_le_bytes().repeat(1 << 18);
+            let too_long =
+                tidewater_types::Protocol::default().most_body_bytes() as u32 + (12 << 20);
+            let body = too_long.to_le_bytes().repeat(1 << 18);
             (StatusCode::from_u16(status).unwrap(), body).into_response()
         }
         (Manner::Stale(Some(first)), "/v1/venues/0/nonces") => first.into_response(),

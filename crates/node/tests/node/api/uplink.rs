@@ -421,27 +421,21 @@ async fn only_the_lost_slice_of_a_net_is_uploaded_again() {
 }
 
 #[tokio::test]
-async fn the_parts_of_an_ordered_cycle_go_one_at_a_time_after_a_net_in_slices() {
+async fn the_parts_of_an_ordered_cycle_with_a_net_in_slices_are_never_dropped() {
     let network = Network::start().await;
-    let (mut unanswered, overtaken) =
-        (std::collections::BTreeSet::new(), Arc::new(std::sync::Mutex::new(0)));
-    let count = overtaken.clone();
-    let options = watched_by(move |observation| match observation {
-        Observation::Signed(batches) => {
-            unanswered.extend(batches.iter().map(|it| it.terms().first_nonce))
+    let dropped = Arc::new(std::sync::Mutex::new(0));
+    let count = dropped.clone();
+    let options = watched_by(move |observation| {
+        if let Observation::Told { progress: api::Progress::Dropped(_), .. } = observation {
+            *count.lock().unwrap() += 1;
         }
-        Observation::Answered { batch, .. } => _ = unanswered.remove(&batch.terms().first_nonce),
-        Observation::Sent { batches: [first, ..], .. } if first.slice().is_none() => {
-            let is_early = unanswered.first() < Some(&first.terms().first_nonce);
-            *count.lock().unwrap() += usize::from(is_early);
-        }
-        _ => {}
     });
     let client = Client::connect(behind_a_thin_uplink(&network), options).await.unwrap();
     let venue = Venue::open(client, VenueId(0), venue_key(0), &network.folder().join("journal"));
     let mut cycle = Cycle::netting(&vec![pay(0, 1, 1).into(); 9_000]).unwrap();
     assert!(cycle.slice_at(0).is_some());
     cycle.transactions.extend(fillers(30_000).transactions);
-    timeout(PATIENCE, venue.unwrap().settle(1, cycle)).await.unwrap().unwrap();
-    assert_eq!(*overtaken.lock().unwrap(), 0);
+    let settled = timeout(PATIENCE, venue.unwrap().settle(1, cycle)).await.unwrap().unwrap();
+    assert!(settled.is_sorted_by_key(|one| one.receipt().unwrap().result.first_position));
+    assert_eq!(*dropped.lock().unwrap(), 0);
 }

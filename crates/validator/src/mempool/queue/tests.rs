@@ -201,7 +201,7 @@ fn a_venue_that_is_over_its_limit_has_one_batch_forced_in_64_rounds_and_a_heavy_
         let mut config = config(1);
         config.tuning.venue_window = window;
         let mut queue = Queue::new(&config);
-        queue.limiter.charge(slot(1, 1), VenueId(0), 9 * MB);
+        queue.limiter.charge(slot(1, 1), VenueId(0), 9 * MB + config.tuning.burst_windows * window);
         flood(&mut queue, 0, 10);
         let mut carried = Vec::new();
         for round in 1..200 {
@@ -235,13 +235,15 @@ fn a_backlogged_line_takes_no_standby_and_does_not_carry_what_a_standby_has() {
 /// Every vertex must acknowledge each parcel, however light it is.
 #[test]
 fn a_trickle_gets_no_more_parcels_than_its_window_has_least_charges() {
-    let mut queue = queue();
+    let mut config = config(1);
+    (config.tuning.venue_window, config.tuning.burst_windows) = (4 * MB, 1);
+    let mut queue = Queue::new(&config);
     let is_sent = |at_ms: &u64| {
         assert!(submit_at(&mut queue, &batch(0, 10 + at_ms), 0, *at_ms));
         !pack(&mut queue, 0, *at_ms).is_empty()
     };
     let parcels = (0..10_000).step_by(10).filter(is_sent).count();
-    assert_eq!(parcels, config(1).tuning.venue_window / LEAST_PARCEL_CHARGE);
+    assert_eq!(parcels, 8 * MB / LEAST_PARCEL_CHARGE);
 }
 
 fn draft(venue: u16, nonce: u64) -> Batch {

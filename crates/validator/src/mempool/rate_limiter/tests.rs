@@ -74,7 +74,7 @@ impl Model {
         for (id, limiter) in self.limiters.iter_mut().enumerate() {
             let took =
                 Duration::from_millis(100).mul_f64(done as f64 / self.capacity.max(1) as f64);
-            limiter.executed(height, took, Duration::from_millis(100 * round));
+            limiter.executed(height, 0, took, Duration::from_millis(100 * round));
             limiter.certified(height, Round(0), Duration::from_millis(100 * round));
             limiter.enter(Round(round));
             let seen = self.parcels.iter().filter(|(slot, _)| {
@@ -260,6 +260,37 @@ fn a_flood_of_batches_that_are_heavier_than_a_part_keeps_to_its_rate() {
         let carried = model.flooded_by(1);
         assert!((1..=4).contains(&mb_per_s(&carried)), "{batch}: {carried:?}");
     }
+}
+
+#[test]
+fn a_cycle_of_a_million_leaves_within_a_trip_once_a_minute_and_the_next_usual_one_at_once() {
+    for validators in [4, 31, 150] {
+        let (mut model, carriers) = (Model::new(validators, 2 * MB, |_| {}), validators.into());
+        for _ in 0..2 {
+            assert!(model.rounds_for(0, carriers, 48 * MB) <= 5, "at {validators}");
+            model.run(10);
+            assert_eq!(model.rounds_for(0, carriers.min(19), 2 * MB), 1, "at {validators}");
+            assert!(model.rounds_for(0, carriers, 48 * MB) > 30, "at {validators}");
+            model.run(700);
+        }
+    }
+}
+
+/// It never shows a carrier a backlog, and so passes for a burst.
+#[test]
+fn a_flood_that_looks_like_a_burst_has_the_allowance_once_and_gains_nothing_by_resting() {
+    let carried_in_two_minutes = |sends_for: usize| {
+        let mut model = Model::new(7, 2 * MB, |_| {});
+        let mut round = |round: usize| {
+            let backlog = if round % 300 < sends_for { MB } else { 0 };
+            model.waiting.iter_mut().for_each(|it| _ = it.insert(VenueId(0), backlog));
+            model.step()
+        };
+        Vec::from_iter((0..1500).map(&mut round)).split_off(300).iter().sum::<usize>() / MB
+    };
+    let steady = carried_in_two_minutes(300);
+    assert!(steady <= 120 * 9 / 2, "{steady} MB");
+    assert!([10, 50, 150].map(carried_in_two_minutes).iter().all(|&mb| mb < steady));
 }
 
 #[test]

@@ -146,7 +146,11 @@ impl History {
         let bytes =
             commit.parcels.iter().flat_map(|id| self.carriers.parcels[id].batches().unwrap());
         let batches = bytes.map(|bytes| Batch::parse(bytes).unwrap()).collect();
+        let waited = Vec::from_iter(execution.gathering().batches().map(Batch::digest));
         let computed = execution.execute(commit.time, batches, commit.resume);
+        let is_released = computed.executed.results.iter().any(|it| waited.contains(&it.batch));
+        self.cases.seen.extend((!waited.is_empty()).then(|| "early batch waited".into()));
+        self.cases.seen.extend(is_released.then(|| "early batch committed later".into()));
         let (header, executed) = (computed.header, computed.executed);
         self.cases.seen.extend(executed.dropped.iter().map(|(_, reason)| format!("{reason:?}")));
         let sign = |id| validator_key(id).sign(Kind::Header, &self.chain, header.digest());

@@ -19,6 +19,7 @@ fn line(record: &Arc<HeightRecord>) -> String {
 fn transcript_of_protocol_12() {
     let constants = [
         protocol::ceilings::CONSTANTS,
+        protocol::early::CONSTANTS,
         protocol::holding::CONSTANTS,
         protocol::notes::CONSTANTS,
         protocol::suspending::CONSTANTS,
@@ -84,7 +85,8 @@ fn the_transcript_goes_through_every_rare_case() {
         "leader dropped without a strike",
         "Expired",
         "NonceUsed",
-        "AfterUnused",
+        "early batch waited",
+        "early batch committed later",
     ] {
         assert!(seen.contains(case), "no {case} among {seen:?}");
     }

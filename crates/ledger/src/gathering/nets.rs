@@ -1,13 +1,9 @@
-//! Gathering: the slices of a net wait here until the last is ordered, and that height runs them all.
+//! Unfinished nets: the slices of a net wait until the last is ordered, since the ledger commits them
+//! only if one height has them all, in order.
 //!
-//! The ledger commits a net's slices only if one height has them all, in order. They are ordered
-//! like any batches, by any carriers and in any heights, so a height's list is completed from here.
-//!
-//! Invariant: what waits follows from the heights since the last checkpoint, that one included, and
-//! from nothing else. Every validator has those heights, so nothing here is ever stored. A
-//! checkpoint's list therefore ends with the slices that are to wait on, and has a net's last one
-//! twice if that net has gained a slice since the last **sweep**. Every 512th height is a sweep, and
-//! lets go of the nets that have gained none.
+//! A checkpoint's list ends with the slices that are to wait on, and has a net's last one twice if
+//! that net has gained a slice since the last **sweep**. Every 512th height is a sweep, and lets go of
+//! the nets that have gained none.
 //!
 //! The room goes to the nets that should end soonest. So that none starves, each venue also has one
 //! net in a **line**, first come, first served, and the net at its head loses no slice. A checkpoint
@@ -20,10 +16,9 @@ use tidewater_types::protocol::slices::{
     LEAST_SLICE_BYTES, MARK_BYTES, MAX_SLICES, MAX_STALL_HEIGHTS, STALL_HEIGHTS, WAITING_BYTES,
     WAITING_HEIGHTS,
 };
-use tidewater_types::{
-    Batch, Digest, DropReason, Height, HeightRecord, Nonce, Slice, Time, VenueId,
-};
+use tidewater_types::{Batch, Digest, DropReason, Height, Nonce, Slice, Time, VenueId};
 
+use super::is_live;
 use crate::{Block, State};
 
 /// What all the slices of one net share, in every signing of it.
@@ -74,23 +69,27 @@ impl Waiting {
 
 /// The nets that have had some of their slices ordered.
 #[derive(Default, PartialEq)]
-pub struct Gathering {
+pub(super) struct Nets {
     nets: BTreeMap<Name, Waiting>,
     /// One of `nets` for each venue that has any.
     line: Vec<Name>,
 }
 
-impl Gathering {
-    /// What waits at a checkpoint, whose height is `record` and whose ledger is `state`.
-    pub fn after(record: &HeightRecord, state: &State) -> Self {
-        let mut gathering = Self::default();
-        gathering.note(Block::of(record), record.height(), state, || true, &mut Vec::new());
-        gathering
+impl Nets {
+    pub fn slices(&self) -> impl Iterator<Item = &Batch> {
+        self.nets.values().flat_map(|net| net.slices.values())
     }
 
-    /// Every slice that waits.
-    pub fn slices(&self) -> Vec<Batch> {
-        self.nets.values().flat_map(|net| net.slices.values().cloned()).collect()
+    pub fn holds(&self, batch: &Batch) -> bool {
+        let held = Name::of(batch).and_then(|(name, at)| self.nets.get(&name)?.slices.get(&at));
+        held.is_some_and(|slice| slice.digest() == batch.digest())
+    }
+
+    pub fn retain(&mut self, stays: impl Fn(&Batch) -> bool) -> Vec<Batch> {
+        let let_go = self.nets.extract_if(.., |_, net| !net.slices.values().all(&stays));
+        let let_go = let_go.flat_map(|(_, net)| net.slices.into_values()).collect();
+        self.line.retain(|name| self.nets.contains_key(name));
+        let_go
     }
 
     /// The list of batches for the height that follows `state`, and has `ordered` these. Each net
@@ -121,7 +120,7 @@ impl Gathering {
         height: Height,
     ) -> Option<Vec<Batch>> {
         let sweeps = is_sweep(height);
-        let mut nets = self.extended_by(self.slices().iter().chain(batches), state, now);
+        let mut nets = self.extended_by(self.slices().chain(batches), state, now);
         // Only a height that orders something may pay anything.
         nets.retain(|name, slices| !name.is_whole(slices));
         if nets.is_empty() {
@@ -167,7 +166,7 @@ impl Gathering {
         self.nets
             .values_mut()
             .for_each(|net| net.slices.retain(|_, it| is_live(it, state, block.time)));
-        let waited = self.slices();
+        let waited = Vec::from_iter(self.slices().cloned());
         self.nets.retain(|_, net| {
             net.pace.heights = net.pace.heights.saturating_add(1);
             net.pace.idle_heights += 1;
@@ -301,15 +300,4 @@ impl Name {
     fn is_whole(self, slices: &Slices) -> bool {
         slices.len() == usize::from(self.count)
     }
-}
-
-fn is_live(batch: &Batch, state: &State, now: Time) -> bool {
-    let leaf = state.venues().get(batch.terms().venue.index());
-    let is_suspended =
-        state.council().is_some_and(|it| it.suspended_keys.contains(batch.terms().venue));
-    !is_suspended
-        && !batch.terms().has_expired_at(now)
-        && leaf.is_some_and(|it| it.reaches(*batch.ids().end()))
-        && leaf
-            .is_some_and(|it| !it.used.overlaps(batch.nonces()) && !it.barred.overlaps(batch.ids()))
 }

@@ -1,0 +1,232 @@
+//! Early batches: those whose `after` is unused when they are ordered.
+//!
+//! A **link** of a chain is one batch, or a whole net in slices. An early one waits for up to
+//! [`EARLY_HEIGHTS`], and is listed straight after the batch that uses its `after`.
+//!
+//! Invariants:
+//! - A link is listed again only once its `after` is used, or by a checkpoint. So nobody can have
+//!   the room logged over and over.
+//! - A link with a deadline is released only by an ordered batch whose own deadline is no later.
+//!   The validators' clocks have vouched for that one, and so for it.
+//! - When the room is full, the venue that has most in it loses its last link. So a venue loses
+//!   nothing while it is within an equal share.
+
+use std::collections::{BTreeMap, BinaryHeap, HashSet};
+use std::ops::RangeInclusive;
+
+use tidewater_types::protocol::early::{EARLY_HEIGHTS, EARLY_WEIGHT, LEAST_EARLY_WEIGHT};
+use tidewater_types::protocol::slices::MAX_NET_WEIGHT;
+use tidewater_types::{Batch, Digest, Height, Nonce, Time, UsedNonces, VenueId, weight_of};
+
+use super::is_live;
+use crate::block::{Trial, follows_in_net};
+use crate::{Block, State};
+
+const ALL_NONCES: RangeInclusive<Nonce> = Nonce(0)..=Nonce(u64::MAX);
+
+/// A link's venue, the nonce that it waits for, and the digest of its first batch.
+type Key = (VenueId, Nonce, Digest);
+
+#[derive(PartialEq)]
+struct Link {
+    batches: Vec<Batch>,
+    weight: usize,
+    /// The height that lets go of it.
+    until: Height,
+}
+
+#[derive(Default, PartialEq)]
+pub(super) struct Early(BTreeMap<Key, Link>);
+
+impl Early {
+    pub fn batches(&self) -> impl Iterator<Item = &Batch> {
+        self.0.values().flat_map(|link| &link.batches)
+    }
+
+    pub fn holds(&self, batch: &Batch) -> bool {
+        let (venue, digest) = (batch.terms().venue, batch.digest());
+        match batch.slice() {
+            None => batch.terms().after.is_some_and(|it| self.0.contains_key(&(venue, it, digest))),
+            Some(_) => (self.0.range(keys(venue, ALL_NONCES)))
+                .any(|(_, link)| link.batches.iter().any(|it| it.digest() == digest)),
+        }
+    }
+
+    /// `ordered`, with each link that has waited, or is early here, straight after the batch that uses
+    /// its `after`. Those that are still early come last.
+    pub fn complete(&self, ordered: Vec<Batch>, state: &State, now: Time) -> Vec<Batch> {
+        let is_chained = |batch: &Batch| batch.terms().after.is_some();
+        if !state.rules().keeps_early_batches()
+            || self.0.is_empty() && !ordered.iter().any(is_chained)
+        {
+            return ordered;
+        }
+        let (mut trial, mut list) = (Trial::new(state, now), Vec::with_capacity(ordered.len()));
+        let mut put_off = BTreeMap::<Key, Vec<&[Batch]>>::new();
+        for link in ordered.chunk_by(follows_in_net) {
+            let key = awaited(link, trial.used_by(&link[0]), state, now);
+            if let Some(key) = key.filter(|_| is_only_early(link, state)) {
+                put_off.entry(key).or_default().push(link);
+                continue;
+            }
+            // With each goes the earliest deadline of the ordered links that have led to it.
+            let mut due = vec![(link, last_expiry(link))];
+            while let Some((link, vouched_until)) = due.pop() {
+                list.extend_from_slice(link);
+                if !trial.admits(link) {
+                    continue;
+                }
+                for keys in link.iter().flat_map(released_by) {
+                    let here = BTreeMap::from_iter(put_off.extract_if(keys.clone(), |_, _| true));
+                    let waited = self.0.range(keys).filter(|(key, link)| {
+                        !here.contains_key(key) && link.may_be_released(vouched_until, state, now)
+                    });
+                    due.extend(waited.map(|(_, link)| (&link.batches[..], vouched_until)));
+                    let here = here.into_values().flatten();
+                    due.extend(here.map(|link| (link, vouched_until.min(last_expiry(link)))));
+                }
+            }
+        }
+        list.extend(put_off.into_values().flatten().flatten().cloned());
+        list
+    }
+
+    /// The batches that are to wait on after a checkpoint at `height`, beside those it has `listed`.
+    pub fn waiting_on(
+        &self,
+        listed: &[Batch],
+        state: &State,
+        now: Time,
+        height: Height,
+    ) -> Vec<Batch> {
+        if self.0.is_empty() {
+            return Vec::new();
+        }
+        let (mut trial, mut firsts) = (Trial::new(state, now), HashSet::new());
+        for link in listed.chunk_by(follows_in_net) {
+            trial.admits(link);
+            firsts.extend(is_whole(link).then(|| link[0].digest()));
+        }
+        let unlisted = self.0.values().filter(|it| !firsts.contains(&it.batches[0].digest()));
+        let waiting = unlisted.filter(|Link { batches, until, .. }| {
+            *until > height && awaited(batches, trial.used_by(&batches[0]), state, now).is_some()
+        });
+        waiting.flat_map(|link| link.batches.clone()).collect()
+    }
+
+    /// Keeps the early links of a `block` that has just led to `state`. Gives the batches that it has
+    /// let go, and that their venues can do something about.
+    pub fn note(
+        &mut self,
+        block: Block<'_>,
+        height: Height,
+        state: &State,
+        is_checkpoint: impl FnOnce() -> bool,
+    ) -> Vec<Digest> {
+        let used = |batch: &Batch| state.used_nonces(batch.terms().venue);
+        let key = |link: &[Batch]| awaited(link, used(&link[0]), state, block.time);
+        let listed = block.batches.chunk_by(follows_in_net);
+        let listed = Vec::from_iter(
+            listed
+                .filter_map(|link| Some((key(link)?, link)))
+                .filter(|(_, link)| is_only_early(link, state)),
+        );
+        if !state.rules().keeps_early_batches() || self.0.is_empty() && listed.is_empty() {
+            return Vec::new();
+        }
+        let is_checkpoint = is_checkpoint();
+        // A checkpoint does not say how long each has waited. This is the same at the next one.
+        let passed = if is_checkpoint { height.0 % EARLY_HEIGHTS } else { 0 };
+        let until = height + (EARLY_HEIGHTS - passed);
+        let is_over =
+            |link: &Link| is_checkpoint || link.until <= height || key(&link.batches).is_none();
+        let mut let_go = Vec::from_iter(self.0.extract_if(.., |_, it| is_over(it)).map(|it| it.1));
+        for (key, link) in listed {
+            self.0.entry(key).or_insert_with(|| Link {
+                batches: link.iter().map(Batch::detached).collect(),
+                weight: link.iter().map(|it| weight_of(it).max(LEAST_EARLY_WEIGHT)).sum(),
+                until,
+            });
+        }
+        let_go.extend(self.trim());
+
+        let has_no_answer = |batch: &&Batch| {
+            !batch.terms().has_expired_at(block.time)
+                && used(batch).is_some_and(|used| !used.overlaps(batch.nonces()))
+        };
+        let_go.iter().flat_map(|it| &it.batches).filter(has_no_answer).map(Batch::digest).collect()
+    }
+
+    pub fn retain(&mut self, stays: impl Fn(&Batch) -> bool) -> Vec<Batch> {
+        let let_go = self.0.extract_if(.., |_, link| !link.batches.iter().all(&stays));
+        let_go.flat_map(|(_, link)| link.batches).collect()
+    }
+
+    /// Takes out the links for which there is no room.
+    fn trim(&mut self) -> Vec<Link> {
+        // Nets that are released together may join, and must not be much larger than one in slices.
+        let mut nets = BTreeMap::<VenueId, usize>::new();
+        let is_too_much = |key: &Key, link: &mut Link| {
+            link.batches[0].is_net() && {
+                let weight = nets.entry(key.0).or_default();
+                *weight += link.weight;
+                *weight > MAX_NET_WEIGHT
+            }
+        };
+        let mut taken = Vec::from_iter(self.0.extract_if(.., is_too_much).map(|it| it.1));
+
+        let mut weights = BTreeMap::<VenueId, usize>::new();
+        self.0.iter().for_each(|(key, link)| *weights.entry(key.0).or_default() += link.weight);
+        let mut all: usize = weights.values().sum();
+        let mut fullest = BinaryHeap::from_iter(weights.into_iter().map(|(id, held)| (held, id)));
+        while all > EARLY_WEIGHT {
+            let (held, venue) = fullest.pop().expect("some venue has that weight");
+            let mut links = self.0.range(keys(venue, ALL_NONCES));
+            let last = *links.next_back().expect("it has that weight").0;
+            let link = self.0.remove(&last).expect("it was just found");
+            all -= link.weight;
+            fullest.push((held - link.weight, venue));
+            taken.push(link);
+        }
+        taken
+    }
+}
+
+impl Link {
+    fn may_be_released(&self, vouched_until: Time, state: &State, now: Time) -> bool {
+        let is_timely = |batch: &Batch| vouched_until <= batch.terms().expires_after();
+        self.batches.iter().all(|batch| is_timely(batch) && is_live(batch, state, now))
+    }
+}
+
+/// The key under which a link waits, if it is early where its venue has `used` these nonces.
+fn awaited(link: &[Batch], used: Option<&UsedNonces>, state: &State, now: Time) -> Option<Key> {
+    let (venue, after) = (link[0].terms().venue, link[0].terms().after?);
+    let can_follow = |batch: &Batch| is_live(batch, state, now) && !batch.nonces().contains(&after);
+    (!used?.contains(after) && is_whole(link) && link.iter().all(can_follow))
+        .then(|| (venue, after, link[0].digest()))
+}
+
+/// A link that a suspension or a hold keeps out does not wait, so that its venue is told why.
+fn is_only_early(link: &[Batch], state: &State) -> bool {
+    !link.iter().any(|batch| state.stops(batch))
+}
+
+fn is_whole(link: &[Batch]) -> bool {
+    link.len() == link[0].slice().map_or(1, |slice| slice.count.into())
+}
+
+fn last_expiry(link: &[Batch]) -> Time {
+    link.iter().map(|batch| batch.terms().expires_after()).max().expect("a link has a batch")
+}
+
+/// The keys of the links that follow a batch, its cosigners' too.
+fn released_by(batch: &Batch) -> impl Iterator<Item = RangeInclusive<Key>> {
+    let theirs = batch.numbers().into_iter().map(|(venue, id)| keys(venue, Nonce::all_of(id)));
+    // The last goes first, so that a venue's net joins the one before it.
+    theirs.chain([keys(batch.terms().venue, batch.nonces())])
+}
+
+fn keys(venue: VenueId, nonces: RangeInclusive<Nonce>) -> RangeInclusive<Key> {
+    (venue, *nonces.start(), Digest([0; 32]))..=(venue, *nonces.end(), Digest([u8::MAX; 32]))
+}
