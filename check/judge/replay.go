@@ -12,6 +12,7 @@ import (
 // replay runs the log on this check's own ledger, and compares every result, root and read with it.
 func (t *trial) replay() {
 	state, epoch := ledger.New(t.Genesis), uint64(0)
+	var waiting early
 	for height := uint64(1); t.log[height] != nil; height++ {
 		entry := t.log[height]
 		for ; epoch < entry.Epoch; epoch++ {
@@ -36,6 +37,9 @@ func (t *trial) replay() {
 			state.Ready(note.Validator, note.Decree, entry.Timestamp)
 		}
 		t.noteSuspended(state, entry.Header)
+		for _, digest := range waiting.next(entry.Header, batches, reasons, state) {
+			t.hold(KeepsCommitting, false, "height %d leaves out batch %v, which was waiting", height, digest)
+		}
 		for i, reason := range reasons {
 			if reason != "" {
 				t.dropped[drop{batches[i].Digest(), reason}] = true

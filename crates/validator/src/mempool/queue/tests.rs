@@ -236,14 +236,14 @@ fn a_backlogged_line_takes_no_standby_and_does_not_carry_what_a_standby_has() {
 #[test]
 fn a_trickle_gets_no_more_parcels_than_its_window_has_least_charges() {
     let mut config = config(1);
-    (config.tuning.venue_window, config.tuning.burst_windows) = (4 * MB, 1);
+    config.tuning.burst_windows = 0;
     let mut queue = Queue::new(&config);
     let is_sent = |at_ms: &u64| {
         assert!(submit_at(&mut queue, &batch(0, 10 + at_ms), 0, *at_ms));
         !pack(&mut queue, 0, *at_ms).is_empty()
     };
     let parcels = (0..10_000).step_by(10).filter(is_sent).count();
-    assert_eq!(parcels, 8 * MB / LEAST_PARCEL_CHARGE);
+    assert_eq!(parcels, config.tuning.venue_window / LEAST_PARCEL_CHARGE);
 }
 
 fn draft(venue: u16, nonce: u64) -> Batch {
