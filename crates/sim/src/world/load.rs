@@ -70,14 +70,19 @@ impl World<'_> {
 
     /// Sends the next of the plan's decrees, once it is due and the last one's epoch has begun.
     pub(crate) fn decree_as_planned(&mut self) {
-        let (plan, now) = (self.plan, self.agenda.now());
-        if !plan.decrees.is_empty() {
-            self.decree(|state, _| {
-                let (at, orders) = plan.decrees.get(state.serial as usize)?;
-                (*at <= now && state.pending.is_none())
-                    .then(|| changes::decree(state, orders.clone()))
-            });
-            self.venues.overdue(now).iter().for_each(|batch| self.send_batch(batch));
+        let now = self.agenda.now();
+        let Some(state) = self.judge.council() else { return };
+        let Some((at, orders)) = self.plan.decrees.get(state.serial as usize) else { return };
+        let mut batches = self.venues.overdue(now);
+        if *at <= now && state.pending.is_none() && !self.venues.is_carrying() {
+            batches.push(self.venues.carry(changes::decree(state, orders.clone()), now));
+        }
+        for batch in batches {
+            let hosts =
+                Vec::from_iter(self.honest_hosts().filter(|&it| self.serving(it).is_some()));
+            if let Some(host) = hosts.into_iter().choose(&mut self.rng) {
+                self.submit(host, &batch, Duration::ZERO);
+            }
         }
     }
 
