@@ -3,7 +3,7 @@
 **State:** in force
 **Area:** operations
 **Decision:** A validator keeps the latest proof against each validator in a file, across epochs and restarts, and marks that key until it has no seat. Ordering's own penalty outlasts a restart, but still ends with its epoch.
-**Cost:** A liar can equivocate once more at each change of epoch, as it can every few minutes anyway.
+**Cost:** A liar can equivocate once more at each change of epoch, as it can every few minutes anyway. With `f` such liars [the longest cycle](../measurements/changes-and-privacy-in-the-simulator.md) took 2.8 s.
 
 ## The problem
 A proof lived in memory, by seat, until the epoch ended. A council needs days, and any decree that it passed meanwhile erased the proof.
