@@ -176,3 +176,25 @@ async fn a_stamp_from_the_future_does_not_make_a_stalled_chains_header_current()
     network.set_manner(0, Manner::Shows(shown.leak()));
     assert!(client.latest_header().await.is_err());
 }
+
+/// Otherwise the repeat of a giant cycle pays for its heights once for each of its batches.
+#[tokio::test]
+async fn a_large_height_is_read_from_the_disk_once_for_all_its_receipts() {
+    let mut network = Network::start().await;
+    let posting = |account| Posting { account: AccountId(account), delta: 1 << 20 };
+    let ballast = vec![Transaction::Settle((0..16_384).map(posting).collect()); 2];
+    network.submit(0, &[network.sign(network.terms(0), &ballast)], WAIT).await;
+    let stored = || network.handle(0).store().height_of_nonces(VenueId(0), Nonce(0)..=Nonce(1));
+    eventually(async || stored().is_some()).await;
+    let height = stored().unwrap();
+    network.restart(0);
+    let recent = network.handle(0).recent().clone();
+    recent.reached(height + 1).await;
+
+    let mut read = Vec::new();
+    for nonce in 0..2 {
+        assert_eq!(network.get(0, &format!("/v1/venues/0/nonces/{nonce}")).await.0, 200);
+        read.push(recent.recalled(height).expect("it is kept in memory"));
+    }
+    assert!(std::sync::Arc::ptr_eq(&read[0], &read[1]));
+}
