@@ -48,6 +48,18 @@ They could not replace the budget for waste either. Programs post batches with n
 
 Both make a copy cheaper, and leave the loop that makes them. The slower clock makes almost none, and changes no message, block or file.
 
+### With spare CPU
+These are p99, of `measure NAME --seconds 10 --rate 20000 --fault-at-s 2` at 31 validators. Under `censor` the slowest cycles are the censored ones.
+
+| | `standard` | `crash` | `censor` | `withhold` | `smother` | `pests` |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| As it was | 726 | 1,057 | 940 | 2,011 | 2,367 | 737 |
+| `allnames` | 722 | 1,112 | **1,092** | 2,076 | 2,004 | 743 |
+| `tickets` | 726 | 1,057 | 940 | 2,011 | 2,367 | 735 |
+| The slower clock | 726 | 1,057 | 940 | 2,011 | 2,367 | 737 |
+
+With processors 40 times slower, `censor` took 1,101 before and 1,109 after, and `smother` 2,379 and **2,773**. That is the cost. Each is one seed, and the rivals were not run on `auction`.
+
 ## Why lag, and not the time of a round
 Liars can make rounds slow for nothing, by abstaining or as leaders, and that is when standbys are needed. A vertex is stamped after all that waiting. From its stamp to its
 arrival it passes only its author's sync, the link, and two processors' queues. Its shortest such time in the last minute gives the distance and the clocks' offset, and the rest is lag.

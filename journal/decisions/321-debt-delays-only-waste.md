@@ -27,3 +27,10 @@ There are three parts.
 - Liars can have any venue set apart, by copying its batches. A parcel for each such venue would then hold a carrier to one venue in a round. So they share, and with all set apart nothing is worse than before.
 - Liars and a hostile venue can still make an honest batch wait in a parcel with waste. So [such a parcel is still read in the end](../bugs/mempool/liars-indebt-a-carrier.md).
 - A debtor's clean parcels hold at most the four free copies of live batches, as any carrier's may. A forged one gets it ignored.
+
+The lab's attacks on parcels gain nothing. These are p99 in ms, of `measure NAME --seconds 10 --rate 20000 --fault-at-s 2` at 31 validators, with other changes between the two builds.
+
+| | `stuff-bytes` | `twin-parcels` | `withhold-parcels` | `endless-parcels` | `orphan` |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `cac8b751` | 885 | 1,373 | 1,351 | 2,375 | 1,983 |
+| With this | 916 | 1,324 | 1,206 | 2,324 | 1,456 |

@@ -14,12 +14,19 @@ use super::socket::MAX_BURST_PACKETS;
 
 /// How much may queue in the uplink itself. Less would leave it idle while the thread is busy.
 const QUEUE: Duration = Duration::from_millis(6);
+/// A thread that is short of CPU wakes late, so the queue grows by the time that the uplink then
+/// stood idle, up to this. Vertices wait behind it about as long as they wait for that thread.
+const LONGEST_QUEUE: Duration = Duration::from_millis(48);
 const LONGEST_TURN: Duration = Duration::from_millis(3);
 /// The rest is for the API, and lets a queue drain.
 const SHARE_PERCENT: u64 = 90;
 
 pub(super) struct Uplink {
     pipe: Pipe,
+    /// How much may queue in the uplink now.
+    queue: Duration,
+    /// When links last had to be left waiting, unless they have been served since.
+    was_full_at: Option<Instant>,
     turns: VecDeque<ValidatorId>,
     waiting: ValidatorSet,
 }
@@ -27,7 +34,13 @@ pub(super) struct Uplink {
 impl Uplink {
     pub fn new(mbit: u64, now: Instant) -> Self {
         let pipe = Pipe::new(mbit * SHARE_PERCENT / 100, now);
-        Self { pipe, turns: VecDeque::new(), waiting: ValidatorSet::default() }
+        Self {
+            pipe,
+            queue: QUEUE,
+            was_full_at: None,
+            turns: VecDeque::new(),
+            waiting: ValidatorSet::default(),
+        }
     }
 
     /// Counts packets of any lane that have left.
@@ -49,13 +62,56 @@ impl Uplink {
 
     /// Whose turn it is, if the uplink has capacity.
     pub fn next_turn(&mut self, now: Instant) -> Option<ValidatorId> {
-        let peer = self.turns.pop_front_if(|_| self.pipe.empty_at() < now + QUEUE)?;
+        if self.was_full_at.take_if(|at| *at < now).is_some() {
+            let idle = now.saturating_duration_since(self.pipe.empty_at());
+            self.queue = (self.queue * 7 / 8 + idle).clamp(QUEUE, LONGEST_QUEUE);
+        }
+        if !self.turns.is_empty() && self.pipe.empty_at() >= now + self.queue {
+            self.was_full_at = Some(now);
+            return None;
+        }
+        let peer = self.turns.pop_front()?;
         self.waiting.remove(peer);
         Some(peer)
     }
 
     /// When half of the queue will have left, if any link is waiting.
     pub fn due(&self, now: Instant) -> Option<Instant> {
-        self.turns.front().map(|_| now + (self.pipe.empty_at() - now).saturating_sub(QUEUE / 2))
+        self.turns
+            .front()
+            .map(|_| now + (self.pipe.empty_at() - now).saturating_sub(self.queue / 2))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MBIT: u64 = 1000;
+
+    /// Sends for a second to a link that always has more, waking this often. Gives the Mbit sent.
+    fn mbit_sent(uplink: &mut Uplink, now: &mut Instant, every_ms: u64) -> u64 {
+        let (peer, mut packet) = (ValidatorId(1), vec![0; 1250]);
+        packet[..2].copy_from_slice(&1250u16.to_le_bytes());
+        let mut bytes = 0;
+        for _ in 0..1000 / every_ms {
+            uplink.enlist(peer);
+            while uplink.next_turn(*now).is_some() {
+                uplink.charge(&packet, *now);
+                uplink.enlist(peer);
+                bytes += packet.len() as u64;
+            }
+            *now += Duration::from_millis(every_ms);
+        }
+        bytes / 125_000
+    }
+
+    #[test]
+    fn a_thread_that_wakes_late_still_fills_the_uplink_and_then_keeps_its_queue_short_again() {
+        let mut now = Instant::now();
+        let mut uplink = Uplink::new(MBIT, now);
+        let [late, prompt] = [40, 2].map(|every_ms| mbit_sent(&mut uplink, &mut now, every_ms));
+        assert!(3 * late >= 2 * prompt && prompt <= MBIT, "{late} against {prompt}");
+        assert!(uplink.pipe.empty_at() <= now + QUEUE, "a vertex would wait");
     }
 }

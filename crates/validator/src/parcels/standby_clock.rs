@@ -4,50 +4,21 @@
 //! wrongly, its copy makes every validator later still, and more holds run out. So the clock
 //!
 //! - runs for at most `standby_round` in each round, and so stops during a stall, and
-//! - runs slower the more the committee **lags**, that is, the longer its work waits in queues.
+//! - runs slower the more the committee [lags](crate::peers::lag), or parcels wait here to be checked.
 //!
-//! Lag is measured like queueing delay in LEDBAT (RFC 6817): a peer's vertex comes some time after
-//! its stamp, and the lag is what that exceeds the shortest such time by. It leaves out distance,
-//! the offset between the two clocks, and whatever the peer waited for before it signed. So liars
-//! that make rounds slow make no lag.
-//!
-//! Invariant: the clock is slowed only by the lag of honest validators, and at most eightfold.
-//! See `journal/decisions/320-standbys-wait-for-a-busy-committee.md`.
+//! Invariant: it is slowed at most eightfold.
 
 use std::time::Duration;
 
-use tidewater_types::{Round, Timestamp, ValidatorId};
+use tidewater_types::Round;
 
 use crate::Config;
+use crate::peers::lag::{Lag, USUAL_LAG};
 
-/// Jitter and a sync make this much lag on a chain with spare CPU.
-const USUAL_LAG_MS: u64 = 10;
 /// Each so much more lag lengthens a hold by as much again. A batch passes through about five
 /// queues on its way to a standby, and the first hold is 130 ms.
 const LAG_FOR_A_HOLD_MS: u64 = 25;
 const SLOWEST_PERCENT: u64 = 800;
-/// The committee lags only if, beside `f` that may be lying, one validator in this many does.
-/// Otherwise one lost packet, or one sick machine, would do the liars' work.
-const LAGGING_ONE_IN: usize = 15;
-/// A peer's shortest time is remembered for this long at least, and twice as long at most. Routes
-/// change, and clocks drift.
-const MEMORY: Duration = Duration::from_secs(30);
-
-/// How long after their stamps one peer's vertices come, in ms, with the offset between the clocks.
-#[derive(Clone, Copy)]
-struct Transit {
-    stamp: Timestamp,
-    latest: i128,
-    /// The shortest since `began`, and in the span before that.
-    shortest: [i128; 2],
-    began: Duration,
-}
-
-impl Transit {
-    fn lag_ms(&self) -> u64 {
-        u64::try_from(self.latest - self.shortest[0].min(self.shortest[1])).unwrap_or(u64::MAX)
-    }
-}
 
 pub(super) struct StandbyClock {
     pub(super) round: Round,
@@ -57,24 +28,18 @@ pub(super) struct StandbyClock {
     longest_round: Duration,
     /// How long 100 ms of it take in this round.
     slowness_percent: u32,
-    transits: Vec<Option<Transit>>,
-    /// How many peers may lag while the committee does not.
-    excused: usize,
     /// Since when each step has left parcels unchecked.
     backed_up_since: Option<Duration>,
 }
 
 impl StandbyClock {
     pub(super) fn new(config: &Config, now: Duration) -> Self {
-        let committee = config.chain.committee();
         Self {
             round: Round(0),
             showed: Duration::ZERO,
             reached_at: now,
             longest_round: config.tuning.standby_round,
             slowness_percent: 100,
-            transits: vec![None; committee.size()],
-            excused: committee.max_faulty() + committee.size() / LAGGING_ONE_IN,
             backed_up_since: None,
         }
     }
@@ -90,26 +55,12 @@ impl StandbyClock {
     }
 
     /// Notes that the graph has risen to `round`, and sets the clock's speed for that round.
-    pub(super) fn enter(&mut self, round: Round, now: Duration) {
+    pub(super) fn enter(&mut self, round: Round, lag: &Lag, now: Duration) {
         (self.round, self.showed, self.reached_at) = (round, self.read(now), now);
-        let excess_ms = self.lag_ms(now).saturating_sub(USUAL_LAG_MS);
+        let backed_up = self.backed_up_since.map_or(Duration::ZERO, |since| now - since);
+        let excess_ms = lag.excess().max(backed_up.saturating_sub(USUAL_LAG)).as_millis() as u64;
         let percent = 100 + excess_ms.saturating_mul(100) / LAG_FOR_A_HOLD_MS;
         self.slowness_percent = percent.min(SLOWEST_PERCENT) as u32;
-    }
-
-    /// Takes the stamp of a peer's own vertex as it arrives. One that is sent again says nothing.
-    pub(super) fn hear_stamp(&mut self, from: ValidatorId, stamp: Timestamp, now: Duration) {
-        let latest = now.as_millis() as i128 - i128::from(stamp.0);
-        let first = Transit { stamp, latest, shortest: [latest; 2], began: now };
-        let transit = self.transits[from.index()].get_or_insert(first);
-        if transit.stamp == stamp {
-            return;
-        }
-        if now >= transit.began + MEMORY {
-            (transit.shortest, transit.began) = ([latest, transit.shortest[0]], now);
-        }
-        (transit.stamp, transit.latest) = (stamp, latest);
-        transit.shortest[0] = transit.shortest[0].min(latest);
     }
 
     /// Notes whether a step has had to leave parcels for the next. Vertices pass those, so their
@@ -117,17 +68,12 @@ impl StandbyClock {
     pub(super) fn note_backlog(&mut self, is_backed_up: bool, now: Duration) {
         self.backed_up_since = is_backed_up.then(|| self.backed_up_since.unwrap_or(now));
     }
-
-    fn lag_ms(&self, now: Duration) -> u64 {
-        let mut lags = Vec::from_iter(self.transits.iter().flatten().map(Transit::lag_ms));
-        lags.sort_unstable_by(|one, other| other.cmp(one));
-        let own = self.backed_up_since.map_or(0, |since| (now - since).as_millis() as u64);
-        own.max(lags.get(self.excused).copied().unwrap_or(0))
-    }
 }
 
 #[cfg(test)]
 mod tests {
+    use tidewater_types::{Committee, Timestamp, ValidatorId};
+
     use super::*;
     use crate::fixture::config;
 
@@ -138,14 +84,15 @@ mod tests {
     /// last, and its clock further ahead. `late_ms` says how late a peer's vertex is at some time.
     fn hold_ms(from_ms: u64, late_ms: impl Fn(u16, u64) -> u64) -> u64 {
         let mut clock = StandbyClock::new(&config(31), Duration::ZERO);
-        let mut began = None;
+        let (mut lag, mut began) = (Lag::new(Committee::of(31)), None);
         for ms in (ROUND_MS..).step_by(ROUND_MS as usize) {
             let now = Duration::from_millis(ms);
             for peer in 1..31 {
                 let stamp = (1 << 40) + 1000 * u64::from(peer) + ms - late_ms(peer, ms);
-                clock.hear_stamp(ValidatorId(peer), Timestamp(stamp - 5 * u64::from(peer)), now);
+                lag.hear_stamp(ValidatorId(peer), Timestamp(stamp - 5 * u64::from(peer)), now);
             }
-            clock.enter(Round(ms / ROUND_MS), now);
+            lag.review(now);
+            clock.enter(Round(ms / ROUND_MS), &lag, now);
             if ms >= from_ms {
                 let due = *began.get_or_insert(clock.read(now)) + HOLD;
                 let ends = clock.when(due).inspect(|at| assert!(clock.read(*at) >= due));
@@ -197,7 +144,7 @@ mod tests {
             [(true, 0), (!is_drained, 50), (true, 100)]
                 .into_iter()
                 .for_each(|(is_backed_up, at)| clock.note_backlog(is_backed_up, ms(at)));
-            clock.enter(Round(1), ms(100));
+            clock.enter(Round(1), &Lag::new(Committee::of(7)), ms(100));
             clock.read(ms(200)) - clock.read(ms(100))
         };
         assert!(after_a_round(true) == ms(100) && after_a_round(false) < ms(50));
