@@ -39,8 +39,52 @@ pub fn share(committee: Committee) -> usize {
     committee.size() * size_of::<ParcelId>() + ORDINARY_BYTES
 }
 
+/// The most acknowledgements that an honest vertex takes, so that two such vertices fit a share. An
+/// author's last two are seldom public yet. If they did not fit, every other round would need the
+/// slow path whenever all carriers are busy.
+pub(crate) fn most_acknowledgements(committee: Committee) -> usize {
+    const REST_BYTES: usize = 1 << 10;
+    committee.size().min((share(committee) / 2 - REST_BYTES) / size_of::<ParcelId>())
+}
+
 /// What a vertex counts for in a share: its size in memory, or an eighth of a share if that is more.
 /// This has nothing to do with the weight of a parcel.
 pub fn weight(committee: Committee, vertex: &Vertex) -> usize {
     vertex.footprint_bytes().max(share(committee) / VERTICES_IN_A_SHARE)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_consensus::{Draft, Slot};
+    use tidewater_types::{Round, ValidatorId};
+
+    use super::*;
+    use crate::fixture::{config, key};
+
+    #[test]
+    fn two_full_vertices_fit_a_share_and_liars_cannot_take_all_of_ones_places() {
+        for size in [4, 31, 64, 100, 150, 250] {
+            let (chain, slot) =
+                (config(size).chain, Slot { round: Round(1), author: ValidatorId(0) });
+            let (committee, id) = (chain.committee(), ParcelId::after(Round(0)));
+            let acks = vec![id; most_acknowledgements(committee)];
+            assert!(acks.len() > committee.max_faulty());
+            let draft = Draft {
+                slot,
+                acks,
+                timestamp: Default::default(),
+                seen: Round(0),
+                salt: [0; 8],
+                ticket: None,
+                notes: Vec::new(),
+                layers: Vec::new(),
+                accusations: Default::default(),
+                convicts: Default::default(),
+                complaints: Default::default(),
+            };
+            // The rest is for its layers of parents.
+            let full = weight(committee, &Vertex::sign(&chain, &key(0), draft)) + 400;
+            assert!(2 * full <= share(committee), "{full} bytes at {size}");
+        }
+    }
 }

@@ -91,7 +91,8 @@ impl Ordering {
         let awaited = finality.tip().and_then(|tip| notes.awaited(tip.timestamp));
         let (unheard, chain) = (self.unheard(awaited), self.config.chain.clone());
         let contents = |round, resume: &Resume| {
-            let acks = parcels.acknowledge(round, chain.committee().size(), resume, latest_at);
+            let most = crate::bounded::most_acknowledgements(chain.committee());
+            let acks = parcels.acknowledge(round, most, resume, latest_at);
             (acks, notes.take(&chain))
         };
         self.propose(contents, now, (doubted, unheard), cx);
