@@ -136,6 +136,19 @@ def test_a_read_that_outlasts_its_key_gets_no_later_balance(private: Private, qu
     assert height <= hand_over["plan"]["base"]["height"]
 
 
+def test_a_newcomer_logs_all_of_a_long_epoch_that_has_a_retired_key(private: Private) -> None:
+    chain = private
+    chain.begin()
+    chain.start()
+    until("the epoch is long", lambda: chain.status(0)["certified_height"] > 300)
+    replace(chain, chain.chain_id, old=0, new=4)
+    replace(chain, chain.chain_id, old=1, new=5)
+    chain.kill()
+    report = chain.words("migrate", "report", "--config", "v5/config.toml", "--out", "report")
+    assert "folder is at height" in report
+    assert "lacks height" not in report
+
+
 def test_evidence_outlasts_an_epoch_and_a_restart_until_its_liar_is_unseated(private: Private) -> None:
     chain, honest = private, [0, 1, 2]
     chain.begin(LEDGER, "--test")  # The lab lies on no other.

@@ -275,6 +275,12 @@ impl Chain {
         (self.needs_anchors(header.epoch(), plan) && *header != plan.base).then_some(plan.base)
     }
 
+    /// The same, but only if `header`'s epoch gave heights up.
+    pub fn anchor_after_giving_up(&self, header: &Header) -> Option<Header> {
+        self.anchor_needed(header)
+            .filter(|_| self.ending_of(header.epoch()).is_some_and(|it| it.plan.gives_up))
+    }
+
     /// Whether signatures are no longer enough in `epoch`, which has this `ending`.
     pub(super) fn needs_anchors(&self, epoch: Epoch, ending: &Plan) -> bool {
         ending.gives_up || self.has_retired_keys(epoch)
