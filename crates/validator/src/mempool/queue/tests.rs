@@ -235,15 +235,18 @@ fn a_backlogged_line_takes_no_standby_and_does_not_carry_what_a_standby_has() {
 /// Every vertex must acknowledge each parcel, however light it is.
 #[test]
 fn a_trickle_gets_no_more_parcels_than_its_window_has_least_charges() {
-    let mut config = config(1);
-    config.tuning.burst_windows = 0;
-    let mut queue = Queue::new(&config);
-    let is_sent = |at_ms: &u64| {
-        assert!(submit_at(&mut queue, &batch(0, 10 + at_ms), 0, *at_ms));
-        !pack(&mut queue, 0, *at_ms).is_empty()
-    };
-    let parcels = (0..10_000).step_by(10).filter(is_sent).count();
-    assert_eq!(parcels, config.tuning.venue_window / LEAST_PARCEL_CHARGE);
+    for burst_windows in [0, config(1).tuning.burst_windows] {
+        let mut config = config(1);
+        config.tuning.burst_windows = burst_windows;
+        let mut queue = Queue::new(&config);
+        let is_sent = |at_ms: &u64| {
+            assert!(submit_at(&mut queue, &batch(0, 10 + at_ms), 0, *at_ms));
+            !pack(&mut queue, 0, *at_ms).is_empty()
+        };
+        let parcels = (0..25_000).step_by(10).filter(is_sent).count();
+        let in_a_window = config.tuning.venue_window / LEAST_PARCEL_CHARGE;
+        assert!((in_a_window..=(1 + burst_windows) * in_a_window).contains(&parcels), "{parcels}");
+    }
 }
 
 fn draft(venue: u16, nonce: u64) -> Batch {

@@ -41,12 +41,12 @@ impl Bursts {
         Self { whole, our_part, uses: BTreeMap::new() }
     }
 
-    /// What it adds to the limit of a venue that has this `backlog` here, and whose `past` counts
-    /// against it. If every carrier may have as much, and the whole allowance would not clear that,
-    /// it is a flood and gets nothing.
-    pub fn extra(&self, venue: VenueId, backlog: usize, past: usize) -> usize {
+    /// What it adds to the limit of a venue that has this `backlog` here, and how much of the venue's
+    /// past it has paid for. If every carrier may have as much, and the whole allowance would not clear
+    /// that, it is a flood and gets nothing.
+    pub fn grant(&self, venue: VenueId, backlog: usize) -> (usize, usize) {
         let Use { spent, lately } = self.uses.get(&venue).copied().unwrap_or_default();
-        if backlog <= self.our_part { self.whole - spent + lately.min(past) } else { 0 }
+        if backlog <= self.our_part { (self.whole - spent, lately) } else { (0, 0) }
     }
 
     /// Pays what it can for `weight` that has been certified for a venue that is busy.

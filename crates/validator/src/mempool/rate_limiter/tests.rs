@@ -263,16 +263,17 @@ fn a_flood_of_batches_that_are_heavier_than_a_part_keeps_to_its_rate() {
 }
 
 #[test]
-fn a_cycle_of_a_million_leaves_within_two_trips_once_a_minute_and_the_next_usual_one_at_once() {
-    for validators in [10, 31, 150] {
+fn a_cycle_of_a_million_leaves_within_a_trip_once_a_minute_and_the_next_usual_one_at_once() {
+    for validators in [4, 31, 150] {
         let (mut model, carriers) = (Model::new(validators, 2 * MB, |_| {}), validators.into());
         for _ in 0..2 {
             let first = model.rounds_for(0, carriers, 48 * MB);
-            assert!(first <= 12, "{first} at {validators}");
+            assert!(first <= 5, "{first} at {validators}");
             model.run(10);
             assert_eq!(model.rounds_for(0, carriers.min(19), 2 * MB), 1, "at {validators}");
-            let second = model.rounds_for(0, carriers, 48 * MB);
-            assert!(second > 2 * first, "{second} after {first} at {validators}");
+            // No parcel of the model is ever full, so four carriers can each send a quarter unseen.
+            let more = [(); 2].map(|()| model.rounds_for(0, carriers, 48 * MB));
+            assert!((more[0] > 30 || validators == 4) && more[1] > 30, "{more:?} at {validators}");
             model.run(700);
         }
     }
