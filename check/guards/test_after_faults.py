@@ -39,12 +39,16 @@ def test_a_net_whose_second_part_was_paid_first_is_finished_without_the_flag(
     empty.found_from()
     trades = [{"settle": [[n % 2, -1], [1 - n % 2, 1]], "ref": f"{n:064}"} for n in range(9000)]
     submit = "submit", empty.write_lines("net", trades), "--net", "--unordered", *empty.desk(0)
-    empty.attempt(*submit, "--in-parts", "--timeout", 1)
+    signed = empty.home / "journal-0"
+    for timeout in (1, 4, 16):  # On a busy machine the call can time out before it has signed.
+        empty.attempt(*submit, "--in-parts", "--timeout", timeout)
+        if signed.exists() and signed.stat().st_size > 64 * len(trades):
+            break
     repeat = [journal if word == "journal-0" else word for word in submit]
     if journal == "standby":  # It signs the net whole.
         empty.attempt(*repeat, "--timeout", 1)
     empty.start()
-    second = first_signing((empty.home / "journal-0").read_bytes())[1]
+    second = first_signing(signed.read_bytes())[1]
     url = json.loads(empty.spawn("proxy", 0, "--key", "w0/venue.key").stdout.readline())["url"]
     size = len(second)  # It takes three bytes, after the list's own length.
     frame = bytes([1, size & 127 | 128, size >> 7 & 127 | 128, size >> 14]) + second
