@@ -40,6 +40,7 @@ tidewater-lab measure NAME --validators 31 --rate 300 --scaled --seconds 9 --fau
 - With both primaries playing `omit`, `clique`, `drag`, `usurp` or `hollow`, epochs end and every batch is answered. An anchor still needs its whole history, so a leader cannot leave an acknowledgement out for long.
 - Three expected failures in `cordoned` now pass. The unit test of the growing wait is replaced by four of the new rule.
 - The hand-written liars of `long_stall` and `stocks` no longer stalled the chain, since they voted for the backup. They now vote for a refused leader, which keeps its slot open while an honest validator is away.
+- `such_convictions_keep_the_target_whichever…` went over its 5 s in some draw, as it then did under the present rules too. It has since become a test that must pass, and was not run again.
 - Not run on the patch: the tests of real processes, Python and Go, the other models, and most of the simulator's own tests.
 
 ## What is left
