@@ -47,3 +47,32 @@ Each row is the same three seeds.
 
 ## What it costs a chain with room
 `measure standard --validators 10 --rate 1000000 --seconds 10` gave the same figures to the millisecond with and without the bound, which it never reached.
+
+## Larger, and on real processes
+| | Before | Now |
+| --- | --- | --- |
+| `overload` at 31 simulated, small venues' p99 | 5,928 on seed 0 | 1,463 and 1,893 on seeds 10 and 11 |
+| Four real validators on one core: small venues' p50 | 1,545 and 1,442 | 799 and 806 |
+| Their p99 | 3,124 and 2,067 | 1,550 and 1,314 |
+| The longest of all cycles | 17,611 and 17,547 | 18,155 and 17,816 |
+| 31 real validators on one core for 150 s: the largest, MB | 244, which broke the bound | 183 |
+
+The real runs were in the profile `checked`, on a busy machine. The four ran `generate overload w --validators 4 --rate 30000 --seconds 24 --accounts 2000000 --seed 4103`, unordered, by turns. The 31 ran `standard` with seed 13, once each.
+
+## Beside an auction
+`measure auction --validators 31 --seconds 6 --fault-at-s 3`, with the allowance for bursts. The slowest cycle beside the burst takes 1.15 to 1.4 s on three seeds of six, and 1.85 to 2.05 on the others.
+In the two of those that we traced it was the largest venue's own next cycle. That waits a second in its venue's line, and then behind the backlog. **So the target of 1.5 s is missed for the bursting venue itself.**
+
+[Sending the shallow batches of a line first](../set-aside/shallow-batches-first.patch), by their offsets in their cycles, mended one seed of the three. The line is not the obstacle: the venue is the last in every carrier's turn, and
+over the bound. To pass, its small cycles would need an account of their own, which a flood could use too.
+
+**Standbys copied batches that their carriers were only holding back.** So while a venue has over 4 MiB under way, a standby gives each of its batches some rounds. These are seeds 0 to 2:
+
+| Rounds | `auction`: burst, ms | Copies, % | `giant+censor`: burst, ms |
+| ---: | --- | --- | --- |
+| 0 | 2,932, 2,646, 2,754 | 29, 27, 29 | 2,763, 2,291, 3,135 |
+| **8** | 2,721, 2,559, 2,596 | 17, 13, 15 | 2,795, 2,795, 2,923 |
+| 12 | 2,504, 2,560, 2,592 | 11, 10, 11 | 2,939, 3,254, 3,307 |
+| 64 | 2,502, 2,560, 2,587 | 11, 10, 10 | 3,259, 3,151, 3,391 |
+
+Only a venue's own weight counts, so no other venue can bring that wait about.

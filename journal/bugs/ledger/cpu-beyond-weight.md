@@ -38,6 +38,9 @@ These are from `tidewater-lab measure --validators 10 --seconds 12 --seeds 0..2`
 
 A count of each venue's meters, known in advance, was only argued. Any keeper can cap an honest venue on its own accounts, and so could shrink that venue's limit.
 
+### Making the dear cases cheap
+This is still untried. A `net` already reads each profile once, and takes 880 ns for a posting where a wide `settle` takes 2,270. A posting of a `settle` weighs 8, so that design would still cost seven times its weight.
+To close the gap for liars, the cap on a height would have to count what the ledger's profiles say.
 
 ## The test
 `a_settle_is_charged_in_advance_for_each_balance_that_it_changes` and `a_first_burst_of_dear_settles_is_held_back_by_what_it_will_cost`.

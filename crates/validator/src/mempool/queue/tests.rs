@@ -318,3 +318,13 @@ fn a_venue_cannot_make_the_queue_look_stalled() {
     }
     assert_eq!(dying.stalled_for(ms(60_000)), ms(1000));
 }
+
+#[test]
+fn a_standby_gives_a_bursting_venues_carriers_a_few_rounds_and_no_other_venues() {
+    let mut queue = queue();
+    queue.limiter.charge(slot(1, 1), VenueId(0), 5 * MB);
+    assert!(submit(&mut queue, &batch(0, 7), 100) && submit(&mut queue, &batch(1, 7), 100));
+    assert_eq!(venues(&mut queue, MB, 200), [1]);
+    queue.enter(Round(10), ms(1000));
+    assert_eq!(venues(&mut queue, MB, 1000), [0]);
+}
