@@ -1,11 +1,11 @@
 //! What a batch will cost beyond its weight, which is fixed before anyone knows what its accounts
 //! lead to.
 //!
-//! A [`Tariff`] shares the ledger's pages of unusual profiles, which are copied on write. So another
+//! A [`Tariff`] can read the ledger's pages of unusual profiles. So another
 //! thread can price a batch before it is ordered. No header depends on this. See
 //! `journal/decisions/342-pricing-a-batch-in-advance.md`.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use foldhash::{HashMap, HashSet};
 use tidewater_types::state::Profile;
@@ -34,7 +34,9 @@ pub struct Tariff {
 
 /// A page with meters, or with profiles that few other accounts have.
 struct Unusual {
-    page: Arc<Page>,
+    /// Weak, or a checkpoint or a height of amendments would leave two copies of every page. So a
+    /// page that has changed is unknown until its height is reported.
+    page: Weak<Page>,
     entries: usize,
 }
 
@@ -52,7 +54,7 @@ impl State {
     pub fn tariff_change(&mut self) -> Option<TariffChange> {
         let unusual = |page: &Arc<Page>| {
             let entries = page.own_entries();
-            (entries > 0).then(|| Unusual { page: page.clone(), entries })
+            (entries > 0).then(|| Unusual { page: Arc::downgrade(page), entries })
         };
         let pages = self.profiles.take_unpriced().map(|(at, page)| (at, unusual(page)));
         Some(TariffChange(pages.collect())).filter(|change| !change.0.is_empty())
@@ -94,16 +96,15 @@ impl Tariff {
         let mut reached = HashSet::default();
         let mut follow = |profile: &Profile| {
             reached.extend(batch.signers().iter().find_map(|venue| profile.meter(venue)));
-            reached.extend(profile.funder);
-            let funder = profile.funder.and_then(|funder| self.profile(funder));
-            reached.extend(funder.and_then(|it| it.meter(profile.venue)));
+            if let Some(funder) = profile.funder {
+                reached.insert(funder);
+                self.read(funder, |funder| reached.extend(funder.meter(profile.venue)));
+            }
         };
         for transaction in batch.transactions() {
             transaction.for_each_account(|account| {
-                if is_drawn(account)
-                    && let Some(profile) = self.profile(account)
-                {
-                    follow(profile);
+                if is_drawn(account) {
+                    self.read(account, &mut follow);
                 }
             });
         }
@@ -119,8 +120,13 @@ impl Tariff {
         pages.iter().filter_map(|at| self.pages.get(at)).map(|it| it.entries).sum()
     }
 
-    fn profile(&self, account: AccountId) -> Option<&Profile> {
-        let unusual = self.pages.get(&(account.index() / PAGE_ACCOUNTS))?;
-        unusual.page.get_own(account.index() % PAGE_ACCOUNTS)
+    /// Reads the profile of `account`, if that is unusual.
+    fn read(&self, account: AccountId, read: impl FnOnce(&Profile)) {
+        let unusual = self.pages.get(&(account.index() / PAGE_ACCOUNTS));
+        if let Some(page) = unusual.and_then(|it| it.page.upgrade())
+            && let Some(profile) = page.get_own(account.index() % PAGE_ACCOUNTS)
+        {
+            read(profile);
+        }
     }
 }
