@@ -328,3 +328,18 @@ fn a_standby_gives_a_bursting_venues_carriers_a_few_rounds_and_no_other_venues()
     queue.enter(Round(10), ms(1000));
     assert_eq!(venues(&mut queue, MB, 1000), [0]);
 }
+
+#[test]
+fn a_batch_that_can_run_at_once_goes_before_one_that_would_wait_in_the_ledger() {
+    let chain = config(1).chain;
+    let terms = BatchTerms { after: Some(Nonce(6)), ..*batch(0, 7).terms() };
+    let follower = Batch::sign(&chain, &key(0), terms, &[Transaction::Noop {}]).unwrap();
+    for (is_used, order) in [(false, [1, 0]), (true, [0, 1])] {
+        let mut queue = queue();
+        queue.limiter.charge(slot(1, 1), VenueId(0), MB);
+        queue.limiter.charge(slot(1, 1), VenueId(1), 2 * MB);
+        assert!(submit(&mut queue, &follower, 0) && submit(&mut queue, &batch(1, 7), 0));
+        queue.note_used(|_, _| is_used);
+        assert_eq!(venues(&mut queue, MB, 0), order);
+    }
+}
