@@ -3,7 +3,7 @@
 **State:** in force
 **Area:** mempool
 **Decision:** Each carrier measures how fast it executes, and all venues together may have only that speed times the time to order under way. Half as much again is a reserve for small venues.
-**Cost:** A backlog drains about 1.5% more slowly. Lying carriers do not keep to the bound.
+**Cost:** A backlog drains about 1.5% more slowly, and [more if its cycles are ordered](../bugs/mempool/ordered-overload-drains-slowly.md). Lying carriers do not keep to the bound.
 
 ## The problem
 In an overload small venues waited 4 to 6 s. Heights run in order, so a small cycle waits for everything that is under way. [The rate limiter](075-one-rate-limiter.md) did not know the chain's capacity. It inferred that from what had

@@ -5,7 +5,8 @@
 **Decision:** Where the executor does not guess, its threads check all of each `settle` that needs no balance, and one thread then compares and adds, in order.
 **Cost:** One more meeting of the threads in each such window. A transaction that is short, or is not plain, is checked twice.
 
-The trial's parts were chosen by letters, and `w` and `s` were kept. Every run gave the reference's outcomes and roots.
+The trial's parts were chosen by letters, and `w` and `s` were kept. Every run gave the reference's outcomes and roots. The figures are the trial's. `exec` has since come to time the undo log and all of a header's digests, which
+one thread makes, so its ratios will be lower.
 
 ## The problem
 [The executor](117-guessing-that-a-credit-covers-it.md) misses its targets on 8 threads, of 5 times the reference on `standard` and 2.5 on `short-maker`, and can lose on 1 or 2.
