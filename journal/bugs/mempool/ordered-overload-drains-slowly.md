@@ -23,6 +23,7 @@ A carrier prefers batches that can run at once. It learns that a batch can when 
 
 ## What is left
 The backlog drains 9 to 15% below capacity, and small venues' p99 passes 2 s on one seed of three. In the test's run it drains at 134,000, and one large cycle is still unanswered after 24 s. Before the fix that run drained at 155,000, and answered all in 18.4 s.
+The slowest cycles of a longer overload show a second cause. Parts that were carried within 0.4 s were sent again after about 16 s, and committed after 18 to 23. They had probably waited in the ledger until it let them go.
 Untried: taking a batch as able to run once the one before is seen in a parcel, and counting what waits in the ledger against early batches alone.
 
 ## The test
