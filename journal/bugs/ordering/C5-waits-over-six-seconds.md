@@ -56,3 +56,6 @@ In the third, `lead-twins` on the next core led to no conviction. None was trace
 Those draws are now played too, and [the third was no bug](../../reviews/restoring-the-fault-tests.md). `such_convictions_keep_the_target_whichever…` was expected to fail by 30 ms. It has passed since standbys wait for a busy committee, and 80 draws took 4.8 s at most, which may be chance. Still expected to fail is `leaders_that_use_up_every_wait…`, in which `usurp` has the first four leaders.
 Since the first primaries retire at round 64, the attack on links takes at most 3.7 s in 96 draws, and its test must pass. That mends nothing: liars can be the next primaries too.
 So is `a_liar_that_follows_a_failed_leader…`, which is seed 9800024 again: it passed its bound in 3 draws of 16.
+
+At `a86a79e0` two more tests drew bad leaders. Under `seesaw` at 64 a cycle took 5.6 s where 5 is allowed, and under `trickle` at 31, 4.1 s where 3 is. Four other draws of each took at most 2.9 and 2.3 s.
+In the traces, both stalls came before round 64. Under `seesaw` an honest leader's slot of round 30 stayed undecided, and the heights stood for 4.2 s. Under `trickle` two liars had become the primaries, and left three slots undecided.
