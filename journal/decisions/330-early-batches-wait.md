@@ -42,6 +42,10 @@ What waits also outlasts an online change of epoch, if its signatures still hold
 | `auction` | 30,547 | 11,293 | 2,410 |
 | `standard`, p99 | 745, unordered | 730, ordered | |
 
+The 230 fresh seeds of `sim` that were run, with assertions on, broke no promise. Eighty of them had decrees, nets and 225 changes of epoch. The Go judge now follows early batches too, and demands that each is listed once its `after` is used.
+
+A venue is told `after_unused` only when its batch is let go. So `stranded` can come up to 128 heights later than it did.
+
 ## Wrong guesses
 - I expected the second listing to cost a third of an ordinary load. Nearly all of an ordinary cycle is ordered in one height.
 - The simulator's judge called a slice unanswered when a rival had taken another nonce of its net. Its seeds had never done that, and a change of timing did.

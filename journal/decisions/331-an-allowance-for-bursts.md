@@ -19,7 +19,13 @@ Once [a chain was spread](330-early-batches-wait.md), `giant` still took 7.7 s a
 | A bucket that refills only while the venue is quiet | 827 to 948 | A flood gains nothing in the long run, but its first second is a burst. |
 | **The same, of 56 MiB, and none for a backlog that it would not clear** | 783 to 796 | Chosen. |
 
+The last two rows were taken on a commit whose `pests` was slower anyway. With `--tuning burst_windows=0` the same three seeds gave 778 to 799, and two fresh ones 735 and 784, against 754 and 776 with the allowance.
+In some seeds that flood still gets part of the allowance once, and the validators' peak memory is then 39 MB, and not 24.
+
 A carrier cannot see a flood's size, only its own backlog. It supposes that every carrier has as much, or 48 of them in a large committee. So the last rule stops a runaway sender, and not one that plans for it.
 For that one the bound is the bucket: `a_flood_that_looks_like_a_burst_has_the_allowance_once_and_gains_nothing_by_resting`.
 
 What the bucket has paid for does not count as the venue's past. Otherwise a cycle that emptied it would hold the same venue's next payment for 3 s.
+
+## A wrong guess
+The limiter's model let a second cycle of a million through at four validators. I took that for an artefact of the model, and left that size out of the test. It was a bug: the bucket forgave more of the venue's past than it had paid for. An independent test found it, and the test is strict again.
