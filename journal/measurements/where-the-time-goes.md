@@ -64,3 +64,6 @@ An auction adds 0.6 µs to sign and upload each of the largest cycle's million, 
 - **Under `spoil`, coordination is the cost.** Rounds take over 500 ms, and the slowest cycles wait 5.7 s between their certificates and being ordered.
 - **An auction waits for windows.** The last batch of the largest cycle reached its carrier after 10.6 s, and others' parcels left after 3.6 s. Copies were 33% of what was committed.
 - **At national size the machines are busy.** Execution takes 69% of the time, or 3.4 µs of wall time for a transaction. Over the run it took 8 s on the quickest machine and 32 s on the slowest, which fell 10 s behind. The largest venue's 118,000 waited up to 4 s for a parcel.
+
+## The second question
+Bursts now use every carrier, standbys wait for a busy committee, and work under way is bounded. Where does the time go now, and do privacy and changes of epoch stay within their targets at full size?
