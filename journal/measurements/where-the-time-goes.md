@@ -67,3 +67,40 @@ An auction adds 0.6 µs to sign and upload each of the largest cycle's million, 
 
 ## The second question
 Bursts now use every carrier, standbys wait for a busy committee, and work under way is bounded. Where does the time go now, and do privacy and changes of epoch stay within their targets at full size?
+
+These runs are of `a86a79e0`, by the same method and seed, on other machines. Cycles were ordered. The median machine waited for its host for 2 to 3% of the time, against 8%, and the worst for up to 58%.
+**So some of each gain may be the hosts'.** Each is one run, and passed the lab's checks. The cap on acknowledgements and the standbys' longer hold in a burst came later.
+
+| | `standard`, typical | slow | private, typical | slow | `giant`, typical | slow | `auction`, typical | slow | `national`, typical | slow |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| **Took: p50, and p99** | 750 | 945 | 709 | 834 | 712 | 941 | 792 | 4,443 | 824 | 1,181 |
+| **The limit** | 400 | | 400 | | 400 | 1,100 | 400 | 1,800 | 400 | |
+| The venue has signed | 2 | 1 | 2 | 2 | 2 | 45 | 2 | 50 | 1 | 25 |
+| The carrier has the batch | 6 | 20 | 5 | 53 | 6 | 421 | 6 | 505 | 8 | 74 |
+| Its parcel leaves | 7 | 129 | 6 | 72 | 6 | 422 | 7 | 601 | 10 | 110 |
+| Validators hold the parcel | 94 / 163 / 317 | 255 / 309 / 540 | 96 / 165 / 297 | 205 / 270 / 452 | 92 / 164 / 310 | 538 / 591 / 848 | 105 / 171 / 296 | 1,787 / 2,847 / 3,579 | 106 / 168 / 344 | 334 / 414 / 610 |
+| The anchor's round is sent | 320 / 356 / 437 | 500 / 530 / 576 | 301 / 328 / 404 | 462 / 480 / 586 | 305 / 327 / 382 | 843 / 860 / 898 | 336 / 380 / 455 | 4,254 / 4,406 / 4,877 | 342 / 378 / 494 | 682 / 750 / 933 |
+| Votes are sent | 443 / 475 / 551 | 625 / 666 / 698 | 415 / 441 / 518 | 574 / 593 / 731 | 420 / 440 / 495 | 952 / 974 / 1,046 | 468 / 510 / 581 | 4,565 / 4,747 / 5,116 | 472 / 506 / 633 | 817 / 862 / 1,045 |
+| Certificates are sent | 567 / 603 / 672 | 746 / 780 / 824 | 528 / 557 / 642 | 689 / 718 / 789 | 533 / 557 / 609 | 1,072 / 1,090 / 1,117 | 597 / 642 / 710 | 4,831 / 4,947 / 5,577 | 601 / 636 / 753 | 956 / 995 / 1,138 |
+| The height is ordered | 681 / 708 / 761 | 859 / 886 / 989 | 635 / 655 / 713 | 793 / 814 / 875 | 638 / 664 / 693 | 1,173 / 1,198 / 1,234 | 715 / 743 / 788 | 4,978 / 5,011 / 5,124 | 716 / 744 / 808 | 1,074 / 1,105 / 1,202 |
+| It is executed | 686 / 713 / 797 | 861 / 889 / 1,009 | 642 / 661 / 738 | 805 / 826 / 900 | 646 / 673 / 708 | 1,216 / 1,256 / 1,362 | 723 / 753 / 815 | 5,048 / 5,149 / 5,502 | 751 / 794 / 981 | 1,143 / 1,232 / 1,691 |
+| The carrier has `f + 1` signatures | 746 | 970 | 705 | 867 | 707 | 1,264 | 790 | 5,114 | 819 | 1,260 |
+| The venue has verified it | 750 | 952 | 709 | 871 | 712 | 1,294 | 792 | 5,170 | 824 | 1,266 |
+| Ordering's CPU: computing | 12.4% | 12.5% | 13.4% | 13.3% | 13.9% | 15.9% | 12.7% | 20.0% | 18.8% | 20.1% |
+| Ordering's CPU: receiving | 3.0% | 3.0% | 3.1% | 3.1% | 3.4% | 4.0% | 3.1% | 6.9% | 3.8% | 4.1% |
+| Ordering's CPU: sending | 2.3% | 2.3% | 2.5% | 2.4% | 2.6% | 3.3% | 2.3% | 9.1% | 3.7% | 4.0% |
+| Executing, on its own threads | 4.4% | 3.8% | 5.6% | 5.3% | 5.1% | 10.4% | 7.7% | 40.1% | 34.6% | 38.5% |
+| On disk: a sync is awaited | 5.7% | 5.6% | 5.7% | 5.9% | 5.5% | 6.6% | 5.0% | 44.8% | 8.0% | 9.0% |
+| The next vertex waits for a quorum's vertices | 89.9% | 90.3% | 91.0% | 89.8% | 92.8% | 91.4% | 86.0% | 69.6% | 89.5% | 88.0% |
+| The next vertex waits for the leader's vertex | 3.8% | 3.5% | 2.6% | 3.6% | 1.1% | 1.1% | 8.4% | 6.1% | 0.4% | 0.3% |
+| The next vertex waits for a timer | 0.0% | 0.0% | 0.0% | 0.1% | 0.0% | 0.1% | 0.0% | 0.2% | 0.1% | 0.1% |
+| **Why the last were last** | Distance | Slow carriers in São Paulo | Distance | A slow carrier there | Distance | The burst's upload | Distance | Busy disks and links | Slower machines | More work: the largest cycles |
+
+- **National size nearly meets its target:** 1,181, where 1,000 is wanted. Execution fell from 69% of the time to 35%, and the largest venue's parcels leave within 0.4 s.
+- **Bursts miss theirs on real machines.** The cycle of 600,000 took 5.6 s, where the simulator gives 1.8, and its last batch reached a carrier only after 3.3 s. Other cycles meanwhile took at most 1.6 s.
+  The venue's upload stands in the way. It sends each batch to five validators, through a tunnel that carries a few hundred Mbit/s, and the simulator's venues have more.
+- **The auction fell from 13.7 s to 8.5, and other cycles meanwhile took up to 5.9.** Parcels now leave at once, but take 1.2 s to reach half of the validators, and 2.5 s more to be ordered. Syncs are awaited 45% of that time, and copies were still 28%.
+- **Privacy's cost is below the noise.** The private run was the quicker, and used 12% more CPU.
+- **The healthy wait did not fall.** In five of its six slowest cycles, a carrier in São Paulo was slow to take or send the batch.
+- **Changes of epoch.** With five changes in 50 s, the longest cycle of `epochs` took 2,093. That of `epochs-crash` took 3,054, **over its target of 2,500,** and copies were 40%. Both had 49 newcomers sharing machines.
+  Our time limit ended 45 machines of the first after its trace, so the second's network was not ready when its warm-up began.
