@@ -47,6 +47,24 @@ But liars that withhold parcels gain from `fetch`. This is p99 in ms, of `measur
 At 150 on 23 cores of a quicker machine nothing collapsed, so that showed no more than that none does harm. With the first change, p99 was 1,573. It was 1,313 with `pace`, 1,251 with `fetch` and `held`,
 1,454 with all, and 1,135 with all and `max_bulk_ms = 30`. Each is one run, and `cac8b751` was not run there.
 
+## The result
+**The target, a p99 of 2.5 s where the old program takes over 5, was met in one run of three.** The two took turns on 21 cores of an idle EPYC, whose cores waited under 0.5 s for their host.
+The second has all other changes of that day too, and its cycles are ordered. We did not search for the most cores on which the first takes over 5 s, which are probably more than 21.
+
+```sh
+tidewater-lab generate standard w --validators 150 --network internet --seconds 30 --seed SEED
+taskset -c 0-20 tidewater-lab run w --out o --patience-s 20
+```
+
+| Seed | `cac8b751`: p50 / p99, ms | Copies | Sent, kB/s | `a7d631b7`: p50 / p99, ms | Copies | Sent, kB/s |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| 7441 | 5,946 / 13,479 | 0.48 | 4,942 | 1,109 / **1,950** | 0.02 | 1,868 |
+| 7442 | 7,263 / 16,543 | 0.57 | 4,446 | 3,560 / **8,662** | 0.10 | 4,050 |
+| 7443 | 5,616 / 11,849 | 0.57 | 4,064 | 2,829 / **6,169** | 0.05 | 3,505 |
+
+Every line was answered, and no promise was broken. The two slow runs still sent twice a healthy run's bytes, at 2.3 rounds a second, so some loop remains. Their messages were not counted.
+The suspects are fetches of late parcels, and the slow path. A later change, `95475b19`, keeps full vertices off the slow path, and has not been run so.
+
 ## What is left
 - Once rounds take about a second the chain enters lockstep, and the slow path's words were up to a fifth of the bytes above.
 - A parcel that comes after its slot was ordered is dropped unread, and fetched.

@@ -46,3 +46,11 @@ The reference spends about 105 ns executing a transaction, and 280 on the root. 
 On `short-maker`, 2.5 times is 154 ns. With `ws` the root takes 75 to 83, and executing 97 to 99, where it took 151 to 229.
 
 **A wrong guess.** I expected screening to leave about 35 ns in order. It leaves nearly all of the reference's 105. The likely cause is that the time goes in fetching balances and not in the rules, but I took no profile of that.
+
+## Against the last release
+These are the reference's time over that of eight threads, with `--seconds 15` and seeds 4102 to 4104, by turns on an idle EPYC. The later `exec` also times the undo log and the header's digests. Every result was equal.
+
+| | `standard` | `short-maker` |
+| --- | --- | --- |
+| `cac8b751` | 2.8, 3.4, 3.0 | 1.6, 1.7, 1.6 |
+| `a7d631b7` | 2.6, 2.6, 3.2 | 1.9, 1.9, 1.9 |
