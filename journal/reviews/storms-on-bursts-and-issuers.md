@@ -72,7 +72,7 @@ Those on disputed pledges, allowed repeats and freed ids were left to another re
 
 | Test | Change |
 | --- | --- |
-| `a_vote_that_is_too_heavy_to_cite_…` and `other_twins_for_every_honest_validator_…` | Their draws now wait 5.6 s where 5 is allowed, and 4.1 s where 3 is. Each keeps its seed, its limit and its other assertions, as an expected failure of C5. Two other draws must pass, but were known to. The failing waits are now bounded only by the end of the run. |
+| `a_vote_that_is_too_heavy_to_cite_…` and `other_twins_for_every_honest_validator_…` | Their draws now wait 5.6 s where 5 is allowed, and 4.1 s where 3 is. Each keeps its seed, its limit and its other assertions, as an expected failure of C5. Two other draws must pass, but were known to. The failing waits must stay within twice their limits. |
 | `small_venues_do_not_wait_behind_an_overload_…`, itself new | That every cycle is answered, and that execution stays busy, became [an expected failure](../bugs/mempool/ordered-overload-drains-slowly.md), whose bar also rose from 90 to 95%. So no lower rate is guarded. The partial fix made this run worse: 134,000 a second and a cycle unanswered after 24 s, where it had 155,000 and all answered. |
 
 **Thinner, for a reason**
