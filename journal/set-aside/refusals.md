@@ -1,7 +1,7 @@
 # Refusing votes to a leader that has spoilt a slot
 
 **This is not in the product, and is not fit to be yet.** It cures lying leaders. But on 150 busy processes `spoil` took 15 to 21 s with it, and that is not explained.
-[The patch](refusals.patch) has no switches, and brings its tests and documents. [The comparison](../measurements/refusals-and-heads.md) has its figures beside the present rules and heads.
+[The patch](refusals.patch) applies to `a9947e21`, has no switches, and brings its tests and documents. [The comparison](../measurements/refusals-and-heads.md) has its figures beside the present rules and heads.
 
 ## The problem
 The schedule cannot change in a stall. So lying primaries keep their slots, leave each undecided, and use up a wait that grows because of them. `usurp` stopped the heights for up to 14 s at 31 validators.
