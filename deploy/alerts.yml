@@ -1,5 +1,6 @@
-# Prometheus alert rules, for validators whose /metrics are scraped under the job "tidewater".
-# Each runbook is a section of a page in docs/operators.
+# Prometheus alert rules, for validators whose /metrics are scraped under the job "tidewater",
+# and gateways under "tidewater-gateway". They hold at any interval up to the default of a minute.
+# Each runbook is a section of a page, by its path from docs/operators.
 groups:
   - name: tidewater
     rules:
@@ -9,6 +10,27 @@ groups:
         labels: { severity: page }
         annotations: { summary: It does not answer. Its last log line says why., runbook: running.md#the-process }
 
+      - alert: CrashLoop
+        expr: changes(tidewater_start_time_seconds[15m]) >= 3
+        labels: { severity: page }
+        annotations: { summary: It has started three times in 15 minutes. See its log and the kernel's., runbook: running.md#the-process }
+
+      - alert: DiskFrozen
+        expr: tidewater_disk_wait_seconds > 10
+        labels: { severity: page }
+        annotations: { summary: "Its disk has not finished a write for {{ $value | humanizeDuration }}.", runbook: recovering.md#a-frozen-disk }
+
+      - alert: ValidatorHung
+        expr: tidewater_status_age_seconds > 30 unless tidewater_disk_wait_seconds > 10
+        labels: { severity: page }
+        annotations: { summary: Its ordering thread has stopped. Restart it., runbook: running.md#the-process }
+
+      - alert: ValidatorMostlyAbsent
+        expr: tidewater_attendance < 0.5 unless tidewater_disk_wait_seconds > 10
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: It misses most rounds. Its machine may be paused or starved., runbook: running.md#peers }
+
       - alert: ChainForked
         expr: tidewater_forked == 1
         labels: { severity: page }
@@ -16,9 +38,9 @@ groups:
 
       - alert: ChainStalled
         expr: >
-          changes(tidewater_certified_height[1m]) == 0
+          tidewater_stalled_seconds > 30
           and tidewater_network_height <= tidewater_certified_height
-        for: 30s
+          unless tidewater_status_age_seconds > 10
         labels: { severity: page }
         annotations: { summary: Nothing is certified here or at its peers., runbook: recovering.md#a-stalled-chain }
 
@@ -119,3 +141,22 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations: { summary: Its queue is full and venues are told to retry., runbook: running.md#the-process }
+
+  - name: tidewater-gateway
+    rules:
+      - alert: GatewayDown
+        expr: up{job="tidewater-gateway"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: It does not answer or refuses the scraper's token., runbook: ../venues/gateway.md#health }
+
+      - alert: GatewayUnhealthy
+        expr: tidewater_gateway_healthy == 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: It cannot do its job. Its log and /health say why., runbook: ../venues/gateway.md#health }
+
+      - alert: VenueOnHold
+        expr: tidewater_gateway_on_hold == 1
+        labels: { severity: page }
+        annotations: { summary: It pays nothing until the venue reopens., runbook: ../venues/after-a-restart.md#what-to-do }

@@ -13,10 +13,10 @@ healthy() { for port; do until curl -sf -o /dev/null 127.0.0.1:$port/health; do 
 
 port=7400
 for name in $all; do
-  tidewater keygen validator $name --address 127.0.0.1:$port --api 127.0.0.1:$((port + 1))
+  tidewater keygen validator $name --name "${name^} Bank" --address 127.0.0.1:$port --api 127.0.0.1:$((port + 1))
   port=$((port + 10))
 done
-tidewater keygen venue north
+tidewater keygen venue north --name 'North Exchange'
 tidewater keygen councillor chair
 tidewater keygen auditor regulator
 cat > ledger.toml <<'END'

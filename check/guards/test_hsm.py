@@ -5,6 +5,7 @@ import sys
 
 import pytest
 
+from gateways import Gateway
 from harbour import Harbour
 
 IN_TOKEN = ["--pkcs11", "/usr/lib/softhsm/libsofthsm2.so", "--token", "desk"]
@@ -106,6 +107,8 @@ async def main():
 
 asyncio.run(main())
 """
+# While `hang` exists, this one answers CKR_DEVICE_ERROR.
+FAILING_MODULE = HANGING_MODULE.replace("{ hang(); return", '{ return access("hang", F_OK) == 0 ? 0x30 :')
 # Each signature takes two calls.
 SLOW_MODULE = HANGING_MODULE.replace("{ hang(); return", "{ usleep(75000); return")
 # While `hang` exists, this one has forgotten its sessions, and `C_Login`, the 19th, never returns.
@@ -183,3 +186,16 @@ def test_a_slow_token_does_not_keep_a_burst_of_cycles_from_being_sent(empty: Har
     empty.start()
     ended = subprocess.run([sys.executable, "-c", BURST], cwd=empty.home, timeout=250, capture_output=True)
     assert ended.returncode == 0, ended.stderr
+
+
+@pytest.mark.parametrize("module", [FAILING_MODULE, HANGING_MODULE], ids=["fails", "hangs"])
+def test_a_gateway_whose_token_does_not_sign_is_unhealthy(empty: Harbour, module: str) -> None:
+    found_with_module(empty, module)
+    empty.start()
+    gateway = Gateway(empty, "north", "--key", "w0/venue.key", "--journal", "journal")
+    gateway.await_health()
+    (empty.home / "hang").touch()
+    gateway.await_health("signing_failed")
+    (empty.home / "hang").unlink()
+    if module == FAILING_MODULE:  # The other is given a minute's rest.
+        gateway.await_health()

@@ -3,8 +3,9 @@
 //! Each call waits its turn for a permit, so venues can never queue unbounded work for the threads
 //! that order and execute.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::Refusal;
 use tidewater_ledger::State;
@@ -40,6 +41,17 @@ impl<T> Reply<T> {
     }
 }
 
+/// What can be told of a validator even while its threads hang.
+#[derive(Default)]
+pub struct Vitals {
+    /// How long its log has waited for the write or the sync that is under way.
+    pub disk_wait: Duration,
+    /// The status that its ordering thread leaves once a second, and when it did so.
+    pub last_status: Option<(Instant, Arc<Status>)>,
+    /// The percentage of the last minute in which it has seen each validator propose.
+    pub attendance: BTreeMap<ValidatorId, u8>,
+}
+
 /// The validator's threads, as the API calls on them. The node implements it.
 ///
 /// Only [`Backend::metrics`] may block. A thread that has stopped drops what it is given.
@@ -72,6 +84,9 @@ pub trait Backend: Send + Sync {
 
     /// The peers that have no link because they have another version.
     fn incompatible_peers(&self) -> Vec<IncompatiblePeer>;
+
+    /// What it can tell without asking any thread.
+    fn vitals(&self) -> Vitals;
 
     /// The metrics, in the OpenMetrics text format.
     fn metrics(&self, status: &Status, store: &StoreReader) -> String;
@@ -227,6 +242,10 @@ impl Handle {
     /// The peers that have no link because they have another version.
     pub(crate) fn incompatible_peers(&self) -> Vec<IncompatiblePeer> {
         self.0.backend.incompatible_peers()
+    }
+
+    pub(crate) fn vitals(&self) -> Vitals {
+        self.0.backend.vitals()
     }
 
     /// The metrics, in the OpenMetrics text format. It asks the system for some, and so may block.

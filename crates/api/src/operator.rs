@@ -1,4 +1,4 @@
-//! The handlers for operators: status, evidence, health and metrics. These give one validator's own
+//! The handlers for operators: status, peers, evidence, health and metrics. These give one validator's own
 //! view, and none of it is certified.
 
 use std::sync::Arc;
@@ -8,11 +8,11 @@ use axum::Extension;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Json, Response};
 use schemars::JsonSchema;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tidewater_settings::NodeConfig;
 use tidewater_store::{Retention, StoreReader};
-use tidewater_types::{Digest, Height, IncompatiblePeer, Versions};
-use tidewater_validator::{Phase, Status};
+use tidewater_types::{Digest, Height, IncompatiblePeer, ValidatorId, Versions};
+use tidewater_validator::{Evidence, Phase, Status};
 use tokio::time::timeout;
 
 use super::extract::{json, to_json, weighed, written_json};
@@ -51,8 +51,37 @@ pub(super) struct StatusJson {
     incompatible_peers: Vec<IncompatiblePeer>,
     /// The oldest height from which the log is held without a break.
     oldest_height: Option<Height>,
+    /// By number. One that has no name or no seat has an empty one.
+    validator_names: Vec<String>,
+    /// By number.
+    venue_names: Vec<String>,
+    /// As in `/v1/peers`.
+    attendance: Vec<Attended>,
     #[serde(flatten)]
     status: Arc<Status>,
+}
+
+/// What one validator says of the others.
+#[derive(Serialize, Deserialize, JsonSchema)]
+pub struct Peers {
+    /// Of each validator that it has watched for some seconds, itself included.
+    pub attendance: Vec<Attended>,
+    /// The latest proof against each validator that has signed twins.
+    pub evidence: Vec<Evidence>,
+}
+
+/// How much of the last minute a validator was seen to propose in.
+#[derive(Serialize, Deserialize, JsonSchema)]
+pub struct Attended {
+    /// Which validator.
+    pub validator: ValidatorId,
+    /// From 0 to 100.
+    pub percent: u8,
+}
+
+fn attendance(api: &Api) -> Vec<Attended> {
+    let all = api.node.vitals().attendance.into_iter();
+    all.map(|(validator, percent)| Attended { validator, percent }).collect()
 }
 
 #[derive(Serialize, JsonSchema)]
@@ -68,8 +97,29 @@ pub(super) async fn status(api: Api) -> Result<Response, Refusal> {
     let (chain, status) = (api.node.chain().id(), ask_status(&api).await?);
     let oldest_height = api.node.store().retained().map(|held| *held.start());
     let (versions, incompatible_peers) = (Versions::OURS, api.node.incompatible_peers());
-    let answer = StatusJson { chain, versions, incompatible_peers, oldest_height, status };
+    let latest = api.node.chain().latest();
+    let (charter, mut validator_names) = (latest.charter(), Vec::new());
+    for (number, member) in &charter.validators {
+        validator_names.resize(number.index(), String::new());
+        validator_names.push(member.name.clone());
+    }
+    let answer = StatusJson {
+        chain,
+        versions,
+        incompatible_peers,
+        oldest_height,
+        validator_names,
+        venue_names: charter.venues.iter().map(|venue| venue.name.clone()).collect(),
+        attendance: attendance(&api),
+        status,
+    };
     Ok(json(&api.quota, usize::MAX, answer).await)
+}
+
+/// `GET /v1/peers`
+pub(super) async fn peers(api: Api) -> Result<Response, Refusal> {
+    let evidence = ask_status(&api).await?.evidence.clone();
+    Ok(json(&api.quota, usize::MAX, Peers { attendance: attendance(&api), evidence }).await)
 }
 
 /// `GET /v1/evidence`
@@ -84,6 +134,11 @@ pub(super) async fn health(
     api: Api,
     Extension(retention): Extension<Retention>,
 ) -> Result<Response, Refusal> {
+    let disk_wait = api.node.vitals().disk_wait;
+    if disk_wait > api.timers.unhealthy_after {
+        let seconds = disk_wait.as_secs();
+        return Err(Refusal::not_ready(format!("has waited {seconds} s for its disk")));
+    }
     let status = ask_status(&api).await?;
     let quiet_for = api.node.recent().grew_at().map(|grew_at| grew_at.elapsed());
     let ailment = ailment(&status, quiet_for, api.timers.unhealthy_after);
@@ -136,9 +191,11 @@ fn ailment(
     })
 }
 
-/// `GET /metrics`
+/// `GET /metrics`. They are needed most when the ordering thread hangs, so its last status will do.
 pub(super) async fn metrics(api: Api) -> Result<Response, Refusal> {
-    let (status, node) = (ask_status(&api).await?, api.node);
+    let last = |refusal| api.node.vitals().last_status.map(|(_, status)| status).ok_or(refusal);
+    let status = ask_status(&api).await.or_else(last)?;
+    let node = api.node;
     let text = api.quota.work(usize::MAX, move || weighed(node.metrics(&status).into())).await;
     Ok(([(CONTENT_TYPE, OPEN_METRICS)], text).into_response())
 }

@@ -1,17 +1,26 @@
-//! `tidewater status`: what each validator shows, as this machine sees it.
+//! `tidewater status`: what each validator says of itself, and what the others say of it.
+//!
+//! Invariant: `f` liars cannot make an honest validator look ill. A charge needs a proof that this
+//! machine has verified, or the word of more than `f` validators.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use serde::Serialize;
+use tidewater_api::Peers;
 use tidewater_client::{Client, Error, Fault, Remote};
-use tidewater_types::{Digest, Height, ProofError, ValidatorId};
+use tidewater_node::Evidence;
+use tidewater_types::{Chain, Committee, Digest, Height, MAX_VALIDATORS, ProofError, ValidatorId};
 use tokio::time::timeout;
 
 use crate::output::{Failure, Format};
 use crate::venue::{Caller, Genesis, block_on};
+
+/// A validator that proposes for less of the time than this is not healthy.
+const LEAST_ATTENDANCE_PERCENT: u8 = 50;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -33,20 +42,29 @@ struct Status {
     height: Option<Height>,
     healthy: usize,
     quorum: usize,
+    /// False if too few said what they know of the others, so that each is taken at its own word.
+    peers_heard: bool,
     validators: Vec<Shown>,
 }
 
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 struct Shown {
     validator: ValidatorId,
+    name: String,
     /// Its newest certified height, verified.
     height: Option<Height>,
     answer_ms: Option<u128>,
-    /// Why it is not healthy, by its own word or by our failure to reach it.
+    /// The share of the last minute in which most others saw it propose.
+    attendance_percent: Option<u8>,
+    /// Verified proof that its key has signed twins.
+    evidence: Option<Evidence>,
+    /// Why it is not healthy.
     problem: Option<String>,
     /// Why its newest header does not count.
     #[serde(skip)]
     refuted: Option<ProofError>,
+    #[serde(skip)]
+    says: Option<Peers>,
 }
 
 pub fn run(options: &Options) -> ExitCode {
@@ -64,7 +82,7 @@ async fn gather(options: &Options) -> Result<Status, Failure> {
     let patience = Duration::from_secs(options.timeout.into());
     let ask = |id| ask(id, client.validator(id), patience);
     // An answer from a later epoch shows who sits now.
-    let validators = loop {
+    let mut validators = loop {
         let seated = client.validators();
         let shown = join_all(seated.iter().map(ask)).await;
         if seated == client.validators() {
@@ -76,18 +94,71 @@ async fn gather(options: &Options) -> Result<Status, Failure> {
             return Err(Error::RivalHandOvers(epoch).into());
         }
     }
+    let committee = client.committee();
+    let heard = validators.iter().filter(|shown| shown.says.is_some()).count();
+    add_proofs(&mut validators, &chain.latest());
+    add_attendance(&mut validators, committee);
     Ok(Status {
         chain_id: chain.id(),
         height: validators.iter().filter_map(|shown| shown.height).max(),
         healthy: validators.iter().filter(|shown| shown.problem.is_none()).count(),
-        quorum: client.committee().quorum(),
+        quorum: committee.quorum(),
+        peers_heard: heard >= committee.one_honest(),
         validators,
     })
 }
 
+/// Names each validator, and charges those against whose keys any has shown a true proof.
+fn add_proofs(validators: &mut [Shown], chain: &Chain) {
+    let offered = validators.iter().flat_map(|shown| &shown.says);
+    let mut proved = Vec::new();
+    for evidence in offered.flat_map(|peers| peers.evidence.iter().take(MAX_VALIDATORS)) {
+        let sitting = chain.charter().validator(evidence.validator).map(|member| &member.key);
+        if !proved.iter().any(|it: &Evidence| it.validator == evidence.validator)
+            && evidence.verify(chain).is_ok_and(|signer| Some(&signer.key) == sitting)
+        {
+            proved.push(evidence.clone());
+        }
+    }
+    for shown in validators {
+        let member = chain.charter().validator(shown.validator);
+        shown.name = member.map(|member| member.name.clone()).unwrap_or_default();
+        shown.evidence = proved.iter().find(|it| it.validator == shown.validator).cloned();
+        if let Some(Evidence { epoch, round, .. }) = shown.evidence {
+            let also = shown.problem.take().map(|it| format!(", and {it}")).unwrap_or_default();
+            let charge =
+                format!("it is CONVICTED of signing twins in round {round} of epoch {epoch}");
+            shown.problem = Some(charge + &also);
+        }
+    }
+}
+
+/// Gives each validator the median of what the others say, or more if `f` could have set that.
+fn add_attendance(validators: &mut [Shown], committee: Committee) {
+    let mut said = BTreeMap::<_, Vec<u8>>::new();
+    for Shown { validator: witness, says, .. } in &*validators {
+        let words = says.iter().flat_map(|peers| &peers.attendance);
+        // A map keeps one word on each, however often a liar repeats it.
+        let words = BTreeMap::from_iter(words.map(|it| (it.validator, it.percent.min(100))));
+        for (peer, percent) in words.into_iter().filter(|(peer, _)| peer != witness) {
+            said.entry(peer).or_default().push(percent);
+        }
+    }
+    for shown in validators {
+        let mut words = said.remove(&shown.validator).unwrap_or_default();
+        words.sort_unstable();
+        shown.attendance_percent = words.get(committee.max_faulty().max(words.len() / 2)).copied();
+        if let Some(percent @ ..LEAST_ATTENDANCE_PERCENT) = shown.attendance_percent {
+            let charge =
+                || format!("it took part in only {percent}% of the last minute, its peers say");
+            shown.problem.get_or_insert_with(charge);
+        }
+    }
+}
+
 async fn ask(validator: ValidatorId, remote: Remote, patience: Duration) -> Shown {
     let problem = Some(Fault::TimedOut.to_string());
-    let mut shown = Shown { validator, height: None, answer_ms: None, problem, refuted: None };
+    let mut shown = Shown { validator, problem, ..Shown::default() };
     let asking = async {
         // A stranger is refused this, and may still ask for health.
         let mut latest = remote.latest_header().await;
@@ -107,6 +178,8 @@ async fn ask(validator: ValidatorId, remote: Remote, patience: Duration) -> Show
         shown.answer_ms = health.is_ok().then(|| asked_at.elapsed().as_millis());
         shown.problem =
             health.err().or(shown.refuted.map(Fault::False)).map(|fault| fault.to_string());
+        let says = remote.unverified("/v1/peers", None).await;
+        shown.says = says.ok().and_then(|json| serde_json::from_slice(&json).ok());
     };
     _ = timeout(patience, asking).await;
     shown
@@ -115,13 +188,70 @@ async fn ask(validator: ValidatorId, remote: Remote, patience: Duration) -> Show
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { chain_id, healthy, quorum, validators, .. } = self;
-        writeln!(f, "Chain {chain_id}\nValidator      Height  Health")?;
-        for Shown { validator, height, answer_ms, problem, .. } in validators {
+        let wide = validators.iter().map(|shown| shown.name.len()).fold("Name".len(), usize::max);
+        writeln!(f, "Chain {chain_id}\nValidator  {:wide$}      Height  Present  Health", "Name")?;
+        for Shown { validator, name, height, answer_ms, attendance_percent, problem, .. } in
+            validators
+        {
             let height = height.map_or("-".into(), |height| height.to_string());
+            let present = attendance_percent.map_or("-".into(), |percent| format!("{percent}%"));
             let well = answer_ms.map(|ms| format!("ok, in {ms} ms"));
             let health = problem.as_deref().or(well.as_deref()).unwrap_or_default();
-            writeln!(f, "{:>9}  {height:>10}  {health}", validator.0)?;
+            writeln!(f, "{:>9}  {name:wide$}  {height:>10}  {present:>7}  {health}", validator.0)?;
         }
-        write!(f, "{healthy} of {} are healthy, and the chain needs {quorum}.", validators.len())
+        let count = validators.len();
+        match self.peers_heard {
+            true => write!(f, "{healthy} of {count} are healthy, and the chain needs {quorum}."),
+            false => write!(
+                f,
+                "{healthy} of {count} call themselves healthy, and the chain needs {quorum}. Too few \
+                 said what they know of the others, which on a real chain takes --key."
+            ),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_api::Attended;
+
+    use super::*;
+
+    /// Which of seven are ill, if each that answers says this of each other, three times over.
+    fn ill(answering: u16, says: impl Fn(u16, u16) -> u8) -> Vec<u16> {
+        let shown = |witness| {
+            let word =
+                |peer| Attended { validator: ValidatorId(peer), percent: says(witness, peer) };
+            let attendance = (0..7).cycle().take(21).map(word).collect();
+            let says = (witness < answering).then_some(Peers { attendance, evidence: Vec::new() });
+            Shown { validator: ValidatorId(witness), says, ..Shown::default() }
+        };
+        let mut all = Vec::from_iter((0..7).map(shown));
+        add_attendance(&mut all, Committee::of(7));
+        all.iter().filter(|it| it.problem.is_some()).map(|it| it.validator.0).collect()
+    }
+
+    #[test]
+    fn two_liars_of_seven_neither_smear_an_honest_validator_nor_shield_an_absent_one() {
+        for answering in 0..=7 {
+            assert!(ill(answering, |witness, _| if witness < 2 { 0 } else { 100 }).is_empty());
+        }
+        assert_eq!(ill(7, |witness, peer| if witness < 2 || peer < 6 { 100 } else { 25 }), [6]);
+    }
+
+    #[test]
+    fn a_false_proof_convicts_nobody() {
+        let ledger: tidewater_types::LedgerFile =
+            toml::from_str("venues = 1\nassets = ['USD']").unwrap();
+        let key = |seed| tidewater_types::SecretKey::from_seed([seed; 32]).public();
+        let entry =
+            tidewater_types::ValidatorEntry { key: key(1), address: "".into(), api: "".into() };
+        let chain = Chain::new(ledger.test_genesis("ours", vec![key(0)], vec![entry])).unwrap();
+        let (validator, epoch, round) = Default::default();
+        let evidence = vec![Evidence { validator, epoch, round, proof: "00".repeat(194) }];
+        let says = Some(Peers { attendance: Vec::new(), evidence });
+        let mut all = [Shown { says, ..Shown::default() }];
+        add_proofs(&mut all, &chain);
+        assert_eq!(all[0].problem, None);
     }
 }

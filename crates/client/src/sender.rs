@@ -95,6 +95,10 @@ impl Sender {
         self.shared.id
     }
 
+    pub(crate) fn key(&self) -> &SecretKey {
+        &self.shared.key
+    }
+
     /// Gives a cycle the next nonces, now. Cycles may be awaited together, in any order.
     pub fn settle(&self, cycle: Cycle) -> Result<Settlement, Error> {
         let cuts = cycle.cut()?;

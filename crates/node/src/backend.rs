@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
-use tidewater_api::{Backend, LedgerNews, Reply};
+use tidewater_api::{Backend, LedgerNews, Reply, Vitals};
 use tidewater_store::StoreReader;
 use tidewater_types::{Batch, HandOver, IncompatiblePeer, Question, Verified};
 use tidewater_validator::{Execution, QueueFull, Status, Witness};
@@ -56,6 +56,10 @@ impl Backend for Threads {
 
     fn incompatible_peers(&self) -> Vec<IncompatiblePeer> {
         self.metrics.greeter.incompatible()
+    }
+
+    fn vitals(&self) -> Vitals {
+        self.metrics.signs.read()
     }
 
     fn metrics(&self, status: &Status, store: &StoreReader) -> String {

@@ -131,7 +131,7 @@ pub enum Phase {
 }
 
 /// One validator's standing with this one.
-#[derive(Clone, Debug, Serialize, JsonSchema)]
+#[derive(Clone, Debug, Default, Serialize, JsonSchema)]
 pub struct PeerStatus {
     /// Which validator.
     pub validator: ValidatorId,

@@ -260,13 +260,15 @@ fn add_operators(it: &mut Document) {
     >>(
         "The latest against each offender",
     );
+    for_venues(it, "GET /v1/peers", "peers", "Read what this validator says of the others")
+        .gives::<operator::Peers>("Its own word, but for the proofs");
     for_operators(it, "GET /health", "health", "Check this validator's health")
         .with(
             "description",
             "Fails while it is starting, serves no reads, is behind its peers, or has certified \
              nothing for 5 s, or whatever time its operator has set. It also fails once it has \
-             held batches for twice as long with none being ordered, and while an archive lacks \
-             history. A wrong clock gives only a warning, since the validator still works.",
+             held batches for twice as long with none being ordered, while its disk hangs, and \
+             while an archive lacks history. A wrong clock gives only a warning, since the validator still works.",
         )
         .gives::<operator::Health>("It proposes, certifies and serves reads");
     for_operators(it, "GET /metrics", "metrics", "Read the metrics").gives_metrics();

@@ -21,7 +21,8 @@ async function sample() {
   const total = (name) => Number(text.match(new RegExp(`^tidewater_${name} (.+)$`, "m"))?.[1]);
   return {
     at: performance.now(),
-    transactions: total("transactions_total"),
+    trades: total("trades_total"),
+    failed: total("trades_failed_total"),
     waited: total("wait_seconds_sum"),
     heights: total("wait_seconds_count"),
     threads: total("execution_threads"),
@@ -35,7 +36,8 @@ function showRates(now) {
   // Totals start again when the validator does.
   samples = [...samples.filter(({ at, heights }) => now.at - at < SMOOTHING_MS && heights <= now.heights), now];
   const rise = (name) => now[name] - samples[0][name];
-  throughput.add(now.at, (1000 * rise("transactions")) / rise("at"));
+  throughput.add(now.at, (1000 * rise("trades")) / rise("at"));
+  find("#throughput span").textContent = rise("failed") > 0 ? `, of which ${((100 * rise("failed")) / rise("trades")).toFixed(1)}% failed` : "";
   wait.add(now.at, (1000 * rise("waited")) / rise("heights"));
   showExecution(now.threads, rise);
 }
@@ -51,8 +53,10 @@ function showExecution(threads, rise) {
 }
 
 function showProgress(status) {
-  document.title = `Validator ${status.validator} · Tidewater`;
-  find("#title").textContent = `Tidewater validator ${status.validator}`;
+  const who = [status.validator, status.validator_names[status.validator]].filter((it) => it || it === 0).join(", ");
+  document.title = `Validator ${who} · Tidewater`;
+  find("#title").textContent = `Tidewater validator ${who}`;
+  chain.venues = status.venue_names;
   find("#chain").textContent = `${chain.name} · ${chain.test ? "test chain" : "chain"} ${status.chain.slice(0, 12)} · protocol ${status.versions.protocol}`;
   find("#progress b").textContent = count(status.certified_height);
   find("#progress dl").replaceChildren(...terms({
@@ -62,11 +66,13 @@ function showProgress(status) {
   }));
 }
 
-function standing(peer, { validator, round, incompatible_peers }) {
+function standing(peer, { validator, round, incompatible_peers, attendance }) {
   const other = incompatible_peers.find((each) => each.validator === peer.validator);
   if (other) return ["bad", `${other.of} ${other.theirs}, not ${other.ours}`];
   if (peer.equivocated) return ["bad", "twins"];
   if (!peer.connected && peer.validator !== validator) return ["bad", "no link"];
+  const { percent } = attendance.find((each) => each.validator === peer.validator) ?? {};
+  if (percent < 50) return ["bad", `present ${percent}%`];
   if (peer.suspect) return ["warn", "suspect"];
   if (peer.accused) return ["warn", "accused"];
   if (round - peer.round > LAGGING_ROUNDS) return ["warn", "behind"];
@@ -77,10 +83,11 @@ function showPeers(status) {
   const best = Math.max(1, ...status.peers.map((peer) => peer.score));
   const card = (peer) => {
     const [tone, words] = standing(peer, status);
+    const name = status.validator_names[peer.validator];
     const bar = html("i", {});
     bar.style.width = `${(100 * peer.score) / best}%`;
     const title = `Latest round ${peer.round}, reputation ${peer.score}${peer.in_leader_set ? ", leader" : ""}`;
-    return html("li", { class: peer.in_leader_set ? `${tone} leader` : tone, title }, html("b", {}, peer.validator), html("span", {}, words), bar);
+    return html("li", { class: peer.in_leader_set ? `${tone} leader` : tone, title }, html("b", {}, peer.validator), html("span", {}, words), ...(name ? [html("small", {}, name)] : []), bar);
   };
   const linked = status.peers.filter((peer) => peer.connected || peer.validator === status.validator);
   find("#peers ul").replaceChildren(...status.peers.map(card));

@@ -19,6 +19,8 @@ async function assetOf(chain, number) {
   return { name: /^[A-Za-z]([\w./-]*[A-Za-z0-9])?$/.test(name) ? name : JSON.stringify(name), decimals };
 }
 
+const venueOf = ({ venues = [] }, number) => `venue ${number}${venues[number] ? ` ${JSON.stringify(venues[number])}` : ""}`;
+
 async function account(chain, id) {
   const { account, height } = await askJson(`v1/accounts/${id}`);
   if (!account) return [`Account ${id} has not been opened`, { "As of height": count(height) }];
@@ -34,7 +36,7 @@ async function account(chain, id) {
   const meters = account.meters.map(({ venue, meter }) => `${meter} for venue ${venue}`);
   return [`Account ${id}`, {
     Balance: amountOf(asset, account.balance),
-    "Kept by": `venue ${account.venue}`,
+    "Kept by": venueOf(chain, account.venue),
     Funder: account.funder === null ? "none" : `account ${account.funder}`,
     Mandates: account.mandates.length ? `venues ${account.mandates.join(", ")}` : "none",
     Meters: meters.join(", ") || "none",

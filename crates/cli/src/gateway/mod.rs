@@ -7,6 +7,7 @@
 mod cycles;
 mod events;
 mod guard;
+mod health;
 mod monitor;
 mod openapi;
 mod reopening;
@@ -85,6 +86,7 @@ struct Gateway {
     timeout: Duration,
     statement: events::IdleStatement,
     monitor: monitor::Monitor,
+    health: health::Health,
 }
 
 impl Gateway {
@@ -123,19 +125,21 @@ async fn serve(options: &Options) -> Result<(), Failure> {
     }
     let beside_journal = || options.journal.with_added_extension("token");
     let token_file = options.token_file.clone().unwrap_or_else(beside_journal);
-    let gateway = Gateway {
+    let gateway = Arc::new(Gateway {
         venue,
         token: Token::load_or_make(&token_file)?,
         directory,
         timeout: Duration::from_secs(options.timeout.into()),
         statement: Default::default(),
         monitor: Default::default(),
-    };
+        health: Default::default(),
+    });
+    tokio::spawn(health::keep_judging(gateway.clone()));
     let mut terminate = signal(SignalKind::terminate()).map_err(system)?;
     let mut interrupt = signal(SignalKind::interrupt()).map_err(system)?;
     println!("venue {id}, with the token in {}, is at http://{address}", token_file.display());
     tokio::select! {
-        never = crate::serving::serve(listener, routes(gateway.into())) => match never {},
+        never = crate::serving::serve(listener, routes(gateway)) => match never {},
         _ = terminate.recv() => Ok(()),
         _ = interrupt.recv() => Ok(()),
     }
@@ -182,7 +186,7 @@ fn routes(gateway: Arc<Gateway>) -> Router {
         .route("/events", get(events::page))
         // Probes and scrapers add parameters of their own.
         .route("/metrics", get(monitor::metrics))
-        .route("/health", get(monitor::health))
+        .route("/health", get(health::health))
         .fallback(unknown)
         .method_not_allowed_fallback(wrong)
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))

@@ -1,11 +1,12 @@
-//! `/health` and `/metrics`.
+//! `/metrics`, and the log of requests that fail through no fault of their callers.
 
+use std::collections::HashMap;
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use axum::Json;
 use axum::extract::{MatchedPath, Request};
+use axum::http::Method;
 use axum::http::header::CONTENT_TYPE;
-use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use prometheus_client::encoding::{EncodeLabelSet, text};
@@ -13,31 +14,20 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
-use schemars::JsonSchema;
-use serde::Serialize;
-use tidewater_client::Client;
-use tidewater_types::Height;
-use tokio::sync::Mutex;
+use tokio::time::timeout;
 
 use super::Shared;
-use super::reply::Refusal;
 use crate::output::Failure;
 
-/// Anyone may ask for `/health`, so they share one verdict for this long, and cannot use up what
-/// validators let the venue read.
-const VERDICT_LASTS: Duration = Duration::from_secs(1);
 const BUCKETS_S: [f64; 12] = [0.01, 0.1, 0.25, 0.5, 0.75, 1., 1.5, 2., 3., 5., 20., 120.];
+/// Callers repeat what fails, so each code is logged only this often.
+const BETWEEN_LINES: Duration = Duration::from_secs(10);
+/// A scrape waits this long for the journal, whose disk may hang.
+const WAIT_FOR_JOURNAL: Duration = Duration::from_secs(3);
 
 pub struct Monitor {
     requests: Family<Labels, Histogram>,
-    verdict: Mutex<Option<(Instant, Verdict)>>,
-}
-
-type Verdict = Result<Json<Present>, (StatusCode, Json<Refusal>)>;
-
-#[derive(Clone, Serialize, JsonSchema)]
-pub struct Present {
-    height: Height,
+    logged_at: Mutex<HashMap<&'static str, Instant>>,
 }
 
 /// No label holds a caller's own text, so their number is bounded.
@@ -52,7 +42,7 @@ impl Default for Monitor {
     fn default() -> Self {
         Self {
             requests: Family::new_with_constructor(|| Histogram::new(BUCKETS_S)),
-            verdict: Mutex::default(),
+            logged_at: Mutex::default(),
         }
     }
 }
@@ -65,36 +55,36 @@ pub async fn count(gateway: Shared, request: Request, next: Next) -> Response {
     };
     let began = Instant::now();
     let response = next.run(request).await;
+    if let Some(Failure { code, message, .. }) = response.extensions().get()
+        && response.status().is_server_error()
+    {
+        let mut logged_at = gateway.monitor.logged_at.lock().expect("no panic under the lock");
+        if logged_at.get(code).is_none_or(|at| at.elapsed() > BETWEEN_LINES) {
+            logged_at.insert(code, Instant::now());
+            tracing::warn!(code, method, route, "a request failed: {message}");
+        }
+    }
     let labels = Labels { method, route, status: response.status().as_u16() };
     gateway.monitor.requests.get_or_create(&labels).observe(began.elapsed().as_secs_f64());
     response
 }
 
 pub async fn metrics(gateway: Shared) -> impl IntoResponse {
-    let unfinished = ConstGauge::new(gateway.venue.unfinished().await.len() as i64);
     let height = ConstGauge::new(gateway.venue.client().verified_height().0 as i64);
     let mut registry = Registry::with_prefix("tidewater_gateway");
     registry.register("request_seconds", "Time to answer", gateway.monitor.requests.clone());
-    registry.register("unfinished_ids", "Ids that are signed and have no answer", unfinished);
+    if let Ok(ids) = timeout(WAIT_FOR_JOURNAL, gateway.venue.unfinished()).await {
+        let unfinished = ConstGauge::new(ids.len() as i64);
+        registry.register("unfinished_ids", "Ids that are signed and have no answer", unfinished);
+    }
+    if let Some(verdict) = gateway.health.last() {
+        let flag = |is_set| ConstGauge::new(i64::from(is_set));
+        registry.register("healthy", "1 while /health passes", flag(verdict.is_ok()));
+        let is_held = verdict.is_ok_and(|present| present.warning.is_some());
+        registry.register("on_hold", "1 while its venue must reopen", flag(is_held));
+    }
     registry.register("verified_height", "The highest height that it has verified", height);
     let mut page = String::new();
     text::encode(&mut page, &registry).expect("a string takes any text");
     ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], page)
-}
-
-pub async fn health(gateway: Shared) -> Verdict {
-    let mut last = gateway.monitor.verdict.lock().await;
-    if let Some((_, verdict)) = last.as_ref().filter(|(at, _)| at.elapsed() < VERDICT_LASTS) {
-        return verdict.clone();
-    }
-    let verdict = judge(gateway.venue.client()).await;
-    last.insert((Instant::now(), verdict)).1.clone()
-}
-
-/// The gateway is healthy if it can verify that the chain commits now.
-async fn judge(client: &Client) -> Verdict {
-    match client.latest_header().await {
-        Ok(latest) => Ok(Json(Present { height: latest.header.height })),
-        Err(why) => Err((StatusCode::SERVICE_UNAVAILABLE, Json(Refusal::from(Failure::from(why))))),
-    }
 }

@@ -7,7 +7,7 @@ use tidewater_types::AccountId;
 
 use super::guard::OPEN_PATHS;
 use super::reply::Refusal;
-use super::{cycles, events, monitor, trades};
+use super::{cycles, events, health, trades};
 use crate::venue::cosign::review::Review;
 use crate::venue::paid::Standing;
 use crate::venue::read::AccountReport;
@@ -119,8 +119,8 @@ fn add_reads(it: &mut Document) {
         .query::<events::Wanted>(&["after", "wait_ms"])
         .gives::<events::Events>("A page of whole heights");
     route(it, "GET /metrics", "metrics", "Metrics for Prometheus").gives_metrics();
-    route(it, "GET /health", "health", "Whether the gateway can verify that the chain commits")
-        .gives::<monitor::Present>("It can");
+    route(it, "GET /health", "health", "Whether the gateway can do its job now")
+        .gives::<health::Present>("It can");
     route(it, "GET /openapi.json", "description", "This description")
         .gives::<Map<String, Value>>("OpenAPI");
 }

@@ -3,12 +3,12 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
 use axum::http::StatusCode;
 use axum::http::header::WWW_AUTHENTICATE;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use bytes::Bytes;
 use encoding_rs::{Encoding, UTF_8};
 use schemars::JsonSchema;
@@ -47,7 +47,7 @@ impl IntoResponse for Failure {
             false => status_of(self.code),
         };
         let scheme = (status == StatusCode::UNAUTHORIZED).then_some([(WWW_AUTHENTICATE, "Bearer")]);
-        (status, scheme, Json(Refusal::from(self))).into_response()
+        (status, scheme, Extension(self.clone()), Json(Refusal::from(self))).into_response()
     }
 }
 

@@ -30,17 +30,11 @@ pub enum Role {
     },
     /// Makes a councillor's folder, with its key and its contribution to the genesis.
     Councillor {
-        /// What the other members will see you called.
-        #[arg(long, default_value = "", hide_default_value = true)]
-        name: String,
         #[command(flatten)]
         options: Options,
     },
     /// Makes an auditor's folder. Its key reads all of a private chain, and can move nothing.
     Auditor {
-        /// What the other members will see you called.
-        #[arg(long, default_value = "", hide_default_value = true)]
-        name: String,
         #[command(flatten)]
         options: Options,
     },
@@ -50,6 +44,9 @@ pub enum Role {
 pub struct Options {
     /// The folder. It is made if there is none.
     dir: PathBuf,
+    /// What the other members will see you called.
+    #[arg(long, default_value = "", hide_default_value = true)]
+    name: String,
     /// Mark the key as a test key, which a real chain refuses.
     #[arg(long)]
     test: bool,
@@ -120,25 +117,17 @@ impl fmt::Display for Generated {
 }
 
 pub fn run(role: Role) -> ExitCode {
-    match role {
-        Role::Validator { addresses, options } => {
-            options.format.finish(generate(&options, addresses.role(), ""))
-        }
-        Role::Venue { options } => options.format.finish(generate(&options, Offer::Venue, "")),
-        Role::Councillor { name, options } => {
-            options.format.finish(generate(&options, Offer::Councillor, &name))
-        }
-        Role::Auditor { name, options } => {
-            options.format.finish(generate(&options, Offer::Auditor, &name))
-        }
-    }
+    let (options, offer) = match role {
+        Role::Validator { addresses, options } => (options, addresses.role()),
+        Role::Venue { options } => (options, Offer::Venue),
+        Role::Councillor { options } => (options, Offer::Councillor),
+        Role::Auditor { options } => (options, Offer::Auditor),
+    };
+    options.format.finish(generate(&options, offer))
 }
 
-fn generate(
-    Options { dir, test, token, .. }: &Options,
-    offer: Offer,
-    name: &str,
-) -> Result<Generated, Failure> {
+fn generate(options: &Options, offer: Offer) -> Result<Generated, Failure> {
+    let Options { dir, name, test, token, .. } = options;
     check_name("--name", name).map_err(|flaw| Failure::new("bad_name", flaw))?;
     let key_file = dir.join(offer.name()).with_extension("key");
     let contribution = key_file.with_extension("toml");

@@ -193,8 +193,16 @@ fn the_alerts_and_the_dashboard_use_metrics_that_exist() {
     let (metrics, alerts) = (get(api, "/metrics"), include_str!("../../../../deploy/alerts.yml"));
     let both = [alerts, include_str!("../../../../deploy/grafana.json")].concat();
     let words = both.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
-    for name in words.filter(|word| word.starts_with("tidewater_")) {
-        let is_sample = |line: &str| line.split([' ', '{']).next() == Some(name);
+    // `check/guards/test_health.py` has a gateway's.
+    let is_ours = |word: &&str| word.starts_with("tidewater_") && !word.contains("_gateway_");
+    for name in words.filter(is_ours) {
+        // These have no series until there is a peer, or a failure.
+        let family = format!("# TYPE {} ", name.trim_end_matches("_total"));
+        let may_be_empty =
+            ["tidewater_peer_attendance", "tidewater_failures_total"].contains(&name);
+        let is_sample = |line: &str| {
+            line.split([' ', '{']).next() == Some(name) || may_be_empty && line.starts_with(&family)
+        };
         assert!(metrics.lines().any(is_sample), "there is no metric {name}");
     }
 }

@@ -426,6 +426,12 @@ impl Journal {
         }
     }
 
+    /// Fails if an entry could not be added now.
+    pub fn try_writing(&mut self) -> Result<(), JournalError> {
+        self.follow_path()?;
+        Ok(self.file.try_writing()?)
+    }
+
     pub fn release(&mut self) -> Result<(), JournalError> {
         Ok(self.file.release().map(drop)?)
     }

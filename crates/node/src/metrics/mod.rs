@@ -1,26 +1,33 @@
 //! What `/metrics` shows. Nothing is counted here for each message: a scrape reads totals.
 
+mod attendance;
 mod labelled;
+mod vitals;
 
+use std::collections::BTreeMap;
 use std::f64::consts::SQRT_2;
 use std::fs;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Instant;
 
 use prometheus_client::encoding::text;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+use tidewater_api::Vitals;
 use tidewater_executor::Stats;
 use tidewater_store::{Retention, StoreReader};
 use tidewater_transport::Greeter;
 use tidewater_transport::Traffic;
-use tidewater_types::{Chain, Committee, HeightRecord, VenueId, Versions};
+use tidewater_types::{Chain, Committee, HeightRecord, Outcome, Timestamp, VenueId, Versions};
 use tidewater_validator::{PeerStatus, Phase, Status};
 
 use self::labelled::VenueTotals;
+pub(crate) use self::vitals::Signs;
+use self::vitals::lock;
 use crate::{NodeConfig, wall_clock};
 
 /// What the node's threads measure.
@@ -35,7 +42,14 @@ pub(crate) struct Metrics {
     /// By peer. Copied from the transport whenever the status is.
     pub traffic: Mutex<Vec<Traffic>>,
     pub greeter: Greeter,
+    pub signs: Signs,
+    chain: Arc<Chain>,
+    started: Timestamp,
+    /// When the last height was certified, or else the start.
+    certified_at: Mutex<Instant>,
     transactions: AtomicU64,
+    /// Failed trades, by the failure's name.
+    failures: Mutex<BTreeMap<&'static str, u64>>,
     /// By number. It grows when the council admits a venue.
     venues: Mutex<Vec<VenueTotals>>,
     wait_seconds: Histogram,
@@ -44,7 +58,7 @@ pub(crate) struct Metrics {
 }
 
 impl Metrics {
-    pub fn new(config: &NodeConfig, chain: &Chain, greeter: Greeter) -> Self {
+    pub fn new(config: &NodeConfig, chain: &Arc<Chain>, greeter: Greeter) -> Self {
         let seconds = || Histogram::new(exponential_buckets(0.000_25, 2.0, 14));
         Self {
             fsync_seconds: seconds(),
@@ -55,7 +69,12 @@ impl Metrics {
             bulk_microseconds: AtomicU64::default(),
             traffic: Mutex::new(vec![Traffic::default(); tidewater_types::MAX_VALIDATORS]),
             greeter,
+            signs: Signs::default(),
+            chain: chain.clone(),
+            started: wall_clock(),
+            certified_at: Mutex::new(Instant::now()),
             transactions: AtomicU64::default(),
+            failures: Mutex::default(),
             venues: Mutex::new(
                 chain.charter().venues.iter().map(|_| VenueTotals::default()).collect(),
             ),
@@ -72,7 +91,15 @@ impl Metrics {
             let venue = &self.venues_up_to(result.venue)[result.venue.index()];
             venue.transactions.fetch_add(result.outcomes.len() as u64, Relaxed);
             venue.batches.fetch_add(1, Relaxed);
+            let trades = result.outcomes.items();
+            venue.trades.fetch_add(trades.len() as u64, Relaxed);
+            let mut failures = lock(&self.failures);
+            for failed in trades.iter().filter(|it| matches!(it, Outcome::Failed(_))) {
+                venue.trades_failed.fetch_add(1, Relaxed);
+                *failures.entry(failed.code()).or_default() += 1;
+            }
         }
+        *lock(&self.certified_at) = Instant::now();
         self.transactions.fetch_add(header.transactions, Relaxed);
         self.wait_seconds.observe(wall_clock().since(header.timestamp) as f64 / 1e3);
     }
@@ -83,7 +110,7 @@ impl Metrics {
     }
 
     fn venues_up_to(&self, last: VenueId) -> MutexGuard<'_, Vec<VenueTotals>> {
-        let mut venues = self.venues.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut venues = lock(&self.venues);
         let count = venues.len().max(last.index() + 1);
         venues.resize_with(count, VenueTotals::default);
         venues
@@ -91,17 +118,23 @@ impl Metrics {
 
     pub fn encode(&self, status: &Status, store: &StoreReader) -> String {
         let mut registry = Registry::with_prefix("tidewater");
-        let traffic = self.traffic.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        let traffic = lock(&self.traffic).clone();
+        let vitals = self.signs.read();
         for (name, help, value) in self.counters(status, traffic.iter().sum()) {
             registry.register(name, help, ConstCounter::new(value));
         }
-        for (name, help, value) in self.gauges(status, store) {
+        for (name, help, value) in
+            [self.gauges(status, store), self.liveness(status, &vitals)].concat()
+        {
             registry.register(name, help, ConstGauge::new(value));
         }
         registry.register("fsync_seconds", "Syncs of the log", self.fsync_seconds.clone());
         registry.register("execution_seconds", "Jobs of execution", self.execution_seconds.clone());
         registry.register("wait_seconds", "From proposed to certified", self.wait_seconds.clone());
         labelled::register_peers(&mut registry, status, &traffic);
+        labelled::register_attendance(&mut registry, status, &vitals.attendance);
+        labelled::register_names(&mut registry, self.chain.latest().charter());
+        labelled::register_failures(&mut registry, &lock(&self.failures));
         labelled::register_venues(&mut registry, &self.venues_up_to(VenueId(0)));
         let mut out = String::new();
         text::encode(&mut out, &registry).expect("writing to a string cannot fail");
@@ -113,11 +146,10 @@ impl Metrics {
         status: &Status,
         traffic: Traffic,
     ) -> Vec<(&'static str, &'static str, u64)> {
-        let refused = self
-            .venues_up_to(VenueId(0))
-            .iter()
-            .map(|venue| venue.batches_refused.load(Relaxed))
-            .sum();
+        let total = |count: fn(&VenueTotals) -> &AtomicU64| {
+            self.venues_up_to(VenueId(0)).iter().map(|venue| count(venue).load(Relaxed)).sum()
+        };
+        let refused = total(|venue| &venue.batches_refused);
         let executed = self.executed.lock().map(|stats| *stats).unwrap_or_default();
         let (again, serially) =
             (executed.executions - executed.transactions, executed.finished_serially);
@@ -125,6 +157,8 @@ impl Metrics {
         let overhead = status.proposal_overhead_bytes;
         vec![
             ("transactions", "Transactions certified", self.transactions.load(Relaxed)),
+            ("trades", "The same, with each trade of a net as one", total(|it| &it.trades)),
+            ("trades_failed", "Those that failed", total(|it| &it.trades_failed)),
             ("transactions_dropped", "Transactions ordered here only to be dropped", dropped),
             ("executed", "Transactions executed here, replays included", executed.transactions),
             ("executed_again", "Those that ran again after a wrong guess", again),
@@ -218,6 +252,25 @@ impl Metrics {
                 peers(|peer| peer.equivocated) as f64,
             ),
             ("bulk_seconds", "How long messages now wait to be handled together", bulk_s),
+        ]
+    }
+
+    /// Each holds a whole span of time, so that an alert needs only one scrape to see it.
+    fn liveness(&self, status: &Status, vitals: &Vitals) -> Vec<(&'static str, &'static str, f64)> {
+        let (started, stalled) = (self.started.0 as f64 / 1e3, lock(&self.certified_at).elapsed());
+        let age = vitals.last_status.as_ref().map(|(at, _)| at.elapsed()).unwrap_or_default();
+        let attendance = vitals.attendance.get(&status.validator);
+        let attendance = attendance.map_or(f64::NAN, |&percent| f64::from(percent) / 100.0);
+        vec![
+            ("start_time_seconds", "When this process started", started),
+            ("stalled_seconds", "Time since it certified a height", stalled.as_secs_f64()),
+            (
+                "disk_wait_seconds",
+                "Age of the log's unfinished write",
+                vitals.disk_wait.as_secs_f64(),
+            ),
+            ("status_age_seconds", "Time since the ordering thread reported", age.as_secs_f64()),
+            ("attendance", "Share of the last minute in which it proposed", attendance),
         ]
     }
 

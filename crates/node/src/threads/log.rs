@@ -86,6 +86,7 @@ pub(crate) fn run(
     save_epochs: impl Fn() -> io::Result<()>,
 ) -> io::Result<()> {
     for first in chunks {
+        let _writing = metrics.signs.writing();
         // Group commit: one sync serves all that waits, or a disk that had hung would owe hundreds.
         let mut waiting = Vec::new();
         for Chunk { records, unsent } in once(first).chain(chunks.try_iter().take(CHUNKS_IN_FLIGHT))

@@ -211,7 +211,7 @@ impl<P: Participant> Driver<P> {
         }
         if self.watch.is_due(now) {
             let status = self.status(now);
-            self.watch.look(&status, now);
+            self.watch.look(&status, &self.outlets.metrics.signs, now);
             crate::heap::trim(status.peers.len());
         }
         Ok(ControlFlow::Continue(()))

@@ -1,11 +1,14 @@
-//! A watchdog that logs lost peers, stalls and their ends, a wrong clock and setbacks.
+//! A watchdog that logs lost peers, stalls and their ends, a frozen disk, a wrong clock and setbacks.
 //!
 //! It looks at the status once a second, so no peer can make it write more than a line or two in one.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_types::{Committee, Height, ValidatorSet};
 use tidewater_validator::{Phase, Status};
+
+use crate::metrics::Signs;
 
 const BETWEEN_LOOKS: Duration = Duration::from_secs(1);
 const REPEAT_EVERY: Duration = Duration::from_secs(60);
@@ -25,6 +28,7 @@ pub(super) struct Watch {
     /// When the present stall was last reported.
     stall_reported: Option<Instant>,
     clock_reported: Option<Instant>,
+    is_disk_reported: bool,
     /// `None` until it is current, since older setbacks are no news.
     setbacks: Option<u64>,
 }
@@ -42,6 +46,7 @@ impl Watch {
             grew_at: now,
             stall_reported: None,
             clock_reported: None,
+            is_disk_reported: false,
             setbacks: None,
         }
     }
@@ -50,8 +55,10 @@ impl Watch {
         self.next_look <= now
     }
 
-    pub fn look(&mut self, status: &Status, now: Instant) {
+    pub fn look(&mut self, status: &Arc<Status>, signs: &Signs, now: Instant) {
         self.next_look = now + BETWEEN_LOOKS;
+        signs.look(status, now);
+        self.report_disk(signs.disk_wait());
         let is_linked = |at: &usize| {
             status.peers[*at].connected || status.peers[*at].validator == status.validator
         };
@@ -66,6 +73,18 @@ impl Watch {
         }
         self.report_stall(status, linked, quorum, now);
         self.report_time(status, now);
+    }
+
+    fn report_disk(&mut self, wait: Duration) {
+        let is_frozen = wait >= self.warn_after;
+        match (std::mem::replace(&mut self.is_disk_reported, is_frozen), is_frozen) {
+            (false, true) => tracing::warn!(
+                seconds = wait.as_secs(),
+                "the disk has not finished a write; see \"A frozen disk\" in docs/operators/recovering.md"
+            ),
+            (true, false) => tracing::info!("the disk writes again"),
+            _ => {}
+        }
     }
 
     fn report_time(&mut self, status: &Status, now: Instant) {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use serde::Serialize;
 use tidewater_node::{KeyFile, load_chain, save_genesis, wall_clock};
-use tidewater_types::{Contribution, Role, ValidatorEntry, ValidatorId};
+use tidewater_types::{Chain, Contribution, PublicKey, Role, ValidatorEntry, ValidatorId};
 
 use super::checked;
 use crate::operator::contribution::{self, Addresses, refuse};
@@ -19,6 +19,9 @@ pub struct Move {
     key: PathBuf,
     #[command(flatten)]
     addresses: Addresses,
+    /// The genesis, whose name for the validator is signed again [default: the one beside the key]
+    #[arg(long, value_name = "FILE")]
+    genesis: Option<PathBuf>,
     /// A number above that of its last move. By default it is the time, in milliseconds since 1970.
     #[arg(long, value_name = "NUMBER", value_parser = clap::value_parser!(u64).range(1..1 << 53))]
     serial: Option<u64>,
@@ -54,19 +57,33 @@ pub struct Updated {
 pub fn sign(options: &Move) -> Result<Signed, Failure> {
     let KeyFile { key, usage, .. } = KeyFile::load(&options.key)?;
     let serial = options.serial.unwrap_or_else(|| wall_clock().0);
-    let moved = Contribution::sign_numbered(&key, usage, options.addresses.role(), serial);
+    let beside = Some(options.key.with_file_name("genesis.toml")).filter(|path| path.exists());
+    let chain = options.genesis.clone().or(beside).map(|path| load_chain(&path)).transpose()?;
+    let name = chain.map(|chain| name_of(&chain, &key.public())).unwrap_or_default();
+    let unsigned = Contribution::unsigned(key.public(), usage, options.addresses.role());
+    let moved = Contribution { serial, name, ..unsigned }.signed_by(&key);
     contribution::save(&options.out, &moved)?;
     Ok(Signed { contribution: options.out.clone() })
 }
 
+fn name_of(chain: &Chain, key: &PublicKey) -> String {
+    let member = chain.charter().members().find(|member| member.key == *key);
+    member.map(|member| member.name.clone()).unwrap_or_default()
+}
+
 pub fn update(options: &Update) -> Result<Updated, Failure> {
     let chain = load_chain(&options.genesis)?;
-    let Contribution { role, key, serial, signature, .. } =
+    let Contribution { role, key, serial, name, signature, .. } =
         contribution::load(&options.contribution)?;
     let Role::Validator { address, api } = role else {
         return Err(refuse(&options.contribution, "it is a venue's, and a venue has no address"));
     };
     let (validator, mut genesis) = (validator_of(&chain, &key)?, chain.genesis().clone());
+    if name != name_of(&chain, &key) {
+        let problem = "it lacks the validator's name. Its operator must run `genesis move` again, \
+                       with --genesis";
+        return Err(refuse(&options.contribution, problem));
+    }
     let after = ValidatorEntry { key, address, api };
     let before = std::mem::replace(&mut genesis.validators[validator.index()], after.clone());
     let last = genesis.signatures.serial(validator.index());

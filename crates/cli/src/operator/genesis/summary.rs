@@ -175,11 +175,12 @@ impl Summary {
         {
             let warning = if is_private_api(api) { "" } else { ", in PLAIN HTTP" };
             let (address, api) = (address.escape_debug(), api.escape_debug());
-            writeln!(f, "  validator {number}  {key}  at {address}, API {api}{warning}")?;
+            let who = named("validator", number, &self.names.validators);
+            writeln!(f, "  {who}  {key}  at {address}, API {api}{warning}")?;
         }
         for (number, VenueEntry { key, keeps, used, .. }) in self.members.venues.iter().enumerate()
         {
-            write!(f, "  venue {number}  {key}")?;
+            write!(f, "  {}  {key}", named("venue", number, &self.names.venues))?;
             if let Some(keeps) = keeps {
                 let accounts: u32 = keeps.values().map(|kept| kept.accounts).sum();
                 write!(f, "  keeps {accounts} account{}", if accounts == 1 { "" } else { "s" })?;
@@ -193,15 +194,17 @@ impl Summary {
             writeln!(f)?;
         }
         for (number, key) in self.members.auditors.iter().enumerate() {
-            let name = self.names.auditors.get(number).map_or("", String::as_str);
-            writeln!(f, "  {}  {key}  READS EVERYTHING", member("auditor", number, name))?;
+            writeln!(
+                f,
+                "  {}  {key}  READS EVERYTHING",
+                named("auditor", number, &self.names.auditors)
+            )?;
         }
         let Some(Council { threshold, notice_s, members }) = &self.council else {
             return writeln!(f, "{WITHOUT_A_COUNCIL}");
         };
         for (number, key) in members.iter().enumerate() {
-            let name = self.names.councillors.get(number).map_or("", String::as_str);
-            writeln!(f, "  {}  {key}", member("councillor", number, name))?;
+            writeln!(f, "  {}  {key}", named("councillor", number, &self.names.councillors))?;
         }
         writeln!(
             f,
@@ -217,6 +220,10 @@ impl Summary {
              If fewer than {threshold} keep their keys, the chain can NEVER be upgraded, or restarted after lost disks."
         )
     }
+}
+
+fn named(role: &str, number: usize, names: &[String]) -> String {
+    member(role, number, names.get(number).map_or("", String::as_str))
 }
 
 fn venues(genesis: &Genesis, opening: Option<&State>) -> Vec<VenueEntry> {

@@ -31,6 +31,9 @@ impl Backend for Stuck {
     fn incompatible_peers(&self) -> Vec<IncompatiblePeer> {
         Vec::new()
     }
+    fn vitals(&self) -> tidewater_api::Vitals {
+        Default::default()
+    }
     fn metrics(&self, _: &Status, _: &StoreReader) -> String {
         String::new()
     }

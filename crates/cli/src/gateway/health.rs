@@ -1,0 +1,113 @@
+//! `/health`: whether the gateway could do its job now.
+//!
+//! It tries all that a payment needs, and does not wait for one to fail: a load balancer sends none
+//! to a gateway that is ill, which must still find out that it has recovered.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::http::StatusCode;
+use futures_util::TryFutureExt;
+use schemars::JsonSchema;
+use serde::Serialize;
+use tidewater_client::Error;
+use tidewater_types::{Height, SigningError};
+use tokio::sync::{Mutex, watch};
+use tokio::time::{sleep, timeout};
+
+use super::reply::Refusal;
+use super::{Gateway, Shared, system};
+use crate::output::Failure;
+
+/// Anyone may ask for `/health`, so they share one verdict for this long, and cannot use up the HSM,
+/// the disk, or what validators let the venue read.
+const VERDICT_LASTS: Duration = Duration::from_secs(1);
+/// How often it is judged if nobody asks, for the log and the metrics.
+const JUDGE_EVERY: Duration = Duration::from_secs(10);
+/// A disk or an HSM that takes longer than this has hung.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+pub type Verdict = Result<Present, Failure>;
+
+#[derive(Clone, Serialize, JsonSchema)]
+pub struct Present {
+    height: Height,
+    /// Set while the venue is on hold. That is lifted through the gateway, so it must stay in reach.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub warning: Option<Failure>,
+}
+
+#[derive(Default)]
+pub struct Health {
+    /// When the last verdict was reached. Whoever holds this is reaching the next.
+    judged_at: Mutex<Option<Instant>>,
+    last: watch::Sender<Option<Verdict>>,
+}
+
+impl Health {
+    pub fn last(&self) -> Option<Verdict> {
+        self.last.borrow().clone()
+    }
+}
+
+pub async fn health(gateway: Shared) -> Result<Json<Present>, (StatusCode, Json<Refusal>)> {
+    // A probe that hangs up early must not leave the next one to begin again.
+    let verdict = tokio::spawn(verdict(gateway.0)).await.map_err(system).flatten();
+    verdict.map(Json).map_err(|why| (StatusCode::SERVICE_UNAVAILABLE, Json(why.into())))
+}
+
+pub async fn keep_judging(gateway: Arc<Gateway>) {
+    loop {
+        _ = verdict(gateway.clone()).await;
+        sleep(JUDGE_EVERY).await;
+    }
+}
+
+async fn verdict(gateway: Arc<Gateway>) -> Verdict {
+    let mut judged_at = gateway.health.judged_at.lock().await;
+    let last = gateway.health.last();
+    if let Some(last) = &last
+        && judged_at.is_some_and(|at| at.elapsed() < VERDICT_LASTS)
+    {
+        return last.clone();
+    }
+    let verdict = judge(&gateway).await;
+    let code = |verdict| trouble(verdict).map(|why| why.code);
+    if code(&verdict) != last.as_ref().and_then(code) {
+        match trouble(&verdict) {
+            Some(Failure { code, message, .. }) => tracing::warn!(code, "unhealthy: {message}"),
+            None => tracing::info!("healthy again"),
+        }
+    }
+    gateway.health.last.send_replace(Some(verdict.clone()));
+    *judged_at = Some(Instant::now());
+    verdict
+}
+
+fn trouble(verdict: &Verdict) -> Option<&Failure> {
+    verdict.as_ref().map_or_else(Some, |present| present.warning.as_ref())
+}
+
+async fn judge(gateway: &Gateway) -> Verdict {
+    let venue = &gateway.venue;
+    let chain = async {
+        let height = venue.client().latest_header().await?.header.height;
+        match venue.check_standing().await {
+            Err(hold @ Error::OnHold(_)) => Ok(Present { height, warning: Some(hold.into()) }),
+            standing => Ok(standing.map(|()| Present { height, warning: None })?),
+        }
+    };
+    let journal = unless_hung(venue.try_journal(), "bad_journal", "the journal's disk");
+    let key = unless_hung(venue.try_key(), SigningError::CODE, "the key's device");
+    tokio::try_join!(chain, journal, key).map(|(present, (), ())| present)
+}
+
+async fn unless_hung(
+    trial: impl Future<Output = Result<(), Error>>,
+    code: &'static str,
+    what: &str,
+) -> Result<(), Failure> {
+    let hung = |_| Failure::new(code, format!("{what} has not answered for {PATIENCE:?}"));
+    timeout(PATIENCE, trial.err_into()).await.map_err(hung)?
+}
