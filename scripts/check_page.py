@@ -51,6 +51,8 @@ def settle(tidewater, folder, network):
     key = network["venues"][0]["key_file"]
     files = ["--genesis", network["genesis"], "--key", key, "--journal", folder / "journal"]
     subprocess.run([tidewater, "submit", cycle, *files, "--id", "0"], check=True)
+    cycle.write_text('{"settle": [[4, -1], [5, 1]]}\n' * 2 + '{"settle": [[3, -9000000], [5, 9000000]]}\n')
+    subprocess.run([tidewater, "submit", cycle, *files, "--id", "1", "--net"], check=True)
 
 
 def check_a_healthy_chain(page):
@@ -68,6 +70,9 @@ def check_search(page):
         ("account 1", "1,000,250 USD"),
         ("999999", "has not been opened"),
         ("venue 0 nonce 1", "insufficient_funds in account 2"),
+        ("venue 0 id 0_0 line 2", "id 0, line 2 of venue 0"),
+        ("venue 0 id 1 line 3", "insufficient_funds in account 3"),
+        ("venue 0 id 2", "id 2, line 1 of venue 0 is unused"),
         ("0 18446744073709551615", "nonce 18446744073709551615 of venue 0 is unused"),
         ("height 1", "State root"),
         ("venue 77 nonce 0", "venue 77 has never been admitted"),

@@ -21,7 +21,7 @@ tidewater keygen councillor chair
 tidewater keygen auditor regulator
 cat > ledger.toml <<'END'
 venues = 1
-assets = ["USD", "GILT-2030"]
+assets = [{ name = "USD", decimals = 2 }, "GILT-2030"]
 accounts = [
   { count = 2, asset = 0, venue = 0, balance = 1000000 },
   { count = 2, asset = 1, venue = 0, balance = 500 },

@@ -32,7 +32,8 @@ def test_the_second_releases_books_and_cursor_go_on(programs: Consortium) -> Non
     chain.pay(1)
 
     chain.program = chain.today
-    assert chain.run("books", "statement", 0) == answer
+    numbered = [line | {"id": "0", "cycle_line": n} for n, line in enumerate(answer["lines"], 1)]
+    assert chain.run("books", "statement", 0) == answer | {"lines": numbered}
     printed = chain.spawn(*STATEMENT).communicate()[0]
     assert (printed.count(b"cycle-0"), printed.count(b"cycle-1")) == (0, 2)
     assert_equal_to_rebuilt(chain, "trades")

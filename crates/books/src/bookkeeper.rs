@@ -87,7 +87,7 @@ impl Bookkeeper {
         found.check(chain, settings.venue)?;
         wholeness::count_open_period(&mut *database, &found)?;
         if found.version < schema::VERSION {
-            schema::upgrade(&mut *database, chain)?;
+            schema::upgrade(&mut *database, found.version, chain)?;
         }
         database.run("COMMIT")?;
         let chain = hand_overs::cross_all(&mut *database, chain)?;
@@ -126,8 +126,8 @@ impl Bookkeeper {
         }
         let mut database = location.connect(Access::Write)?;
         database.begin()?;
-        if Summary::read(&mut *database)?.version < schema::VERSION {
-            schema::upgrade(&mut *database, chain)?;
+        if let version @ ..schema::VERSION = Summary::read(&mut *database)?.version {
+            schema::upgrade(&mut *database, version, chain)?;
         }
         let mut notes = Notes::read(&mut *database)?;
         notes.has_met_fork = true;
@@ -252,7 +252,7 @@ impl Bookkeeper {
             return Ok(());
         }
         self.database.begin()?;
-        wholeness::check_last_rows(&mut *self.database)?;
+        wholeness::check_last_rows(&mut *self.database, schema::VERSION)?;
         if let Some(height) = self.first_view.filter(|_| !self.summary.has_views) {
             self.database.run("CREATE TABLE first_view (height BIGINT NOT NULL)")?;
             self.database.insert("first_view", &[row![height.0]])?;

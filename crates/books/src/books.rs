@@ -4,17 +4,15 @@
 //! changed, but for empty heights that a hand-over drops. So it is consistent while more heights are
 //! entered. A failover can take heights away, so each answer also checks that they are still there.
 
-use serde::Serialize;
-use tidewater_client::{Cause, Cursor, for_each_movement};
+use tidewater_client::Cursor;
 use tidewater_types::{
-    AccountId, Asset, AssetId, AssetKind, Chain, Epoch, Height, Nonce, Outcome, Position,
-    Timestamp, Transaction, VenueId, amount,
+    AccountId, Asset, AssetId, AssetKind, Chain, Epoch, Height, Position, VenueId,
 };
 
 use crate::balances::Balances;
 use crate::database::{Access, Database, Value, row};
 use crate::notes::Notes;
-use crate::{Cut, Error, Location, Moment, Time, hand_overs, schema, wholeness};
+use crate::{Cut, Error, Location, Moment, hand_overs, schema, wholeness};
 
 /// Books, open for reading, as they were when they were opened.
 pub struct Books {
@@ -42,72 +40,6 @@ pub(crate) struct Summary {
     /// The base of each hand-over that they have crossed.
     pub bases: Vec<Height>,
     pub notes: Notes,
-}
-
-/// A transaction, or one trade of a `net`, that was found by its reference.
-#[derive(Clone, Debug, Serialize)]
-pub struct Referenced {
-    /// Its place in the log.
-    pub position: Position,
-    /// Its height.
-    pub height: Height,
-    /// That height's time.
-    pub time: Time,
-    /// Whose batch it was in. Anyone can give a transaction any reference.
-    pub venue: VenueId,
-    /// That venue's nonce, by which its receipt can be fetched, unless it is withheld.
-    pub nonce: Option<Nonce>,
-    /// The other venues that signed the batch.
-    pub cosigners: Vec<VenueId>,
-    /// Its place in its `net`, from 0, if it is a trade. It is then shown as a `settle`.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub trade: Option<usize>,
-    /// What was asked. A private chain withholds this, the nonce and the cosigners from a venue that
-    /// did not sign.
-    pub transaction: Option<Transaction>,
-    /// What became of it.
-    pub outcome: Outcome,
-    /// What it moved, which is nothing if it failed. One venue's books of a private chain show only
-    /// its own accounts.
-    pub movements: Vec<Movement>,
-}
-
-impl Referenced {
-    /// The trades at `indices`, if this is a `net` that has them.
-    fn trades(&self, indices: impl Iterator<Item = usize>) -> Option<Vec<Self>> {
-        if self.transaction.is_none() {
-            return Some(
-                indices.map(|index| Self { trade: Some(index), ..self.clone() }).collect(),
-            );
-        }
-        let (Some(Transaction::Net(net)), Outcome::Netted(netted)) =
-            (&self.transaction, &self.outcome)
-        else {
-            return None;
-        };
-        let all = Vec::from_iter(net.trades().zip(netted.trades.iter()));
-        let one = |index: usize| {
-            let (trade, outcome) = all.get(index)?.clone();
-            let (cosigners, movements) = (self.cosigners.clone(), Vec::new());
-            let transaction = Some(trade.to_instruction().transaction);
-            Some(Self { cosigners, trade: Some(index), transaction, outcome, movements, ..*self })
-        };
-        indices.map(one).collect()
-    }
-}
-
-/// One change that a transaction made to one balance.
-#[derive(Clone, Copy, Debug, Serialize)]
-pub struct Movement {
-    /// Whose balance.
-    pub account: AccountId,
-    /// What the account holds.
-    pub asset: AssetId,
-    /// Negative for a debit.
-    #[serde(serialize_with = "amount::serialize")]
-    pub amount: i128,
-    /// What moved it.
-    pub cause: Cause,
 }
 
 /// What one account held.
@@ -213,107 +145,8 @@ impl Books {
         self.answer(|books| books.summary.cut(&mut *books.database, moment))
     }
 
-    /// Every transaction and trade in the books that has this reference, in the log's order.
-    pub fn referenced(&mut self, reference: &str) -> Result<Vec<Referenced>, Error> {
-        self.answer(|books| books.read_referenced(reference))
-    }
-
-    fn read_referenced(&mut self, reference: &str) -> Result<Vec<Referenced>, Error> {
-        const FIND: &str =
-            "SELECT position, height, timestamp, venue, nonce, body, effects, cosigners
-            FROM transactions WHERE period = $1 AND reference = $2";
-        const FIND_TRADES: &str =
-            "SELECT position, trade FROM trades WHERE period = $1 AND reference = $2
-            ORDER BY position, trade";
-        const NET: &str =
-            "SELECT position, height, timestamp, venue, nonce, body, effects, cosigners
-            FROM transactions WHERE position = $1";
-        let mut found = Vec::new();
-        for period in 0..=self.summary.period {
-            let wanted = row![period, reference.to_owned()];
-            for row in self.database.all(FIND, &wanted)? {
-                found.push(Self::decode(&row)?);
-            }
-            let trades = match self.summary.has_trades {
-                true => self.database.all(FIND_TRADES, &wanted)?,
-                false => Vec::new(),
-            };
-            for trades in trades.chunk_by(|one, next| one[0] == next[0]) {
-                let damaged = || Error::Damaged(format!("a trade {reference:?} is in no net"));
-                let net = self.database.one(NET, &trades[0][..1])?.ok_or_else(damaged)?;
-                let indices = trades.iter().map(|row| row[1].unsigned() as usize);
-                found.extend(Self::decode(&net)?.trades(indices).ok_or_else(damaged)?);
-            }
-        }
-        found.retain(|one| one.height <= self.summary.height);
-        found.sort_by_key(|one| one.position);
-        found.into_iter().map(|one| self.explain(one)).collect()
-    }
-
-    /// A row of `transactions`, without its movements.
-    pub(crate) fn decode(row: &[Value]) -> Result<Referenced, Error> {
-        let position = Position(row[0].unsigned());
-        let damaged = |error| Error::Damaged(format!("at position {position}, {error}"));
-        let transaction: Option<Transaction> =
-            serde_json::from_str(row[5].text()).map_err(damaged)?;
-        let effects = row[6].present().map(|effects| serde_json::from_str(effects.text()));
-        let outcome = effects.transpose().map_err(damaged)?.unwrap_or(Outcome::Ok);
-        let cosigners = row[7].present().map_or("[]", Value::text);
-        let cosigners = serde_json::from_str(cosigners).map_err(damaged)?;
-        Ok(Referenced {
-            position,
-            height: Height(row[1].unsigned()),
-            time: Time(Timestamp(row[2].unsigned())),
-            venue: VenueId(row[3].unsigned() as u16),
-            nonce: transaction.is_some().then(|| Nonce(row[4].unsigned())),
-            cosigners,
-            trade: None,
-            transaction,
-            outcome,
-            movements: Vec::new(),
-        })
-    }
-
-    fn explain(&mut self, mut found: Referenced) -> Result<Referenced, Error> {
-        let Some(transaction) = &found.transaction else { return self.explain_withheld(found) };
-        let mut moved = Vec::new();
-        for_each_movement(transaction, &found.outcome, |account, amount, cause| {
-            moved.push((account, amount, cause));
-        });
-        for (account, amount, cause) in moved {
-            let asset = self.asset(account)?;
-            found.movements.extend(asset.map(|asset| Movement { account, asset, amount, cause }));
-        }
-        Ok(found)
-    }
-
-    /// Entries are in the order of their accounts, so this goes through a whole period's.
-    fn explain_withheld(&mut self, mut found: Referenced) -> Result<Referenced, Error> {
-        const ENTRIES: &str = "SELECT e.account, asset, amount, cause, trade
-            FROM entries e JOIN accounts a ON a.account = e.account
-            WHERE period = $1 AND position = $2 ORDER BY line";
-        let period = self.summary.after(&mut *self.database, found.height)?.period;
-        for row in self.database.all(ENTRIES, &row![period, found.position.0])? {
-            let trade = row[4].present().map(|trade| trade.unsigned() as usize);
-            let cause = Cause::ALL.iter().find(|cause| cause.name() == row[3].text());
-            let cause =
-                *cause.ok_or_else(|| Error::Damaged("an entry has no known cause".into()))?;
-            let (account, asset) =
-                (AccountId(row[0].unsigned() as u32), AssetId(row[1].unsigned() as u16));
-            if found.trade.is_none() || found.trade == trade {
-                found.movements.push(Movement {
-                    account,
-                    asset,
-                    amount: row[2].signed().into(),
-                    cause,
-                });
-            }
-        }
-        Ok(found)
-    }
-
     /// The asset of any venue's account, which must exist, unless a private chain has hidden it.
-    fn asset(&mut self, id: AccountId) -> Result<Option<AssetId>, Error> {
+    pub(crate) fn asset(&mut self, id: AccountId) -> Result<Option<AssetId>, Error> {
         const RUN: &str = "SELECT asset FROM asset_runs WHERE first_account <= $1
             ORDER BY first_account DESC LIMIT 1";
         if let Some((_, asset)) = self.account(id)? {
@@ -326,8 +159,8 @@ impl Books {
         Ok(Some(AssetId(run[0].unsigned() as u16)))
     }
 
-    /// An account's keeper and asset.
-    pub(crate) fn account(&mut self, id: AccountId) -> Result<Option<(VenueId, AssetId)>, Error> {
+    /// An account's keeper and asset, if the books keep it.
+    pub fn account(&mut self, id: AccountId) -> Result<Option<(VenueId, AssetId)>, Error> {
         let sql = "SELECT venue, asset FROM accounts WHERE account = $1";
         let found = self.database.one(sql, &row![id.0])?;
         Ok(found.map(|row| (VenueId(row[0].unsigned() as u16), AssetId(row[1].unsigned() as u16))))
@@ -461,9 +294,9 @@ impl Summary {
                 wholeness::check_empty_tables(database, 100_000)?;
                 Notes::default()
             }
-            schema::VERSION => {
+            3..=schema::VERSION => {
                 let notes = Notes::read(database)?;
-                wholeness::check_last_rows(database)?;
+                wholeness::check_last_rows(database, version)?;
                 notes
             }
             _ => {

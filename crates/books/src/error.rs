@@ -111,8 +111,16 @@ pub enum Error {
     )]
     OtherLog,
     /// A span of time ends before it starts.
-    #[error("the statement would end before it starts")]
+    #[error("the span would end before it starts")]
     Backwards,
+    /// A page would begin outside its span.
+    #[error(
+        "the cursor is of another question; pass it with the same parameters, exactly as it was given"
+    )]
+    BadBookmark,
+    /// They lack a table that the question needs.
+    #[error("these books are of an earlier version; run this release's `tidewater index` on them")]
+    Outdated,
     /// The books have no such account.
     #[error("account {0} is not in these books")]
     UnknownAccount(AccountId),
@@ -145,13 +153,13 @@ impl Error {
             Self::BadLocation => "bad_books",
             Self::Locked => "books_locked",
             Self::Missing => "no_books",
-            Self::Other(_) | Self::OtherVenue(_) => "other_books",
+            Self::Other(_) | Self::OtherVenue(_) | Self::Outdated => "other_books",
             Self::Opening(_) => "bad_accounts_file",
             Self::Forked(_) | Self::MetFork(_) | Self::LostSide(_) | Self::OtherHistory(_) => {
                 "forked"
             }
             Self::GivenUp(_) | Self::HeightGivenUp { .. } => "given_up",
-            Self::Ambiguous { .. } => "bad_cursor",
+            Self::Ambiguous { .. } | Self::BadBookmark => "bad_cursor",
             Self::Misdated(_) => "books_ahead",
             Self::NewEpoch(_) => "unknown_epoch",
             Self::Behind { .. } => "books_behind",

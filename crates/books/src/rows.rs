@@ -12,6 +12,7 @@ use tidewater_types::{
 use crate::Error;
 use crate::balances::Balances;
 use crate::database::{Database, Value, row};
+use crate::failures::Failures;
 
 /// How many rows are turned into values at a time, so that a large table is never held twice.
 pub(crate) const CHUNK_ROWS: usize = 1 << 16;
@@ -27,6 +28,7 @@ pub(crate) struct Rows {
     transactions: Vec<[Value; 11]>,
     trades: Vec<[Value; 5]>,
     entries: Vec<Entry>,
+    failures: Failures,
     /// How many of them have their balances.
     struck: usize,
 }
@@ -117,6 +119,9 @@ impl Rows {
                 if is_signer || moved || names_any(transaction.as_ref(), balances) {
                     let is_kept = |trade: TransactionRef| is_signer || names_any(trade, balances);
                     self.add_trades(position, period, &transaction, &outcome, is_kept);
+                    if matches!(outcome, Outcome::Failed(_)) {
+                        self.failures.add(position, None, transaction.as_ref());
+                    }
                     self.transactions.push(row![
                         position,
                         period,
@@ -224,6 +229,9 @@ impl Rows {
             if is_kept(Transaction::Settle(trade.postings)) || moved.contains(&index) {
                 let reference = trade.reference.map(String::from);
                 self.trades.push(row![position, index, period, reference, outcome.code()]);
+                if matches!(outcome, Outcome::Failed(_)) {
+                    self.failures.add(position, Some(index), Transaction::Settle(trade.postings));
+                }
             }
         }
     }
@@ -279,6 +287,7 @@ impl Rows {
         database.insert("heights", &self.heights)?;
         database.insert("transactions", &self.transactions)?;
         database.insert("trades", &self.trades)?;
+        self.failures.write(database, period)?;
         // In the order of their key, so that the database passes over the period's pages once.
         self.entries.sort_unstable_by_key(|entry| (entry.account, entry.position, entry.line));
         let row = |&Entry { account, position, line, trade, amount, balance, cause }: &Entry| {

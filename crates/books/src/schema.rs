@@ -7,13 +7,13 @@ use tidewater_types::Chain;
 
 use crate::database::{Database, Renamed, row};
 use crate::notes::Notes;
-use crate::{Error, wholeness};
+use crate::{Error, failures, wholeness};
 
-pub(crate) const VERSION: u64 = 3;
-/// Both earlier releases wrote this version. Only the second's books have [`LATER_TABLES`].
+pub(crate) const VERSION: u64 = 4;
+/// The first two releases wrote this version. Only the second's books have any [`LATER_TABLES`].
 pub(crate) const OLDEST_VERSION: u64 = 2;
 
-const LATER_TABLES: [(&str, &str); 7] = [
+const LATER_TABLES: [(&str, &str); 8] = [
     ("trades", "position trade period reference outcome"),
     ("asset_kinds", "asset height kind"),
     ("hand_overs", "epoch base hand_over"),
@@ -21,6 +21,7 @@ const LATER_TABLES: [(&str, &str); 7] = [
     ("given_up", "base"),
     ("last_certified", "certified"),
     ("first_view", "height"),
+    ("failed_trades", "period account position trade"),
 ];
 
 pub(crate) fn is_later_table(name: &str) -> bool {
@@ -40,8 +41,21 @@ pub(crate) fn with_own_names(mut database: Box<dyn Database>) -> Result<Box<dyn 
     Ok(if taken.is_empty() { database } else { Box::new(Renamed::new(database, &taken)) })
 }
 
-/// Adds whatever books of version 2 lack, within the caller's transaction.
-pub(crate) fn upgrade(database: &mut dyn Database, chain: &Chain) -> Result<(), Error> {
+/// Adds whatever books of this earlier version lack, within the caller's transaction.
+pub(crate) fn upgrade(
+    database: &mut dyn Database,
+    version: u64,
+    chain: &Chain,
+) -> Result<(), Error> {
+    if version == OLDEST_VERSION {
+        upgrade_to_3(database, chain)?;
+    }
+    database.create_tables(include_str!("version_4.sql"))?;
+    failures::fill(database)?;
+    wholeness::note_last_rows(database)
+}
+
+fn upgrade_to_3(database: &mut dyn Database, chain: &Chain) -> Result<(), Error> {
     wholeness::check_empty_tables(database, i64::MAX)?;
     for (table, schema) in [
         ("trades", include_str!("trades.sql")),
@@ -59,8 +73,7 @@ pub(crate) fn upgrade(database: &mut dyn Database, chain: &Chain) -> Result<(), 
         database.all("UPDATE books SET venues = $1", &row![venues])?;
     }
     database.create_tables(include_str!("version_3.sql"))?;
-    Notes::read(database)?.write(database)?;
-    wholeness::note_last_rows(database)
+    Notes::read(database)?.write(database)
 }
 
 /// The first books of version 2 lack `books.venues`.

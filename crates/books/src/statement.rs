@@ -1,13 +1,15 @@
 //! One account's statement between two cuts. Its lines must add up, or it fails.
 
 use serde::Serialize;
-use tidewater_types::{AccountId, Asset, Height, Nonce, Position, Timestamp, VenueId, amount};
+use tidewater_types::{
+    AccountId, Asset, CycleLine, Height, Nonce, Position, Timestamp, VenueId, amount,
+};
 
 use crate::balances::balance_at;
 use crate::books::read_assets;
 use crate::camt::Names;
-use crate::database::row;
-use crate::{Books, Cut, Error, Moment, Time, Zone};
+use crate::database::{Value, row};
+use crate::{Bookmark, Books, Cut, Error, Moment, Paging, Time, Zone};
 
 const LINES_AT_ONCE: usize = 4096;
 
@@ -55,6 +57,9 @@ pub struct Line<'a> {
     pub venue: VenueId,
     /// That venue's nonce, unless a private chain withheld it.
     pub nonce: Option<Nonce>,
+    /// The id and the line that it has in that venue's cycle, unless they were withheld.
+    #[serde(flatten)]
+    pub cycle: Option<CycleLine>,
     /// The trade's reference, if it is of a `net` and has one, or else the transaction's.
     pub reference: Option<&'a str>,
     /// `posting`, `draw`, `sweep`, `listing`, `issue` or `redeem`.
@@ -151,62 +156,105 @@ impl Books {
     pub fn lines(
         &mut self,
         statement: &Statement,
-        mut visit: impl FnMut(Line<'_>) -> Result<(), Error>,
+        visit: impl FnMut(Line<'_>) -> Result<(), Error>,
     ) -> Result<(), Error> {
+        self.page_of_lines(statement, Paging { start: None, most: usize::MAX }, visit).map(drop)
+    }
+
+    /// The same for one page of them. It says where the next begins, and the last checks the sum.
+    pub fn page_of_lines(
+        &mut self,
+        statement: &Statement,
+        paging: Paging,
+        mut visit: impl FnMut(Line<'_>) -> Result<(), Error>,
+    ) -> Result<Option<Bookmark>, Error> {
         const LINES: &str = "
             SELECT timestamp, height, e.position, line, venue,
-              CASE WHEN body <> 'null' THEN nonce END, reference, cause, amount, balance
+              CASE WHEN body <> 'null' THEN nonce END, reference, cause, amount, balance,
+              CAST(NULL AS BIGINT), CAST(NULL AS BIGINT)
             FROM entries e JOIN transactions t ON t.position = e.position
             WHERE e.period = $1 AND account = $2 AND e.position >= $3 AND e.position < $4
               AND (e.position > $3 OR line >= $5) ORDER BY e.position, line LIMIT $6";
+        // A net's `body` is large, so it is read only if nothing else can tell.
         const LINES_WITH_TRADES: &str = "
-            SELECT timestamp, height, e.position, line, venue, CASE WHEN body <> 'null' THEN nonce END,
-              COALESCE(r.reference, t.reference), cause, amount, balance
+            SELECT timestamp, height, e.position, line, venue,
+              CASE WHEN nonce <> 0 OR body <> 'null' THEN nonce END,
+              COALESCE(r.reference, t.reference), cause, amount, balance, e.trade,
+              CASE WHEN e.trade IS NOT NULL OR cause = 'draw' AND body LIKE '{\"net\"%' THEN line END
             FROM entries e JOIN transactions t ON t.position = e.position
               LEFT JOIN trades r ON r.position = e.position AND r.trade = e.trade
             WHERE e.period = $1 AND account = $2 AND e.position >= $3 AND e.position < $4
               AND (e.position > $3 OR line >= $5) ORDER BY e.position, line LIMIT $6";
         let query = if self.summary.has_trades { LINES_WITH_TRADES } else { LINES };
         let Statement { account, from, to, opening, closing, .. } = *statement;
-        let mut sum = i128::from(opening);
-        let (mut period, mut position, mut line) = (from.period, from.position.0, 0u64);
+        let (mut period, start) = self.answer(|books| books.start_of([from, to], paging.start))?;
+        let mut sum = paging.start.map_or(opening.into(), |it| it.sum);
+        let (mut position, mut line) = (start.position.0, start.index);
+        let (mut room, mut last_net) = (paging.most, None);
         while period <= to.period {
             // No snapshot is held while `visit` runs, since a slow one would stop a replica.
-            let mut rows = Vec::new();
+            let (at_once, mut rows) = (room.min(LINES_AT_ONCE) + 1, Vec::new());
             self.answer(|books| {
-                while rows.len() < LINES_AT_ONCE && period <= to.period {
-                    let most = LINES_AT_ONCE as u64;
-                    let span = row![period, account.0, position, to.position.0, line, most];
+                while rows.len() < at_once && period <= to.period {
+                    let span =
+                        row![period, account.0, position, to.position.0, line, at_once as u64];
                     let more = books.database.all(query, &span)?;
-                    match more.get(LINES_AT_ONCE - 1) {
+                    match more.get(at_once - 1) {
                         Some(last) => {
                             (position, line) = (last[2].unsigned(), last[3].unsigned() + 1)
                         }
                         None => period += 1,
                     }
-                    rows.extend(more);
+                    for row in more {
+                        rows.push((books.cycle_line(&row, &mut last_net)?, row));
+                    }
                 }
                 Ok(())
             })?;
-            rows.iter().try_for_each(|row| {
-                sum += i128::from(row[8].signed());
+            for (cycle, row) in &rows {
+                let (height, position) = (Height(row[1].unsigned()), Position(row[2].unsigned()));
+                let Some(left) = room.checked_sub(1) else {
+                    return Ok(Some(Bookmark { height, position, index: row[3].unsigned(), sum }));
+                };
+                (room, sum) = (left, sum.saturating_add(row[8].signed().into()));
                 visit(Line {
                     time: Time(Timestamp(row[0].unsigned())),
-                    height: Height(row[1].unsigned()),
-                    position: Position(row[2].unsigned()),
+                    height,
+                    position,
                     line: row[3].unsigned(),
                     venue: VenueId(row[4].unsigned() as u16),
                     nonce: row[5].present().map(|nonce| Nonce(nonce.unsigned())),
+                    cycle: *cycle,
                     reference: row[6].present().map(|reference| reference.text()),
                     cause: row[7].text(),
                     amount: row[8].signed(),
                     balance: row[9].unsigned(),
-                })
-            })?;
+                })?;
+            }
         }
         if sum == i128::from(closing) {
-            return Ok(());
+            return Ok(None);
         }
         Err(Error::Damaged(format!("account {account}'s lines come to {sum}, not to {closing}")))
+    }
+
+    /// That of one row of a statement. Its last column is set for a net. `last_net` keeps the trades before the last net's.
+    fn cycle_line(
+        &mut self,
+        row: &[Value],
+        last_net: &mut Option<(Position, Option<u64>)>,
+    ) -> Result<Option<CycleLine>, Error> {
+        let Some(nonce) = row[5].present().map(|nonce| Nonce(nonce.unsigned())) else {
+            return Ok(None);
+        };
+        if row[11].present().is_none() {
+            return Ok(Some(CycleLine::of(nonce)));
+        }
+        let (position, signer) = (Position(row[2].unsigned()), VenueId(row[4].unsigned() as u16));
+        let before = match *last_net {
+            Some((last, before)) if last == position => before,
+            _ => last_net.insert((position, self.trades_before(position, signer, nonce)?)).1,
+        };
+        Ok(Some(CycleLine::in_net(nonce, row[10].present().map(Value::unsigned), before)))
     }
 }

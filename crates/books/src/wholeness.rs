@@ -13,7 +13,7 @@ use crate::database::{Database, row};
 use crate::{Books, Error, schema};
 
 /// Each table that answers rest on, with its key.
-const KEYS: [(&str, &[&str]); 12] = [
+const KEYS: [(&str, &[&str]); 13] = [
     ("assets", &["asset"]),
     ("accounts", &["account"]),
     ("asset_runs", &["first_account"]),
@@ -26,25 +26,27 @@ const KEYS: [(&str, &[&str]); 12] = [
     ("asset_kinds", &["asset", "height"]),
     ("hand_overs", &["epoch"]),
     ("given_up", &["base"]),
+    ("failed_trades", &["period", "account", "position"]),
 ];
 
-/// An expression for the highest key of each of those, with spaces between them.
-fn last_rows() -> String {
+/// An expression for the highest key of each of those, with spaces between them. Version 3 lacks the last.
+fn last_rows(version: u64) -> String {
     let last = |(table, key): (&str, &[&str])| {
         let (text, order) = (key.join(" || '.' || "), key.join(" DESC, "));
         format!("COALESCE((SELECT {text} || '' FROM {table} ORDER BY {order} DESC LIMIT 1), '-')")
     };
-    KEYS.map(last).join(" || ' ' || ")
+    KEYS.map(last)[..KEYS.len() - usize::from(version == 3)].join(" || ' ' || ")
 }
 
 /// Ends every transaction that adds or removes rows.
 pub(crate) fn note_last_rows(database: &mut dyn Database) -> Result<(), Error> {
-    database.run(&format!("UPDATE books SET last_rows = {}", last_rows()))
+    database.run(&format!("UPDATE books SET last_rows = {}", last_rows(schema::VERSION)))
 }
 
 /// Fails unless each table ends where the last commit left it. That takes one lookup in each.
-pub(crate) fn check_last_rows(database: &mut dyn Database) -> Result<(), Error> {
-    let rows = database.all(&format!("SELECT last_rows, {} FROM books", last_rows()), &[])?;
+pub(crate) fn check_last_rows(database: &mut dyn Database, version: u64) -> Result<(), Error> {
+    let rows =
+        database.all(&format!("SELECT last_rows, {} FROM books", last_rows(version)), &[])?;
     let [row] = &rows[..] else {
         return Err(Error::Damaged(format!("the table `books` has {} rows", rows.len())));
     };

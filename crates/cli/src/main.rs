@@ -71,7 +71,7 @@ enum Command {
     Accounts(venue::accounts::Options),
     /// Shows a venue's used ids, the first above them all, and its ceiling.
     Ids(venue::ids::Options),
-    /// Looks up what became of a venue's nonce.
+    /// Looks up what became of one line of a venue's cycle, and can save a proof of it.
     Nonce(venue::read::NonceOptions),
     /// Verifies a saved receipt against the genesis file, offline, and shows what it proves.
     Verify(venue::verify::Options),

@@ -33,6 +33,12 @@ impl Reads<'_> {
         Ok(Proved { value: proof.state.assets.get(id.index()).cloned(), certified })
     }
 
+    /// The same of every asset, by number.
+    pub async fn assets(self) -> Result<Proved<Vec<AssetState>>, Error> {
+        let CouncilRead { certified, proof } = self.read_council().await?;
+        Ok(Proved { value: proof.state.assets.clone(), certified })
+    }
+
     /// The holds of the venues that have not reopened since a restart, in rising order of venue.
     pub async fn holds(self) -> Result<Vec<Hold>, Error> {
         if !self.client.chain().latest().may_have_held() {

@@ -10,8 +10,9 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use tidewater_types::schema::Amount;
 use tidewater_types::{
-    AccountId, AssetId, Cause, CertifiedHeader, Fate, HeightRecord, Line, Nonce, Outcome, Position,
-    Reference, Seen, Trade, Transaction, VenueId, View, amount, for_each_movement_by_trade,
+    AccountId, AssetId, BatchResult, Cause, CertifiedHeader, CycleLine, Fate, HeightRecord, Line,
+    Nonce, Outcome, Position, Reference, Seen, Trade, Transaction, VenueId, View, amount,
+    for_each_movement_by_trade,
 };
 
 use crate::keepers::Keepers;
@@ -30,6 +31,9 @@ pub struct Movement {
     /// The signer's nonce. A private chain shows it only to those who signed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub nonce: Option<Nonce>,
+    /// Its line in the signer's cycle, from 1, if that is known.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cycle_line: Option<u64>,
     /// Whose balance.
     pub account: AccountId,
     /// What the account holds.
@@ -54,6 +58,9 @@ pub struct Failed {
     pub signer: VenueId,
     /// The signer's nonce.
     pub nonce: Nonce,
+    /// Its line in the signer's cycle, from 1, if that is known.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cycle_line: Option<u64>,
     /// Its place in its `net`, from 0.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub trade: Option<usize>,
@@ -146,11 +153,47 @@ impl Statement {
     }
 }
 
+/// Tells the lines of one batch's transactions or trades.
+#[derive(Clone, Copy)]
+enum Numbering {
+    Transactions,
+    /// A net, after this many trades of its cycle.
+    Trades(Option<u64>),
+}
+
+impl Numbering {
+    /// One for each of a height's results.
+    fn of(results: &[BatchResult]) -> Vec<Self> {
+        let mut trades_before = HashMap::new();
+        let number = |result: &BatchResult| {
+            let Some(Outcome::Netted(netted)) = result.outcomes.get(0) else {
+                return Self::Transactions;
+            };
+            let (venue, nonce) = (result.venue, result.first_nonce);
+            let before =
+                if nonce.index() == 0 { Some(0) } else { trades_before.remove(&(venue, nonce)) };
+            trades_before
+                .extend(before.map(|it| ((venue, nonce + 1), it + netted.trades.len() as u64)));
+            Self::Trades(before)
+        };
+        results.iter().map(number).collect()
+    }
+
+    fn line(self, nonce: Nonce, trade: Option<usize>) -> Option<u64> {
+        match self {
+            Self::Transactions => CycleLine::of(nonce).line,
+            Self::Trades(before) => {
+                CycleLine::in_net(nonce, trade.map(|it| it as u64), before).line
+            }
+        }
+    }
+}
+
 /// Every movement of a verified height, in order. The log does not tell their assets.
 pub fn movements(record: &HeightRecord) -> Vec<Movement> {
     let batches: HashMap<_, _> = record.batches.iter().map(|one| (one.digest(), one)).collect();
     let mut all = Vec::new();
-    for result in &record.results {
+    for (result, numbering) in record.results.iter().zip(Numbering::of(&record.results)) {
         let transactions =
             batches.get(&result.batch).into_iter().flat_map(|one| one.instructions());
         for (index, (one, outcome)) in (0..).zip(transactions.zip(result.outcomes.iter())) {
@@ -168,6 +211,7 @@ pub fn movements(record: &HeightRecord) -> Vec<Movement> {
                         line: (all.len() - first) as u32,
                         signer,
                         nonce: Some(nonce),
+                        cycle_line: numbering.line(nonce, trade),
                         account,
                         asset,
                         delta,
@@ -182,16 +226,31 @@ pub fn movements(record: &HeightRecord) -> Vec<Movement> {
 }
 
 fn movements_in(view: &View) -> Vec<Movement> {
+    let numberings = Numbering::of(&view.results);
     let nonce_at = |position: Position| {
         let begun = view.results.partition_point(|result| result.first_position <= position);
-        let result = &view.results[begun.checked_sub(1)?];
+        let (result, numbering) = (&view.results[begun.checked_sub(1)?], numberings[begun - 1]);
         let index = position.since(result.first_position);
-        (index < result.outcomes.len() as u64).then(|| result.first_nonce + index)
+        (index < result.outcomes.len() as u64).then(|| (result.first_nonce + index, numbering))
     };
-    let movement = |Line { position, signer, account, asset, delta, cause, reference, .. }| {
-        let (nonce, delta) = (nonce_at(position), delta.into());
-        Movement { position, line: 0, signer, nonce, account, asset, delta, cause, reference }
-    };
+    let movement =
+        |Line { position, signer, account, asset, delta, cause, reference, trade, .. }| {
+            let (signed, delta) = (nonce_at(position), delta.into());
+            let (nonce, trade) = (signed.map(|it| it.0), trade.map(|it| it as usize));
+            let cycle_line = signed.and_then(|(nonce, numbering)| numbering.line(nonce, trade));
+            Movement {
+                position,
+                line: 0,
+                signer,
+                nonce,
+                cycle_line,
+                account,
+                asset,
+                delta,
+                cause,
+                reference,
+            }
+        };
     let mut all = Vec::from_iter(view.lines().map(movement));
     for of_one in all.chunk_by_mut(|one, next| one.position == next.position) {
         (0..).zip(of_one).for_each(|(line, moved)| moved.line = line);
@@ -203,14 +262,22 @@ fn failures(record: &Seen, venue: VenueId) -> Vec<Failed> {
     let signed = record.batches().iter().filter(|batch| batch.signers().contains(venue));
     let signed: HashMap<_, _> = signed.map(|batch| (batch.digest(), batch)).collect();
     let mut all = Vec::new();
-    for result in record.results() {
+    for (result, numbering) in record.results().iter().zip(Numbering::of(record.results())) {
         let transactions = signed.get(&result.batch).into_iter().flat_map(|one| one.instructions());
         for (index, (one, outcome)) in (0..).zip(transactions.zip(result.outcomes.iter())) {
             let (position, nonce) = (result.first_position + index, result.first_nonce + index);
             let mut note = |trade, outcome, reference| {
                 if matches!(outcome, Outcome::Failed(_)) {
-                    let signer = result.venue;
-                    all.push(Failed { position, signer, nonce, trade, outcome, reference });
+                    let (signer, cycle_line) = (result.venue, numbering.line(nonce, trade));
+                    all.push(Failed {
+                        position,
+                        signer,
+                        nonce,
+                        cycle_line,
+                        trade,
+                        outcome,
+                        reference,
+                    });
                 }
             };
             let Outcome::Netted(netted) = outcome else {

@@ -1,8 +1,8 @@
-// Finding an account, the receipt for a nonce, or a header.
+// Finding an account, the receipt for a cycle's line or for a nonce, or a header.
 
 import { askJson, count, html, terms } from "./dom.js";
 
-const HELP = "Search for “account 7”, for a receipt with “venue 0 nonce 12”, or for “height 40”.";
+const HELP = "Search for “account 7”, for a receipt with “venue 0 id 270104_00017 line 3”, or for “height 40”.";
 
 // An asset is a name, or a name and its decimals.
 function amountOf(asset, amount) {
@@ -45,8 +45,9 @@ async function account(chain, id) {
   }];
 }
 
-function describe({ opened, swept, drew, metered, room_changed, listed, failed }) {
+function describe({ opened, swept, drew, metered, room_changed, listed, netted, failed }) {
   const draw = ({ account, funder, amount }) => `account ${account} drew ${count(amount)} from ${funder}`;
+  if (netted) return `${count(netted.trades.filter((it) => !it.failed).length)} of ${count(netted.trades.length)} trades settled`;
   if (opened !== undefined) return `ok: opened account ${opened}`;
   if (swept !== undefined) return `ok: moved ${count(swept)}`;
   if (drew) return `ok: ${drew.map(draw).join(", ")}`;
@@ -62,14 +63,31 @@ const certification = ({ header, certificate }) => ({
   "Signed by": `validators ${certificate.signatures.map(([signer]) => signer).join(", ")}`,
 });
 
-async function receipt(_, venue, nonce) {
+const CYCLE_NONCES = 1n << 20n;
+
+// Each trade of a net counts as a line, so the nets before it are counted first.
+async function line(chain, venue, id, number = "1") {
+  const [first, index] = [BigInt(id.replaceAll("_", "")) * CYCLE_NONCES, BigInt(number) - 1n];
+  if (index < 0n || index >= CYCLE_NONCES) return ["A cycle's lines are numbered from 1 to 1,048,576", {}];
+  const name = `id ${first / CYCLE_NONCES}, line ${number} of ${venueOf(chain, venue)}`;
+  for (let nonce = first, trade = Number(index); ; nonce++) {
+    const result = (await askJson(`v1/venues/${venue}/nonces/${nonce}`)).committed?.result;
+    const trades = result?.venue === Number(venue) && BigInt(result.first_nonce) === nonce && result.outcomes[0].netted?.trades;
+    if (!trades) return receipt(chain, venue, first + index, name);
+    if (trade < trades.length) return receipt(chain, venue, nonce, name, trades[trade]);
+    trade -= trades.length;
+  }
+}
+
+async function receipt(chain, venue, nonce, name = `nonce ${nonce} of ${venueOf(chain, venue)}`, ofTrade) {
   const { committed, unused } = await askJson(`v1/venues/${venue}/nonces/${nonce}`);
-  const name = `nonce ${nonce} of venue ${venue}`;
   if (unused) return [`No receipt: ${name} is unused`, { "As of height": count(unused.certified.header.height) }];
   const { result, certified } = committed;
   const index = BigInt(nonce) - BigInt(result.first_nonce);
-  const outcome = result.venue === Number(venue) && result.outcomes[index];
+  const outcome = result.venue === Number(venue) && (ofTrade ?? result.outcomes[index]);
   return [`Receipt for ${name}`, {
+    Id: String(BigInt(nonce) / CYCLE_NONCES),
+    ...(outcome && !ofTrade ? { [outcome.netted ? "Net" : "Line"]: count((BigInt(nonce) % CYCLE_NONCES) + 1n) } : {}),
     ...(outcome
       ? { Outcome: describe(outcome), Position: count(BigInt(result.first_position) + index) }
       : { Outcome: "used up, with no transaction of its own" }),
@@ -92,6 +110,7 @@ async function header(_, height) {
 const SEARCHES = [
   [/^(?:account)?\s*(\d+)$/, account],
   [/^(?:venue)?\s*(\d+)(?:\s*nonce\s*|[\s/:]+)(\d+)$/, receipt],
+  [/^(?:venue)?\s*(\d+),?\s*id\s*(\d+(?:_\d+)*)(?:,?\s*line\s*(\d+))?$/, line],
   [/^height\s*(\d+)$/, header],
 ];
 

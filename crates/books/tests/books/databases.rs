@@ -152,8 +152,8 @@ pub fn sql(location: &str, sql: &str) -> Vec<Vec<Option<String>>> {
 
 #[track_caller]
 pub fn assert_same_rows(one: &str, other: &str) {
-    let tables =
-        "books assets accounts asset_runs periods heights transactions entries brought_forward";
+    let tables = "books assets accounts asset_runs periods heights transactions entries brought_forward \
+         failed_trades";
     for table in tables.split(' ') {
         let [mut one, mut other] =
             [one, other].map(|at| sql(at, &format!("SELECT * FROM {table}")));

@@ -3,8 +3,8 @@
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tempfile::TempDir;
-use tidewater_books::{Books, Holding, Moment, Settings, Time};
-use tidewater_types::{Height, Timestamp, VenueId};
+use tidewater_books::{Books, Holding, Moment, Paging, Settings, Time};
+use tidewater_types::{AccountId, Height, Outcome, Timestamp, VenueId};
 
 use crate::common::World;
 use crate::databases::{Server, assert_same_rows, sql};
@@ -78,12 +78,77 @@ fn check_statements(books: &mut Books, history: &History, venue: VenueId, world:
         };
         books.lines(&statement, note).unwrap();
         assert!(lines.is_sorted());
+        let (mut paging, mut paged) =
+            (Paging { start: None, most: 1 + lines.len() / 3 }, Vec::new());
+        let mut note = |line: tidewater_books::Line<'_>| {
+            paged.push((line.height.0, line.position, line.line, line.balance));
+            Ok(())
+        };
+        while let Some(next) = books.page_of_lines(&statement, paging, &mut note).unwrap() {
+            paging.start = Some(next);
+        }
+        assert_eq!(paged, lines);
         for lines in lines.chunk_by(|one, next| one.0 == next.0) {
             let (height, .., after) = lines[lines.len() - 1];
             assert!(from < height && height <= to);
             assert_eq!(after, balance(id, height), "account {id} at height {height}");
         }
     }
+}
+
+/// Each failure that names `account`, by the ledger and by pages of the books.
+fn check_failures(books: &mut Books, history: &History, account: Option<AccountId>) {
+    let mut expected = Vec::new();
+    for record in &history.records[9..50] {
+        for (batch, result) in tidewater_types::committed(&record.batches, &record.results) {
+            for (at, (asked, outcome)) in
+                (0..).zip(batch.transactions().zip(result.outcomes.iter()))
+            {
+                let mut note = |trade, asked: tidewater_types::TransactionRef, outcome| {
+                    let mut is_named = account.is_none();
+                    asked.for_each_account(|it| is_named |= Some(it) == account);
+                    if is_named && matches!(outcome, Outcome::Failed(_)) {
+                        expected.push((result.first_position + at, trade, outcome));
+                    }
+                };
+                match (&asked, outcome) {
+                    (tidewater_types::Transaction::Net(net), Outcome::Netted(netted)) => {
+                        for (at, (trade, outcome)) in
+                            net.trades().zip(netted.trades.iter()).enumerate()
+                        {
+                            note(Some(at), trade.to_instruction().transaction.as_ref(), outcome);
+                        }
+                    }
+                    (_, outcome) => note(None, asked.as_ref(), outcome),
+                }
+            }
+        }
+    }
+    let span = [9, 50].map(|height| books.cut(Moment::Height(Height(height))).unwrap());
+    let (mut paging, mut found) =
+        (Paging { start: None, most: 1 + expected.len() / 7 }, Vec::new());
+    loop {
+        let (page, next) = books.failures(account, span, paging).unwrap();
+        assert!(page.len() <= paging.most);
+        found.extend(page.into_iter().map(|it| (it.position, it.trade, it.outcome)));
+        let Some(next) = next else { break };
+        paging.start = Some(next);
+    }
+    assert_eq!(found, expected, "{account:?}");
+}
+
+/// Takes the books back to version 3, and has them upgraded.
+fn upgrade_again(history: &History, location: &str, settings: Settings) {
+    let noted = sql(location, "SELECT last_rows FROM books").remove(0).remove(0).unwrap();
+    let noted = noted.rsplit_once(' ').unwrap().0;
+    sql(location, "DROP TABLE failed_trades");
+    sql(location, &format!("UPDATE books SET version = 3, last_rows = '{noted}'"));
+    let paging = Paging { start: None, most: 1 };
+    assert_eq!(
+        open(location).failures(None, Default::default(), paging).unwrap_err().code(),
+        "other_books"
+    );
+    history.keeper(location, settings).unwrap();
 }
 
 #[test]
@@ -119,7 +184,15 @@ fn interrupt_and_compare(server: Option<&Server>) {
         for location in [file(&folder, &format!("fitful-{seed}"))].into_iter().chain(url) {
             enter_fitfully(&mut world, &history, &location, settings);
             assert_same_rows(&location, &straight);
+            upgrade_again(&history, &location, settings);
+            assert_same_rows(&location, &straight);
             let mut books = open(&location);
+            let kept =
+                history.accounts[0].iter().filter(|it| venue.is_none_or(|v| v == it.1.venue));
+            for account in kept.take(3).map(|it| Some(it.0)).chain(venue.is_none().then_some(None))
+            {
+                check_failures(&mut books, &history, account);
+            }
             for venue in (0..3).map(VenueId).filter(|&one| venue.is_none_or(|only| only == one)) {
                 check_holdings(&mut books, &history, venue);
                 check_statements(&mut books, &history, venue, &mut world);

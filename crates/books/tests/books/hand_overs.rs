@@ -33,8 +33,15 @@ fn hand_over_at(History { chain, records, .. }: &History, base: usize) {
     chain.follow(HandOver { plan, validators, councillors: Vec::new() }.into()).unwrap();
 }
 
-const LATER_TABLES: [&str; 6] =
-    ["trades", "asset_kinds", "hand_overs", "recent_headers", "given_up", "last_certified"];
+const LATER_TABLES: [&str; 7] = [
+    "trades",
+    "asset_kinds",
+    "hand_overs",
+    "recent_headers",
+    "given_up",
+    "last_certified",
+    "failed_trades",
+];
 
 pub fn as_first_released(location: &str) {
     LATER_TABLES.iter().for_each(|table| _ = sql(location, &format!("DROP TABLE {table}")));
@@ -63,7 +70,7 @@ fn a_users_own_tables_are_left_alone_whatever_their_names(location: &str) {
     history.enter_all(location, SETTINGS);
     read();
     assert!(!sql(location, "SELECT * FROM tidewater_trades").is_empty());
-    assert_eq!(sql(location, "SELECT version FROM books"), [[Some("3".into())]]);
+    assert_eq!(sql(location, "SELECT version FROM books"), [[Some("4".into())]]);
     for table in theirs() {
         assert_eq!(sql(location, &format!("SELECT * FROM {table}")), [[Some("ours".into())]]);
     }
@@ -85,7 +92,7 @@ fn a_column_that_a_user_adds_hides_no_trade(location: &str) {
     assert!(before > 0);
     let count = || crate::open(location).referenced("ours").unwrap().len();
     sql(location, "ALTER TABLE trades ADD COLUMN reconciled BIGINT");
-    for version in [2, 3] {
+    for version in [2, 3, 4] {
         sql(location, &format!("UPDATE books SET version = {version}"));
         assert_eq!(count(), before);
     }

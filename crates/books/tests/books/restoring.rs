@@ -56,11 +56,11 @@ fn books_that_lack_one_tables_rows_are_damaged(location: &str) {
     let history = history();
     history.enter_all(location, SETTINGS);
     let tables = "books assets accounts periods heights transactions entries brought_forward \
-                  trades last_certified";
+                  trades last_certified failed_trades";
     assert_damaged_without_each(tables, &history, location);
     sql(location, "UPDATE books SET version = 2");
     assert_damaged_without_each("trades", &history, location);
-    sql(location, "UPDATE books SET version = 3");
+    sql(location, "UPDATE books SET version = 4");
     assert_eq!(history.keeper(location, SETTINGS).unwrap().height(), Height(9));
     sql(location, "DELETE FROM transactions WHERE height = 4");
     assert_eq!(history.keeper(location, SETTINGS).err().unwrap().code(), "books_damaged");

@@ -4,6 +4,7 @@
 //! gives amounts in whole units, as the API does. Tables and CSV put in the point.
 
 mod balances;
+mod failures;
 mod holders;
 pub mod index;
 mod reference;
@@ -35,6 +36,8 @@ pub enum Question {
     Reference(reference::Options),
     /// One account's movements between two moments, with its opening and closing balances.
     Statement(statement::Options),
+    /// The transactions and trades that failed: all, or those of one account.
+    Failures(failures::Options),
     /// Every account of a venue, as of a height or a time.
     Balances(balances::Options),
     /// Every account that holds an asset, as of a height or a time.
@@ -84,6 +87,7 @@ pub fn run(question: &Question) -> ExitCode {
         Question::Verify(options) => verify::run(options),
         Question::Reference(options) => options.asking.answer(|b, out| options.answer(b, out)),
         Question::Statement(options) => options.asking.answer(|b, out| options.answer(b, out)),
+        Question::Failures(options) => options.asking.answer(|b, out| options.answer(b, out)),
         Question::Holders(options) => options.asking.answer(|b, out| options.answer(b, out)),
         Question::Balances(options) => options.asking.answer(|b, out| options.answer(b, out)),
     }

@@ -3,11 +3,17 @@
 use std::fmt::Display;
 use std::io::{self, Write};
 
+use tidewater_types::{CycleLine, Nonce};
+
 /// A column's name, and its width in a table.
 #[derive(Clone, Copy)]
 pub enum Column {
     Text(&'static str, usize),
     Number(&'static str, usize),
+    /// A number that only programs need, so that a table leaves it out.
+    OnlyInCsv(&'static str),
+    /// A number that CSV has at the end of its row, since programs count the earlier columns.
+    LastInCsv(&'static str, usize),
 }
 
 pub struct Sheet<'a, const WIDTH: usize> {
@@ -26,7 +32,7 @@ impl<'a, const WIDTH: usize> Sheet<'a, WIDTH> {
         let out =
             if csv { Out::Csv(csv::Writer::from_writer(out).into()) } else { Out::Table(out) };
         let mut sheet = Self { columns, out };
-        let names = columns.map(|(Column::Text(name, _) | Column::Number(name, _))| name);
+        let names = columns.map(Column::name);
         sheet.row(names.each_ref().map(|name| name as _))?;
         Ok(sheet)
     }
@@ -34,9 +40,13 @@ impl<'a, const WIDTH: usize> Sheet<'a, WIDTH> {
     pub fn row(&mut self, cells: [&dyn Display; WIDTH]) -> io::Result<()> {
         let cells = self.columns.iter().zip(cells.map(ToString::to_string));
         match &mut self.out {
-            Out::Csv(out) => Ok(out.write_record(cells.map(|(column, cell)| column.defuse(cell)))?),
+            Out::Csv(out) => {
+                let mut cells = Vec::from_iter(cells);
+                cells.sort_by_key(|(column, _)| matches!(column, Column::LastInCsv(..)));
+                Ok(out.write_record(cells.into_iter().map(|(column, cell)| column.defuse(cell)))?)
+            }
             Out::Table(out) => {
-                let padded: Vec<_> = cells.map(|(column, cell)| column.pad(&cell)).collect();
+                let padded: Vec<_> = cells.filter_map(|(column, cell)| column.pad(&cell)).collect();
                 writeln!(out, "{}", padded.join("  ").trim_end())
             }
         }
@@ -48,16 +58,33 @@ impl<'a, const WIDTH: usize> Sheet<'a, WIDTH> {
 }
 
 impl Column {
-    fn pad(self, cell: &str) -> String {
-        match self {
+    fn name(self) -> &'static str {
+        use Column::{LastInCsv, Number, OnlyInCsv, Text};
+        let (Text(name, _) | Number(name, _) | OnlyInCsv(name) | LastInCsv(name, _)) = self;
+        name
+    }
+
+    fn pad(self, cell: &str) -> Option<String> {
+        Some(match self {
             Self::Text(_, width) => format!("{:<width$}", cell.replace(char::is_control, "?")),
-            Self::Number(_, width) => format!("{cell:>width$}"),
-        }
+            Self::Number(_, width) | Self::LastInCsv(_, width) => format!("{cell:>width$}"),
+            Self::OnlyInCsv(_) => return None,
+        })
     }
 
     fn defuse(self, cell: String) -> String {
         if matches!(self, Self::Text(..)) { defuse(&cell) } else { cell }
     }
+}
+
+/// A cell that may be empty.
+pub fn cell(value: Option<impl Display>) -> String {
+    value.map(|it| it.to_string()).unwrap_or_default()
+}
+
+/// The cells `nonce`, `id` and `line`.
+pub fn place(nonce: Option<Nonce>, cycle: Option<CycleLine>) -> [String; 3] {
+    [cell(nonce), cell(cycle.map(|it| it.id)), cell(cycle.and_then(|it| it.line))]
 }
 
 /// Another venue chooses the reference on a credit, and a spreadsheet would run one that looks like

@@ -9,8 +9,8 @@ use serde_json::json;
 use tidewater_books::{Books, Cut, Error, Line, Moment, Statement, Time, Zone, camt};
 use tidewater_types::AccountId;
 
-use super::sheet::Column::{Number, Text};
-use super::sheet::Sheet;
+use super::sheet::Column::{LastInCsv, Number, OnlyInCsv, Text};
+use super::sheet::{Sheet, place};
 use super::{Asking, Freshness};
 use crate::output::Failure;
 use crate::venue::directory::Directory;
@@ -158,25 +158,41 @@ fn write_sheet(
         Number("height", 8),
         Number("position", 10),
         Number("venue", 5),
-        Number("nonce", 17),
+        OnlyInCsv("nonce"),
+        LastInCsv("id", 13),
+        LastInCsv("line", 5),
         Text("cause", 7),
         Number("amount", 16),
         Number("balance", 18),
         Text("reference", 0),
     ];
     let mut sheet = Sheet::begin(out, csv, columns)?;
-    let bound = |sheet: &mut Sheet<'_, 9>, name: &str, time, cut: Cut, balance: u64| {
+    let bound = |sheet: &mut Sheet<'_, 11>, name: &str, time, cut: Cut, balance: u64| {
         let balance = asset.decimal(balance);
-        sheet.row([&zone.show(time), &cut.height, &"", &"", &"", &name, &"", &balance, &""])
+        sheet.row([
+            &zone.show(time),
+            &cut.height,
+            &"",
+            &"",
+            &"",
+            &"",
+            &"",
+            &name,
+            &"",
+            &balance,
+            &"",
+        ])
     };
     bound(&mut sheet, "opening", first, from, opening)?;
     books.lines(statement, |line| {
-        let Line { height, position, venue, nonce, cause, .. } = &line;
+        let Line { height, position, venue, cause, .. } = &line;
         let time = &zone.show(line.time);
-        let nonce = &nonce.map(|nonce| nonce.to_string()).unwrap_or_default();
+        let [nonce, id, number] = &place(line.nonce, line.cycle);
         let (amount, balance) = (&asset.decimal(line.amount), &asset.decimal(line.balance));
         let reference = &line.reference.unwrap_or_default();
-        Ok(sheet.row([time, height, position, venue, nonce, cause, amount, balance, reference])?)
+        Ok(sheet.row([
+            time, height, position, venue, nonce, id, number, cause, amount, balance, reference,
+        ])?)
     })?;
     bound(&mut sheet, "closing", last, to, closing)?;
     Ok(sheet.end()?)

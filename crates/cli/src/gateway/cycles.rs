@@ -78,9 +78,9 @@ pub struct Unfinished {
     unfinished: Vec<String>,
 }
 
-pub async fn unfinished(gateway: Shared) -> Json<Unfinished> {
-    let ids = gateway.venue.unfinished().await;
-    Json(Unfinished { unfinished: ids.iter().map(u64::to_string).collect() })
+pub async fn unfinished(gateway: Shared) -> Result<Json<Unfinished>, Failure> {
+    let ids = gateway.payer()?.unfinished().await;
+    Ok(Json(Unfinished { unfinished: ids.iter().map(u64::to_string).collect() }))
 }
 
 async fn paid(open: &Open) -> Result<Paid, Failure> {

@@ -114,7 +114,7 @@ pub async fn page(
     gateway: Shared,
     Parameters(wanted): Parameters<Wanted>,
 ) -> Result<Json<Events>, Failure> {
-    let (client, venue) = (gateway.venue.client(), gateway.venue.id());
+    let (client, venue) = (&gateway.client, gateway.id);
     let (start, began) = (Start::parse(&wanted.after)?, Instant::now());
     let (present, seen) = tokio::join!(
         timeout(WAIT_FOR_PRESENT, client.latest_header()),

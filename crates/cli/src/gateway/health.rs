@@ -90,7 +90,7 @@ fn trouble(verdict: &Verdict) -> Option<&Failure> {
 }
 
 async fn judge(gateway: &Gateway) -> Verdict {
-    let venue = &gateway.venue;
+    let Some(venue) = &gateway.venue else { return judge_reader(gateway).await };
     let chain = async {
         let height = venue.client().latest_header().await?.header.height;
         match venue.check_standing().await {
@@ -101,6 +101,17 @@ async fn judge(gateway: &Gateway) -> Verdict {
     let journal = unless_hung(venue.try_journal(), "bad_journal", "the journal's disk");
     let key = unless_hung(venue.try_key(), SigningError::CODE, "the key's device");
     tokio::try_join!(chain, journal, key).map(|(present, (), ())| present)
+}
+
+/// One that only reads needs the chain to take its key, and its books to keep up.
+async fn judge_reader(gateway: &Gateway) -> Verdict {
+    let present = gateway.client.latest_header().await?.header;
+    let hung = |_| Failure::new("database_failed", "the books have not answered in time");
+    if !timeout(2 * PATIENCE, gateway.shelf.reach(&present)).await.map_err(hung)?? {
+        let message = "the books do not keep up with the chain; is `tidewater index` running?";
+        return Err(Failure::new("books_behind", message));
+    }
+    Ok(Present { height: present.height, warning: None })
 }
 
 async fn unless_hung(

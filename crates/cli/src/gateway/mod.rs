@@ -3,19 +3,23 @@
 //! Each route calls the code of the matching command, so it verifies the same things and gives the
 //! same JSON. The gateway keeps nothing but the journal, which is a cache. It may be killed at any
 //! moment, and any number may run for one venue: callers repeat their requests under the same ids.
+//! One that has a read key in place of the venue's has no journal, and only looks things up.
 
 mod cycles;
 mod events;
 mod guard;
 mod health;
+mod lookups;
 mod monitor;
 mod openapi;
+mod reads;
 mod reopening;
 mod reply;
+mod shelf;
 mod trades;
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,24 +28,22 @@ use axum::extract::{DefaultBodyLimit, State};
 use axum::middleware::{from_extractor, from_fn_with_state};
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
-use schemars::JsonSchema;
+use tidewater_books::Location;
 use tidewater_client::{Client, Sender, Venue};
 use tidewater_node::start_logging;
 use tidewater_types::api::Identity;
-use tidewater_types::{AccountId, Nonce};
+use tidewater_types::{Chain, Nonce, VenueId};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::guard::Token;
-use self::reply::{Parameters, Segment};
+use self::reply::Parameters;
 use crate::output::{Failure, Format};
 use crate::venue::Genesis;
-use crate::venue::accounts;
 use crate::venue::cycle_file::CycleFile;
 use crate::venue::desk::load_venue_key;
 use crate::venue::directory::Translator;
-use crate::venue::read::{AccountReport, account_report};
 
 /// The largest body: 512 bytes for each of the most transactions that a cycle can have.
 const MAX_BODY_BYTES: usize = 512 << 20;
@@ -50,19 +52,23 @@ const MAX_BODY_BYTES: usize = 512 << 20;
 pub struct Options {
     #[command(flatten)]
     genesis: Genesis,
-    /// The venue's key file.
+    /// The venue's key file, or a read key's for a gateway that cannot pay.
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
-    /// A file that keeps your batches and receipts, and is made if it is missing. Each gateway needs
-    /// its own.
+    /// A file that keeps your batches and receipts, and is made if it is missing. Each gateway that
+    /// pays needs its own, and one with a read key has none.
     #[arg(long, value_name = "FILE")]
-    journal: PathBuf,
+    journal: Option<PathBuf>,
+    /// The venue's books, which `tidewater index` keeps, for lookups: a SQLite file or a
+    /// postgresql:// URL.
+    #[arg(long, value_name = "FILE|URL", default_value = "books.db")]
+    books: Location,
     /// Where to listen. Nothing is encrypted, so any address but loopback shows the token to that
     /// network.
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7400")]
     listen: String,
     /// The file with the token that callers must send, which is made if it is missing. By default it
-    /// is the journal's name with `.token` added.
+    /// is the journal's name, or the read key's, with `.token` added.
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
     /// A CSV file of your own names for accounts, such as IBANs, which the lines may then use. An
@@ -80,7 +86,11 @@ pub struct Options {
 
 /// What every route shares.
 struct Gateway {
-    venue: Venue,
+    id: VenueId,
+    client: Client,
+    /// There is none with a read key.
+    venue: Option<Venue>,
+    shelf: shelf::Shelf,
     token: Token,
     directory: Option<Translator>,
     timeout: Duration,
@@ -90,11 +100,16 @@ struct Gateway {
 }
 
 impl Gateway {
+    fn payer(&self) -> Result<&Venue, Failure> {
+        let message = "this gateway has only a read key; ask the one that pays";
+        self.venue.as_ref().ok_or_else(|| Failure::new("read_only", message))
+    }
+
     /// This blocks, so call it within `block_in_place`.
     fn read_cycle(&self, body: &[u8]) -> Result<CycleFile, Failure> {
         const NAME: &str = "the body";
         let Some(directory) = &self.directory else { return CycleFile::parse(body, NAME) };
-        let translated = directory.translate(self.venue.client(), body, NAME);
+        let translated = directory.translate(&self.client, body, NAME);
         CycleFile::parse(&Handle::current().block_on(translated)?, NAME)
     }
 }
@@ -110,26 +125,36 @@ pub fn run(options: &Options) -> ExitCode {
 
 async fn serve(options: &Options) -> Result<(), Failure> {
     let chain = options.genesis.load()?;
-    let (id, key) =
-        load_venue_key(&options.key, &chain, Duration::from_secs(options.timeout.into()))?;
+    let timeout = Duration::from_secs(options.timeout.into());
+    let payer = options.journal.as_ref().map(|_| load_venue_key(&options.key, &chain, timeout));
+    let payer = payer.transpose()?;
+    let (id, identity) = match &payer {
+        Some((id, key)) => (*id, Identity::venue(&chain, key.clone())),
+        None => load_read_key(&options.key, &chain).map(|(id, reader)| (id, Some(reader)))?,
+    };
     let (listener, address) = listen(&options.listen).await?;
-    let identity = Identity::venue(&chain, key.clone());
     let settings = tidewater_client::Options { identity, ..Default::default() };
-    let sender = Sender::new(Client::connect(chain, settings).await?, id, key, Nonce(0))?;
-    let sender = sender.trust_chain_time(options.trust_chain_time);
-    let venue = Venue::open_with(sender, &options.journal)?;
+    let client = Client::connect(chain, settings).await?;
+    let open = |((id, key), journal): (_, &PathBuf)| {
+        let sender = Sender::new(client.clone(), id, key, Nonce(0))?;
+        Venue::open_with(sender.trust_chain_time(options.trust_chain_time), journal)
+    };
+    let venue = payer.zip(options.journal.as_ref()).map(open).transpose()?;
     let warn: fn(&str) = |why| tracing::warn!("{why}");
     let directory = options.directory.as_deref().map(|path| Translator::new(path, warn));
     if let Some(directory) = &directory {
-        directory.refresh(venue.client())?;
+        directory.refresh(&client)?;
     }
-    let beside_journal = || options.journal.with_added_extension("token");
-    let token_file = options.token_file.clone().unwrap_or_else(beside_journal);
+    let beside = || options.journal.as_ref().unwrap_or(&options.key).with_added_extension("token");
+    let token_file = options.token_file.clone().unwrap_or_else(beside);
     let gateway = Arc::new(Gateway {
+        id,
+        shelf: shelf::Shelf::new(&options.books, client.chain(), id)?,
+        client,
         venue,
         token: Token::load_or_make(&token_file)?,
         directory,
-        timeout: Duration::from_secs(options.timeout.into()),
+        timeout,
         statement: Default::default(),
         monitor: Default::default(),
         health: Default::default(),
@@ -145,14 +170,25 @@ async fn serve(options: &Options) -> Result<(), Failure> {
     }
 }
 
+/// A key that can pay is refused, so that it is never left on a machine that needs only to read.
+fn load_read_key(path: &Path, chain: &Chain) -> Result<(VenueId, Identity), Failure> {
+    let is_delegated = tidewater_node::KeyFile::load(path)?.delegation.is_some();
+    let identity = crate::epochs::load_identity(path, chain)?;
+    let message = format!(
+        "{} is no read key. Pass --journal to pay with a venue's key, or make a read key with \
+         `tidewater delegate`",
+        path.display()
+    );
+    let venue = identity.signer().venue().filter(|_| is_delegated);
+    venue.map(|venue| (venue, identity)).ok_or_else(|| Failure::new("bad_key", message))
+}
+
 async fn listen(address: &str) -> Result<(TcpListener, SocketAddr), Failure> {
     let refused = |why| Failure::new("cannot_listen", format!("cannot listen on {address}: {why}"));
     let listener = TcpListener::bind(address).await.map_err(refused)?;
     let address = listener.local_addr().map_err(refused)?;
     if !address.ip().is_loopback() {
-        tracing::warn!(
-            "{address} is not loopback, and whoever can read its traffic can move money"
-        );
+        tracing::warn!("{address} is not loopback, and whoever can read its traffic has the token");
     }
     Ok((listener, address))
 }
@@ -168,12 +204,13 @@ fn routes(gateway: Arc<Gateway>) -> Router {
         .route("/cycles", get(cycles::unfinished))
         .route("/cycles/{id}", get(cycles::look_up).delete(cycles::withdraw))
         .route("/cycles/{id}/receipts", get(cycles::receipts))
-        .route("/ids", get(ids))
+        .route("/ids", get(reads::ids))
+        .route("/assets", get(reads::assets))
         .route("/rights", get(reopening::rights))
         .route("/reopenings/{id}", put(reopening::reopen))
         .route("/repeats/{id}", put(reopening::allow_repeat))
         .route("/drafts/review", post(trades::review))
-        .route("/accounts/{number}", get(account))
+        .route("/accounts/{number}", get(reads::account))
         .route("/openapi.json", get(Json(Arc::new(openapi::describe()))))
         .route_layer(from_extractor::<Parameters<NoParameters>>());
     // Each of these checks its own.
@@ -182,7 +219,12 @@ fn routes(gateway: Arc<Gateway>) -> Router {
         .route("/trades/{id}/draft", put(trades::draft))
         .route("/trades/{id}/signature", put(trades::sign))
         .route("/trades/{id}", put(trades::settle))
-        .route("/accounts", get(many_accounts))
+        .route("/accounts", get(reads::many_accounts))
+        .route("/proof", get(reads::proof))
+        .route("/payments", get(lookups::payments))
+        .route("/failures", get(lookups::failures))
+        .route("/statement", get(lookups::statement))
+        .route("/balances", get(lookups::balances))
         .route("/events", get(events::page))
         // Probes and scrapers add parameters of their own.
         .route("/metrics", get(monitor::metrics))
@@ -193,31 +235,6 @@ fn routes(gateway: Arc<Gateway>) -> Router {
         .layer(from_fn_with_state(gateway.clone(), guard::admit))
         .layer(from_fn_with_state(gateway.clone(), monitor::count))
         .with_state(gateway)
-}
-
-async fn account(gateway: Shared, Segment(text): Segment) -> Result<Json<AccountReport>, Failure> {
-    let message = "an account is a whole number from 0 to 4294967295";
-    let number = text.parse().map_err(|_| Failure::new("bad_request", message))?;
-    account_report(gateway.venue.client(), AccountId(number)).await.map(Json)
-}
-
-async fn ids(gateway: Shared) -> Result<Json<crate::venue::ids::Report>, Failure> {
-    crate::venue::ids::report(gateway.venue.client(), gateway.venue.id()).await.map(Json)
-}
-
-#[derive(serde::Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-struct Wanted {
-    /// Such as `0-999,4711`, in at most 64 pages of 1,024.
-    numbers: String,
-}
-
-async fn many_accounts(
-    gateway: Shared,
-    Parameters(wanted): Parameters<Wanted>,
-) -> Result<Json<accounts::Report>, Failure> {
-    let numbers = wanted.numbers.parse().map_err(|why: &str| Failure::new("bad_request", why))?;
-    accounts::report(gateway.venue.client(), &numbers).await.map(Json)
 }
 
 fn system(error: impl ToString) -> Failure {

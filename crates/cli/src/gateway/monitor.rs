@@ -70,10 +70,12 @@ pub async fn count(gateway: Shared, request: Request, next: Next) -> Response {
 }
 
 pub async fn metrics(gateway: Shared) -> impl IntoResponse {
-    let height = ConstGauge::new(gateway.venue.client().verified_height().0 as i64);
+    let height = ConstGauge::new(gateway.client.verified_height().0 as i64);
     let mut registry = Registry::with_prefix("tidewater_gateway");
     registry.register("request_seconds", "Time to answer", gateway.monitor.requests.clone());
-    if let Ok(ids) = timeout(WAIT_FOR_JOURNAL, gateway.venue.unfinished()).await {
+    if let Some(venue) = &gateway.venue
+        && let Ok(ids) = timeout(WAIT_FOR_JOURNAL, venue.unfinished()).await
+    {
         let unfinished = ConstGauge::new(ids.len() as i64);
         registry.register("unfinished_ids", "Ids that are signed and have no answer", unfinished);
     }

@@ -7,7 +7,7 @@ use tidewater_types::AccountId;
 
 use super::guard::OPEN_PATHS;
 use super::reply::Refusal;
-use super::{cycles, events, health, trades};
+use super::{cycles, events, health, lookups, reads, trades};
 use crate::venue::cosign::review::Review;
 use crate::venue::paid::Standing;
 use crate::venue::read::AccountReport;
@@ -37,9 +37,11 @@ pub fn describe() -> Value {
     add_trades(&mut document);
     add_reopening(&mut document);
     add_reads(&mut document);
+    add_lookups(&mut document);
     let mut description = document.finish(
         "Tidewater gateway",
-        "One venue's client. It verifies all that it returns, and any request may be repeated.",
+        "One venue's client. It verifies all that it returns, and any request may be repeated. \
+         With a read key, each route that needs the journal answers 403 `read_only`.",
     );
     description["security"] = json!([{"token": []}]);
     description["components"]["securitySchemes"]["token"] =
@@ -106,9 +108,30 @@ fn add_reopening(it: &mut Document) {
     .gives::<super::reopening::AllowedRepeat>("The id may now be repeated. Nothing was sent.");
 }
 
+fn add_lookups(it: &mut Document) {
+    let by_account = ["account", "name", "from", "to", "after", "limit"];
+    route(it, "GET /payments", "payments", "What became of each payment with a reference")
+        .query::<lookups::ByReference>(&["ref", "from", "to", "after", "limit"])
+        .gives::<lookups::Payments>("A page of them, in the chain's order");
+    route(it, "GET /failures", "failures", "The transactions and trades that failed")
+        .query::<lookups::ByAccount>(&by_account)
+        .gives::<lookups::Payments>("A page of all, or of those that name one account");
+    route(it, "GET /statement", "statement", "One account's movements between two moments")
+        .query::<lookups::ByAccount>(&by_account)
+        .gives::<lookups::Statement>("Its balances, and a page of its lines");
+    route(it, "GET /balances", "balances", "Every account of the venue, as of a moment")
+        .query::<lookups::AsOf>(&["at"])
+        .gives::<lookups::Balances>("Their balances");
+    route(it, "GET /assets", "assets", "The chain's assets")
+        .gives::<reads::Assets>("Their proved state");
+    route(it, "GET /proof", "proof", "A proof of one line of a cycle, which names its assets")
+        .query::<reads::WhichLine>(&["id", "line"])
+        .gives::<ReceiptFile>("A file for `tidewater verify`. It shows that line's whole batch.");
+}
+
 fn add_reads(it: &mut Document) {
     route(it, "GET /accounts", "accounts", "Many accounts, proved at one height")
-        .query::<super::Wanted>(&["numbers"])
+        .query::<reads::Wanted>(&["numbers"])
         .gives::<accounts::Report>("Those that have been opened, by number");
     route(it, "GET /accounts/{number}", "account", "Reads an account or a meter")
         .path::<AccountId>("number")

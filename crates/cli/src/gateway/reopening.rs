@@ -13,7 +13,7 @@ use crate::venue::desk::Open;
 use crate::venue::reopen::{self, Report};
 
 pub async fn rights(gateway: Shared) -> Result<Json<Report>, Failure> {
-    reopen::show(&Open::new(gateway.venue.clone(), 0, gateway.timeout)).await.map(Json)
+    reopen::show(&Open::new(gateway.payer()?.clone(), 0, gateway.timeout)).await.map(Json)
 }
 
 /// Its refusals need not ask about the id, since corrections move no money.

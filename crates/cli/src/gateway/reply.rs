@@ -58,6 +58,7 @@ fn status_of(code: &str) -> StatusCode {
         "bad_request"
         | "bad_id"
         | "bad_cursor"
+        | "bad_span"
         | "bad_cycle"
         | "bad_draft"
         | "bad_directory"
@@ -67,18 +68,20 @@ fn status_of(code: &str) -> StatusCode {
         | "oversized_batch"
         | "unknown_venue" => StatusCode::BAD_REQUEST,
         "bad_token" => StatusCode::UNAUTHORIZED,
-        "web_page" | "bad_credential" | "credential_required" | "not_permitted" | "wrong_key" => {
-            StatusCode::FORBIDDEN
-        }
-        "unknown_path" | "unknown_id" => StatusCode::NOT_FOUND,
+        "web_page"
+        | "read_only"
+        | "bad_credential"
+        | "credential_required"
+        | "not_permitted"
+        | "wrong_key" => StatusCode::FORBIDDEN,
+        "unknown_path" | "unknown_id" | "unknown_account" | "unknown_name" => StatusCode::NOT_FOUND,
         "method_not_allowed" => StatusCode::METHOD_NOT_ALLOWED,
         "used_before" | "not_held" => StatusCode::GONE,
         "too_large" => StatusCode::PAYLOAD_TOO_LARGE,
         "unsupported_media_type" => StatusCode::UNSUPPORTED_MEDIA_TYPE,
         "system" | "bad_journal" | "damaged_journal" => StatusCode::INTERNAL_SERVER_ERROR,
-        "not_current" | "forked" | "signing_failed" | "journal_busy" | "migration_needed" => {
-            StatusCode::SERVICE_UNAVAILABLE
-        }
+        "not_current" | "forked" | "signing_failed" | "journal_busy" | "migration_needed"
+        | "database_failed" | "books_behind" => StatusCode::SERVICE_UNAVAILABLE,
         "unanswered" => StatusCode::GATEWAY_TIMEOUT,
         _ => StatusCode::CONFLICT,
     }
@@ -121,8 +124,9 @@ impl FromRequestParts<Arc<Gateway>> for Open {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, state: &Arc<Gateway>) -> Result<Self, Failure> {
+        let venue = state.payer()?.clone();
         let Segment(id) = Segment::from_request_parts(parts, state).await?;
-        Ok(Self::new(state.venue.clone(), parse_id(&id)?, state.timeout))
+        Ok(Self::new(venue, parse_id(&id)?, state.timeout))
     }
 }
 

@@ -64,7 +64,7 @@ pub async fn draft(gateway: Shared, open: Open, input: Input<Offer>) -> Result<B
 }
 
 pub async fn review(gateway: Shared, Body(body): Body) -> Result<Json<Review>, Failure> {
-    let (chain, reader) = (gateway.venue.client().chain().clone(), gateway.venue.id());
+    let (chain, reader) = (gateway.client.chain().clone(), gateway.id);
     Ok(Json(Review::new(&decode(&body)?, chain, reader).map_err(Error::from)?))
 }
 

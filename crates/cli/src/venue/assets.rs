@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use tidewater_client::{Client, Draft, DraftError, Reads, pages_of};
+use tidewater_client::{Client, Draft, DraftError, Labelled, Reads, pages_of};
 use tidewater_node::Accounts;
-use tidewater_types::{AccountId, Asset, AssetId, Chain, Height};
+use tidewater_types::{AccountId, Asset, AssetId, Chain, Height, Posting};
 
 use crate::output::Failure;
 
@@ -51,16 +51,54 @@ impl Assets {
     }
 
     pub fn of(&self, account: AccountId) -> Option<&Asset> {
+        self.get(self.number_of(account)?)
+    }
+
+    fn number_of(&self, account: AccountId) -> Option<AssetId> {
         let range = self.chain.genesis().range_of(account);
         let known = range.map(|range| range.asset).or_else(|| self.proved.get(&account).copied());
         let genesis = self.chain.genesis();
         let is_sole = genesis.assets.len() == 1 && u64::from(account.0) < genesis.account_count();
-        self.get(known.or(is_sole.then_some(AssetId(0)))?)
+        known.or(is_sole.then_some(AssetId(0)))
     }
 
     /// Takes in an account's asset, which has been verified.
     pub fn learn(&mut self, account: AccountId, asset: AssetId) {
         self.proved.insert(account, asset);
+    }
+
+    /// Takes in what a label has proved.
+    pub fn learn_from_label(&mut self, labelled: Labelled) {
+        match labelled {
+            Labelled::Account(account, asset) => self.learn(account, asset),
+            Labelled::Assets(all) => {
+                self.listed = all.into_iter().skip(self.chain.genesis().assets.len()).collect();
+            }
+        }
+    }
+
+    /// Takes in what follows from the success of these postings, since each asset's then sum to
+    /// zero. On a private chain, nothing else shows the asset of another venue's account.
+    pub fn learn_from_balance(&mut self, postings: &[Posting]) {
+        let (mut owed, mut unknown) = (BTreeMap::<_, i128>::new(), BTreeMap::<_, i128>::new());
+        for &Posting { account, delta } in postings {
+            match self.number_of(account) {
+                Some(asset) => *owed.entry(asset).or_default() -= i128::from(delta),
+                None => *unknown.entry(account).or_default() += i128::from(delta),
+            }
+        }
+        owed.retain(|_, sum| *sum != 0);
+        unknown.retain(|_, sum| *sum != 0);
+        // Accounts that all move one way cannot hide another asset, which would sum to zero.
+        let is_one_way = unknown.values().all(|&it| it > 0) || unknown.values().all(|&it| it < 0);
+        for (&account, delta) in &unknown {
+            let fits = |(_, sum): &(&AssetId, &i128)| {
+                is_one_way && owed.len() == 1 || owed.len() == unknown.len() && *sum == delta
+            };
+            if let [(&asset, _)] = Vec::from_iter(owed.iter().filter(fits))[..] {
+                self.learn(account, asset);
+            }
+        }
     }
 
     /// Takes in the accounts that a draft proves.
@@ -145,5 +183,34 @@ impl Assets {
             Some(())
         };
         _ = tokio::time::timeout(ASK_FOR, ask).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_types::{LedgerFile, SecretKey, ValidatorEntry};
+
+    use super::*;
+
+    /// The assets of accounts 8 and 9, if 0 holds dollars and 1 bonds.
+    fn inferred(postings: &[(u32, i64)]) -> String {
+        let ledger: LedgerFile = toml::from_str("venues = 1\nassets = ['USD', 'BOND']").unwrap();
+        let key = |seed| SecretKey::from_seed([seed; 32]).public();
+        let entry = ValidatorEntry { key: key(1), address: "".into(), api: "".into() };
+        let chain = Chain::new(ledger.test_genesis("ours", vec![key(0)], vec![entry])).unwrap();
+        let mut assets = Assets::new(&Arc::new(chain));
+        (0..2).for_each(|number| assets.learn(AccountId(number), AssetId(number as u16)));
+        let posting = |&(account, delta)| Posting { account: AccountId(account), delta };
+        assets.learn_from_balance(&Vec::from_iter(postings.iter().map(posting)));
+        [8, 9].map(|it| assets.of(AccountId(it)).map_or("?", |asset| &asset.name)).join(" ")
+    }
+
+    #[test]
+    fn a_payees_asset_is_named_only_if_no_other_would_balance() {
+        assert_eq!(inferred(&[(0, -5), (8, 2), (9, 3)]), "USD USD");
+        assert_eq!(inferred(&[(0, -500), (8, 500), (1, 5), (9, -5)]), "USD BOND");
+        assert_eq!(inferred(&[(0, -5), (8, 5), (1, -5), (9, 5)]), "? ?");
+        assert_eq!(inferred(&[(0, -5), (8, 5), (9, 5), (7, -5)]), "? ?");
+        assert_eq!(inferred(&[(8, -5), (9, 5)]), "? ?");
     }
 }

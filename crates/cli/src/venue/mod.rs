@@ -10,6 +10,7 @@ pub mod directory;
 pub mod ids;
 pub mod mandate;
 pub mod paid;
+pub mod proof;
 pub mod proxy;
 pub mod read;
 pub mod receipt;

@@ -38,25 +38,28 @@ pub struct ReceiptFile {
     hand_overs: Vec<Arc<HandOver>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     anchor: Option<Anchor>,
+    /// Proofs of some accounts' assets, in hexadecimal.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub labels: Vec<String>,
 }
 
 impl ReceiptFile {
     pub fn new(saved: SavedReceipt, batch: Option<&Batch>) -> Self {
         let SavedReceipt { receipt: Receipt { certified, result, path }, hand_overs, anchor } =
             saved;
-        Self { certified, result, path, batch: batch.map(BatchJson::from), hand_overs, anchor }
+        let (batch, labels) = (batch.map(BatchJson::from), Vec::new());
+        Self { certified, result, path, batch, hand_overs, anchor, labels }
     }
 
     pub fn into_parts(self) -> (SavedReceipt, Option<BatchJson>) {
-        let Self { certified, result, path, batch, hand_overs, anchor } = self;
+        let Self { certified, result, path, batch, hand_overs, anchor, .. } = self;
         (SavedReceipt { receipt: Receipt { certified, result, path }, hand_overs, anchor }, batch)
     }
 }
 
-pub fn save(path: &Path, receipt: SavedReceipt, batch: &Batch) -> Result<(), Failure> {
+pub fn save(path: &Path, file: &ReceiptFile) -> Result<(), Failure> {
     replace_only("a saved receipt", br#"{"certified":"#, path)?;
-    let file = ReceiptFile::new(receipt, Some(batch));
-    let json = serde_json::to_vec(&file).expect("it holds only text, numbers and lists");
+    let json = serde_json::to_vec(file).expect("it holds only text, numbers and lists");
     if !path.metadata().is_ok_and(|found| found.is_file() && found.len() > 0) {
         return fs::write(path, json).map_err(|why| unwritable(path, why));
     }
@@ -121,14 +124,25 @@ pub struct Place {
     /// Its place in its `net`, from 0.
     #[serde(skip_serializing_if = "Option::is_none")]
     trade: Option<usize>,
+    #[serde(skip)]
+    is_in_net: bool,
+}
+
+/// One receipt does not tell how many lines the cycle's earlier nets have.
+pub fn place_in_net(nonce: Nonce, trade: Option<usize>) -> String {
+    match (nonce.index() + 1, trade.map(|it| it + 1)) {
+        (1, Some(line)) => format!("line {line}"),
+        (net, Some(line)) => format!("net {net}, its line {line}"),
+        (net, None) => format!("net {net}"),
+    }
 }
 
 impl fmt::Display for Place {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match (self.line, self.trade) {
-            (Some(line), _) => write!(f, "line {line}")?,
-            (None, Some(trade)) => write!(f, "nonce {}, trade {trade}", self.nonce)?,
-            (None, None) => write!(f, "nonce {}", self.nonce)?,
+        match self.line {
+            Some(line) => write!(f, "line {line}")?,
+            None if self.is_in_net => f.write_str(&place_in_net(self.nonce, self.trade))?,
+            None => write!(f, "line {}", self.nonce.index() + 1)?,
         }
         self.reference.iter().try_for_each(|text| write!(f, ", ref {:?}", text.as_str()))
     }
@@ -177,7 +191,8 @@ impl Summary {
             _ => Vec::new(),
         };
         let nonce = self.result.first_nonce;
-        let place = move || Place { line: None, reference: None, nonce, trade: None };
+        let place =
+            move || Place { line: None, reference: None, nonce, trade: None, is_in_net: true };
         let draws = draws.into_iter().map(move |draw| (place(), Outcome::Drew(vec![draw]), None));
         self.items(|outcome| *outcome != Outcome::Ok).into_iter().chain(draws)
     }
@@ -206,6 +221,7 @@ impl Summary {
                 reference: instruction.as_ref().and_then(|one| one.reference.clone()),
                 nonce: self.result.first_nonce + if is_net { 0 } else { at as u64 },
                 trade: is_net.then_some(at),
+                is_in_net: is_net,
             };
             (place, outcome, instruction)
         };
@@ -228,12 +244,17 @@ impl Summary {
         let BatchResult { venue, first_nonce, first_position, outcomes, .. } = &self.result;
         let is_net = self.is_net();
         let (outcomes, kind) = (outcomes.items(), if is_net { " trades" } else { "" });
-        let failed = outcomes.failed_count();
+        let (failed, first) = (outcomes.failed_count(), first_nonce.index() + 1);
+        let part = match outcomes.len() as u64 {
+            _ if is_net => place_in_net(*first_nonce, None),
+            1 => format!("line {first}"),
+            count => format!("lines {first} to {}", first + count - 1),
+        };
         write!(
             f,
-            "venue {venue}, nonces {first_nonce} to {}: committed at height {}, from position \
+            "venue {venue}, id {}, {part}: committed at height {}, from position \
              {first_position}; {}{kind} ok, {failed} failed (verified: {} signatures)",
-            self.result.nonces().end(),
+            first_nonce.cycle(),
             self.height,
             outcomes.len() - failed,
             self.signatures,

@@ -13,7 +13,7 @@ use std::{fmt, fs};
 use serde::Serialize;
 use tidewater_client::{Client, Cursor, Error, Movement, Page};
 use tidewater_settings::publish;
-use tidewater_types::{Asset, Epoch, Height, Timestamp, VenueId};
+use tidewater_types::{Asset, CycleLine, Epoch, Height, Timestamp, VenueId};
 
 use super::{Caller, Genesis, present, unreadable, unwritable, with_client, words};
 use crate::anchored::Anchored;
@@ -61,6 +61,8 @@ struct Line<'a> {
     timestamp: Timestamp,
     #[serde(skip_serializing_if = "Anchored::holds")]
     anchored: Anchored,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    id: Option<String>,
     #[serde(flatten)]
     movement: &'a Movement,
     #[serde(skip)]
@@ -156,7 +158,8 @@ fn print(page: &Page, anchored: Anchored, assets: &[Asset], format: Format) -> i
     let mut out = io::BufWriter::new(io::stdout().lock());
     for movement in &page.movements {
         let asset = &assets[movement.asset.index()];
-        let line = Line { height, timestamp, anchored, movement, asset };
+        let id = movement.nonce.map(|nonce| nonce.cycle().to_string());
+        let line = Line { height, timestamp, anchored, id, movement, asset };
         if format.json {
             serde_json::to_writer(&mut out, &line)?;
             writeln!(out)?;
@@ -198,8 +201,18 @@ fn save_cursor(path: &Path, Cursor { epoch, next, trail }: Cursor) -> io::Result
 
 impl fmt::Display for Line<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Movement { position, line, signer, nonce, account, delta, cause, reference, .. } =
-            self.movement;
+        let Movement {
+            position,
+            line,
+            signer,
+            nonce,
+            cycle_line,
+            account,
+            delta,
+            cause,
+            reference,
+            ..
+        } = self.movement;
         let (delta, cause) = (words::change(Some(self.asset), *delta), cause.name());
         write!(
             f,
@@ -207,9 +220,10 @@ impl fmt::Display for Line<'_> {
              venue {signer}",
             self.height,
         )?;
-        nonce.iter().try_for_each(|nonce| write!(f, " nonce {nonce}"))?;
+        let place = nonce.map(|nonce| CycleLine { id: nonce.cycle(), line: *cycle_line });
+        place.iter().try_for_each(|place| write!(f, ", {place}"))?;
         reference.iter().try_for_each(|reference| write!(f, "  ref {:?}", reference.as_str()))?;
-        write!(f, "  line {line}{}", self.anchored)
+        write!(f, "  movement {line}{}", self.anchored)
     }
 }
 

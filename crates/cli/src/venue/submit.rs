@@ -357,19 +357,25 @@ impl fmt::Display for Report {
     }
 }
 
+fn batch_from(nonce: Nonce) -> String {
+    format!("id {}, the batch from transaction {}", nonce.cycle(), nonce.index() + 1)
+}
+
 impl fmt::Display for Fate {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Committed(summary) => write!(f, "{summary}"),
-            Self::Superseded { first_nonce, last_nonce, anchored } => write!(
+            Self::Superseded { first_nonce, anchored, .. } => write!(
                 f,
-                "nonces {first_nonce} to {last_nonce}: NOT committed, since another batch took one \
-                 of them, as a withdrawal does. Look that up before paying again{anchored}"
+                "{}: NOT committed, since another batch took its place, as a withdrawal does. Look \
+                 that up before paying again{anchored}",
+                batch_from(*first_nonce)
             ),
-            Self::Expired { first_nonce, last_nonce, anchored } => write!(
+            Self::Expired { first_nonce, anchored, .. } => write!(
                 f,
-                "nonces {first_nonce} to {last_nonce}: NOT committed, since the deadline has passed. \
-                 Run the same command to try again, or withdraw the id to end it{anchored}"
+                "{}: NOT committed, since the deadline has passed. Run the same command to try \
+                 again, or withdraw the id to end it{anchored}",
+                batch_from(*first_nonce)
             ),
         }
     }

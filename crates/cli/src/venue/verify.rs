@@ -4,7 +4,7 @@
 //! So a file passes only if all of it is verified: a key that is unknown or repeated is refused, at
 //! any depth. The report is written from what was verified, and shows all of that.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -13,16 +13,16 @@ use std::{fmt, fs};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tidewater_books::Time;
-use tidewater_client::{Draft, Error};
+use tidewater_client::{Draft, Error, Label};
 use tidewater_settings::printable;
 use tidewater_types::api::Lookup;
 use tidewater_types::{
-    AccountId, Batch, Instruction, Outcome, Placement, ProofError, Receipt, SavedReceipt, Trade,
-    Transaction, VenueId, Wire,
+    AccountId, Asset, Batch, Instruction, Nonce, Outcome, Placement, ProofError, Receipt,
+    SavedReceipt, Trade, Transaction, VenueId, Wire,
 };
 
 use super::assets::Assets;
-use super::receipt::{ReceiptFile, Summary};
+use super::receipt::{ReceiptFile, Summary, place_in_net};
 use super::{Genesis, cosign, unreadable, words};
 use crate::epochs;
 use crate::output::{Failure, Format};
@@ -51,6 +51,8 @@ struct Report {
     summary: Summary,
     #[serde(flatten)]
     placement: Placement,
+    /// Of each account whose asset is proved.
+    assets: BTreeMap<AccountId, Asset>,
     cosigners: Option<Vec<VenueId>>,
     transactions: Option<Vec<Instruction>>,
 }
@@ -72,7 +74,9 @@ pub fn run(options: &Options) -> ExitCode {
 fn verify(options: &Options) -> Result<Report, Failure> {
     let (chain, path) = (options.genesis.load()?, &options.receipt);
     let bytes = fs::read(path).map_err(|why| unreadable(path, why))?;
-    let (saved, batch) = parse(bytes).map_err(|why| unreadable(path, why))?.into_parts();
+    let mut file = parse(bytes).map_err(|why| unreadable(path, why))?;
+    let labels = std::mem::take(&mut file.labels);
+    let (saved, batch) = file.into_parts();
     let false_receipt = |why: &dyn fmt::Display| {
         let message = format!("{} proves nothing on this chain: {why}", path.display());
         Failure::new("false_receipt", message)
@@ -114,12 +118,41 @@ fn verify(options: &Options) -> Result<Report, Failure> {
     if let Some(file) = &options.accounts {
         summary.assets.learn_from_file(file, &accounts_named(&receipt, batch))?;
     }
+    for label in labels {
+        let label = hex::decode(label).ok().and_then(|bytes| Label::decode(&bytes.into()).ok());
+        match label.ok_or(ProofError::Mismatch("label")).and_then(|it| it.verify(&chain)) {
+            // On the lost side of a fork, the same number may have been another account.
+            Err(ProofError::Unanchored(_)) => {}
+            labelled => summary.assets.learn_from_label(labelled.map_err(refuse)?),
+        }
+    }
+    let asked = batch.into_iter().flat_map(Batch::transactions);
+    for (transaction, outcome) in asked.zip(receipt.result.outcomes.iter()) {
+        learn_from_success(&mut summary.assets, &transaction, &outcome);
+    }
+    let named = accounts_named(&receipt, batch).into_iter();
+    let assets = named.filter_map(|id| Some((id, summary.assets.of(id)?.clone()))).collect();
     Ok(Report {
+        assets,
         summary,
         placement,
         cosigners: batch.map(|batch| batch.signers().cosigners.into()),
         transactions: batch.map(|batch| batch.instructions().collect()),
     })
+}
+
+fn learn_from_success(assets: &mut Assets, transaction: &Transaction, outcome: &Outcome) {
+    match (transaction, outcome) {
+        (Transaction::Settle(postings), Outcome::Ok | Outcome::Drew(_)) => {
+            assets.learn_from_balance(postings);
+        }
+        (Transaction::Net(net), Outcome::Netted(netted)) => {
+            let all = net.trades().zip(netted.trades.iter());
+            let settled = all.filter(|(_, outcome)| !matches!(outcome, Outcome::Failed(_)));
+            settled.for_each(|(trade, _)| assets.learn_from_balance(trade.postings));
+        }
+        _ => {}
+    }
 }
 
 fn accounts_named(receipt: &Receipt, batch: Option<&Batch>) -> BTreeSet<AccountId> {
@@ -175,7 +208,7 @@ impl Wrapped {
 /// Ends the line that names a transaction or a trade, and puts what it asked for below, after `indent`.
 fn explain(
     f: &mut fmt::Formatter<'_>,
-    assets: &Assets,
+    (assets, nonce): (&Assets, Nonce),
     outcome: &Outcome,
     instruction: Option<&Instruction>,
     indent: &str,
@@ -198,9 +231,9 @@ fn explain(
         _ => None,
     };
     for (index, outcome) in netted.trades.iter().enumerate() {
-        write!(f, "\n{indent}trade {index}")?;
+        write!(f, "\n{indent}{}", place_in_net(nonce, Some(index)))?;
         let trade = trades.as_mut().and_then(Iterator::next);
-        explain(f, assets, &outcome, trade.as_ref(), "      ")?;
+        explain(f, (assets, nonce), &outcome, trade.as_ref(), "      ")?;
     }
     Ok(())
 }
@@ -228,8 +261,12 @@ impl fmt::Display for Report {
         }
         for (index, outcome) in result.outcomes.iter().enumerate() {
             let instruction = self.transactions.as_ref().map(|all| &all[index]);
-            write!(f, "\n  nonce {}", result.first_nonce + index as u64)?;
-            explain(f, assets, &outcome, instruction, "    ")?;
+            let nonce = result.first_nonce + index as u64;
+            match outcome {
+                Outcome::Netted(_) => write!(f, "\n  {}", place_in_net(nonce, None))?,
+                _ => write!(f, "\n  line {}", nonce.index() + 1)?,
+            }
+            explain(f, (assets, nonce), &outcome, instruction, "    ")?;
         }
         if self.transactions.is_none() {
             write!(

@@ -97,8 +97,8 @@ async fn each_trade_is_shown_by_its_line_or_reference_wherever_a_settle_would_be
     assert_has(
         &desk.run("verify receipts/0-1048576.json"),
         &[
-            "trade 1, ref \"T-2\": ok\n      account 2: -1.00 USD\n      account 3: +1.00 USD",
-            &format!("trade 2, ref \"T-3\": FAILED and did nothing, {short}"),
+            "line 2, ref \"T-2\": ok\n      account 2: -1.00 USD\n      account 3: +1.00 USD",
+            &format!("line 3, ref \"T-3\": FAILED and did nothing, {short}"),
         ],
     );
     let statement = desk.run("statement 0");

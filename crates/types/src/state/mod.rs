@@ -24,7 +24,7 @@ pub use council::{AssetState, CouncilProof, CouncilState, Pending};
 pub use hold::{Hold, Reopening};
 pub use nonces::{UsedNonces, VenueState};
 pub use pages::{PageLeaves, PagesProof};
-pub use proof::{AccountLeaves, AccountProof, NonceProof, StateSummary};
+pub use proof::{AccountLeaves, AccountProof, NonceProof, ProfileProof, StateSummary};
 pub use stops::Stops;
 pub use superseded::{Decided, Superseded};
 pub use venue_set::VenueSet;

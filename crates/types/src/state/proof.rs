@@ -9,7 +9,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::state::layout::{self, LEAF_ACCOUNTS, PAGE_ACCOUNTS};
-use crate::state::{Account, ProfileRun, UsedNonces, VenueState};
+use crate::state::{Account, Profile, ProfileRun, UsedNonces, VenueState};
 use crate::{AccountId, DecodeError, Digest, ProofError, Reader, VenueId, Wire, wire_struct};
 
 /// What the state root is the digest of.
@@ -104,15 +104,47 @@ impl AccountLeaves {
         require(root == Some(summary.balances), "balance")?;
         let balance = u64::from_le_bytes(self.balances.as_chunks().0[account % LEAF_ACCOUNTS]);
 
-        let page = layout::page_digest(&self.profiles);
-        let root = top(page, account / PAGE_ACCOUNTS, &self.profile_path, layout::PROFILE_DEPTH);
-        require(root == Some(summary.profiles), "profile")?;
-        let mut end = 0;
-        let run = self.profiles.iter().find(|run| {
-            end += usize::from(run.count);
-            account % PAGE_ACCOUNTS < end
-        });
-        Ok(run.ok_or(ProofError::Mismatch("profile"))?.profile.with_balance(balance))
+        Ok(profile_in(&self.profiles, &self.profile_path, summary, account)?.with_balance(balance))
+    }
+}
+
+fn profile_in<'a>(
+    page: &'a [ProfileRun],
+    path: &[Digest],
+    summary: &StateSummary,
+    account: usize,
+) -> Result<&'a Profile, ProofError> {
+    let root = top(layout::page_digest(page), account / PAGE_ACCOUNTS, path, layout::PROFILE_DEPTH);
+    require(root == Some(summary.profiles), "profile")?;
+    let mut end = 0;
+    let run = page.iter().find(|run| {
+        end += usize::from(run.count);
+        account % PAGE_ACCOUNTS < end
+    });
+    Ok(&run.ok_or(ProofError::Mismatch("profile"))?.profile)
+}
+
+/// The half of an [`AccountProof`] that shows no balance.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ProfileProof {
+    summary: StateSummary,
+    profiles: Vec<ProfileRun>,
+    path: Vec<Digest>,
+}
+wire_struct!(ProfileProof { summary, profiles[PAGE_ACCOUNTS], path });
+
+impl ProfileProof {
+    /// That half of `whole`, if its account exists.
+    pub fn of(whole: AccountProof) -> Option<Self> {
+        let AccountLeaves { profiles, profile_path: path, .. } = whole.leaves?;
+        Some(Self { summary: whole.summary, profiles, path })
+    }
+
+    /// The profile of account `id` in the state that has `state_root`.
+    pub fn verify(&self, state_root: Digest, id: AccountId) -> Result<&Profile, ProofError> {
+        require(self.summary.root() == state_root, "state summary")?;
+        require(id.0 < self.summary.accounts, "account's existence")?;
+        profile_in(&self.profiles, &self.path, &self.summary, id.index())
     }
 }
 

@@ -166,7 +166,11 @@ impl Review {
             writeln!(f, "A cosigner that signs after you can keep it for as long.")?;
         }
         if let Some(nonce) = self.batch.after {
-            writeln!(f, "It WAITS until venue {drafter} chooses to use its nonce {nonce}.")?;
+            writeln!(
+                f,
+                "It WAITS until venue {drafter} chooses to use its nonce {nonce} ({}).",
+                tidewater_types::CycleLine::of(nonce)
+            )?;
         }
         Ok(())
     }

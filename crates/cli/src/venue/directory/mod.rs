@@ -129,6 +129,26 @@ impl Directory {
         Err(format!("{name:?} {why}").into())
     }
 
+    /// The account that `name` stands for, if that holds what the row says. `asset_of` tells that.
+    pub fn account_named(
+        &self,
+        name: &str,
+        asset_of: impl FnOnce(AccountId) -> Result<(Asset, Vec<Asset>), Failure>,
+    ) -> Result<AccountId, Failure> {
+        let account = self.find(name).map_err(|Refusal { code, why }| {
+            Failure::new(if code == "bad_directory" { code } else { "unknown_name" }, why)
+        })?;
+        let (asset, all) = asset_of(account)?;
+        self.names(account, &asset, &all).map_err(|why| Failure::new("bad_directory", why))?;
+        Ok(account)
+    }
+
+    /// The `id` of an account's row, unless that row is in doubt.
+    pub fn id_of(&self, account: AccountId) -> Option<&str> {
+        let (_, names) = self.rows.get(&account)?;
+        self.find(&full_name(&names.id, names.asset.as_deref())).is_ok().then_some(&names.id)
+    }
+
     /// What the file at `path` calls `account`, which holds `asset`, one of the chain's `all`.
     pub fn names_in(
         path: &Path,

@@ -77,8 +77,8 @@ impl Translator {
     }
 
     /// Reads the file if it has changed, and fails if none of its names can be used.
-    pub fn refresh(&self, client: &Client) -> Result<(), Failure> {
-        self.current(client).directory.clone().map(drop)
+    pub fn refresh(&self, client: &Client) -> Result<Arc<Directory>, Failure> {
+        self.current(client).directory.clone()
     }
 
     /// The cycle's file `bytes`, with numbers for its names and smallest units for their amounts.

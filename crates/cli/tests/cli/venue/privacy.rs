@@ -88,6 +88,7 @@ impl Desk {
                 for row in answer[list].as_array_mut().unwrap_or_else(|| panic!("{question}")) {
                     if row["venue"] != venue {
                         (row["nonce"], row["line"]) = Default::default();
+                        (row["id"], row["cycle_line"]) = Default::default();
                     }
                 }
             }

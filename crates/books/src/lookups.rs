@@ -1,0 +1,407 @@
+//! Finding transactions and trades by their reference, or because they failed, a page at a time.
+//!
+//! Every key begins with the period, so a lookup costs one probe of an index in each period that it
+//! spans, and then only what it finds.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Serialize;
+use tidewater_client::{Cause, for_each_movement};
+use tidewater_types::{
+    AccountId, AssetId, CycleLine, Height, Nonce, Outcome, Position, Timestamp, Transaction,
+    VenueId, amount,
+};
+
+use crate::database::{Database, Value, row};
+use crate::{Books, Cut, Error, Time, failures, schema};
+
+/// A page ends once it has read about this much, since one trade can take its whole net.
+const PAGE_BYTES: usize = 32 << 20;
+/// What a pass over one period's entries counts as.
+const PERIOD_BYTES: usize = 4 << 20;
+/// No netted cycle has more nets.
+const MOST_NETS: u64 = 1024;
+
+/// Where the next page begins. It means the same in any books of one venue.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Bookmark {
+    /// The height of that page's first item.
+    pub height: Height,
+    /// Its position.
+    pub position: Position,
+    /// Its movement's place in a statement. Otherwise one more than its trade's, or 0.
+    pub index: u64,
+    /// What a statement's opening balance and earlier lines come to.
+    pub sum: i128,
+}
+
+/// Which page of an answer is wanted.
+#[derive(Clone, Copy, Debug)]
+pub struct Paging {
+    /// What the page before gave, unless it is the first.
+    pub start: Option<Bookmark>,
+    /// The most items that it may have.
+    pub most: usize,
+}
+
+/// One page of what a lookup has found, in the log's order, and where the next begins.
+pub type Found = (Vec<Referenced>, Option<Bookmark>);
+
+/// A transaction, or one trade of a `net`, that was looked up.
+#[derive(Clone, Debug, Serialize)]
+pub struct Referenced {
+    /// Its place in the log.
+    pub position: Position,
+    /// Its height.
+    pub height: Height,
+    /// That height's time.
+    pub time: Time,
+    /// Whose batch it was in. Anyone can give a transaction any reference.
+    pub venue: VenueId,
+    /// That venue's nonce, by which its receipt can be fetched, unless it is withheld.
+    pub nonce: Option<Nonce>,
+    /// The id and the line that it has in that venue's cycle, unless they are withheld.
+    #[serde(flatten)]
+    pub cycle: Option<CycleLine>,
+    /// A trade's own reference, or else the transaction's.
+    #[serde(skip)]
+    pub reference: Option<String>,
+    /// The other venues that signed the batch.
+    pub cosigners: Vec<VenueId>,
+    /// Its place in its `net`, from 0, if it is a trade. It is then shown as a `settle`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub trade: Option<usize>,
+    /// What was asked. A private chain withholds this, the nonce and the cosigners from a venue that
+    /// did not sign.
+    pub transaction: Option<Transaction>,
+    /// What became of it.
+    pub outcome: Outcome,
+    /// What it moved, which is nothing if it failed. One venue's books of a private chain show only
+    /// its own accounts.
+    pub movements: Vec<Movement>,
+}
+
+impl Referenced {
+    /// The trades at `indices`, if this is a `net` that has them.
+    fn trades(&self, indices: impl Iterator<Item = usize>) -> Option<Vec<Self>> {
+        if self.transaction.is_none() {
+            return Some(
+                indices.map(|index| Self { trade: Some(index), ..self.clone() }).collect(),
+            );
+        }
+        let (Some(Transaction::Net(net)), Outcome::Netted(netted)) =
+            (&self.transaction, &self.outcome)
+        else {
+            return None;
+        };
+        let all = Vec::from_iter(net.trades().zip(netted.trades.iter()));
+        let one = |index: usize| {
+            let (trade, outcome) = all.get(index)?.clone();
+            let (cosigners, movements) = (self.cosigners.clone(), Vec::new());
+            let transaction = Some(trade.to_instruction().transaction);
+            let reference = trade.reference.map(String::from).or_else(|| self.reference.clone());
+            Some(Self {
+                reference,
+                cosigners,
+                trade: Some(index),
+                transaction,
+                outcome,
+                movements,
+                ..*self
+            })
+        };
+        indices.map(one).collect()
+    }
+}
+
+/// One change that a transaction made to one balance.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Movement {
+    /// Whose balance.
+    pub account: AccountId,
+    /// What the account holds.
+    pub asset: AssetId,
+    /// Negative for a debit.
+    #[serde(serialize_with = "amount::serialize")]
+    pub amount: i128,
+    /// What moved it.
+    pub cause: Cause,
+}
+
+/// A transaction or a trade, in the log's order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Key {
+    pub position: Position,
+    trade: Option<u64>,
+}
+
+impl Key {
+    pub fn read(row: &[Value]) -> Self {
+        Self { position: Position(row[0].unsigned()), trade: row[1].signed().try_into().ok() }
+    }
+}
+
+/// What these keys of one position stand for, without their movements, and the bytes that it took.
+pub(crate) fn read_found(
+    database: &mut dyn Database,
+    keys: &[Key],
+) -> Result<(Vec<Referenced>, usize), Error> {
+    const ONE: &str =
+        "SELECT position, height, timestamp, venue, nonce, body, effects, cosigners, reference
+        FROM transactions WHERE position = $1";
+    let position = keys[0].position;
+    let damaged = || Error::Damaged(format!("position {position} lacks a transaction or a trade"));
+    let row = database.one(ONE, &row![position.0])?.ok_or_else(damaged)?;
+    let whole = Books::decode(&row)?;
+    let mut trades = keys.iter().filter_map(|key| Some(key.trade? as usize)).peekable();
+    let mut found = match trades.peek() {
+        Some(_) => whole.trades(trades).ok_or_else(damaged)?,
+        None => Vec::new(),
+    };
+    if keys[0].trade.is_none() {
+        found.insert(0, whole);
+    }
+    Ok((found, row[5].text().len()))
+}
+
+impl Books {
+    /// Every transaction and trade in the books that has this reference, in the log's order.
+    pub fn referenced(&mut self, reference: &str) -> Result<Vec<Referenced>, Error> {
+        let span = [Cut::default(), self.cut(self.end())?];
+        let (mut all, mut paging) = (Vec::new(), Paging { start: None, most: 10_000 });
+        loop {
+            let (found, start) = self.referenced_in(reference, span, paging)?;
+            all.extend(found);
+            let Some(start) = start else { return Ok(all) };
+            paging.start = Some(start);
+        }
+    }
+
+    /// A page of those between two cuts.
+    pub fn referenced_in(
+        &mut self,
+        reference: &str,
+        span: [Cut; 2],
+        paging: Paging,
+    ) -> Result<Found, Error> {
+        const WHOLE: &str = "SELECT position, CAST(-1 AS BIGINT) FROM transactions
+            WHERE period = $1 AND reference = $2 AND position >= $3 AND position < $5
+              AND (position > $3 OR CAST($4 AS BIGINT) < 0) ORDER BY position LIMIT $6";
+        const TRADES: &str = "SELECT position, trade FROM trades
+            WHERE period = $1 AND reference = $2 AND position >= $3 AND position < $5
+              AND (position > $3 OR trade >= $4) ORDER BY position, trade LIMIT $6";
+        let queries = &[WHOLE, TRADES][..1 + usize::from(self.summary.has_trades)];
+        // PostgreSQL takes no NUL in text, and no reference has one.
+        let queries = if reference.contains('\0') { &[] } else { queries };
+        let (mut found, next) =
+            self.answer(|it| it.find(queries, reference.to_owned().into(), span, paging))?;
+        found.iter_mut().for_each(|one| one.reference = Some(reference.into()));
+        Ok((found, next))
+    }
+
+    /// A page of the transactions and trades that failed between two cuts: all, or those that name
+    /// one of the books' accounts.
+    pub fn failures(
+        &mut self,
+        account: Option<AccountId>,
+        span: [Cut; 2],
+        paging: Paging,
+    ) -> Result<Found, Error> {
+        const FAILED: &str = "SELECT position, trade FROM failed_trades
+            WHERE period = $1 AND account = $2 AND position >= $3 AND position < $5
+              AND (position > $3 OR trade >= $4) ORDER BY position, trade LIMIT $6";
+        if self.summary.version < schema::VERSION {
+            return Err(Error::Outdated);
+        }
+        self.answer(|books| {
+            if let Some(account) = account {
+                books.account(account)?.ok_or(Error::UnknownAccount(account))?;
+            }
+            books.find(
+                &[FAILED],
+                account.map_or(failures::NONE, |it| it.0.into()).into(),
+                span,
+                paging,
+            )
+        })
+    }
+
+    /// The period in which a page begins, and its bookmark.
+    pub(crate) fn start_of(
+        &mut self,
+        [from, to]: [Cut; 2],
+        start: Option<Bookmark>,
+    ) -> Result<(u64, Bookmark), Error> {
+        match start {
+            _ if (to.height, to.time) < (from.height, from.time) => Err(Error::Backwards),
+            None => Ok((from.period, Bookmark { position: from.position, ..Bookmark::default() })),
+            Some(it)
+                if it.height > to.height
+                    || !(from.position..to.position).contains(&it.position) =>
+            {
+                Err(Error::BadBookmark)
+            }
+            Some(it) => Ok((self.summary.after(&mut *self.database, it.height)?.period, it)),
+        }
+    }
+
+    /// Runs `queries` in each period, until a page is full.
+    fn find(
+        &mut self,
+        queries: &[&str],
+        sought: Value,
+        span: [Cut; 2],
+        paging: Paging,
+    ) -> Result<Found, Error> {
+        let (first_period, start) = self.start_of(span, paging.start)?;
+        let (trade, most) = (start.index.min(u32::MAX.into()) as i64 - 1, paging.most.max(1));
+        let (mut found, mut bytes) = (Vec::<Referenced>::new(), 0);
+        for period in first_period..=span[1].period {
+            // One more than fits shows where the next page begins.
+            let (room, mut keys) = (most - found.len() + 1, Vec::new());
+            let wanted = row![
+                period,
+                sought.clone(),
+                start.position.0,
+                trade,
+                span[1].position.0,
+                room as u64
+            ];
+            for query in queries {
+                keys.extend(self.database.all(query, &wanted)?.iter().map(|row| Key::read(row)));
+            }
+            keys.sort_unstable();
+            keys.truncate(room);
+            let (earlier, mut next) = (found.len(), None);
+            for of_one in keys.chunk_by(|one, next| one.position == next.position) {
+                let (more, size) = read_found(&mut *self.database, of_one)?;
+                let end = if bytes > PAGE_BYTES { found.len() } else { most };
+                found.extend(more);
+                bytes += size;
+                if let Some(&Referenced { height, position, trade, .. }) = found.get(end) {
+                    let index = trade.map_or(0, |it| it as u64 + 1);
+                    next = Some(Bookmark { height, position, index, sum: 0 });
+                    found.truncate(end);
+                    break;
+                }
+            }
+            found[earlier..].iter_mut().try_for_each(|one| self.explain(one))?;
+            bytes += self.explain_withheld(period, &mut found[earlier..])?;
+            if next.is_some() {
+                return Ok((found, next));
+            }
+        }
+        Ok((found, None))
+    }
+
+    /// A row of `transactions`, without its movements.
+    pub(crate) fn decode(row: &[Value]) -> Result<Referenced, Error> {
+        let position = Position(row[0].unsigned());
+        let damaged = |error| Error::Damaged(format!("at position {position}, {error}"));
+        let transaction: Option<Transaction> =
+            serde_json::from_str(row[5].text()).map_err(damaged)?;
+        let effects = row[6].present().map(|effects| serde_json::from_str(effects.text()));
+        let outcome = effects.transpose().map_err(damaged)?.unwrap_or(Outcome::Ok);
+        let cosigners = row[7].present().map_or("[]", Value::text);
+        let cosigners = serde_json::from_str(cosigners).map_err(damaged)?;
+        let nonce = transaction.is_some().then(|| Nonce(row[4].unsigned()));
+        let place = |nonce| match outcome {
+            Outcome::Netted(_) => CycleLine::in_net(nonce, None, None),
+            _ => CycleLine::of(nonce),
+        };
+        Ok(Referenced {
+            position,
+            height: Height(row[1].unsigned()),
+            time: Time(Timestamp(row[2].unsigned())),
+            venue: VenueId(row[3].unsigned() as u16),
+            nonce,
+            cycle: nonce.map(place),
+            reference: row.get(8).and_then(Value::present).map(|it| it.text().into()),
+            cosigners,
+            trade: None,
+            transaction,
+            outcome,
+            movements: Vec::new(),
+        })
+    }
+
+    /// Adds its movements, and a trade's line, unless it is withheld.
+    fn explain(&mut self, found: &mut Referenced) -> Result<(), Error> {
+        let (Some(transaction), Some(nonce)) = (&found.transaction, found.nonce) else {
+            return Ok(());
+        };
+        let mut moved = Vec::new();
+        for_each_movement(transaction, &found.outcome, |account, amount, cause| {
+            moved.push((account, amount, cause));
+        });
+        for (account, amount, cause) in moved {
+            let asset = self.asset(account)?;
+            found.movements.extend(asset.map(|asset| Movement { account, asset, amount, cause }));
+        }
+        if let Some(trade) = found.trade {
+            let before = self.trades_before(found.position, found.venue, nonce)?;
+            found.cycle = Some(CycleLine::in_net(nonce, Some(trade as u64), before));
+        }
+        Ok(())
+    }
+
+    /// How many trades the earlier nets of a cycle have, if they came just before this one, and the
+    /// books have them whole.
+    pub(crate) fn trades_before(
+        &mut self,
+        position: Position,
+        signer: VenueId,
+        nonce: Nonce,
+    ) -> Result<Option<u64>, Error> {
+        const NETS: &str = "SELECT (SELECT MAX(trade) FROM trades r WHERE r.position = t.position)
+            FROM transactions t WHERE position >= $1 AND position < $2 AND venue = $3
+              AND nonce >= $4 AND nonce < $5";
+        let earlier = nonce.index();
+        if !(1..=MOST_NETS).contains(&earlier) || self.summary.venue.is_some_and(|it| it != signer)
+        {
+            return Ok(None);
+        }
+        let span = row![(position - earlier).0, position.0, signer.0, (nonce - earlier).0, nonce.0];
+        let nets = self.database.all(NETS, &span)?;
+        let counts = nets.iter().map(|row| Some(row[0].present()?.unsigned() + 1));
+        Ok(counts.sum::<Option<u64>>().filter(|_| nets.len() as u64 == earlier))
+    }
+
+    /// Adds the movements of those that are withheld, and says what that counts as. Entries are in
+    /// the order of their accounts, so it takes one pass over the period's.
+    fn explain_withheld(&mut self, period: u64, found: &mut [Referenced]) -> Result<usize, Error> {
+        const ENTRIES: &str = "SELECT position, line, account, amount, cause, trade FROM entries
+            WHERE period = $1 AND position >= $2 AND position <= $3";
+        let is_withheld = |one: &Referenced| one.transaction.is_none();
+        let positions =
+            BTreeSet::from_iter(found.iter().filter(|it| is_withheld(it)).map(|it| it.position.0));
+        let (Some(&first), Some(&last)) = (positions.first(), positions.last()) else {
+            return Ok(0);
+        };
+        let mut entries = BTreeMap::new();
+        self.database.each(ENTRIES, &row![period, first, last], &mut |row| {
+            if positions.contains(&row[0].unsigned()) {
+                let trade = row[5].present().map(|trade| trade.unsigned() as usize);
+                entries.insert((row[0].unsigned(), trade, row[1].unsigned()), row.to_vec());
+            }
+            Ok(())
+        })?;
+        for one in found.iter_mut().filter(|it| is_withheld(it)) {
+            let of_it = (one.position.0, one.trade, 0)..=(one.position.0, one.trade, u64::MAX);
+            for (_, row) in entries.range(of_it) {
+                let damaged = || Error::Damaged("an entry has no known cause or account".into());
+                let cause =
+                    *Cause::ALL.iter().find(|it| it.name() == row[4].text()).ok_or_else(damaged)?;
+                let account = AccountId(row[2].unsigned() as u32);
+                let (_, asset) = self.account(account)?.ok_or_else(damaged)?;
+                one.movements.push(Movement {
+                    account,
+                    asset,
+                    amount: row[3].signed().into(),
+                    cause,
+                });
+            }
+        }
+        Ok(PERIOD_BYTES)
+    }
+}

@@ -1,0 +1,25 @@
+-- What version 4 adds to the other four files.
+
+-- For each transaction or trade that failed, one row for each account that it names, and one more.
+CREATE TABLE failed_trades (
+  period   BIGINT NOT NULL,
+  account  BIGINT NOT NULL, -- or -1 in that last row
+  position BIGINT NOT NULL,
+  trade    BIGINT NOT NULL, -- its place in its net, or -1 outside a net
+  PRIMARY KEY (period, account, position, trade)
+) /* WITHOUT ROWID */;
+
+/* POSTGRESQL
+-- Whoever could read the transactions can read this too.
+DO $$ DECLARE reader TEXT; BEGIN
+  FOR reader IN
+    SELECT CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END
+    FROM pg_class, aclexplode(relacl)
+    WHERE oid = 'transactions'::regclass AND privilege_type = 'SELECT'
+  LOOP
+    EXECUTE 'GRANT SELECT ON failed_trades TO ' || reader;
+  END LOOP;
+END $$;
+POSTGRESQL */
+
+UPDATE books SET version = 4;

@@ -1,0 +1,96 @@
+//! The routes that answer from validators' proofs, and need neither a journal nor books.
+
+use axum::Json;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use tidewater_types::api::Lookup;
+use tidewater_types::state::AssetState;
+use tidewater_types::{AccountId, AssetId, Height};
+
+use super::Shared;
+use super::reply::{Parameters, Segment};
+use crate::output::Failure;
+use crate::venue::proof::{Sought, labelled};
+use crate::venue::read::{AccountReport, account_report};
+use crate::venue::receipt::ReceiptFile;
+use crate::venue::{accounts, ids};
+
+pub async fn account(
+    gateway: Shared,
+    Segment(text): Segment,
+) -> Result<Json<AccountReport>, Failure> {
+    let message = "an account is a whole number from 0 to 4294967295";
+    let number = text.parse().map_err(|_| Failure::new("bad_request", message))?;
+    account_report(&gateway.client, AccountId(number)).await.map(Json)
+}
+
+pub async fn ids(gateway: Shared) -> Result<Json<ids::Report>, Failure> {
+    ids::report(&gateway.client, gateway.id).await.map(Json)
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Wanted {
+    /// Such as `0-999,4711`, in at most 64 pages of 1,024.
+    numbers: String,
+}
+
+pub async fn many_accounts(
+    gateway: Shared,
+    Parameters(wanted): Parameters<Wanted>,
+) -> Result<Json<accounts::Report>, Failure> {
+    let numbers = wanted.numbers.parse().map_err(|why: &str| Failure::new("bad_request", why))?;
+    accounts::report(&gateway.client, &numbers).await.map(Json)
+}
+
+#[derive(Serialize, JsonSchema)]
+pub struct Assets {
+    height: Height,
+    assets: Vec<ListedAsset>,
+}
+
+#[derive(Serialize, JsonSchema)]
+struct ListedAsset {
+    /// Its number, as `open` takes it.
+    asset: AssetId,
+    #[serde(flatten)]
+    state: AssetState,
+}
+
+pub async fn assets(gateway: Shared) -> Result<Json<Assets>, Failure> {
+    let read = gateway.client.now().await?.assets().await?;
+    let (height, numbers) = (read.height(), (0..=u16::MAX).map(AssetId));
+    let assets = numbers.zip(read.value).map(|(asset, state)| ListedAsset { asset, state });
+    Ok(Json(Assets { height, assets: assets.collect() }))
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct WhichLine {
+    /// The id of one of the venue's cycles or trades.
+    id: String,
+    /// A line of it, from 1, with each trade of a net as one. By default 1.
+    line: Option<u32>,
+}
+
+pub async fn proof(
+    gateway: Shared,
+    Parameters(asked): Parameters<WhichLine>,
+) -> Result<Json<ReceiptFile>, Failure> {
+    let (client, line) = (&gateway.client, asked.line.unwrap_or(1));
+    let sought =
+        Sought::line(&asked.id, line.into()).map_err(|why| Failure::new("bad_request", why))?;
+    let none =
+        |why| Failure::new("unknown_id", format!("line {line} of the id {} {why}", asked.id));
+    let (nonce, Lookup::Committed(receipt), trade) = sought.find(client, gateway.id, None).await?
+    else {
+        return Err(none("has not committed, though it may yet"));
+    };
+    let result = &receipt.result;
+    if result.venue == gateway.id && nonce.since(result.first_nonce) >= result.outcomes.len() as u64
+    {
+        return Err(none("has no transaction: the cycle is shorter, or was withdrawn"));
+    }
+    let batch = client.batch_of(&receipt).await?;
+    Ok(Json(labelled(client, &receipt, &batch, (nonce, trade)).await?))
+}
