@@ -170,7 +170,17 @@ pub(crate) fn save_with(
 }
 
 pub(crate) fn write_account(state: &State, id: AccountId, out: &mut impl Write) -> io::Result<()> {
-    let account = state.account(id).expect("numbers are dense");
+    let profile = state.profiles().get(id).expect("numbers are dense");
+    if profile.is_plain() {
+        let numbers =
+            [id.0.into(), profile.asset.0.into(), profile.venue.0.into(), state.balance(id)];
+        for number in numbers {
+            out.write_all(itoa::Buffer::new().format::<u64>(number).as_bytes())?;
+            out.write_all(b",")?;
+        }
+        return out.write_all(b",,,,");
+    }
+    let account = profile.with_balance(state.balance(id));
     let funder = account.funder.map(|funder| funder.to_string()).unwrap_or_default();
     let mandates: Vec<_> = account.mandates.iter().map(VenueId::to_string).collect();
     let (asset, venue, mandates) = (account.asset, account.venue, mandates.join(" "));
@@ -317,7 +327,7 @@ impl Accounts {
         } else if found != self.width || !is_blank_after(named) {
             return Err(format!("it has {found} cells, and the heading names {named}"));
         }
-        let cells = self.cells();
+        let cells = cells(&self.line, &self.places);
         let [_, _, venue, .., used, open, decided] = cells;
         if !decided.1.is_empty() {
             if cells[..UNDECIDED_COLUMNS].iter().any(|cell| !cell.1.is_empty()) {
@@ -331,7 +341,7 @@ impl Accounts {
             if self.has_gaps {
                 self.count = self.count.max(cells[0].number()?);
             }
-            let account = self.parse()?;
+            let account = parse(cells, self.count)?;
             self.count = self.count.checked_add(1).ok_or("too many accounts")?;
             return Ok(Some(account));
         }
@@ -350,12 +360,6 @@ impl Accounts {
         Ok(None)
     }
 
-    fn cells(&self) -> [Cell<'_>; COLUMNS.len()] {
-        std::array::from_fn(|at| {
-            Cell(COLUMNS[at], self.places[at].map_or("", |at| self.line[at].trim_ascii()))
-        })
-    }
-
     fn check_digest(&self) -> Result<(), FileError> {
         let found = self.found();
         let Some(expected) = self.expected.filter(|&expected| expected != found) else {
@@ -364,34 +368,42 @@ impl Accounts {
         let problem = format!("it has {found}, but the genesis names a file with {expected}");
         Err(ACCOUNTS.error(&self.path, problem))
     }
+}
 
-    fn parse(&self) -> Result<(Profile, u64), String> {
-        let [id, asset, venue, balance, funder, mandates, restriction, meter_on, meter_for, ..] =
-            self.cells();
-        if id.number::<u32>()? != self.count {
-            return Err(format!("account {} must come next: numbers have no gaps", self.count));
-        }
-        let metering = match (meter_on.optional()?, meter_for.optional()?) {
-            (None, None) => None,
-            (Some(account), Some(venue)) => {
-                let capped = Capped { account: AccountId(account), venue: VenueId(venue) };
-                Some(Arc::new(Metering::MeterOf(capped)))
-            }
-            _ => return Err("a meter needs both `meter_on` and `meter_for`".into()),
-        };
-        let unmarked = restriction.1.strip_prefix(FROZEN_MARK).map(str::trim_ascii_start);
-        let restriction = Cell(restriction.0, unmarked.unwrap_or(restriction.1));
-        let profile = Profile {
-            asset: AssetId(asset.number()?),
-            venue: VenueId(venue.number()?),
-            funder: funder.optional()?.map(AccountId),
-            mandates: mandates.venues()?,
-            restriction: restriction.restriction()?,
-            metering,
-            frozen: unmarked.is_some(),
-        };
-        Ok((profile, balance.number()?))
+#[inline]
+fn cells<'a>(
+    line: &'a StringRecord,
+    places: &[Option<usize>; COLUMNS.len()],
+) -> [Cell<'a>; COLUMNS.len()] {
+    std::array::from_fn(|at| Cell(COLUMNS[at], places[at].map_or("", |at| line[at].trim_ascii())))
+}
+
+/// The account on a line, which must have this `number`.
+fn parse(cells: [Cell<'_>; COLUMNS.len()], number: u32) -> Result<(Profile, u64), String> {
+    let [id, asset, venue, balance, funder, mandates, restriction, meter_on, meter_for, ..] = cells;
+    if id.number::<u32>()? != number {
+        return Err(format!("account {number} must come next: numbers have no gaps"));
     }
+    let metering = match (meter_on.optional()?, meter_for.optional()?) {
+        (None, None) => None,
+        (Some(account), Some(venue)) => {
+            let capped = Capped { account: AccountId(account), venue: VenueId(venue) };
+            Some(Arc::new(Metering::MeterOf(capped)))
+        }
+        _ => return Err("a meter needs both `meter_on` and `meter_for`".into()),
+    };
+    let unmarked = restriction.1.strip_prefix(FROZEN_MARK).map(str::trim_ascii_start);
+    let restriction = Cell(restriction.0, unmarked.unwrap_or(restriction.1));
+    let profile = Profile {
+        asset: AssetId(asset.number()?),
+        venue: VenueId(venue.number()?),
+        funder: funder.optional()?.map(AccountId),
+        mandates: mandates.venues()?,
+        restriction: restriction.restriction()?,
+        metering,
+        frozen: unmarked.is_some(),
+    };
+    Ok((profile, balance.number()?))
 }
 
 /// Where each of [`COLUMNS`] is. An unknown one is refused: it may be a misspelt `restriction`.

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, BufWriter, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use tidewater_ledger::State;
 use tidewater_types::state::{Meter, Profile, VenueState};
@@ -19,6 +19,7 @@ use super::accounts_file::{
 
 const SECRET: Domain = Domain::new("tidewater/openings");
 const SALT: Domain = Domain::new("tidewater/opening-salt");
+const MOST_THREADS: usize = 8;
 
 /// What one venue starts with.
 pub struct Opening {
@@ -36,10 +37,7 @@ impl Opening {
         if genesis.openings.is_empty() {
             return Ok(None);
         }
-        let mut hasher = blake3::Hasher::new();
-        (std::fs::File::open(path).and_then(|file| hasher.update_reader(file).map(drop)))
-            .map_err(|error| ACCOUNTS.error(path, error))?;
-        let digest = Digest(hasher.finalize().into());
+        let digest = digest_of_file(path)?;
         let Some(venue) = genesis.openings.iter().position(|&named| named == digest) else {
             return Ok(None);
         };
@@ -76,7 +74,7 @@ impl<'a> Openings<'a> {
             }
             (0..state.account_count()).map(AccountId).try_for_each(|id| {
                 kept[state.profiles().get(id).expect("numbers are dense").venue.index()].push(id);
-                write_account(state, id, out).and_then(|()| writeln!(out))
+                write_account(state, id, out).and_then(|()| out.write_all(b"\n"))
             })
         });
         Self { state, kept, secret }
@@ -84,26 +82,45 @@ impl<'a> Openings<'a> {
 
     /// Plain BLAKE3 of each venue's file, as `b3sum` prints it.
     pub fn digests(&self) -> Vec<Digest> {
-        let digest = |venue| digest_of(blake3::Hasher::new(), |out| self.write(venue, out));
-        (0..self.kept.len()).map(digest).collect()
+        self.for_each_venue(|venue| digest_of(blake3::Hasher::new(), |out| self.write(venue, out)))
     }
 
-    /// Writes `venue-N.csv` for each venue in a folder that exists.
-    pub fn save(&self, folder: &Path) -> Result<(), FileError> {
-        let path = |venue| -> PathBuf { folder.join(format!("venue-{venue}.csv")) };
-        (0..self.kept.len())
-            .try_for_each(|venue| save_with(&path(venue), |out| self.write(venue, out)))
+    /// Writes `venue-N.csv` for each venue in a folder that exists, and gives [`Self::digests`].
+    pub fn save(&self, folder: &Path) -> Result<Vec<Digest>, FileError> {
+        let save = |venue| {
+            let path = folder.join(format!("venue-{venue}.csv"));
+            save_with(&path, |out| self.write(venue, out)).and_then(|()| digest_of_file(&path))
+        };
+        self.for_each_venue(save).into_iter().collect()
+    }
+
+    /// Works on all cores, since each account of a venue may be a trip to memory.
+    fn for_each_venue<T: Send>(&self, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
+        let (threads, work) = (crate::cores().min(MOST_THREADS), &work);
+        let share = |first| Vec::from_iter((first..self.kept.len()).step_by(threads).map(work));
+        let mut shares = std::thread::scope(|scope| {
+            let started = Vec::from_iter((0..threads).map(|nth| scope.spawn(move || share(nth))));
+            Vec::from_iter(started.into_iter().map(|it| it.join().expect("no panic").into_iter()))
+        });
+        (0..self.kept.len()).filter_map(|venue| shares[venue % threads].next()).collect()
     }
 
     fn write(&self, venue: usize, out: &mut impl Write) -> io::Result<()> {
         writeln!(out, "{}", COLUMNS[..UNDECIDED_COLUMNS].join(","))?;
         for &id in &self.kept[venue] {
             write_account(self.state, id, out)?;
-            writeln!(out, ",,")?;
+            out.write_all(b",,\n")?;
         }
         write_nonces(venue, &self.state.venues()[venue], "", out)?;
         writeln!(out, "# salt {}", SALT.hash_value(&(self.secret, venue)))
     }
+}
+
+fn digest_of_file(path: &Path) -> Result<Digest, FileError> {
+    let mut hasher = blake3::Hasher::new();
+    (std::fs::File::open(path).and_then(|file| hasher.update_reader(file).map(drop)))
+        .map_err(|error| ACCOUNTS.error(path, error))?;
+    Ok(Digest(hasher.finalize().into()))
 }
 
 fn digest_of(
