@@ -1,15 +1,15 @@
-//! One page of profiles, run-length encoded, and the table of profiles that many pages have in common.
+//! One page of profiles, run-length encoded.
 //!
 //! Invariant: however its accounts differ, a page takes at most one [`Profile`] for each. Where
 //! a profile is kept depends on the order of changes, and nothing that is read or hashed shows it.
 
-use std::hash::BuildHasher;
 use std::ops::Range;
 
-use foldhash::{HashMap, HashSet};
-use tidewater_types::Wire;
 use tidewater_types::state::layout::PAGE_ACCOUNTS;
 use tidewater_types::state::{Profile, ProfileRun};
+use tidewater_types::{DecodeError, MoreKeepers, Reader, Wire};
+
+use crate::common::Common;
 
 /// Runs of profiles, each different from the one before.
 #[derive(Clone, PartialEq)]
@@ -66,13 +66,13 @@ impl Starts {
         Some(64 * word + bits.ilog2() as usize)
     }
 
-    fn iter(&self) -> impl Iterator<Item = usize> {
-        self.bits.iter().enumerate().flat_map(|(word, &bits)| {
-            let left = std::iter::successors(Some(bits), |bits| Some(bits & bits.wrapping_sub(1)));
-            left.map_while(move |bits| {
-                (bits != 0).then(|| 64 * word + bits.trailing_zeros() as usize)
-            })
-        })
+    fn of(bits: [u64; PAGE_ACCOUNTS / 64]) -> Self {
+        let mut count = 0;
+        let before = bits.map(|word| {
+            count += word.count_ones() as u16;
+            count - word.count_ones() as u16
+        });
+        Self { bits, before }
     }
 
     fn set(&mut self, offset: usize, is_in: bool) {
@@ -81,47 +81,6 @@ impl Starts {
             self.bits[word] ^= 1 << (offset % 64);
             self.before[word + 1..].iter_mut().for_each(|it| *it = it.wrapping_add_signed(change));
         }
-    }
-}
-
-/// Lets runs that are far apart share one profile. Where each customer has an account of each
-/// asset, every account is a run: 20 million of those take 40 MB this way, and 960 without.
-#[derive(Default)]
-pub(crate) struct Common {
-    /// Each with its encoding, since a change to one profile has its whole page hashed again.
-    profiles: Vec<(Profile, Box<[u8]>)>,
-    slots: HashMap<Profile, u16>,
-    /// A profile is taken when it comes a second time, so that those of single accounts do not fill the table.
-    /// These are their hashes. A collision only has one taken early.
-    seen_once: HashSet<u64>,
-}
-
-impl Common {
-    const MOST: usize = 1 << 14;
-
-    /// Which of them pass `test`, up to the last that does.
-    pub fn passing(&self, test: impl Fn(&Profile) -> bool) -> Vec<bool> {
-        let mut passing = Vec::from_iter(self.profiles.iter().map(|(profile, _)| test(profile)));
-        while passing.pop_if(|passes| !*passes).is_some() {}
-        passing
-    }
-
-    fn slot_of(&mut self, profile: &Profile) -> Option<u16> {
-        if let Some(&slot) = self.slots.get(profile) {
-            return Some(slot);
-        } else if self.profiles.len() == Self::MOST || profile.metering.is_some() {
-            return None;
-        }
-        if self.seen_once.len() == Self::MOST {
-            self.seen_once.clear();
-        }
-        if self.seen_once.insert(self.slots.hasher().hash_one(profile)) {
-            return None;
-        }
-        let slot = self.profiles.len() as u16;
-        self.profiles.push((profile.clone(), profile.encode()[..].into()));
-        self.slots.insert(profile.clone(), slot);
-        Some(slot)
     }
 }
 
@@ -139,6 +98,51 @@ impl Page {
         Some(page)
     }
 
+    /// Reads what [`Self::put`] has written. Only the digest of those bytes can show that they are
+    /// a page's: equal neighbours are not looked for.
+    pub fn take(reader: &mut Reader<'_>, common: &mut Common) -> Result<Self, DecodeError> {
+        const WHAT: &str = "page of profiles";
+        let runs = reader.length(PAGE_ACCOUNTS, WHAT)?;
+        let later = runs.checked_sub(1).ok_or(DecodeError::Invalid(WHAT))?;
+        let ProfileRun { count, profile: first } = reader.take()?;
+        let (mut own, mut slots) = (Vec::new(), Vec::with_capacity(later));
+        let (mut starts, mut own_starts, mut len) = ([0; _], [0; _], usize::from(count));
+        for _ in 0..later {
+            if !(1..PAGE_ACCOUNTS).contains(&len) {
+                return Err(DecodeError::Invalid(WHAT));
+            }
+            let (word, bit) = (len / 64, 1 << (len % 64));
+            starts[word] |= bit;
+            let run = match ProfileRun::take_plain(reader) {
+                Some((count, asset, venue)) => {
+                    if let Some(slot) = common.slot_of_plain(asset, venue) {
+                        slots.push(slot);
+                        len += usize::from(count);
+                        continue;
+                    }
+                    ProfileRun { count, profile: Profile::new(asset, venue) }
+                }
+                None => reader.take()?,
+            };
+            len += usize::from(run.count);
+            if let Some(slot) = common.slot_of(&run.profile) {
+                slots.push(slot);
+            } else {
+                own.push(run.profile);
+                own_starts[word] |= bit;
+            }
+        }
+        own.shrink_to_fit();
+        slots.shrink_to_fit();
+        let (starts, own_starts) = (Starts::of(starts), Starts::of(own_starts));
+        Ok(Self { first, starts, own_starts, own, slots, len })
+    }
+
+    /// The memory that its profiles take, but for the first and the [`Common`].
+    pub fn own_bytes(&self) -> usize {
+        size_of_val(&*self.own)
+    }
+
     /// How many accounts it has.
     pub fn len(&self) -> usize {
         self.len
@@ -151,31 +155,49 @@ impl Page {
     }
 
     pub fn runs(&self, common: &Common) -> Vec<ProfileRun> {
-        let run = |(start, count)| ProfileRun { count, profile: self.get(start, common).clone() };
-        self.spans().map(run).collect()
+        let mut runs = Vec::with_capacity(1 + self.own.len() + self.slots.len());
+        self.walk(|count, kept| {
+            let profile = match kept {
+                Kept::Here(profile) => profile.clone(),
+                Kept::In(slot) => common.get(slot).clone(),
+            };
+            runs.push(ProfileRun { count, profile });
+        });
+        runs
+    }
+
+    /// Adds its accounts to `keepers`, but for the first that are `passed`.
+    pub fn add_keepers(&self, mut passed: usize, common: &Common, keepers: &mut MoreKeepers<'_>) {
+        self.walk(|count, kept| {
+            let (keeper, is_retired) = match kept {
+                Kept::Here(it) => {
+                    ((it.venue, it.asset), it.metering.is_some() && *it == Profile::retired())
+                }
+                Kept::In(slot) => (common.keeper(slot), false),
+            };
+            let skipped = passed.min(count.into());
+            passed -= skipped;
+            if skipped < count.into() {
+                keepers.push(usize::from(count) - skipped, keeper, !is_retired);
+            }
+        });
     }
 
     /// Appends the encoding of [`Self::runs`].
     pub fn put(&self, common: &Common, out: &mut Vec<u8>) {
         (1 + self.own.len() + self.slots.len()).put(out);
-        let (mut own, mut shared) = (0, 0);
-        for (start, count) in self.spans() {
+        self.walk(|count, kept| {
             count.put(out);
-            if start == 0 {
-                self.first.put(out);
-            } else if self.own_starts.contains(start) {
-                self.own[own].put(out);
-                own += 1;
-            } else {
-                out.extend_from_slice(&common.profiles[usize::from(self.slots[shared])].1);
-                shared += 1;
+            match kept {
+                Kept::Here(profile) => profile.put(out),
+                Kept::In(slot) => common.put(slot, out),
             }
-        }
+        });
     }
 
     /// The profile of each of its runs, in no order.
     pub fn profiles<'a>(&'a self, common: &'a Common) -> impl Iterator<Item = &'a Profile> {
-        let shared = self.slots.iter().map(|&slot| &common.profiles[usize::from(slot)].0);
+        let shared = self.slots.iter().map(|&slot| common.get(slot));
         self.own.iter().chain([&self.first]).chain(shared)
     }
 
@@ -201,7 +223,7 @@ impl Page {
         if own > 0 && self.own_starts.contains(start) {
             return &self.own[own - 1];
         }
-        &common.profiles[usize::from(self.slots[self.starts.rank(start) - own - 1])].0
+        common.get(self.slots[self.starts.rank(start) - own - 1])
     }
 
     /// The same, unless the profile is [`Common`].
@@ -213,8 +235,15 @@ impl Page {
     pub fn extend(&mut self, count: usize, profile: &Profile, common: &mut Common) {
         let start = self.len;
         self.len += count;
-        if self.get(start - 1, common) != profile {
-            self.replace_runs(start, [Some(profile.clone()), None], common);
+        if self.get(start - 1, common) == profile {
+            return;
+        }
+        self.starts.set(start, true);
+        if let Some(slot) = common.slot_of(profile) {
+            push(&mut self.slots, slot);
+        } else {
+            self.own_starts.set(start, true);
+            push(&mut self.own, profile.clone());
         }
     }
 
@@ -245,23 +274,56 @@ impl Page {
         replace(&mut self.own, old_own, own);
     }
 
-    /// Where each run starts, and how many accounts it has.
-    fn spans(&self) -> impl Iterator<Item = (usize, u16)> {
-        self.starts.iter().chain([self.len]).scan(0, |next, end| {
-            let start = std::mem::replace(next, end);
-            Some((start, (end - start) as u16))
-        })
+    #[inline(always)]
+    fn walk(&self, mut visit: impl FnMut(u16, Kept<'_>)) {
+        let (mut start, mut kept) = (0, Kept::Here(&self.first));
+        let (mut own, mut shared) = (0, 0);
+        for (word, mut bits) in self.starts.bits.into_iter().enumerate() {
+            while bits != 0 {
+                let next = 64 * word + bits.trailing_zeros() as usize;
+                bits &= bits - 1;
+                visit((next - start) as u16, kept);
+                start = next;
+                if self.own_starts.contains(start) {
+                    kept = Kept::Here(&self.own[own]);
+                    own += 1;
+                } else {
+                    kept = Kept::In(self.slots[shared]);
+                    shared += 1;
+                }
+            }
+        }
+        visit((self.len - start) as u16, kept);
     }
 }
 
-/// A splice that leaves little spare room. Doubling would nearly double the worst case.
-fn replace<T>(list: &mut Vec<T>, old: Range<usize>, [first, second]: [Option<T>; 2]) {
-    const GROWTH: usize = 32;
-    let len = list.len() - old.len() + first.iter().chain(&second).count();
+/// Where a run's profile is.
+#[derive(Clone, Copy)]
+enum Kept<'a> {
+    Here(&'a Profile),
+    In(u16),
+}
+
+/// Lists grow by so many items. Doubling would nearly double the worst case.
+const GROWTH: usize = 32;
+
+/// Makes room for `len` items and little more, and says for how many.
+fn make_room<T>(list: &mut Vec<T>, len: usize) -> usize {
     let room = len.next_power_of_two().min(len.next_multiple_of(GROWTH));
     if len > list.capacity() {
         list.reserve_exact(room - list.len());
     }
+    room
+}
+
+fn push<T>(list: &mut Vec<T>, item: T) {
+    make_room(list, list.len() + 1);
+    list.push(item);
+}
+
+/// A splice that leaves little spare room.
+fn replace<T>(list: &mut Vec<T>, old: Range<usize>, [first, second]: [Option<T>; 2]) {
+    let room = make_room(list, list.len() - old.len() + first.iter().chain(&second).count());
     list.splice(old, first.into_iter().chain(second));
     list.shrink_to(room + GROWTH);
 }
@@ -275,6 +337,16 @@ mod tests {
 
     use super::*;
 
+    /// Every third kind is plain, with numbers of one to three bytes. Every third is long.
+    fn varied(kind: u32) -> Profile {
+        let plain = Profile::new(AssetId((kind >> 4) as u16), VenueId(kind as u16 % 16 * 1111));
+        match kind % 3 {
+            0 => plain,
+            1 => funded(kind),
+            _ => Profile { mandates: vec![VenueId(200)].into(), ..plain },
+        }
+    }
+
     fn funded(by: u32) -> Profile {
         Profile { funder: Some(AccountId(by)), ..Profile::new(AssetId(0), VenueId(0)) }
     }
@@ -286,22 +358,23 @@ mod tests {
         let lens = [1, 2, 3, 7, PAGE_ACCOUNTS];
         for (len, kinds) in lens.into_iter().flat_map(|len| [3, 20, 1 << 20].map(|it| (len, it))) {
             let mut common = Common::default();
-            for nth in 0..2 * (Common::MOST as u32 - 2) {
-                common.slot_of(&funded(u32::MAX - nth / 2));
+            for nth in 0..=u16::MAX - 2 {
+                common.slot_of_plain(AssetId(nth), VenueId(u16::MAX));
             }
             let (mut page, mut list) = (Page::uniform(len, funded(0)), vec![funded(0); len]);
             for _ in 0..40 {
                 for _ in 0..len.div_ceil(4) {
                     let (offset, kind) = (rng.next_u32() as usize % len, rng.next_u32() % kinds);
-                    list[offset] = funded(kind);
-                    page.set(offset, funded(kind), &mut common);
+                    list[offset] = varied(kind);
+                    page.set(offset, varied(kind), &mut common);
                 }
                 let run = |run: &[Profile]| ProfileRun {
                     count: run.len() as u16,
                     profile: run[0].clone(),
                 };
                 let runs = Vec::from_iter(list.chunk_by(Profile::eq).map(run));
-                for page in [&page, &Page::from_runs(runs.clone(), &mut common).unwrap()] {
+                let taken = Page::take(&mut Reader::new(&runs.encode()), &mut common).unwrap();
+                for page in [&page, &taken, &Page::from_runs(runs.clone(), &mut common).unwrap()] {
                     assert!((0..len).map(|offset| page.get(offset, &common)).eq(&list));
                     let mut encoded = Vec::new();
                     page.put(&common, &mut encoded);

@@ -90,7 +90,7 @@ impl State {
         let mut pages = Vec::new();
         for venue in venues.into_iter().filter(|&venue| self.reads_as(reader, venue)) {
             let own = self.keepers.pages_from(id.0 / PAGE_ACCOUNTS as u32, venue);
-            pages.extend(own.iter().take(MAX_PAGES_IN_STRETCH + 1).map(|&page| (page, venue)));
+            pages.extend(own.take(MAX_PAGES_IN_STRETCH + 1).map(|page| (page, venue)));
         }
         pages.sort_unstable();
         let (mut ids, mut next_page) = (Vec::new(), None);
@@ -163,14 +163,8 @@ impl State {
 
     /// Adds the accounts that have been opened since the last call.
     pub(crate) fn update_keepers(&mut self) {
-        let new = self.keepers.count()..self.profiles.count();
-        if self.is_private() && !new.is_empty() {
-            let keepers = Arc::make_mut(&mut self.keepers);
-            let retired = Profile::retired();
-            for profile in new.filter_map(|id| self.profiles.get(AccountId(id))) {
-                let push = if *profile == retired { Keepers::push_unlisted } else { Keepers::push };
-                push(keepers, profile.venue, profile.asset);
-            }
+        if self.is_private() && self.keepers.count() < self.profiles.count() {
+            self.profiles.extend_keepers(Arc::make_mut(&mut self.keepers));
         }
     }
 }

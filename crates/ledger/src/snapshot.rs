@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidewater_types::protocol::spacing::BALANCE_BYTES;
 use tidewater_types::state::layout::{ARITY, PAGE_ACCOUNTS};
 use tidewater_types::state::{CouncilState, VenueState};
 use tidewater_types::{DecodeError, Digest, Reader, Seed, Wire};
@@ -90,6 +91,12 @@ impl State {
         });
         Manifest { accounts, nodes, venues, council: self.council().cloned(), seed: self.seed }
             .encode()
+    }
+
+    /// About how many bytes a snapshot would take: its profiles exactly, and a usual length for each
+    /// balance. It follows from the state alone, since headers depend on it.
+    pub fn snapshot_bytes(&mut self) -> u64 {
+        self.profiles.encoded_bytes() + u64::from(self.account_count()) * BALANCE_BYTES
     }
 
     /// Gives up any snapshot, which would otherwise go on remembering what every change overwrites.

@@ -78,6 +78,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Whether every byte has been read.
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.rest.is_empty()
     }
@@ -110,6 +111,20 @@ impl<'a> Reader<'a> {
         let Some(rest) = self.rest.strip_prefix(mark) else { return false };
         self.rest = rest;
         true
+    }
+
+    /// Reads an integer of one or two bytes, if that comes next.
+    #[inline(always)]
+    pub(crate) fn short(&mut self) -> Option<u16> {
+        let (value, rest) = match *self.rest {
+            [low @ ..0x80, ref rest @ ..] => (u16::from(low), rest),
+            [low, high @ 1..0x80, ref rest @ ..] => {
+                (u16::from(low & 0x7f) | u16::from(high) << 7, rest)
+            }
+            _ => return None,
+        };
+        self.rest = rest;
+        Some(value)
     }
 
     /// Reads `len` raw bytes.
@@ -162,6 +177,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Reads the next byte if it is `byte`, and says whether it was.
+    #[inline]
     pub fn skips(&mut self, byte: u8) -> bool {
         self.rest.strip_prefix(&[byte]).map(|rest| self.rest = rest).is_some()
     }

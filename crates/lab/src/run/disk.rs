@@ -16,7 +16,10 @@ use anyhow::{Context, Result, anyhow, ensure};
 use tidewater_node::{DelayProfile, Emulation, NodeConfig};
 use tidewater_sim::{DiskBound, resident_bound_bytes};
 use tidewater_store::Retention;
-use tidewater_types::{LedgerFile, MAX_BATCH_TRANSACTIONS, Protocol, ValidatorId, ValidatorSet};
+use tidewater_types::protocol::spacing::BALANCE_BYTES;
+use tidewater_types::{
+    LedgerFile, MAX_BATCH_TRANSACTIONS, Protocol, Spacing, ValidatorId, ValidatorSet,
+};
 use tidewater_validator::Tuning;
 use tidewater_workload::{Action, Line, Trace, Workload};
 
@@ -146,6 +149,9 @@ struct Forecast {
     transaction_bytes: f64,
     round_bytes: f64,
     checkpoint_bytes: f64,
+    /// What spaces the checkpoints out.
+    state_bytes: u64,
+    validators: usize,
 }
 
 impl Forecast {
@@ -173,10 +179,23 @@ impl Forecast {
             round_bytes: rounds * round_bytes,
             // A checkpoint holds a few bytes for each account that has changed since the genesis.
             checkpoint_bytes: (5.0 * workload.ledger.account_count() as f64).min(encoded / 4.0),
+            // The profiles of ranges take next to nothing.
+            state_bytes: workload.ledger.account_count() * BALANCE_BYTES * 51 / 50,
+            validators: scenario.validators,
         })
     }
 
+    /// `protocol`, with the intervals that this state makes of it.
+    fn spaced(&self, protocol: &Protocol) -> Protocol {
+        /// No transfer weighs less.
+        const LEAST_WEIGHT: u64 = 30;
+        let spacing = Spacing::for_state(protocol, self.state_bytes, self.validators);
+        let checkpoint_transactions = spacing.transactions.min(spacing.weight / LEAST_WEIGHT);
+        Protocol { checkpoint_heights: spacing.heights, checkpoint_transactions, ..*protocol }
+    }
+
     fn checkpoints(&self, protocol: &Protocol) -> f64 {
+        let protocol = self.spaced(protocol);
         (self.transactions / protocol.checkpoint_transactions as f64)
             + (self.rounds / protocol.checkpoint_heights as f64)
     }
@@ -189,6 +208,7 @@ impl Forecast {
 
     /// The log that lies between two checkpoints, at most.
     fn interval_bytes(&self, protocol: &Protocol) -> f64 {
+        let protocol = self.spaced(protocol);
         let transactions = (protocol.checkpoint_transactions as f64 / self.transactions).min(1.0);
         let rounds = (protocol.checkpoint_heights as f64 / self.rounds).min(transactions);
         transactions * self.transaction_bytes + rounds * self.round_bytes
@@ -288,6 +308,8 @@ mod tests {
         transaction_bytes: 7.0 * MB,
         round_bytes: 4.0 * MB,
         checkpoint_bytes: 0.1 * MB,
+        state_bytes: 100_000,
+        validators: 7,
     };
 
     #[test]

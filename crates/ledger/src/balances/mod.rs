@@ -298,6 +298,21 @@ impl Balances {
         out.truncate(accounts.len());
     }
 
+    /// Sets the accounts from `first`, which begins a shard, to all of `hashed`, whose root is fresh.
+    /// It copies the digests too.
+    pub(crate) fn copy_hashed(&mut self, first: usize, hashed: &Self) {
+        self.grow_to(self.count.max(first + hashed.count));
+        let shards = &hashed.memory.shards()[..hashed.count.div_ceil(SHARD_ACCOUNTS)];
+        let first = first / SHARD_ACCOUNTS;
+        self.memory.shards_mut()[first..][..shards.len()].copy_from_slice(shards);
+        (0..shards.len()).for_each(|nth| self.top.set(first + nth, hashed.top.node(0, nth)));
+    }
+
+    /// Hashes the tree above the shards that were [copied](Self::copy_hashed).
+    pub(crate) fn finish_copying(&mut self) {
+        self.top.root();
+    }
+
     /// Sets the accounts from `first`, which begins a shard, adding any that are not there yet.
     pub(crate) fn load(&mut self, first: usize, balances: &[u64]) {
         self.grow_to(self.count.max(first + balances.len()));

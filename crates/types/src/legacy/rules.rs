@@ -67,6 +67,8 @@ rules! {
         spares_pledgees,
         /// A restart holds each venue until it reopens.
         has_holds,
+        /// A large state has fewer checkpoints.
+        spaces_checkpoints,
         /// A batch whose `after` is unused waits for it, and what waits outlasts an online epoch.
         keeps_early_batches,
         /// On a private chain a failure, and the answer to a mandate's holder, tell nothing of a

@@ -237,6 +237,17 @@ impl Profile {
         Self { asset, venue: keeper, funder, mandates, restriction, metering, frozen }
     }
 
+    /// Whether it is as [`Profile::new`] makes it.
+    #[inline]
+    pub fn is_plain(&self) -> bool {
+        let Self { asset: _, venue: _, funder, mandates, restriction, metering, frozen } = self;
+        funder.is_none()
+            && mandates.is_empty()
+            && matches!(restriction, Restriction::None)
+            && metering.is_none()
+            && !frozen
+    }
+
     /// The profile of a number that a hand-over has retired, because a height that it gave up may
     /// have given that out. It is a meter on nothing, and is unknown to every transaction.
     pub fn retired() -> Self {
@@ -302,3 +313,17 @@ pub struct ProfileRun {
     pub profile: Profile,
 }
 wire_struct!(ProfileRun { count, profile });
+
+impl ProfileRun {
+    /// Reads the next run if its profile [is plain](Profile::is_plain) and its numbers are below
+    /// 2^14, several times as quickly as [`Wire::take`]. Otherwise it reads nothing.
+    #[inline(always)]
+    pub fn take_plain(reader: &mut Reader<'_>) -> Option<(u16, AssetId, VenueId)> {
+        /// No funder, mandates, restriction or metering.
+        const NOTHING_ELSE: [u8; 4] = [0; 4];
+        let mut ahead = reader.clone();
+        let (count, asset, venue) = (ahead.short()?, ahead.short()?, ahead.short()?);
+        ahead.skip_mark(&NOTHING_ELSE).then(|| *reader = ahead)?;
+        Some((count, AssetId(asset), VenueId(venue)))
+    }
+}

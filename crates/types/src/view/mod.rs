@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-pub use self::keepers::Keepers;
+pub use self::keepers::{Keepers, MoreKeepers};
 pub use self::lines::Line;
 pub use self::making::{committed, view_digests};
 use crate::{

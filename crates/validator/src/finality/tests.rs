@@ -1,29 +1,38 @@
 //! Which heights are checkpointed, what a reply holds, and when reads open.
 
-use tidewater_consensus::Load;
-use tidewater_ledger::State;
-use tidewater_types::{Chain, Header, Outline, Position, Wire};
+use tidewater_ledger::{Restore, State};
+use tidewater_types::{AccountRange, AssetId, Chain, Header, Outline, VenueId, Wire};
 
 use super::*;
-use crate::fixture::{batch, config, header, record, resume};
+use crate::fixture::{batch, config, record};
 
+/// One validator has run every height, and the other starts from the first checkpoint.
 #[test]
-fn a_checkpoint_is_due_when_the_height_the_position_or_the_load_passes_a_multiple() {
-    let chain = config(4).chain;
-    let (heights, positions) =
-        (chain.protocol().checkpoint_heights, chain.protocol().checkpoint_transactions);
-    let is_due = |height, (first, transactions), (before, of_last_height): (u64, u64)| {
-        let resume = resume(&chain, Load { of_last_height, total: before + of_last_height });
-        let (empty, first_position) = (header(height, &resume, &[]), Position(first));
-        is_checkpoint(&Header { first_position, transactions, ..empty }, &resume, &chain)
-    };
-    let around = |at: u64| [(at - 900, 899), (at - 900, 900), (at, 900)];
-    let (only_the_second, some) = ([false, true, false], (1000, 1000));
-    let by_height = [2 * heights - 1, 2 * heights, 2 * heights + 1];
-    assert_eq!(by_height.map(|height| is_due(height, some, some)), only_the_second);
-    assert_eq!(around(3 * positions).map(|span| is_due(1, span, some)), only_the_second);
-    assert_eq!(around(3 * 128 * positions).map(|span| is_due(1, some, span)), only_the_second);
-    assert!(!is_due(1, some, around(3 * positions)[1]));
+fn a_large_state_passes_checkpoints_over_and_so_does_one_that_was_restored() {
+    let mut genesis = config(4).chain.genesis().clone();
+    let (asset, venue, mandates, funder) = (AssetId(0), VenueId(0), None, None);
+    genesis.accounts =
+        vec![AccountRange { count: 8_000_000, asset, venue, balance: 1, mandates, funder }];
+    let (state, chain) = (State::genesis(&genesis), Arc::new(Chain::new(genesis).unwrap()));
+    let every = chain.protocol().checkpoint_heights;
+    let mut execution = Execution::new(chain.clone(), 1, state, None);
+    let next = |it: &mut Execution| it.execute(Default::default(), Vec::new(), Bytes::new()).header;
+    let first =
+        std::iter::repeat_with(|| next(&mut execution)).find(Header::is_checkpoint).unwrap();
+    assert_eq!(first.height, Height(2 * every));
+
+    let mut state = execution.into_state();
+    let mut restore =
+        Restore::of_checkpoint(&chain, &first, &state.begin_checkpoint(&first)).unwrap();
+    std::iter::from_fn(|| state.next_piece()).for_each(|(at, it)| restore.add(at, &it).unwrap());
+    let certified = crate::fixture::certify(&chain, first);
+    let record = HeightRecord { certified, resume: Bytes::new(), batches: vec![], results: vec![] };
+    let [mut ran, mut restored] = [state, restore.finish().unwrap()]
+        .map(|state| Execution::new(chain.clone(), 1, state, Some(&record)));
+    for height in 2 * every + 1..=4 * every {
+        let header = next(&mut ran);
+        assert_eq!((header, header.is_checkpoint()), (next(&mut restored), height == 4 * every));
+    }
 }
 
 #[test]

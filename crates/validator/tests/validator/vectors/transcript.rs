@@ -22,6 +22,7 @@ fn transcript_of_protocol_12() {
         protocol::early::CONSTANTS,
         protocol::holding::CONSTANTS,
         protocol::notes::CONSTANTS,
+        protocol::spacing::CONSTANTS,
         protocol::suspending::CONSTANTS,
     ];
     let transcript = json!({
