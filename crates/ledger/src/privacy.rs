@@ -44,11 +44,26 @@ impl State {
         results: &[BatchResult],
         questions: &[Question],
     ) -> Option<Secrets> {
-        let seed = self.seed.filter(|_| !results.is_empty() || !questions.is_empty())?;
+        self.making_secrets(batches, results, questions)()
+    }
+
+    /// The same, as work that no longer needs the state.
+    pub fn making_secrets<'a>(
+        &self,
+        batches: &'a [Batch],
+        results: &'a [BatchResult],
+        questions: &[Question],
+    ) -> impl FnOnce() -> Option<Secrets> + Send + use<'a> {
+        let seed = self.seed.filter(|_| !results.is_empty() || !questions.is_empty());
         let venues = if results.is_empty() { 0 } else { self.venues.all().len() };
-        let views = view_digests(batches, results, &self.keepers, venues);
-        let answers = questions.iter().map(|asked| asked.leaf(&self.answer(asked))).collect();
-        Some(Secrets { seed, venues, views, answers })
+        let answer = |asked: &Question| asked.leaf(&self.answer(asked));
+        let answers = seed.iter().flat_map(|_| questions).map(answer).collect();
+        let keepers = self.keepers.clone();
+        move || {
+            let seed = seed?;
+            let views = view_digests(batches, results, &keepers, venues);
+            Some(Secrets { seed, venues, views, answers })
+        }
     }
 
     /// What the venue that asks may know.

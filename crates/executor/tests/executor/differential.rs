@@ -191,6 +191,37 @@ fn a_rich_hot_account_causes_no_second_execution() {
     assert_eq!(pair.executor.stats().max_executions, 1);
 }
 
+/// Two of them, which also pay each other, beside sweeps and an account that draws.
+#[test]
+fn busy_accounts_that_are_often_short_are_forecast_and_then_nothing_runs_twice() {
+    let funded = AccountRange { funder: Some(AccountId(3)), ..range(1, 0, 0, 0) };
+    let genesis = genesis(1, 1, 0, vec![range(2, 0, 0, 50), funded, range(50_000, 0, 0, 1 << 30)]);
+    let (mut pair, mut rng) = (Pair::new(&genesis, 8), ChaCha8Rng::seed_from_u64(0));
+    let mut run = |blocks: std::ops::Range<usize>| {
+        for block in blocks {
+            let transaction = |_| {
+                let (busy, rich) = (rng.random_range(0..3), rng.random_range(4..50_000));
+                let amount = rng.random_range(1..100);
+                match rng.random_range(0..10) {
+                    0 => {
+                        Transaction::Sweep { from: AccountId(busy), to: AccountId(3), keep: amount }
+                    }
+                    1 => Transaction::Settle(pay(busy, (busy + 1) % 3, amount).into()),
+                    2..7 => Transaction::Settle(pay(busy, rich, amount).into()),
+                    _ => Transaction::Settle(pay(rich, busy, amount).into()),
+                }
+            };
+            let transactions = Vec::from_iter((0..5000).map(transaction));
+            assert!(
+                pair.results_agree(&batches(block * 5000, &transactions)) && pair.roots_agree()
+            );
+        }
+        pair.executor.stats().finished_serially
+    };
+    let learning = run(0..12);
+    assert!(learning > 0 && run(12..20) == learning);
+}
+
 #[test]
 fn a_chain_of_payments_that_each_spend_the_last_runs_once_and_side_by_side() {
     let genesis = genesis(1, 1, 0, vec![range(1, 0, 0, 5000), range(5000, 0, 0, 0)]);

@@ -1,5 +1,6 @@
 //! `exec`: runs a trace from memory through the serial reference and the parallel executor,
-//! compares every outcome and root, and times both.
+//! compares every outcome and header, and times both. Each side runs a validator's own job for a
+//! height, so it does all that the execution thread does but checkpoints.
 
 mod blocks;
 
@@ -7,17 +8,16 @@ use std::collections::VecDeque;
 use std::hint::black_box;
 use std::num::NonZero;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use bytes::Bytes;
 use cpu_time::{ProcessTime, ThreadTime};
 use serde::Serialize;
-use tidewater_executor::Executor;
-use tidewater_ledger::{Block, Executed, State, reference};
-use tidewater_types::{
-    Batch, Chain, Digest, HeightRecord, Outline, Position, SecretKey, Timestamp, UnpackedAllowance,
-};
+use tidewater_executor::{Executor, Stats};
+use tidewater_ledger::{Block, State, reference};
+use tidewater_types::{Batch, Chain, Position, SecretKey, Timestamp, UnpackedAllowance};
+use tidewater_validator::{Computed, Execution, Job, Output};
 use tidewater_workload::Workload;
 use tidewater_workload::netting::{Netting, Shares};
 
@@ -42,9 +42,9 @@ pub struct Options {
 pub struct Cost {
     /// Wall time of execution, with its undo log.
     pub execute_ns: f64,
-    /// Wall time of the state root and of a header's other digests, which are taken after every block.
+    /// Wall time of the rest of a height's job: the state root, the views, and a header's other digests.
     pub root_ns: f64,
-    /// Wall time to make the venues' views, on a private chain.
+    /// What the venues' views of a private chain take on one thread, timed once more by themselves.
     pub views_ns: f64,
     /// CPU time of both, on all threads.
     pub cpu_ns: f64,
@@ -68,7 +68,7 @@ pub struct Report {
     pub max_executions: u32,
     /// The share of transactions whose last run had no other beside it.
     pub serial_finish_share: f64,
-    /// Whether every block's outcomes, effects, drops and root were the same on both sides.
+    /// Whether every block's outcomes, effects, drops and header were the same on both sides.
     pub equal: bool,
 }
 
@@ -83,26 +83,29 @@ pub fn exec(options: &Options) -> Result<bool> {
 pub fn compare(options: &Options) -> Result<Report> {
     let workload = Workload::open(&options.dir)?;
     let key = SecretKey::from_seed([1; 32]);
-    let chain = Chain::new(workload.offline_genesis(&key))?;
+    let mut genesis = workload.offline_genesis(&key);
+    // Nothing here would write a checkpoint out, and so end it.
+    (genesis.protocol.checkpoint_heights, genesis.protocol.checkpoint_transactions) =
+        (u64::MAX, u64::MAX);
+    let chain = Arc::new(Chain::new(genesis)?);
     let blocks = blocks::cut(&workload.trace()?, options.block.get(), &chain, &key)?;
     let run =
         Run { chain: &chain, blocks: &blocks, pause: Duration::from_millis(options.pause_ms) };
 
     // Keeping a copy lets the reference reuse its buffers, as the executor will.
     let mut expected = Vec::new();
-    let serial = run.time(&mut Reference, |executed, root| expected.push((executed.clone(), root)));
+    let (serial, _) =
+        run.time(Executor::reference(), |it| expected.push((it.executed.clone(), it.header)));
 
-    let mut executor = Executor::new(options.threads.get());
     let (mut expected, mut equal) = (expected.iter().enumerate(), true);
-    let parallel = run.time(&mut executor, |executed, root| {
+    let (parallel, stats) = run.time(Executor::new(options.threads.get()), |computed| {
         let (block, expected) = expected.next().expect("both sides run every block");
-        if equal && (executed, root) != (&expected.0, expected.1) {
+        if equal && (&computed.executed, computed.header) != (&expected.0, expected.1) {
             eprintln!("the executor differs from the reference, first in block {block}");
             equal = false;
         }
     });
 
-    let stats = executor.stats();
     let share = |count: u64| round(count as f64 / stats.transactions.max(1) as f64, 4);
     Ok(Report {
         transactions: stats.transactions,
@@ -116,35 +119,8 @@ pub fn compare(options: &Options) -> Result<Report> {
     })
 }
 
-trait Side {
-    fn execute(&mut self, state: &mut State, block: Block<'_>) -> Executed;
-    fn root(&mut self, state: &mut State) -> Digest;
-}
-
-struct Reference;
-
-impl Side for Reference {
-    fn execute(&mut self, state: &mut State, block: Block<'_>) -> Executed {
-        reference::execute(state, block)
-    }
-
-    fn root(&mut self, state: &mut State) -> Digest {
-        state.root()
-    }
-}
-
-impl Side for Executor {
-    fn execute(&mut self, state: &mut State, block: Block<'_>) -> Executed {
-        Executor::execute(self, state, block)
-    }
-
-    fn root(&mut self, state: &mut State) -> Digest {
-        Executor::root(self, state)
-    }
-}
-
 struct Run<'a> {
-    chain: &'a Chain,
+    chain: &'a Arc<Chain>,
     blocks: &'a [Vec<Batch>],
     pause: Duration,
 }
@@ -166,50 +142,46 @@ impl Run<'_> {
     }
 
     /// Runs every block. What `inspect` does with each result is not counted.
-    fn time(&self, side: &mut impl Side, mut inspect: impl FnMut(&Executed, Digest)) -> Cost {
-        let mut state = State::genesis(self.chain.genesis());
-        let [mut execution, mut hashing, mut viewing, mut uncounted] = [Duration::ZERO; 4];
-        let (mut position, mut items) = (Position(0), 0);
-        let cpu = ProcessTime::now();
-        let mut arrived = VecDeque::new();
+    fn time(&self, executor: Executor, mut inspect: impl FnMut(&Computed)) -> (Cost, Stats) {
+        let state = State::genesis(self.chain.genesis());
+        let mut execution =
+            Execution::new(self.chain.clone(), 1, state, None).with_executor(executor);
+        let [mut in_all, mut viewing, mut uncounted] = [Duration::ZERO; 3];
+        let (cpu, mut arrived, mut items) = (ProcessTime::now(), VecDeque::new(), 0);
         for number in 0..self.blocks.len() {
             if arrived.is_empty() {
                 let aside = ThreadTime::now();
                 arrived = arrive(&self.blocks[number..]);
                 uncounted += aside.elapsed();
             }
-            let batches = &arrived.pop_front().expect("at least one block arrives");
-            let block = Block { time: Timestamp(0).into(), first_position: position, batches };
-            let start = Instant::now();
-            let (executed, undo) = state.with_undo(|state| side.execute(state, block));
-            let middle = Instant::now();
-            let root = side.root(&mut state);
-            let last = Instant::now();
-            let secrets = state.secrets(batches, &executed.results, &[]);
-            let views_took = last.elapsed();
-            let results = HeightRecord::tree_of(&executed.results, secrets.as_ref()).root();
-            let body = Outline::body(&Bytes::new(), batches, &executed.results);
-            black_box((undo, results, Batch::order_digest(batches), Outline::of(&body).digest()));
-            drop((body, state.tariff_change()));
-            hashing += middle.elapsed() - views_took;
-            execution += middle - start;
-            viewing += views_took;
+            let batches = arrived.pop_front().expect("at least one block arrives");
+            let (job, start) = (Job::of_height(batches, execution.height()), Instant::now());
+            let outputs = execution.run(job);
+            in_all += start.elapsed();
 
-            let aside = ThreadTime::now();
-            position = executed.results.iter().fold(position, |at, r| at + r.outcomes.len() as u64);
+            let (aside, start) = (ThreadTime::now(), Instant::now());
+            let computed = outputs.iter().find_map(|output| match output {
+                Output::Report(report) => report.computed(),
+                Output::Checkpoint(_) => None,
+            });
+            let computed @ Computed { batches, executed, .. } = computed.expect("it has run");
+            black_box(execution.state().secrets(batches, &executed.results, &[]));
+            viewing += start.elapsed();
             items += executed.results.iter().map(|one| one.outcomes.items().len()).sum::<usize>();
-            inspect(&executed, root);
+            inspect(computed);
+            drop(outputs);
             std::thread::sleep(self.pause);
             uncounted += aside.elapsed();
         }
         let each = |time: Duration| round(time.as_nanos() as f64 / items.max(1) as f64, 1);
-        let cpu_ns = each(cpu.elapsed().saturating_sub(uncounted));
-        Cost {
-            execute_ns: each(execution),
-            root_ns: each(hashing),
+        let executing = execution.executor().time_executing();
+        let cost = Cost {
+            execute_ns: each(executing),
+            root_ns: each(in_all - executing),
             views_ns: each(viewing),
-            cpu_ns,
-        }
+            cpu_ns: each(cpu.elapsed().saturating_sub(uncounted)),
+        };
+        (cost, execution.stats())
     }
 }
 

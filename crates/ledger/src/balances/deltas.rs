@@ -4,14 +4,14 @@
 //! in a small direct-mapped table, which costs a few instructions and no branch. Sorting would sum
 //! them all, but costs as much as executing, and saves nothing when the accounts all differ.
 //!
-//! Invariant: each change to a balance takes at most one [`Delta`], and a read takes none.
+//! Invariant: beside 24 kB, each change to a balance takes at most one [`Delta`], and a read none.
 
 use tidewater_types::AccountId;
 
 /// The table stays in the nearest cache.
 const SLOTS: usize = 1024;
 /// The log grows by so many deltas at a time, so it is never copied and has little spare room.
-const CHUNK: usize = 4096;
+const CHUNK: usize = 1024;
 
 /// An amount that was added to one balance, modulo 2^64.
 #[derive(Clone, Copy)]
@@ -22,17 +22,12 @@ pub(crate) struct Delta {
 }
 
 /// The deltas of one partition in one height.
+#[derive(Default)]
 pub(super) struct Deltas {
-    slots: Box<[Delta; SLOTS]>,
+    /// Made with the first chunk, so by the thread that will use it.
+    slots: Vec<Delta>,
     chunk: Vec<Delta>,
     full: Vec<Vec<Delta>>,
-}
-
-impl Default for Deltas {
-    fn default() -> Self {
-        let slots = Box::new([Delta { account: AccountId(0), amount: 0 }; SLOTS]);
-        Self { slots, chunk: Vec::new(), full: Vec::new() }
-    }
 }
 
 impl Deltas {
@@ -52,14 +47,19 @@ impl Deltas {
 
     #[cold]
     fn begin_chunk(&mut self) {
+        self.slots.resize(SLOTS, Delta { account: AccountId(0), amount: 0 });
         let full = std::mem::replace(&mut self.chunk, Vec::with_capacity(CHUNK));
         self.full.extend((!full.is_empty()).then_some(full));
     }
 
-    /// All of them, in no order.
+    /// All of them, in no order. A table that is mostly in use is kept as it is, since reading it
+    /// would fetch it from another core.
     pub fn into_chunks(mut self) -> Vec<Vec<Delta>> {
-        let cached = self.slots.iter().filter(|slot| slot.amount != 0);
-        self.full.push(self.chunk.iter().chain(cached).copied().collect());
+        if self.full.is_empty() && self.chunk.len() < SLOTS / 2 {
+            let cached = self.slots.iter().filter(|slot| slot.amount != 0);
+            return vec![self.chunk.iter().chain(cached).copied().collect()];
+        }
+        self.full.extend([self.chunk, self.slots]);
         self.full
     }
 }

@@ -155,19 +155,22 @@ impl Balances {
     }
 
     /// The root of the balance tree. Each partition's thread hashes shards up to their roots, and
-    /// then each thread hashes a span of the tree above those.
-    pub(crate) fn root(
+    /// then each thread hashes a span of the tree above those. Each first does its `chores`.
+    pub(crate) fn root_beside(
         &mut self,
         threads: &mut impl Threads,
         partitioning: Partitioning,
         hasher: Hasher,
+        chores: impl Fn(usize) + Sync,
     ) -> Digest {
         let shards = self.count.div_ceil(SHARD_ACCOUNTS);
         let span_shards = Tree::span_leaves(shards, partitioning.count());
         self.deal_listed(partitioning);
         {
             let backlog = Backlog::new(partitioning);
-            threads.each(&mut self.partitions(partitioning), |_, partition| {
+            threads.each(&mut self.partitions(partitioning), |index, partition| {
+                partition.offer(&backlog);
+                chores(index);
                 partition.rehash(&backlog, hasher, span_shards);
             });
         }
@@ -255,7 +258,7 @@ impl Balances {
     }
 
     pub(crate) fn rehash(&mut self) {
-        self.root(&mut OneThread, Partitioning::new(1), Hasher::fastest());
+        self.root_beside(&mut OneThread, Partitioning::new(1), Hasher::fastest(), drop);
     }
 
     /// Keeps only the first `count` accounts. None may be written until [`Self::append`].

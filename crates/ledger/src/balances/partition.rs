@@ -35,7 +35,8 @@ impl Partitioning {
         self.deal(shard::number(account)).0
     }
 
-    pub(super) fn count(self) -> usize {
+    #[inline]
+    pub(crate) fn count(self) -> usize {
         self.count as usize
     }
 

@@ -104,13 +104,17 @@ impl<'a> Backlog<'a> {
 const POISONED: &str = "another thread panicked while it held a queue of shards";
 
 impl<'a> Partition<'a> {
+    /// Moves its written shards to `backlog`, which leaves the partition empty.
+    pub(super) fn offer(&mut self, backlog: &Backlog<'a>) {
+        backlog.stock(self.index, self.take_written());
+    }
+
     /// Hashes written leaves and the nodes above them, up to their shards' roots, until none of
-    /// this partition's is left in `backlog`, nor any other's. It leaves the partition empty.
+    /// this partition's is left in `backlog`, nor any other's.
     pub(super) fn rehash(&mut self, backlog: &Backlog<'a>, hasher: Hasher, span_shards: usize) {
         let own = self.index;
         self.work.roots.resize_with(self.partitioning.count(), Vec::new);
         self.work.roots.iter_mut().for_each(Vec::clear);
-        backlog.stock(own, self.take_written());
         let (mut taken, mut from) = (Vec::new(), Some(own));
         while let Some(queue) = from {
             backlog.take(queue, own, &mut taken);
