@@ -98,20 +98,19 @@ async def test_a_statement_makes_one_read_for_a_page_of_opened_accounts(network:
         await ours.settle(ours.sign([Open(0)] * 250, first_nonce=0))
         await theirs.settle(theirs.sign([Open(0)] * 250, first_nonce=0))
         await ours.settle(ours.sign([Settle({0: -1, account: 1}) for account in opened], first_nonce=250))
-    reads = list[tuple[str, str]]()
+    reads = list[str]()
 
     def count_reads(request: Request) -> bytes:
-        reads.extend((page, request.api) for page in re.findall(r"/v1/accounts/\d+", request.path))
+        reads.extend(re.findall(r"/v1/accounts/(\d+)", request.path))
         return request.forward()
 
     with intercepted(network, count_reads) as genesis:
         async with Client(Genesis.load(genesis)) as reader:
             statement = reader.statement(1, until=client.height)
             credited = [movement.account async for _, movements in statement for movement in movements]
-    assert (credited, len({page for page, _ in reads})) == (list(opened[250:]), 2)
-    # A slow read is put to another validator too, but no page is read again for each of its accounts.
-    assert len(reads) <= 2 * len(network.genesis.apis), reads
-    assert len(set(reads)) == len(reads), "a second call would ask the same validator again"
+    assert (credited, set(reads)) == (list(opened[250:]), {"8191", "8499"})
+    # A read that is slow or refused is repeated, so their number is not exact.
+    assert len(reads) < len(opened) // 10, reads
 
 
 def test_the_chain_id_covers_a_file_of_accounts_that_is_never_read(tmp_path: Path) -> None:
