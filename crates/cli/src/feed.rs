@@ -14,15 +14,15 @@ use tidewater_books::{Moment, Time};
 use tidewater_client::{Client, Cursor, Error, Views};
 use tidewater_types::api::Identity;
 use tidewater_types::{CertifiedHeader, Chain, Epoch, Height, Seen, Timestamp, VenueId};
-use tokio::signal::unix::{Signal, SignalKind, signal};
-use tokio::sync::Mutex;
 
 use crate::anchored::Anchored;
 use crate::booking::Booking;
 use crate::epochs;
+use crate::following;
 use crate::operator::history::Reader;
 use crate::output::Failure;
 use crate::progress;
+use crate::signals::signalled;
 use crate::venue::{block_on, with_client};
 use crate::when::When;
 
@@ -104,6 +104,7 @@ impl Feed {
         }
         let (sender, heights) = mpsc::sync_channel(HEIGHTS_AHEAD);
         let witness = sink.witness();
+        witness.iter().for_each(|last| following::note_stored(&last.header));
         let progress = match self.until {
             Some(When::At(Moment::Height(last))) => progress::heights(self.first, Some(last)),
             _ => progress::heights(self.first, None),
@@ -235,21 +236,6 @@ async fn handed_over(chain: &Chain, epoch: Epoch) -> Failure {
     }
 }
 
-/// Waits for SIGTERM or SIGINT. The listeners outlive a feed, so one between two feeds is not lost.
-async fn signalled() -> Result<(), Failure> {
-    static LISTENERS: Mutex<Option<[Signal; 2]>> = Mutex::const_new(None);
-    let listen = |kind| signal(kind).map_err(|error| Failure::new("system", error));
-    let mut listeners = LISTENERS.lock().await;
-    let [terminate, interrupt] = match &mut *listeners {
-        Some(both) => both,
-        none => none.insert([listen(SignalKind::terminate())?, listen(SignalKind::interrupt())?]),
-    };
-    tokio::select! {
-        _ = terminate.recv() => Ok(()),
-        _ = interrupt.recv() => Ok(()),
-    }
-}
-
 /// Like the log itself, this outwaits a chain that is stalled or out of reach.
 async fn wait_for_present(client: &Client) -> Result<Height, Error> {
     loop {
@@ -280,6 +266,7 @@ fn drain(
     progress: &ProgressBar,
 ) -> Result<(), Failure> {
     let (mut due, mut report_at, mut last) = (None, Instant::now() + REPORT_EVERY, None);
+    let mut taken = None;
     loop {
         let wake_at = due.map_or(report_at, |due: Instant| due.min(report_at));
         match heights.recv_timeout(wake_at.saturating_duration_since(Instant::now())) {
@@ -292,6 +279,7 @@ fn drain(
                 sink.take(&record, booked)?;
                 progress.inc(1);
                 last = Some(*record.header());
+                taken = last;
                 due.get_or_insert(Instant::now() + patience);
             }
             Err(RecvTimeoutError::Timeout) => {}
@@ -299,6 +287,7 @@ fn drain(
         }
         if due.take_if(|due| *due <= Instant::now()).is_some() {
             sink.commit()?;
+            taken.iter().for_each(following::note_stored);
         }
         if report_at <= Instant::now() {
             report_at = Instant::now() + REPORT_EVERY;

@@ -8,6 +8,7 @@ mod demo;
 mod epochs;
 mod evidence;
 mod feed;
+mod following;
 mod gateway;
 mod localnet;
 mod migrate;
@@ -16,6 +17,7 @@ mod operator;
 mod output;
 mod progress;
 mod serving;
+mod signals;
 mod status;
 mod venue;
 mod when;
@@ -122,7 +124,12 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    match Command::parse() {
+    let command = Command::parse();
+    // These have validators to stop, and listen from their first moment.
+    if !matches!(command, Command::Demo(_) | Command::Localnet(_) | Command::Node(_)) {
+        signals::end_by_default();
+    }
+    match command {
         Command::Demo(options) => with_local_network(demo::run(&options)),
         Command::Localnet(options) => with_local_network(localnet::run(&options)),
         Command::Submit(options) => venue::submit::run(&options),

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use schemars::JsonSchema;
 use serde::Serialize;
-use tidewater_node::{FileError, printable};
+use tidewater_node::{FileError, last_line, printable};
 use tidewater_store::StoreError;
 use tidewater_types::SigningError;
 
@@ -64,7 +64,7 @@ impl Format {
             (Ok(report), true) => writeln!(out, "{}", json(report)),
             (Err(Failure { code, message, .. }), false) => {
                 let lines = Vec::from_iter(message.split('\n').map(printable));
-                writeln!(io::stderr(), "error[{code}]: {}", lines.join("\n"))
+                io::stderr().write_all(last_line(code, &lines.join("\n")).as_bytes())
             }
             (Err(failure), true) => writeln!(out, r#"{{"error":{}}}"#, json(failure)),
         };

@@ -10,13 +10,20 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
+use axum::http::Request;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
 use axum::serve::Listener;
 use bytes::Bytes;
+use futures_util::{TryStreamExt, stream};
 use http_body_util::BodyExt;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
+use prometheus_client::encoding::text;
+use prometheus_client::registry::Registry;
 use rustix::process::{Resource, getrlimit};
 use tidewater_api::Lingering;
 use tokio::net::{TcpListener, TcpStream};
@@ -28,6 +35,8 @@ const MOST_CONNECTIONS: u64 = 16_384;
 const KEPT_DESCRIPTORS: u64 = 400;
 /// How often to look for an idle connection while all are busy.
 const LOOK_AGAIN: Duration = Duration::from_millis(100);
+/// The longest pause in an upload. One that never ended would keep its connection and its memory.
+const UPLOAD_PATIENCE: Duration = Duration::from_secs(60);
 
 pub async fn serve(mut listener: TcpListener, router: Router) -> Infallible {
     tidewater_node::raise_file_limit();
@@ -50,6 +59,22 @@ pub async fn serve(mut listener: TcpListener, router: Router) -> Infallible {
             drop(place);
         });
     }
+}
+
+/// The answer to a scrape by Prometheus.
+pub fn metrics_page(registry: &Registry) -> impl IntoResponse + use<> {
+    let mut page = String::new();
+    text::encode(&mut page, registry).expect("a string takes any text");
+    ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], page)
+}
+
+/// The same body, which fails once nothing has come for [`UPLOAD_PATIENCE`].
+fn impatient(body: Body) -> Body {
+    let stalled = |_| axum::Error::new(format!("nothing has come for {UPLOAD_PATIENCE:?}"));
+    Body::from_stream(stream::try_unfold(body.into_data_stream(), move |mut rest| async move {
+        let piece = timeout(UPLOAD_PATIENCE, rest.try_next()).await.map_err(stalled)??;
+        Ok::<_, axum::Error>(piece.map(|piece| (piece, rest)))
+    }))
 }
 
 /// What closes each connection that has no request under way, in the order in which they go.
@@ -144,7 +169,8 @@ impl Connection {
     async fn converse(self: Arc<Self>, socket: TcpStream, router: Router) {
         _ = socket.set_nodelay(true);
         let router = TowerToHyperService::new(router);
-        let service = service_fn(|request| {
+        let service = service_fn(|request: Request<_>| {
+            let request = request.map(Body::new).map(impatient);
             let (answering, response) = (self.begin(Stage::Answering), router.call(request));
             async move {
                 let Ok(response) = response.await;
@@ -180,5 +206,27 @@ impl Drop for UnderWay {
 impl AsRef<[u8]> for Unsent {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::body::to_bytes;
+    use futures_util::StreamExt;
+
+    use super::*;
+
+    fn upload(pauses_s: &'static [u64]) -> Body {
+        impatient(Body::from_stream(stream::iter(pauses_s).then(async |&pause| {
+            tokio::time::sleep(Duration::from_secs(pause)).await;
+            Ok::<_, Infallible>("line\n")
+        })))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_upload_is_whole_and_one_that_stops_is_an_error() {
+        assert_eq!(to_bytes(upload(&[50; 9]), usize::MAX).await.unwrap(), "line\n".repeat(9));
+        let stopped = to_bytes(upload(&[0, 70]), usize::MAX).await.unwrap_err();
+        assert_eq!(stopped.to_string(), "nothing has come for 60s");
     }
 }

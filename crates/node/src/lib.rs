@@ -19,7 +19,7 @@ mod threads;
 
 pub use clock::wall_clock;
 pub use error::NodeError;
-pub use logging::{start_logging, start_logging_to, with_queued_log};
+pub use logging::{last_line, start_logging, start_logging_to, with_queued_log};
 pub use node::{FastSignatures, Node, store_options};
 pub use participant::Participant;
 pub use port::raise_file_limit;

@@ -8,11 +8,14 @@ use std::io::{self, IsTerminal, Write, stderr};
 use std::panic::{self, PanicHookInfo};
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::Duration;
-use std::{mem, thread};
+use std::{env, mem, thread};
 
+use serde_json::json;
 use tracing::{Dispatch, Level, dispatcher};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::fmt::MakeWriter;
+use tracing_subscriber::fmt::format::Writer;
+use tracing_subscriber::fmt::time::{FormatTime, SystemTime};
 use tracing_subscriber::prelude::*;
 
 use crate::NodeError;
@@ -31,21 +34,33 @@ pub fn start_logging() {
 
 /// The same, through something that wraps standard error.
 pub fn start_logging_to<W: Write + 'static>(writer: fn() -> W) {
-    log_to(writer).init();
+    start(log_to(writer));
+}
+
+/// The line with which a program that has failed ends its log, in the log's format.
+pub fn last_line(code: &str, message: &str) -> String {
+    if !is_json() {
+        return format!("error[{code}]: {message}\n");
+    }
+    let mut timestamp = String::new();
+    SystemTime.format_time(&mut Writer::new(&mut timestamp)).expect("a string takes any text");
+    let line =
+        json!({ "timestamp": timestamp, "level": "ERROR", "code": code, "message": message });
+    format!("{line}\n")
 }
 
 /// Runs a validator with such a log, but drops the oldest lines when the reader is far behind.
 /// If `run` fails, its error is the last line. The process must then exit.
 pub fn with_queued_log(run: impl FnOnce() -> Result<(), NodeError>) -> Result<(), NodeError> {
     static QUEUE: Queue = Queue::new();
-    let last_line = |error: &NodeError| format!("error[{}]: {error}\n", error.code());
+    let last_line = |error: &NodeError| last_line(error.code(), &error.to_string());
     let write = || dispatcher::with_default(&log_to(stderr), || QUEUE.write_to(stderr()));
     if let Err(error) = thread::Builder::new().name("stderr".into()).spawn(write) {
         let error = NodeError::System(error);
         let _ = stderr().write_all(last_line(&error).as_bytes());
         return Err(error);
     }
-    log_to(|| &QUEUE).init();
+    start(log_to(|| &QUEUE));
     // The usual hook would wait for the reader, and so keep a broken validator from ending.
     panic::set_hook(Box::new(|panic| {
         QUEUE.push_and_drain(describe(panic).into());
@@ -60,11 +75,44 @@ pub fn with_queued_log(run: impl FnOnce() -> Result<(), NodeError>) -> Result<()
     ending
 }
 
+fn start(log: Dispatch) {
+    log.init();
+    for part in chosen_filter().1 {
+        tracing::warn!(
+            "TIDEWATER_LOG's {part:?} is neither a level nor TARGET=LEVEL, and is ignored"
+        );
+    }
+}
+
+fn is_json() -> bool {
+    env::var("TIDEWATER_LOG_FORMAT").is_ok_and(|format| format.trim().eq_ignore_ascii_case("json"))
+}
+
+fn chosen_filter() -> (Targets, Vec<String>) {
+    parse_filter(&env::var("TIDEWATER_LOG").unwrap_or_default())
+}
+
+/// Also gives the parts that mean nothing. The library would take a misspelt level for a target,
+/// and silence everything else.
+fn parse_filter(text: &str) -> (Targets, Vec<String>) {
+    let (mut filter, mut ignored) = (Targets::new().with_default(Level::INFO), Vec::new());
+    for part in text.split(',').map(str::trim).filter(|part| !part.is_empty()) {
+        let (target, level) = part.split_once('=').unwrap_or(("", part));
+        let level = level.trim().to_lowercase().replace("warning", "warn");
+        match (target.trim(), level.parse::<LevelFilter>().ok().filter(|_| !level.is_empty())) {
+            ("", Some(level)) => filter = filter.with_default(level),
+            (target, Some(level)) => filter = filter.with_target(target, level),
+            (_, None) => ignored.push(part.into()),
+        }
+    }
+    (filter, ignored)
+}
+
 fn log_to(writer: impl for<'a> MakeWriter<'a> + Send + Sync + 'static) -> Dispatch {
-    let chosen = std::env::var("TIDEWATER_LOG").ok().and_then(|filter| filter.parse().ok());
-    let filter = without_callers_lines(chosen.unwrap_or(Targets::new().with_default(Level::INFO)));
-    let lines = tracing_subscriber::fmt::layer().with_writer(writer);
-    let lines = if std::env::var("TIDEWATER_LOG_FORMAT").is_ok_and(|format| format == "json") {
+    let filter = without_callers_lines(chosen_filter().0);
+    // The library would report a failed write on standard error, and panic when that failed too.
+    let lines = tracing_subscriber::fmt::layer().log_internal_errors(false).with_writer(writer);
+    let lines = if is_json() {
         lines.json().flatten_event(true).boxed()
     } else {
         lines.with_ansi(stderr().is_terminal()).boxed()
@@ -83,7 +131,9 @@ fn without_callers_lines(chosen: Targets) -> Targets {
 fn describe(panic: &PanicHookInfo) -> String {
     let (thread, trace) = (thread::current(), Backtrace::capture());
     let what = format!("thread '{}' {panic}\n", thread.name().unwrap_or("<unnamed>"));
-    if trace.status() == BacktraceStatus::Captured { format!("{what}{trace}") } else { what }
+    let what =
+        if trace.status() == BacktraceStatus::Captured { format!("{what}{trace}") } else { what };
+    if is_json() { last_line("panic", what.trim_end()) } else { what }
 }
 
 /// Lines on their way to the one thread that writes them. The lock is never held across a write.
@@ -205,5 +255,21 @@ impl Write for &Queue {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_slip_in_a_filter_silences_warnings() {
+        for text in ["", "warning", "INFO ", "info, store=debug", "store=debug", "verbose", "a="] {
+            assert!(parse_filter(text).0.would_enable("node", &Level::WARN), "{text:?}");
+        }
+        let (filter, ignored) = parse_filter("error, store = debug, verbose, api=loud");
+        assert!(filter.would_enable("store", &Level::DEBUG));
+        assert!(!filter.would_enable("node", &Level::WARN));
+        assert_eq!(ignored, ["verbose", "api=loud"]);
     }
 }

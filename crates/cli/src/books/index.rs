@@ -18,6 +18,7 @@ use super::Where;
 use crate::booking::Booking;
 use crate::epochs::leads_on;
 use crate::feed::{Feed, Sink, across_hand_overs};
+use crate::following::Metrics;
 use crate::operator::history::{Reader, follow_epochs};
 use crate::output::{Failure, Format};
 use crate::progress::{self, start_logging};
@@ -53,6 +54,8 @@ pub struct Options {
     #[arg(long, value_name = "ROWS", default_value_t = Settings::PERIOD_ROWS)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..1 << 32))]
     period_rows: u64,
+    #[command(flatten)]
+    metrics: Metrics,
     #[command(flatten)]
     format: Format,
 }
@@ -101,6 +104,7 @@ fn index(options: &Options) -> Result<Ending, Failure> {
 
 fn index_chain(options: &Options, chain: Arc<Chain>) -> Result<Ending, Failure> {
     let identity = options.caller.identity(&chain)?;
+    options.metrics.serve(identity.as_ref())?;
     options.history.iter().try_for_each(|folder| follow_epochs(folder, &chain))?;
     across_hand_overs(&chain, &identity, || {
         index_known_epochs(options, chain.clone(), identity.clone())

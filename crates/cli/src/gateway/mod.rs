@@ -18,6 +18,7 @@ mod reply;
 mod shelf;
 mod trades;
 
+use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -35,7 +36,6 @@ use tidewater_types::api::Identity;
 use tidewater_types::{Chain, Nonce, VenueId};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
-use tokio::signal::unix::{SignalKind, signal};
 
 use self::guard::Token;
 use self::reply::Parameters;
@@ -160,13 +160,16 @@ async fn serve(options: &Options) -> Result<(), Failure> {
         health: Default::default(),
     });
     tokio::spawn(health::keep_judging(gateway.clone()));
-    let mut terminate = signal(SignalKind::terminate()).map_err(system)?;
-    let mut interrupt = signal(SignalKind::interrupt()).map_err(system)?;
-    println!("venue {id}, with the token in {}, is at http://{address}", token_file.display());
+    let serving = async {
+        let file = token_file.display();
+        // It must serve even if nobody can read this.
+        _ = writeln!(io::stdout(), "venue {id}, with the token in {file}, is at http://{address}");
+        crate::serving::serve(listener, routes(gateway)).await
+    };
     tokio::select! {
-        never = crate::serving::serve(listener, routes(gateway)) => match never {},
-        _ = terminate.recv() => Ok(()),
-        _ = interrupt.recv() => Ok(()),
+        biased;
+        signalled = crate::signals::signalled() => signalled,
+        never = serving => match never {},
     }
 }
 

@@ -68,7 +68,7 @@ fn child(lines: u64, ending: &str) -> Child {
 
 /// Checks that each of the lines is there, in order, or is counted where it is missing. Returns how
 /// many are missing, and what follows them all.
-fn account_for(lines: u64, log: &str) -> (u64, Vec<&str>) {
+fn account_for(lines: u64, log: &str) -> (u64, Vec<String>) {
     let (mut log, mut next, mut missing) = (log.lines(), 0, 0);
     while next < lines {
         let line: serde_json::Value = serde_json::from_str(log.next().unwrap()).unwrap();
@@ -78,7 +78,11 @@ fn account_for(lines: u64, log: &str) -> (u64, Vec<&str>) {
         missing += dropped.unwrap_or(0);
     }
     assert_eq!(next, lines);
-    (missing, log.collect())
+    let tell = |line| {
+        let line: serde_json::Value = serde_json::from_str(line).unwrap();
+        format!("error[{}]: {}", line["code"].as_str().unwrap(), line["message"].as_str().unwrap())
+    };
+    (missing, log.map(tell).collect())
 }
 
 fn log_of(child: Child) -> String {
@@ -102,11 +106,12 @@ fn status_of(mut child: Child) -> Option<i32> {
 #[test]
 fn a_reader_gets_every_line_in_order_and_then_the_ending() {
     assert_eq!(account_for(300, &log_of(child(300, "stop"))), (0, vec![]));
-    assert_eq!(account_for(300, &log_of(child(300, "error"))), (0, vec![&*last_line()]));
+    assert_eq!(account_for(300, &log_of(child(300, "error"))), (0, vec![last_line()]));
 
     let log = log_of(child(300, "panic"));
     let (0, rest) = account_for(300, &log) else { panic!("{log}") };
-    assert!(rest[0].starts_with("thread 'one' panicked at") && rest[1..] == ["why"], "{rest:?}");
+    let [told] = &rest[..] else { panic!("{rest:?}") };
+    assert!(told.starts_with("error[panic]: thread 'one' panicked at") && told.ends_with("\nwhy"));
 }
 
 #[test]
@@ -133,7 +138,7 @@ fn it_also_gets_the_panic_though_other_threads_go_on_logging() {
     while child.stderr.as_mut().unwrap().take(16 << 10).read_to_string(&mut log).unwrap() > 0 {
         thread::sleep(Duration::from_millis(100));
     }
-    assert!(log.contains("thread 'one' panicked at") && log.contains("\nwhy\n"));
+    assert!(log.contains("thread 'one' panicked at") && log.contains(r#"\nwhy""#));
     assert_eq!(status_of(child), Some(ABORTED));
 }
 

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::{fmt, vec};
 
 use tidewater_settings::{create_folder, create_private, load_epochs, save_epochs};
+use tidewater_store::folders_lock;
 use tidewater_types::api::{Frames, put_frame};
 use tidewater_types::protocol::MAX_HEIGHT_WEIGHT;
 use tidewater_types::{
@@ -234,8 +235,7 @@ impl OpenFile {
 /// The one writer of a folder. It needs only the newest file to be there.
 pub struct Writer {
     folder: PathBuf,
-    /// The folder itself, locked.
-    handle: File,
+    _lock: File,
     next: Height,
     /// The digest that the next height must name, if the height before is known.
     previous: Option<Digest>,
@@ -256,9 +256,9 @@ struct Draft {
 impl Writer {
     /// Goes on after the folder's last height. An empty one starts at `first`.
     pub fn open(folder: &Path, chain: &Arc<Chain>, first: Height) -> Result<Self, Failure> {
-        let handle = create_folder(folder, 0o700).and_then(|()| File::open(folder));
-        let handle = handle.map_err(|error| cannot_write(folder, error))?;
-        if handle.try_lock().is_err() {
+        let lock = create_folder(folder, 0o700).and_then(|()| folders_lock(folder));
+        let _lock = lock.map_err(|error| cannot_write(folder, error))?;
+        if _lock.try_lock().is_err() {
             let message =
                 format!("another export is writing to {}; stop it first", folder.display());
             return Err(Failure::new("history_locked", message));
@@ -271,7 +271,7 @@ impl Writer {
         let opened_at = newest.map(|last| last.certified().clone());
         let previous = opened_at.as_ref().map(|last| last.header.digest());
         let next = last.map_or(first, |last| last + 1);
-        Ok(Self { folder: folder.into(), handle, next, previous, opened_at, viewer, draft: None })
+        Ok(Self { folder: folder.into(), _lock, next, previous, opened_at, viewer, draft: None })
     }
 
     /// The height that it needs next.
@@ -309,7 +309,7 @@ impl Writer {
         fs::create_dir_all(part)?;
         fs::rename(self.folder.join(UNFINISHED), &path)?;
         File::open(part)?.sync_all()?;
-        self.handle.sync_all()
+        File::open(&self.folder)?.sync_all()
     }
 }
 

@@ -24,6 +24,7 @@ use super::setup::validator_of;
 use crate::anchored::Anchored;
 use crate::epochs::leads_on;
 use crate::feed::{Feed, Sink, across_hand_overs};
+use crate::following::Metrics;
 use crate::output::{Failure, Format};
 use crate::progress::{self, start_logging};
 use crate::venue::{Caller, Genesis};
@@ -56,6 +57,8 @@ pub struct Export {
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     #[arg(value_parser = clap::value_parser!(u64).range(..=86_400))]
     file_seconds: u64,
+    #[command(flatten)]
+    metrics: Metrics,
     #[command(flatten)]
     format: Format,
 }
@@ -100,6 +103,7 @@ pub fn run(step: &Step) -> ExitCode {
 fn export(options: &Export) -> Result<Exported, Failure> {
     let chain = options.genesis.load()?;
     let identity = options.caller.identity(&chain)?;
+    options.metrics.serve(identity.as_ref())?;
     across_hand_overs(&chain, &identity, || {
         export_known_epochs(options, chain.clone(), identity.clone())
     })

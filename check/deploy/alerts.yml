@@ -1,0 +1,18 @@
+# At Prometheus's default interval. Time begins at 0.
+rule_files: [../../deploy/follower-alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="tidewater-follower", instance="restarted"}', values: 1x16 0 1x3 }
+      - { series: 'up{job="tidewater-follower", instance="looping"}', values: 1x8 0 0 1 0 0 1 0 0 1 0 0 1 }
+      - { series: 'tidewater_follower_height_timestamp_seconds{instance="current"}', values: -60+60x20 }
+      - { series: 'tidewater_follower_height_timestamp_seconds{instance="stuck"}', values: 0x20 }
+      - { series: 'tidewater_follower_key_expiry_timestamp_seconds{instance="fresh"}', values: 2592000x20 }
+      - { series: 'tidewater_follower_key_expiry_timestamp_seconds{instance="old"}', values: 500000x20 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="FollowerDown", instance="looping"}', value: 1 }
+          - { labels: '{alertname="FollowerBehind", instance="stuck"}', value: 1 }
+          - { labels: '{alertname="ReadKeyExpires", instance="old"}', value: 1 }
