@@ -23,8 +23,9 @@ use crate::{Books, Error, Leap, Location, Moment, Time, hand_overs, schema, whol
 /// Balances are brought forward once there have been this many rows for each account. That bounds
 /// both what they add to the books, and the entries that must be read to find a balance.
 const ROWS_FOR_EACH_BROUGHT_FORWARD: u64 = 8;
-/// Rows are committed unasked once there are this many, which take about 50 MB.
-const MOST_PENDING_ROWS: usize = 1 << 19;
+/// Rows are committed unasked once there are this many, which take about 100 MB. A whole
+/// period in one commit is quickest, since its entries are then added in the order of their key.
+const MOST_PENDING_ROWS: usize = Settings::PERIOD_ROWS as usize;
 
 /// What is fixed when books are started.
 #[derive(Clone, Copy, Debug)]

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::iter::Peekable;
+use std::thread;
 
 use tidewater_client::{Cause, for_each_movement_by_trade};
 use tidewater_types::{
@@ -285,11 +286,15 @@ impl Rows {
         database.insert("accounts", &self.accounts)?;
         database.insert("asset_runs", &self.asset_runs)?;
         database.insert("heights", &self.heights)?;
-        database.insert("transactions", &self.transactions)?;
-        database.insert("trades", &self.trades)?;
+        thread::scope(|scope| {
+            // In the order of their key, so that the database passes over the period's pages once.
+            scope.spawn(|| {
+                self.entries.sort_unstable_by_key(|it| (it.account, it.position, it.line))
+            });
+            database.insert("transactions", &self.transactions)?;
+            database.insert("trades", &self.trades)
+        })?;
         self.failures.write(database, period)?;
-        // In the order of their key, so that the database passes over the period's pages once.
-        self.entries.sort_unstable_by_key(|entry| (entry.account, entry.position, entry.line));
         let row = |&Entry { account, position, line, trade, amount, balance, cause }: &Entry| {
             row![period, account.0, position, line, amount, balance, cause.name(), trade]
         };
