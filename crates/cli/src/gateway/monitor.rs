@@ -6,10 +6,9 @@ use std::time::{Duration, Instant};
 
 use axum::extract::{MatchedPath, Request};
 use axum::http::Method;
-use axum::http::header::CONTENT_TYPE;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use prometheus_client::encoding::{EncodeLabelSet, text};
+use prometheus_client::encoding::EncodeLabelSet;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::Histogram;
@@ -86,7 +85,5 @@ pub async fn metrics(gateway: Shared) -> impl IntoResponse {
         registry.register("on_hold", "1 while its venue must reopen", flag(is_held));
     }
     registry.register("verified_height", "The highest height that it has verified", height);
-    let mut page = String::new();
-    text::encode(&mut page, &registry).expect("a string takes any text");
-    ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], page)
+    crate::serving::metrics_page(&registry)
 }
