@@ -103,9 +103,7 @@ def test_the_four_pods_settle_keep_books_and_come_back(chain: WithAPod) -> None:
         assert terminate(validator) == 0
         validator = chain.pod("validator").start()
 
-    assert "1014" in json.dumps(
-        answer_in(index, "books", "balances", 0)
-    )
+    assert "1014" in json.dumps(answer_in(index, "books", "balances", 0))
     until("it is ready", lambda: page(7401, "/health"))
     assert terminate(validator) == 0
     assert all(json.loads(line)["level"] for line in chain.read("pods.log").splitlines())

@@ -2,9 +2,8 @@
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::thread::JoinHandle;
 use std::time::{Duration, Instant, SystemTime};
-use std::{io, mem, thread};
+use std::{io, thread};
 
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE;
@@ -20,13 +19,10 @@ const WRITER_SETTINGS: &str = "
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
     PRAGMA cache_size = -131072;
-    PRAGMA wal_autocheckpoint = 14000;
+    PRAGMA wal_autocheckpoint = 8192;
     PRAGMA journal_size_limit = 268435456;";
 /// One statement for many rows keeps its place in the B-tree from each row to the next.
 const ROWS_AT_ONCE: usize = 64;
-/// A commit of this many rows is worth copying from the log at once. Smaller ones rewrite each
-/// other's pages.
-const LARGE_COMMIT_ROWS: usize = 1 << 18;
 
 pub(super) struct Sqlite {
     connection: Connection,
@@ -34,8 +30,6 @@ pub(super) struct Sqlite {
     path: PathBuf,
     writers_lock: Option<File>,
     has_committed: bool,
-    uncommitted_rows: usize,
-    copying: Option<JoinHandle<()>>,
     /// When the file was last changed, if it is being read with no log and so with no lock.
     frozen_at: Option<SystemTime>,
 }
@@ -53,15 +47,8 @@ impl Sqlite {
         };
         connection.busy_timeout(LOCK_PATIENCE)?;
         let path = path.canonicalize().map_err(|why| unusable(&path, why))?;
-        let mut this = Self {
-            connection,
-            path,
-            writers_lock: None,
-            has_committed: false,
-            uncommitted_rows: 0,
-            copying: None,
-            frozen_at: None,
-        };
+        let mut this =
+            Self { connection, path, writers_lock: None, has_committed: false, frozen_at: None };
         if access == Access::Write {
             this.writers_lock = Some(lock(&this.path)?);
             // This keeps the log's files, which a user who may only read cannot make.
@@ -101,22 +88,6 @@ impl Sqlite {
         Connection::open_with_flags(format!("file:{path}?immutable=1"), flags)
     }
 
-    /// Copies the log into the main file while the next rows are added. If that fails, the writer's
-    /// own checkpoint does it, and reports why it cannot.
-    fn copy_log_aside(&mut self) {
-        let path = self.path.clone();
-        let copy = move || {
-            let other = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
-            other.set_db_config(SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
-            other.execute_batch("PRAGMA wal_checkpoint(PASSIVE)")
-        };
-        self.copying = thread::Builder::new().spawn(move || drop(copy())).ok();
-    }
-
-    fn finish_copying(&mut self) {
-        _ = self.copying.take().map(JoinHandle::join);
-    }
-
     fn query(&self, sql: &str, parameters: &[Value], visit: Visit<'_>) -> Result<(), Error> {
         let mut statement = self.connection.prepare_cached(&sql.replace('$', "?"))?;
         let mut values = vec![Value::Null; statement.column_count()];
@@ -139,7 +110,6 @@ impl Drop for Sqlite {
     /// A writer empties the log into the main file, unless someone is reading. One that has refused
     /// the books leaves both as they are, since the log may be another file's.
     fn drop(&mut self) {
-        self.finish_copying();
         if self.has_committed {
             _ = self.connection.execute_batch("ROLLBACK");
             _ = self.connection.busy_timeout(Duration::ZERO);
@@ -200,23 +170,15 @@ impl Database for Sqlite {
         if self.frozen_at.is_some() && self.has_log() {
             *self = Self::open(&self.path, Access::Read)?;
         }
-        if sql == "COMMIT" {
-            // Or the checkpoint by which a long log starts again might always find another running.
-            self.finish_copying();
-        }
         let answered = self.query(sql, parameters, visit);
         if self.frozen_at.is_some() && self.frozen_at != Some(self.changed_at()?) {
             return Err(Error::Database("it changed while it was read; ask again".into()));
         }
         self.has_committed |= sql == "COMMIT";
-        if sql == "COMMIT" && mem::take(&mut self.uncommitted_rows) >= LARGE_COMMIT_ROWS {
-            self.copy_log_aside();
-        }
         answered
     }
 
     fn append(&mut self, table: &str, width: usize, values: &[Value]) -> Result<(), Error> {
-        self.uncommitted_rows += values.len() / width;
         // Where the key is the row's own id, SQLite copies each page that a statement of many rows
         // changes, to be able to undo it. With this table's index that is a page for each row.
         let at_once = if table == "transactions" { 1 } else { ROWS_AT_ONCE };
