@@ -24,8 +24,9 @@ class WithAPod(Harbour):
 
     def make_validator(self, v: int) -> None:
         if v < 3:
-            return super().make_validator(v)
-        self.run("keygen", "validator", "v3", "--address", "127.0.0.1:7400", "--api", "127.0.0.1:7401")
+            super().make_validator(v)
+        else:
+            self.run("keygen", "validator", "v3", "--address", "127.0.0.1:7400", "--api", "127.0.0.1:7401")
 
     def pod(self, manifest: str) -> Pod:
         return Pod(manifest, self.home, self.program)
