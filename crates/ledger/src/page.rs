@@ -10,11 +10,11 @@ use tidewater_types::state::{Profile, ProfileRun};
 use tidewater_types::{DecodeError, MoreKeepers, Reader, Wire};
 
 use crate::common::Common;
+use crate::prefetch;
 
 /// Runs of profiles, each different from the one before.
 #[derive(Clone, PartialEq)]
 pub(crate) struct Page {
-    /// Most pages have one run, and it is read without following another pointer.
     first: Profile,
     /// Where each later run starts.
     starts: Starts,
@@ -226,7 +226,21 @@ impl Page {
         common.get(self.slots[self.starts.rank(start) - own - 1])
     }
 
-    /// The same, unless the profile is [`Common`].
+    /// Starts loading what [`Self::get`] reads first. It follows no pointer.
+    #[inline]
+    pub fn prefetch(&self, offset: usize) {
+        prefetch(&self.slots);
+        prefetch(&self.starts.bits[offset / 64]);
+        prefetch(&self.starts.before[offset / 64]);
+    }
+
+    /// The profile of all its accounts, if it is full and they are alike.
+    pub fn only_profile(&self) -> Option<&Profile> {
+        let is_uniform = self.len == PAGE_ACCOUNTS && self.own.is_empty() && self.slots.is_empty();
+        is_uniform.then_some(&self.first)
+    }
+
+    /// The same as [`Self::get`], unless the profile is [`Common`].
     pub fn get_own(&self, offset: usize) -> Option<&Profile> {
         let Some(start) = self.starts.latest(offset) else { return Some(&self.first) };
         self.own_starts.contains(start).then(|| &self.own[self.own_starts.rank(start) - 1])

@@ -458,15 +458,7 @@ impl TransactionRef<'_> {
             Self::Restrict { to: Restriction::Pledged(pledge), .. } if pledge.disputed => {
                 "only a restart makes a pledge `disputed`"
             }
-            Self::Settle(postings) if !(2..=MAX_POSTINGS).contains(&postings.len()) => {
-                "a settle needs 2 to 16,384 postings"
-            }
-            Self::Settle(postings) if postings.iter().any(|p| matches!(p.delta, 0 | i64::MIN)) => {
-                "a delta must be non-zero and below 2^63 in size"
-            }
-            Self::Settle(postings) if repeats_an_account(postings) => {
-                "a settle may name each account once"
-            }
+            Self::Settle(postings) => return check_settle(postings),
             Self::Sweep { from, to, .. } if from == to => "a sweep needs two different accounts",
             Self::Sweep { keep, .. } if keep < 0 => "a sweep cannot keep a negative amount",
             Self::Funder { account, from } if from == Some(account) => {
@@ -488,16 +480,27 @@ impl TransactionRef<'_> {
     }
 }
 
-#[inline]
-fn repeats_an_account(postings: &[Posting]) -> bool {
-    // Accounts whose numbers differ in their last six bits differ, and in most settles all do.
-    let (mut seen, mut seen_twice) = (0u64, 0);
+/// [`Transaction::check`] for a `settle`. A validator runs it up to three times on each, so one pass
+/// with no branch clears nearly all.
+#[inline(always)]
+pub(crate) fn check_settle(postings: &[Posting]) -> Result<(), Malformed> {
+    let (mut seen, mut seen_twice, mut has_bad_delta) = (0u64, 0, false);
     for posting in postings {
+        // Accounts whose numbers differ in their last six bits differ, and in most settles all do.
         let bit = 1 << (posting.account.0 % 64);
         seen_twice |= seen & bit;
         seen |= bit;
+        has_bad_delta |= matches!(posting.delta, 0 | i64::MIN);
     }
-    seen_twice != 0 && compare_accounts(postings)
+    if !(2..=MAX_POSTINGS).contains(&postings.len()) {
+        Err(Malformed("a settle needs 2 to 16,384 postings"))
+    } else if has_bad_delta {
+        Err(Malformed("a delta must be non-zero and below 2^63 in size"))
+    } else if seen_twice != 0 && compare_accounts(postings) {
+        Err(Malformed("a settle may name each account once"))
+    } else {
+        Ok(())
+    }
 }
 
 /// Whether any two postings have one account.

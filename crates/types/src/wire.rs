@@ -179,7 +179,8 @@ impl<'a> Reader<'a> {
     /// Reads the next byte if it is `byte`, and says whether it was.
     #[inline]
     pub fn skips(&mut self, byte: u8) -> bool {
-        self.rest.strip_prefix(&[byte]).map(|rest| self.rest = rest).is_some()
+        let rest = self.rest.split_first().filter(|(first, _)| **first == byte);
+        rest.map(|(_, rest)| self.rest = rest).is_some()
     }
 }
 
