@@ -372,7 +372,7 @@ mod tests {
         let lens = [1, 2, 3, 7, PAGE_ACCOUNTS];
         for (len, kinds) in lens.into_iter().flat_map(|len| [3, 20, 1 << 20].map(|it| (len, it))) {
             let mut common = Common::default();
-            for nth in 0..=u16::MAX - 2 {
+            for nth in 0..Common::NO_SLOT - 2 {
                 common.slot_of_plain(AssetId(nth), VenueId(u16::MAX));
             }
             let (mut page, mut list) = (Page::uniform(len, funded(0)), vec![funded(0); len]);

@@ -86,7 +86,7 @@ impl Keepers {
     pub fn extend(&mut self) -> MoreKeepers<'_> {
         let first = self.count - self.count % PAGE_ACCOUNTS;
         let page = (first..self.count).map(|id| self.get(AccountId(id as u32))).collect();
-        MoreKeepers { keepers: self, page, pages_of: Vec::new(), listed: Vec::new() }
+        MoreKeepers { keepers: self, page, pages_of: Vec::new() }
     }
 
     /// The pages from `first` on in which `venue` keeps anything, in rising order.
@@ -123,25 +123,20 @@ pub struct MoreKeepers<'a> {
     page: Vec<Kept>,
     /// For each venue, the pages of the last volume in which it has gained an account.
     pages_of: Vec<u32>,
-    /// The venues that have any.
-    listed: Vec<VenueId>,
 }
 
 impl MoreKeepers<'_> {
     /// Adds the next `count` accounts, which are of one page. [`Keepers::pages_from`] passes over
     /// them unless they `are_listed`.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, count: usize, kept: Kept, are_listed: bool) {
         let venue = kept.0;
         if are_listed {
             if self.pages_of.len() <= venue.index() {
                 self.pages_of.resize(venue.index() + 1, 0);
             }
-            let pages = &mut self.pages_of[venue.index()];
-            if *pages == 0 {
-                self.listed.push(venue);
-            }
-            *pages |= 1 << (self.keepers.count / PAGE_ACCOUNTS % VOLUME_PAGES);
+            let page = self.keepers.count / PAGE_ACCOUNTS % VOLUME_PAGES;
+            self.pages_of[venue.index()] |= 1 << page;
         }
         match count {
             1 => self.page.push(kept),
@@ -168,10 +163,8 @@ impl MoreKeepers<'_> {
     fn list_volume(&mut self) {
         let Keepers { count, pages_of, .. } = self.keepers;
         pages_of.resize_with(pages_of.len().max(self.pages_of.len()), Arc::default);
-        for venue in self.listed.drain(..) {
-            let volume = ((*count - 1) / VOLUME_ACCOUNTS) as u32;
-            let new = std::mem::take(&mut self.pages_of[venue.index()]);
-            let volumes = &mut pages_of[venue.index()];
+        for (volumes, new) in pages_of.iter_mut().zip(&mut self.pages_of).filter(|it| *it.1 != 0) {
+            let (volume, new) = (((*count - 1) / VOLUME_ACCOUNTS) as u32, std::mem::take(new));
             let old = volumes.last().filter(|last| last.0 == volume).map_or(0, |last| last.1);
             if old | new != old {
                 let volumes = Arc::make_mut(volumes);
