@@ -34,8 +34,34 @@ impl Outline {
 
     /// The outline of a body.
     pub fn of(body: &[u8]) -> Self {
-        let chunks = body.chunks(Self::CHUNK_BYTES).map(|chunk| CHUNK.hash(chunk)).collect();
-        Self { length: body.len() as u64, chunks }
+        let mut outline = Self { length: 0, chunks: Vec::new() };
+        outline.add(body);
+        outline
+    }
+
+    /// The outline of the [body](Self::body) of these parts. That is never held whole, so each chunk
+    /// is hashed while it is in the cache.
+    pub fn of_parts(resume: &bytes::Bytes, batches: &[Batch], results: &[BatchResult]) -> Self {
+        let (mut outline, mut rest) = (Self::of(&[]), Vec::new());
+        resume.put(&mut rest);
+        outline.add_list(batches, &mut rest);
+        outline.add_list(results, &mut rest);
+        outline.add(&rest);
+        outline
+    }
+
+    /// Adds the whole chunks of `rest` and of a list after it, and leaves what remains there.
+    fn add_list(&mut self, items: &[impl Wire], rest: &mut Vec<u8>) {
+        items.len().put(rest);
+        for item in items {
+            item.put(rest);
+            self.add(rest.drain(..rest.len() - rest.len() % Self::CHUNK_BYTES).as_slice());
+        }
+    }
+
+    fn add(&mut self, bytes: &[u8]) {
+        self.length += bytes.len() as u64;
+        self.chunks.extend(bytes.chunks(Self::CHUNK_BYTES).map(|chunk| CHUNK.hash(chunk)));
     }
 
     /// What a header holds as its `body`.
