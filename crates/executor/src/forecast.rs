@@ -25,8 +25,10 @@ pub(crate) struct Followed {
 impl Followed {
     pub const NONE: Self = Self { accounts: [AccountId(0); SLOTS], used: 0, funded: 0 };
 
-    /// Takes the account that spoiled each guess of one window.
-    pub fn learn(&mut self, spoilers: &mut Vec<AccountId>) {
+    /// Takes the `steps` of one window, and the account that spoiled each of its guesses. Following
+    /// costs every posting a look, so an account is dropped after a window in which it had no step.
+    pub fn learn(&mut self, steps: &[Steps], spoilers: &mut Vec<AccountId>) {
+        self.used &= steps.iter().fold(0, |slots, run| slots | run.slots);
         spoilers.sort_unstable();
         for often in spoilers.chunk_by(AccountId::eq).filter(|it| it.len() >= FOLLOWED_AFTER) {
             self.accounts[slot_for(often[0])] = often[0];
@@ -77,24 +79,30 @@ struct Step {
 /// The steps of one run. Aligned, so that no two share a cache line.
 #[derive(Default)]
 #[repr(align(128))]
-pub(crate) struct Steps(Vec<Step>);
+pub(crate) struct Steps {
+    list: Vec<Step>,
+    /// The slots that have any.
+    slots: u64,
+}
 
 impl Steps {
     pub fn capacity(&self) -> usize {
-        self.0.capacity()
+        self.list.capacity()
     }
 
     /// Forgets the last window, and lists the steps of `transactions`.
     pub fn note(&mut self, transactions: Cursor<'_>, followed: &Followed) {
-        self.0.clear();
+        self.list.clear();
+        self.slots = 0;
         if followed.used == 0 {
             return;
         }
         for (_, _, transaction) in transactions {
-            let first = self.0.len();
+            let first = self.list.len();
             let mut step = |account, is_sweep, amount| {
                 if let Some(slot) = followed.slot_of(account) {
-                    self.0.push(Step { slot: slot as u8, is_sweep, has_more: true, amount });
+                    self.slots |= 1 << slot;
+                    self.list.push(Step { slot: slot as u8, is_sweep, has_more: true, amount });
                 }
             };
             match transaction {
@@ -104,7 +112,7 @@ impl Steps {
                 Transaction::Sweep { from, keep, .. } => step(from, true, keep),
                 _ => {}
             }
-            if let Some(last) = self.0[first..].last_mut() {
+            if let Some(last) = self.list[first..].last_mut() {
                 last.has_more = false;
             }
         }
@@ -124,7 +132,7 @@ impl<'a> Forecast<'a> {
         for slot in slots_in(followed.used) {
             balances[slot] = before.get(followed.accounts[slot]) as i64;
         }
-        let runs = earlier.iter().map(|steps| &steps.0);
+        let runs = earlier.iter().map(|steps| &steps.list);
         runs.clone().flat_map(|steps| each_line(steps)).for_each(prefetch);
         for steps in runs.flat_map(|steps| steps.split_inclusive(|step| !step.has_more)) {
             let after = |balances: &[i64; SLOTS], step: &Step| {
