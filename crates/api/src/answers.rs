@@ -1,12 +1,12 @@
 //! `POST /v1/answers`: waits for the answers to batches that went by another way, as the slices of a
-//! net do. It is in binary only.
+//! net do. With a hold it also watches that somebody carries them. It is in binary only.
 
 use axum::body::Body;
 use axum::response::Response;
 use schemars::JsonSchema;
 use serde::Deserialize;
 use tidewater_types::Reader;
-use tidewater_types::api::{Awaited, Code, MAX_REQUEST_BATCHES, MAX_WAIT_MS};
+use tidewater_types::api::{Awaited, Code, MAX_HOLD_MS, MAX_REQUEST_BATCHES, MAX_WAIT_MS};
 use tokio::time::Instant;
 
 use super::extract::{Format, Query, millis};
@@ -21,6 +21,9 @@ pub(super) struct Options {
     /// How long to wait for final answers. With 0, only those that exist already are given.
     #[schemars(range(max = 30_000))]
     wait_ms: u64,
+    /// Watch: end the wait early if nobody is seen to carry a batch within this time. With 0, do not.
+    #[schemars(range(max = 10_000))]
+    hold_ms: u64,
 }
 
 /// `POST /v1/answers`
@@ -30,6 +33,7 @@ pub(super) async fn answers(
     body: Body,
 ) -> Result<Response, Refusal> {
     let wait = millis("wait_ms", options.wait_ms, MAX_WAIT_MS)?;
+    let hold = millis("hold_ms", options.hold_ms, MAX_HOLD_MS)?;
     let (body, reserved) = receive(&api, body).await?;
     let length = body.len();
     let parse = move || {
@@ -50,6 +54,9 @@ pub(super) async fn answers(
     }
     let (share, deadline) = (hold_share(&api, batches.len())?, Instant::now() + wait);
     drop(reserved);
-    let waiting = Waiting::new(api.clone(), batches, Format::Binary).await;
+    let mut waiting = Waiting::new(api.clone(), batches, Format::Binary).await;
+    if !hold.is_zero() {
+        waiting.watch(hold);
+    }
     Ok(respond(api, waiting, share, deadline, Format::Binary).await)
 }

@@ -10,12 +10,12 @@ use std::time::{Duration, Instant};
 use crate::Refusal;
 use tidewater_ledger::State;
 use tidewater_store::StoreReader;
-use tidewater_types::api::{Code, Confirmation};
+use tidewater_types::api::{Awaited, Code, Confirmation};
 use tidewater_types::{
     Batch, Chain, Digest, HandOver, Height, IncompatiblePeer, Question, SecretKey, ValidatorId,
     Verified,
 };
-use tidewater_validator::{Execution, QueueFull, Status, Witness};
+use tidewater_validator::{Execution, Look, QueueFull, Status, Watch, Witness};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::{LedgerNews, Recent};
@@ -63,6 +63,9 @@ pub trait Backend: Send + Sync {
         hold: Duration,
         reply: Reply<Vec<Result<(), QueueFull>>>,
     );
+
+    /// Has the ordering thread look whether others are carrying these batches.
+    fn look(&self, batches: Vec<Awaited>, watch: Watch, reply: Reply<Look>);
 
     /// Has the ordering thread put a question in a note. It replies whether it had room.
     fn ask(&self, question: Question, reply: Reply<bool>);
@@ -168,6 +171,11 @@ impl Handle {
     ) -> Result<Vec<Result<(), QueueFull>>, Stopped> {
         let send = |reply| self.0.backend.submit(batches, hold, reply);
         call(&self.0.ordering_calls, send).await
+    }
+
+    /// See [`Backend::look`].
+    pub(crate) async fn look(&self, batches: Vec<Awaited>, watch: Watch) -> Result<Look, Stopped> {
+        call(&self.0.ordering_calls, |reply| self.0.backend.look(batches, watch, reply)).await
     }
 
     /// Queues a question, to be ordered and answered by every validator.

@@ -58,6 +58,8 @@ struct Attempt {
     places: Vec<usize>,
     /// Whether it has had no setback. After one, the same validator may have a newer request.
     holds_all: bool,
+    /// Whether it only names the batches, to a watcher.
+    watches: bool,
     /// Its place among the part's requests, from 1.
     number: usize,
 }
@@ -136,6 +138,7 @@ pub(crate) async fn deliver(
 ) -> Result<Option<Vec<Settled>>, Error> {
     assert_eq!(batches.len(), pass.count);
     let escape = pass.escape(client.options().escape, &batches);
+    let watched_after = pass.watched_after;
     let delivery = Delivery {
         pass,
         client: client.clone(),
@@ -143,6 +146,7 @@ pub(crate) async fn deliver(
             part,
             request_sizes(&batches).sum(),
             escape,
+            watched_after,
             &client.order(),
             Instant::now(),
         ),
@@ -270,20 +274,26 @@ impl Delivery<'_> {
         if self.copies_wait_until().is_some() {
             return self.deferred.push(recipient);
         }
-        let Recipient { validator, hold, .. } = recipient;
+        let Recipient { validator, hold, watches, .. } = recipient;
         let places: Vec<_> =
             (0..self.batches.len()).filter(|&place| self.settled[place].is_none()).collect();
         let batches: Vec<_> = places.iter().map(|&place| self.batches[place].clone()).collect();
         let (is_sliced, bytes) = (self.is_sliced(), request_sizes(&batches).sum());
-        let only_asks = is_sliced && self.is_handed_in && self.slices.are_on_their_way();
+        let only_asks = match self.pass.watched_after {
+            Some(_) => watches,
+            None => is_sliced && self.is_handed_in && self.slices.are_on_their_way(),
+        };
         let is_thin_copy = is_sliced && self.unsent_slices == 0 && self.pass.goes_alone;
         let (slices, last_copy) = (self.slices.clone(), self.last_copy.clone());
-        self.client.observe(Observation::Sent { validator, batches: &batches, hold });
-        self.client.ranking().health.sending(validator, bytes);
+        if !watches {
+            self.client.observe(Observation::Sent { validator, batches: &batches, hold });
+        }
+        self.client.ranking().health.sending(validator, if watches { 0 } else { bytes });
         self.client.0.wakes_survey.notify_one();
 
         self.requests += 1;
-        let attempt = Attempt { validator, places, holds_all: true, number: self.requests };
+        let attempt =
+            Attempt { validator, places, holds_all: true, watches, number: self.requests };
         let (mut remote, mark) = (self.client.validator(validator), self.pass.mark());
         if !only_asks && !is_thin_copy {
             self.uploads.push(Upload { number: attempt.number, validator, bytes, mark });
@@ -291,7 +301,9 @@ impl Delivery<'_> {
         }
         self.client.0.outflow.set_pinging(self.client.window().may_be_thin());
         let request = async move {
-            let replies = if only_asks {
+            let replies = if watches {
+                remote.watch(batches, hold, WAIT).await
+            } else if only_asks {
                 remote.listen(batches, WAIT).await
             } else if is_thin_copy {
                 slices.copy(&remote, batches, &last_copy, hold).await
@@ -304,8 +316,19 @@ impl Delivery<'_> {
     }
 
     fn taken(&mut self, (attempt, mark, replies): Taken) {
+        if !attempt.watches {
+            self.uploaded(&attempt, mark, &replies);
+        }
+        match replies {
+            Ok(replies) => self.listen(attempt, replies),
+            Err(fault) => self.hear(attempt, Err(fault)),
+        }
+    }
+
+    fn uploaded(&mut self, attempt: &Attempt, mark: Mark, replies: &Result<Replies, Fault>) {
         self.uploads.retain(|upload| upload.number != attempt.number);
         if replies.is_ok() {
+            self.recipients.read(Instant::now());
             self.upload_took.get_or_insert(mark.at.elapsed());
             self.answer_due_at.get_or_insert(Instant::now() + self.client.options().escape.overdue);
         }
@@ -320,10 +343,6 @@ impl Delivery<'_> {
             self.read_less_timed_out += 1;
         } else if matches!(replies, Err(Fault::TimedOut)) {
             self.read_less_timed_out -= 1;
-        }
-        match replies {
-            Ok(replies) => self.listen(attempt, replies),
-            Err(fault) => self.hear(attempt, Err(fault)),
         }
     }
 
@@ -436,6 +455,12 @@ impl Delivery<'_> {
         let validator = attempt.validator;
         self.client.observe(Observation::Told { validator, batch: &self.batches[place], progress });
         match progress {
+            Progress::Gathered if attempt.watches => {}
+            Progress::Pending if attempt.watches => {
+                let is_first = std::mem::take(&mut attempt.holds_all);
+                let next = is_first.then(|| self.recipients.overdue_at(validator, Instant::now()));
+                self.deferred.extend(next.flatten());
+            }
             Progress::Pending | Progress::Gathered => self.set_back(attempt, Setback::LetGo),
             Progress::Dropped(reason) => {
                 if reason == DropReason::Suspended && self.inquiry.is_empty() {

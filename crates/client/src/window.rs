@@ -78,6 +78,10 @@ impl Pass<'_> {
         self.window.limits().time_to_upload(self, mark)
     }
 
+    pub fn stuck_at(&self) -> Option<Instant> {
+        self.window.limits().stuck_at(self)
+    }
+
     pub fn stuck(&self) {
         self.window.limits().stuck(self, Instant::now());
     }
@@ -135,14 +139,28 @@ mod tests {
     }
 
     fn admit<'a>(window: &'a Window, sizes: &[usize], cycle_bytes: usize) -> Option<Pass<'a>> {
-        window.admit(Offer { sizes, cycle_bytes, copies: 5, is_awaited: false }).now_or_never()
+        window
+            .admit(Offer {
+                sizes,
+                cycle_bytes,
+                copies: 5,
+                may_be_watched: false,
+                is_awaited: false,
+            })
+            .now_or_never()
     }
 
     #[tokio::test(start_paused = true)]
     async fn slices_that_others_wait_for_pass_a_full_window_and_whoever_queues_at_it() {
         let window = steady();
         let _out = fill(&window);
-        let offer = |is_awaited| Offer { sizes: &[PART], cycle_bytes: HUGE, copies: 5, is_awaited };
+        let offer = |is_awaited| Offer {
+            sizes: &[PART],
+            cycle_bytes: HUGE,
+            copies: 5,
+            may_be_watched: false,
+            is_awaited,
+        };
         let mut queued = Box::pin(window.admit(offer(false)));
         assert!((&mut queued).now_or_never().is_none());
         assert!(window.admit(offer(true)).now_or_never().is_some());
@@ -151,7 +169,13 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn tiny_cycles_wait_here_before_they_fill_a_validators_requests() {
         let window = Window::default();
-        let offer = || Offer { sizes: &[150], cycle_bytes: 150, copies: 5, is_awaited: false };
+        let offer = || Offer {
+            sizes: &[150],
+            cycle_bytes: 150,
+            copies: 5,
+            may_be_watched: false,
+            is_awaited: false,
+        };
         let admit = || tokio::task::unconstrained(window.admit(offer())).now_or_never();
         let out = Vec::from_iter(std::iter::from_fn(admit));
         assert!((500..4096).contains(&out.len()), "{}", out.len());

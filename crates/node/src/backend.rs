@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use tidewater_api::{Backend, LedgerNews, Reply, Vitals};
 use tidewater_store::StoreReader;
+use tidewater_types::api::Awaited;
 use tidewater_types::{Batch, HandOver, IncompatiblePeer, Question, Verified};
-use tidewater_validator::{Execution, QueueFull, Status, Witness};
+use tidewater_validator::{Execution, Look, QueueFull, Status, Watch, Witness};
 
 use crate::metrics::Metrics;
 use crate::threads::{Inbox, Input, Task};
@@ -28,6 +29,10 @@ impl Backend for Threads {
         reply: Reply<Vec<Result<(), QueueFull>>>,
     ) {
         self.ordering.send(Input::Submit { batches, hold, reply });
+    }
+
+    fn look(&self, batches: Vec<Awaited>, watch: Watch, reply: Reply<Look>) {
+        self.ordering.send(Input::Look(batches, watch, reply));
     }
 
     fn ask(&self, question: Question, reply: Reply<bool>) {

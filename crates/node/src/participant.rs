@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidewater_types::api::Awaited;
 use tidewater_types::{Batch, Height, HeightRecord, Question, ValidatorId, Verified};
 use tidewater_validator::{
-    Effect, Now, QueueFull, ReadIndex, Report, Status, Synced, Validator, Witness,
+    Effect, Look, Now, QueueFull, ReadIndex, Report, Status, Synced, Validator, Watch, Witness,
 };
 
 /// What the ordering thread drives: a [`Validator`], or something wrapped around one.
@@ -26,6 +27,8 @@ pub trait Participant {
     fn witness(&mut self, witness: Witness);
     /// See [`Validator::submit`].
     fn submit(&mut self, batch: Verified<Batch>, hold: Duration) -> Result<(), QueueFull>;
+    /// See [`Validator::look`].
+    fn look(&self, batches: &[Awaited], watch: Watch) -> Look;
     /// See [`Validator::ask`].
     fn ask(&mut self, question: Question) -> bool;
     /// See [`Validator::stop_waiting`]. A liar can do without.
@@ -73,6 +76,10 @@ impl Participant for Validator {
 
     fn submit(&mut self, batch: Verified<Batch>, hold: Duration) -> Result<(), QueueFull> {
         self.submit(batch, hold)
+    }
+
+    fn look(&self, batches: &[Awaited], watch: Watch) -> Look {
+        self.look(batches, watch)
     }
 
     fn ask(&mut self, question: Question) -> bool {

@@ -77,6 +77,8 @@ pub(super) struct Queues {
     pub received: Traffic,
     pub effects: VecDeque<Effect>,
     pub log: VecDeque<LogWork>,
+    /// How many of the first of those a slow disk is taking its time over.
+    pub writing: Option<usize>,
     pub jobs: VecDeque<Job>,
     /// What the job that is taking its time will report.
     pub reports: Vec<Report>,
@@ -149,11 +151,25 @@ impl Process {
         })
     }
 
-    /// Empties the log's queue, and says whether the validator has news.
+    /// Starts on the log's queue, unless it has, and says how long a disk takes over its parcels.
+    pub(super) fn begin_writing(&mut self, mb_per_s: u64) -> Duration {
+        let Queues { log, writing: writing @ None, .. } = &mut self.queues else {
+            return Duration::ZERO;
+        };
+        *writing = Some(log.len());
+        let bytes = log.iter().map(|work| match work {
+            LogWork::Append(Record::Parcel(parcel)) => parcel.bytes() as u64,
+            _ => 0,
+        });
+        Duration::from_nanos(bytes.sum::<u64>() * 1000 / mb_per_s)
+    }
+
+    /// Does what it has started on, or else all of the log's queue, and says whether the validator has news.
     pub(super) fn write_log(&mut self) -> io::Result<bool> {
         self.counted(|Self { queues, log, validator, .. }| {
             let mut synced = false;
-            while let Some(work) = queues.log.pop_front() {
+            let count = queues.writing.take().unwrap_or(queues.log.len());
+            for work in queues.log.drain(..count) {
                 match work {
                     LogWork::Append(record) => log.append(record)?,
                     LogWork::Sync(unsent) => {

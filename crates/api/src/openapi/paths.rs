@@ -68,7 +68,7 @@ fn add_settling(it: &mut Document) {
             "description",
             "Replies in binary as a submission of the named batches would, and submits nothing.",
         )
-        .query::<answers::Options>(&["wait_ms"])
+        .query::<answers::Options>(&["wait_ms", "hold_ms"])
         .takes_bytes("The batches that are awaited", true)
         .gives_bytes("A reply for each batch");
     for_venues(it, "GET /v1/venues/{venue}/nonces/{nonce}", "lookup", "Look up a nonce")

@@ -8,6 +8,8 @@
 //! | uploading | what the uplink lately carried in [`SPAN`], counting every copy | parts on a thin uplink do not all time out together |
 //! | out | raised by prompt answers, lowered by late ones, and halved when a part finds no room at any validator | a large cycle waits here, where a small one can pass it, and overload does not feed itself |
 //!
+//! A large cycle is uploaded once, and its standbys only [watch](crate::routing::Recipients).
+//!
 //! After a quiet time the largest cycle may all be out at once, on an **allowance for bursts**.
 //!
 //! Small cycles have a lane of their own, with the same limits. Within a lane, cycles take turns.
@@ -26,6 +28,13 @@ pub(crate) const SPAN: Duration = Duration::from_millis(500);
 /// The first limit on uploading, which is 170 Mbit/s. The largest part fits with all its copies. Below
 /// this the uplink is **thin**.
 const FIRST_UPLOAD_BYTES: usize = 10 << 20;
+/// A cycle above this size is watched. The main job's largest is half of it, and its copies cost
+/// less than the round trip that a watcher adds.
+const WATCHED_CYCLE_BYTES: usize = 1 << 20;
+/// That is 17 Mbit/s. Below it, even the copy that a lying watcher asks for is too dear.
+const LEAST_WATCHED_UPLOAD_BYTES: usize = 1 << 20;
+/// How long a watched part may take to leave a full window. A far carrier's needs more than a span.
+const WATCHED_SPAN: Duration = Duration::from_millis(750);
 /// That is 2 Mbit/s. When no more than this is slow to upload, the validators are the likelier cause.
 const LEAST_UPLOAD_BYTES: usize = 128 << 10;
 /// A cycle of a million, with all its copies.
@@ -83,6 +92,8 @@ pub struct Offer<'a> {
     pub cycle_bytes: usize,
     /// How many validators they would go to, with standbys.
     pub copies: usize,
+    /// Whether those standbys could be watchers.
+    pub may_be_watched: bool,
     /// Whether parts that are out get no answer until these have gone. They then wait only for the
     /// uplink, and behind no other cycle.
     pub is_awaited: bool,
@@ -95,12 +106,14 @@ pub struct Lease {
     pub count: usize,
     /// Whether they go without standbys, because the cycle's copies would crowd a thin uplink.
     pub goes_alone: bool,
+    /// Present if their standbys are watchers: the time in which they should have left the uplink.
+    pub watched_after: Option<Duration>,
     bytes: usize,
     cycle_bytes: usize,
     /// Its bytes in all their copies.
     all_bytes: usize,
     is_uploading: bool,
-    admitted_at: Instant,
+    admitted: Mark,
 }
 
 /// The start of a request, from which the uplink's speed is measured.
@@ -148,8 +161,14 @@ impl Limits {
         if self.uploading_bytes[lane] >= limit || is_full && !offer.is_awaited {
             return None;
         }
-        let goes_alone = limit < FIRST_UPLOAD_BYTES && offer.cycle_bytes * offer.copies > limit;
-        let copies = if goes_alone { 1 } else { offer.copies };
+        let is_watched = offer.may_be_watched
+            && offer.cycle_bytes > WATCHED_CYCLE_BYTES
+            && limit >= LEAST_WATCHED_UPLOAD_BYTES;
+        let ahead = (self.uploading_bytes[lane] + offer.cycle_bytes).min(limit);
+        let watched_after = is_watched.then(|| WATCHED_SPAN.mul_f64(ahead as f64 / limit as f64));
+        let goes_alone =
+            !is_watched && limit < FIRST_UPLOAD_BYTES && offer.cycle_bytes * offer.copies > limit;
+        let copies = if is_watched || goes_alone { 1 } else { offer.copies };
         let (mut count, mut bytes) = (1, offer.sizes[0]);
         while let Some(size) = offer.sizes.get(count).filter(|&it| (bytes + it) * copies <= limit) {
             (count, bytes) = (count + 1, bytes + size);
@@ -167,11 +186,12 @@ impl Limits {
             lane,
             count,
             goes_alone,
+            watched_after,
             bytes,
             cycle_bytes,
             all_bytes,
             is_uploading,
-            admitted_at: now,
+            admitted: self.mark(now),
         })
     }
 
@@ -210,7 +230,12 @@ impl Limits {
         let carried = (self.uploaded_bytes - mark.uploaded_bytes) as f64;
         let in_a_span = (carried * SPAN.div_duration_f64(took)) as usize;
         // A quick upload shows only the least that the uplink carries.
-        let was_full = took > SPAN && self.uploading_bytes[lease.lane] > LEAST_UPLOAD_BYTES;
+        let uploading = self.uploading_bytes[lease.lane];
+        let was_full = match lease.watched_after {
+            // The last parts of a cycle go furthest, and have the uplink to themselves.
+            Some(_) => took > WATCHED_SPAN && uploading > self.upload_limit / 2,
+            None => took > SPAN && uploading > LEAST_UPLOAD_BYTES,
+        };
         if was_full || in_a_span > self.upload_limit {
             self.set_upload_limit(in_a_span);
             // A small part is read before its other copies have left, so it overstates the pace.
@@ -223,7 +248,7 @@ impl Limits {
 
     /// Takes it that every batch of the part has its answer.
     pub fn answered(&mut self, lease: &Lease, now: Instant) {
-        let wait = now - lease.admitted_at;
+        let wait = now - lease.admitted.at;
         if lease.lane == LARGE {
             self.least_wait = wait.min(self.least_wait.saturating_add(wait / 256));
         }
@@ -266,9 +291,20 @@ impl Limits {
         (measured > 0).then(|| SPAN.mul_f64(bytes as f64 / measured as f64))
     }
 
+    /// When the part is stuck, if it is still uploading then. A watched part has only its carrier to
+    /// read it, so it is the uplink that is stuck only if that has carried little else.
+    pub(crate) fn stuck_at(&self, lease: &Lease) -> Option<Instant> {
+        let carried = (self.uploaded_bytes - lease.admitted.uploaded_bytes) as usize;
+        let may_stick = match lease.watched_after {
+            Some(_) => carried < LEAST_WATCHED_UPLOAD_BYTES / 2,
+            None => lease.can_shrink(),
+        };
+        (lease.is_uploading && may_stick).then(|| lease.admitted.at + 2 * SPAN)
+    }
+
     /// Takes it that the part was stuck, and lowers the limit once for all that were admitted with it.
     pub(crate) fn stuck(&mut self, lease: &Lease, now: Instant) {
-        if self.cut_at.is_none_or(|at| at <= lease.admitted_at) {
+        if self.cut_at.is_none_or(|at| at <= lease.admitted.at) {
             // The uplink carries under half of this in a span, and the next upload will show how much.
             let uploading =
                 self.uploading_bytes[lease.lane].max(lease.all_bytes).min(self.upload_limit);
@@ -308,11 +344,6 @@ impl Lease {
     /// Whether the part could go again with fewer batches or copies, and is large enough to need that.
     pub(crate) fn can_shrink(&self) -> bool {
         (self.count > 1 || self.all_bytes > self.bytes) && self.all_bytes > LEAST_UPLOAD_BYTES
-    }
-
-    /// When the part is stuck, if it is still uploading then.
-    pub(crate) fn stuck_at(&self) -> Option<Instant> {
-        (self.is_uploading && self.can_shrink()).then(|| self.admitted_at + 2 * SPAN)
     }
 
     pub(crate) fn is_uploading(&self) -> bool {

@@ -29,6 +29,7 @@ pub struct Schedule {
     sizes: Vec<usize>,
     cycle_bytes: usize,
     copies: usize,
+    may_be_watched: bool,
     is_chained: bool,
     waiting: VecDeque<Load>,
     out: usize,
@@ -38,7 +39,14 @@ pub struct Schedule {
 
 impl Schedule {
     /// Cuts a cycle into parts, for the carriers `via` or else the best of `order`.
-    pub fn new(batches: &[Batch], order: &Order, via: &[ValidatorId], standbys: usize) -> Self {
+    /// On a private chain only their own venue `may_name` batches to a watcher.
+    pub fn new(
+        batches: &[Batch],
+        order: &Order,
+        via: &[ValidatorId],
+        standbys: usize,
+        may_name: bool,
+    ) -> Self {
         let sizes = Vec::from_iter(request_sizes(batches));
         let parts = Route { order, via }.parts(&sizes);
         let load = |part: Part| Load { places: part.batches.clone(), part };
@@ -47,6 +55,7 @@ impl Schedule {
             cycle_bytes: sizes.iter().sum(),
             sizes,
             copies: via.len().max(1) + standbys,
+            may_be_watched: may_name && standbys > 0 && via.is_empty(),
             is_chained: is_chained(batches),
             waiting: parts.into_iter().map(load).collect(),
             out: 0,
@@ -59,7 +68,8 @@ impl Schedule {
         let next = self.waiting.front()?;
         let is_awaited = self.out > 0 && next.places.start < self.awaited_below;
         let (sizes, cycle_bytes) = (&self.sizes[next.places.clone()], self.cycle_bytes);
-        Some(Offer { sizes, cycle_bytes, copies: self.copies, is_awaited })
+        let Self { copies, may_be_watched, .. } = *self;
+        Some(Offer { sizes, cycle_bytes, copies, may_be_watched, is_awaited })
     }
 
     /// Takes the first `count` batches of the offer. They are out until they are answered or put back.

@@ -172,7 +172,11 @@ mod tests {
 
     fn deliver(ranking: &mut Ranking, carrier: u16, wait_ms: u64, now: Instant) {
         let (validator, [hold, round_trip]) = (ValidatorId(carrier), [Duration::ZERO; 2]);
-        ranking.delivered(&[Recipient { validator, hold, round_trip }], ms(wait_ms), now);
+        ranking.delivered(
+            &[Recipient { validator, hold, watches: false, round_trip }],
+            ms(wait_ms),
+            now,
+        );
     }
 
     #[test]
@@ -194,6 +198,7 @@ mod tests {
         let recipient = |id| Recipient {
             validator: ValidatorId(id),
             hold: ms(100) * id.into(),
+            watches: false,
             round_trip: ms(1),
         };
         ranking.delivered(&[0, 1, 2].map(recipient), ms(2000), now);

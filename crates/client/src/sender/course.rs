@@ -45,7 +45,9 @@ impl Client {
     ) -> Result<Vec<Settled>, Error> {
         self.require_migrated().await?;
         let standbys = self.options().escape.standbys;
-        let mut schedule = Schedule::new(batches, &self.order(), course.via, standbys);
+        let is_own = |batch: &Batch| Some(batch.terms().venue) == self.venue();
+        let may_name = !self.chain().latest().is_private() || batches.iter().all(is_own);
+        let mut schedule = Schedule::new(batches, &self.order(), course.via, standbys, may_name);
         let slices = batches.iter().filter(|batch| batch.slice().is_some()).count();
         let uploads = &Arc::new(Slices::new(slices));
         let (mut under_way, mut answers) = (FuturesUnordered::new(), vec![None; batches.len()]);

@@ -12,10 +12,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use mio::Waker;
 use tidewater_api::Reply;
+use tidewater_types::api::Awaited;
 use tidewater_types::{
     Batch, Chain, HandOver, Height, HeightRecord, Question, ValidatorId, Verified,
 };
-use tidewater_validator::{QueueFull, Report, Status, Synced, Witness};
+use tidewater_validator::{Look, QueueFull, Report, Status, Synced, Watch, Witness};
 
 pub(crate) enum Input {
     Synced(Synced),
@@ -33,6 +34,7 @@ pub(crate) enum Input {
         hold: Duration,
         reply: Reply<Vec<Result<(), QueueFull>>>,
     },
+    Look(Vec<Awaited>, Watch, Reply<Look>),
     Ask(Question, Reply<bool>),
     Status(Reply<Arc<Status>>),
     /// The same chain, with the addresses that its genesis file now has.

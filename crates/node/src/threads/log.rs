@@ -15,6 +15,9 @@ use crate::metrics::Metrics;
 /// Ordering blocks only when the disk has fallen this many chunks behind.
 const CHUNKS_IN_FLIGHT: usize = 256;
 const CHUNK_RECORDS: usize = 1024;
+/// So many bytes of parcels go to the disk at once. A burst is then written while its round goes on,
+/// and not while the next vertex waits for its sync.
+const CHUNK_PARCEL_BYTES: usize = 256 << 10;
 /// Peers and venues look heights up in the store, so a height waits less than a vertex may.
 const HEIGHT_DELAY: Duration = Duration::from_millis(40);
 const VERTEX_DELAY: Duration = Duration::from_millis(500);
@@ -29,21 +32,25 @@ pub(crate) struct Chunk {
 pub(crate) struct LogQueue {
     sender: SyncSender<Chunk>,
     records: Vec<Record>,
+    parcel_bytes: usize,
     due: Option<Instant>,
 }
 
 impl LogQueue {
     pub fn new() -> (Self, Receiver<Chunk>) {
         let (sender, chunks) = mpsc::sync_channel(CHUNKS_IN_FLIGHT);
-        (Self { sender, records: Vec::new(), due: None }, chunks)
+        (Self { sender, records: Vec::new(), parcel_bytes: 0, due: None }, chunks)
     }
 
     pub fn append(&mut self, record: Record, now: Instant) {
         let is_height = matches!(record, Record::Height { .. });
         let due = now + if is_height { HEIGHT_DELAY } else { VERTEX_DELAY };
         self.due = Some(self.due.map_or(due, |earlier| earlier.min(due)));
+        if let Record::Parcel(parcel) = &record {
+            self.parcel_bytes += parcel.bytes();
+        }
         self.records.push(record);
-        if self.records.len() >= CHUNK_RECORDS {
+        if self.records.len() >= CHUNK_RECORDS || self.parcel_bytes >= CHUNK_PARCEL_BYTES {
             self.hand_over(None);
         }
     }
@@ -64,7 +71,7 @@ impl LogQueue {
     }
 
     fn hand_over(&mut self, unsent: Option<Unsent>) {
-        self.due = None;
+        (self.due, self.parcel_bytes) = (None, 0);
         let records = mem::take(&mut self.records);
         // If the log's thread has failed, it has said why, and nothing unsynced will be sent.
         let _ = self.sender.send(Chunk { records, unsent });

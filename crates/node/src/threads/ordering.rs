@@ -218,7 +218,7 @@ impl<P: Participant> Driver<P> {
     }
 
     fn take(&mut self, input: Input, now: Instant) -> ControlFlow<Result<(), NodeError>> {
-        if !matches!(input, Input::Served(..) | Input::Status(_)) {
+        if !matches!(input, Input::Served(..) | Input::Status(_) | Input::Look(..)) {
             self.deadline = Some(now);
         }
         match input {
@@ -236,6 +236,7 @@ impl<P: Participant> Driver<P> {
                 };
                 reply.send(batches.into_iter().map(submit).collect());
             }
+            Input::Look(batches, watch, reply) => reply.send(self.validator.look(&batches, watch)),
             Input::Ask(question, reply) => reply.send(self.validator.ask(question)),
             Input::Served(peer, answer) => {
                 self.outlets.mesh.offer(peer, answer, Lane::History, now)

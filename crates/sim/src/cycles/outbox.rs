@@ -35,7 +35,7 @@ impl Cycles {
     ) {
         let (venue, due) = (&mut self.venues[number], agenda.now());
         let order = venue.ranking.order(self.origin + due);
-        let schedule = Schedule::new(batches, &order, &[], self.escape.standbys);
+        let schedule = Schedule::new(batches, &order, &[], self.escape.standbys, true);
         let cycle = self.cycles.len();
         venue.outbox.push_back(Outgoing { cycle, schedule, sent_bytes: 0, wakes_at: due });
         self.cycles.push(Cycle { venue: number, is_burst, due, carried: None, answered: None });
@@ -79,7 +79,14 @@ impl Cycles {
         self.uncarried.extend(batches.iter().map(|batch| (end_of(batch.bytes()), part)));
         let (escape, order) =
             (lease.escape(self.escape, &batches), venue.ranking.order(self.origin + now));
-        let recipients = Recipients::sized(load.part, bytes, escape, &order, self.origin + now);
+        let recipients = Recipients::sized(
+            load.part,
+            bytes,
+            escape,
+            lease.watched_after,
+            &order,
+            self.origin + now,
+        );
         let first = recipients.first().to_vec();
         self.parts.push(Part {
             venue: number,
@@ -102,9 +109,11 @@ impl Cycles {
     /// A venue learns that a validator has read its request.
     pub(super) fn read(&mut self, request: Request, agenda: &mut Agenda) {
         let part = &mut self.parts[request.part];
-        if !part.batches.is_empty() {
+        if !part.batches.is_empty() && request.watch.is_none() {
             let (venue, now) = (part.venue, self.origin + agenda.now());
+            part.recipients.read(now);
             self.venues[venue].limits.uploaded(&mut part.lease, request.mark, now);
+            self.poll(request.part, agenda);
             self.admit(venue, agenda);
         }
     }

@@ -7,6 +7,7 @@ use tidewater_client::pacing::Mark;
 use tidewater_client::routing::{self, CHECK_TIMEOUT, Recipient, Setback};
 use tidewater_types::ValidatorId;
 use tidewater_types::api::{ApiError, Code};
+use tidewater_validator::Watch;
 
 use super::{Cycles, Turn};
 use crate::agenda::{Agenda, Event};
@@ -21,8 +22,16 @@ pub(crate) struct Request {
     pub part: usize,
     pub to: ValidatorId,
     pub hold: Duration,
+    /// Present if it only names the batches.
+    pub watch: Option<Watch>,
     pub(super) mark: Mark,
     sent: Duration,
+}
+
+impl Request {
+    fn is(&self, other: Self) -> bool {
+        (self.to, self.sent) == (other.to, other.sent)
+    }
 }
 
 /// How a request ends with no answer.
@@ -34,7 +43,7 @@ pub(crate) enum Ending {
     Busy,
     /// It has not taken the request in time.
     TimedOut,
-    /// It has waited as long as it was asked to.
+    /// It has waited as long as it was asked to, or has watched in vain.
     Pending,
     /// A batch was ordered, and took no position.
     Dropped,
@@ -108,6 +117,12 @@ impl Cycles {
         agenda.after(way, Event::Venue(Turn::Ends(request, ending)));
     }
 
+    /// Whether a request has neither ended nor been answered.
+    pub(crate) fn is_open(&self, request: Request) -> bool {
+        let part = &self.parts[request.part];
+        !part.batches.is_empty() && part.requests.iter().any(|it| it.is(request))
+    }
+
     /// A validator has stopped, and the requests that waited at it have failed.
     pub(crate) fn lose(&mut self, validator: ValidatorId, agenda: &mut Agenda) {
         for number in 0..self.venues.len() {
@@ -129,10 +144,16 @@ impl Cycles {
 
     pub(super) fn ends(&mut self, request: Request, ending: Ending, agenda: &mut Agenda) {
         let (part, now) = (&mut self.parts[request.part], self.origin + agenda.now());
-        let is_it = |open: &Request| (open.to, open.sent) == (request.to, request.sent);
-        let Some(place) = part.requests.iter().position(is_it) else { return };
+        let Some(place) = part.requests.iter().position(|it| it.is(request)) else { return };
         part.requests.remove(place);
         part.listening.remove(request.to);
+        if matches!(ending, Ending::Pending) && request.watch.is_some() {
+            let asked = part.recipients.overdue_at(request.to, now);
+            if let Some(to) = asked.filter(|_| !part.batches.is_empty()) {
+                self.send(request.part, to, agenda.now(), agenda);
+            }
+            return;
+        }
         let (setback, fault) = match ending {
             Ending::Refused => (Setback::Failed, Some(Fault::Unreachable(String::new()))),
             Ending::Busy => (Setback::LetGo, Some(ApiError::new(Code::RetryLater, "").into())),
@@ -173,18 +194,19 @@ impl Cycles {
         mut sent: Duration,
         agenda: &mut Agenda,
     ) {
-        let bytes = super::request_bytes(&self.parts[number].batches);
+        let bytes = if to.watches { 0 } else { super::request_bytes(&self.parts[number].batches) };
         let (venue, part) = (self.parts[number].venue, &mut self.parts[number]);
         self.uploaded_bytes += bytes as u64;
         let mark = self.venues[venue].limits.mark(self.origin + sent);
-        if !self.megabyte_takes.is_zero() {
+        if !self.megabyte_takes.is_zero() && !to.watches {
             let busy_until = &mut self.venues[venue].uplink_busy_until;
             *busy_until = sent.max(*busy_until) + self.megabyte_takes.mul_f64(bytes as f64 / 1e6);
             sent = *busy_until;
         }
-        let request = Request { part: number, to: to.validator, hold: to.hold, mark, sent };
+        let watch = to.watches.then(|| Watch::new(to.hold));
+        let request = Request { part: number, to: to.validator, hold: to.hold, watch, mark, sent };
         part.requests.push(request);
-        part.journey.sent.push((sent, request.to));
+        part.journey.sent.extend((!to.watches).then_some((sent, request.to)));
         self.venues[venue].ranking.health.sending(request.to, bytes);
 
         let trips = if self.is_warm { 1 } else { 2 * routing::flights(bytes) - 1 };

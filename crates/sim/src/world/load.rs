@@ -7,12 +7,15 @@ use bytes::Bytes;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
+use tidewater_types::api::Awaited;
 use tidewater_types::state::CouncilState;
 use tidewater_types::{AccountId, Batch, Chain, Decree, Height, Time, Verified};
+use tidewater_validator::Look;
 
 use super::World;
 use super::demands::Act;
 use super::hosts::Host;
+use crate::agenda::Event;
 use crate::cycles::{Ending, Request, Turn};
 use crate::judge::Verdict;
 use crate::network::HostId;
@@ -113,6 +116,7 @@ impl World<'_> {
     pub(super) fn take_turn(&mut self, turn: Turn) {
         match turn {
             Turn::Reaches(request) => self.hand_over(request),
+            Turn::Looks(request) => self.look(request),
             Turn::CheckArrives(check) => {
                 let host = check.of.index();
                 let (is_up, heard_from) = (self.serving(host).is_some(), self.heard_from(host));
@@ -147,7 +151,9 @@ impl World<'_> {
         self.cycles.acknowledge(request, &mut self.agenda);
         // As the API does, a validator answers a batch that it has seen commit, and queues neither
         // that nor one that waits for another.
-        if !self.cycles.has_committed(part, certified) {
+        if request.watch.is_some() {
+            self.look(request);
+        } else if !self.cycles.has_committed(part, certified) {
             let mut batches = self.cycles.batches(part).to_vec();
             batches.retain(|batch| !self.process(host).execution.gathering().holds(batch));
             if batches.iter().filter(|batch| !self.submit(host, batch, hold)).count() > 0 {
@@ -157,6 +163,22 @@ impl World<'_> {
         if !self.hosts[host].has_defected {
             self.cycles.listen(part, to);
             self.cycles.answer(to, certified, &self.network, &mut self.agenda);
+        }
+    }
+
+    /// Has a watcher look at a part, as the API would.
+    fn look(&mut self, request: Request) {
+        let Some(process) = &self.hosts[request.to.index()].process else { return };
+        let Some(watch) = request.watch.filter(|_| self.cycles.is_open(request)) else { return };
+        let batches = self.cycles.batches(request.part).iter();
+        let ungathered = batches.filter(|batch| !process.execution.gathering().holds(batch));
+        match process.validator.look(&Vec::from_iter(ungathered.map(Awaited::of)), watch) {
+            Look::Overdue => self.cycles.turn_away(request, Ending::Pending, &mut self.agenda),
+            Look::Again(after, watch) => {
+                let mut request = request;
+                request.watch = Some(watch);
+                self.agenda.after(after, Event::Venue(Turn::Looks(request)));
+            }
         }
     }
 

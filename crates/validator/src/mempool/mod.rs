@@ -3,6 +3,7 @@
 //! The [`Queue`] holds them and chooses what goes into the next parcel, within the venues'
 //! [rate limits](rate_limiter). The [`Window`] and the [`Uplink`] say how large that parcel may be.
 
+mod chains;
 mod kinds;
 pub(crate) mod queue;
 pub(crate) mod rate_limiter;

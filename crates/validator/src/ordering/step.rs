@@ -52,14 +52,7 @@ impl Ordering {
             let Commit { height, time, parcels, resume, .. } = commit;
             ordered.push_back(Decided { height, time, parcels, resume });
         }
-        let progress = Progress {
-            resume: &self.resume,
-            acks: self.acks(),
-            cited_acks: self.cited_acks(),
-            top: self.top(),
-            proposed: self.proposed(),
-        };
-        parcels.step(progress, cx);
+        parcels.step(self.progress(), cx);
         if has_risen {
             parcels.expect(&self.expected(), &self.resume, cx.now);
         }
@@ -159,6 +152,16 @@ impl Ordering {
             cx.outbox.broadcast(&proposal, Urgency::Enclosed);
         }
         self.repeat_words(cx);
+    }
+
+    pub(crate) fn progress(&self) -> Progress<'_> {
+        Progress {
+            resume: &self.resume,
+            acks: self.acks(),
+            cited_acks: self.cited_acks(),
+            top: self.top(),
+            proposed: self.proposed(),
+        }
     }
 
     /// The last height that it has ordered.

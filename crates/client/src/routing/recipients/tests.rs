@@ -165,7 +165,7 @@ fn a_long_part_is_left_to_its_carrier_until_that_is_down() {
     let mut ranking = virginia(150, now);
     let order = &ranking.order(now);
     let part = Route { order, via: &[] }.parts(&[25 * FULL_BATCH]).remove(0);
-    let mut recipients = Recipients::sized(part, 25 * FULL_BATCH, ESCAPE, order, now);
+    let mut recipients = Recipients::sized(part, 25 * FULL_BATCH, ESCAPE, None, order, now);
     let [carrier, next, ..] = *recipients.first() else { panic!("it has standbys") };
     let at_1_gbit = ms(25 * FULL_BATCH as u64 * 149 * 8 / 1_000_000);
     assert!(recipients.first()[1..].iter().all(|standby| standby.hold > at_1_gbit));
@@ -174,4 +174,54 @@ fn a_long_part_is_left_to_its_carrier_until_that_is_down() {
     ranking.health.lost(carrier.validator);
     assert_eq!(shape(&recipients.poll(&ranking, now)), [(next.validator.0, 0)]);
     assert_eq!(recipients.poll(&ranking, now), []);
+}
+
+/// A part of a large cycle, which should have left the venue within 200 ms.
+fn watched_part() -> (Ranking, Recipients, Instant) {
+    let now = Instant::now();
+    let ranking = virginia(150, now);
+    let order = &ranking.order(now);
+    let part = Route { order, via: &[] }.parts(&[FULL_BATCH]).remove(0);
+    let recipients = Recipients::sized(part, FULL_BATCH, ESCAPE, Some(ms(200)), order, now);
+    (ranking, recipients, now)
+}
+
+#[test]
+fn a_watched_part_is_uploaded_to_its_carrier_and_then_only_to_a_watcher_that_asks_once() {
+    let (ranking, mut recipients, now) = watched_part();
+    assert!(matches!(recipients.first(), [carrier] if !carrier.watches));
+    assert_eq!(recipients.poll(&ranking, now), []);
+    recipients.read(now);
+    let mut watchers = recipients.poll(&ranking, now);
+    assert_eq!(watchers.len(), ESCAPE.standbys);
+    watchers.extend(recipients.poll(&ranking, now + ESCAPE.overdue));
+    assert!(watchers.len() > ESCAPE.standbys && watchers.iter().all(|it| it.watches));
+
+    let asker = watchers[1].validator;
+    let sent = recipients.overdue_at(asker, now).unwrap();
+    assert_eq!((sent.validator, sent.watches), (asker, false));
+    assert_eq!(recipients.overdue_at(asker, now), None);
+}
+
+#[test]
+fn a_carrier_that_never_reads_a_watched_part_is_watched_all_the_same() {
+    let (ranking, mut recipients, now) = watched_part();
+    let deadline = recipients.deadline(&ranking);
+    assert!(deadline < now + ms(300));
+    assert_eq!(recipients.poll(&ranking, deadline).len(), ESCAPE.standbys);
+}
+
+#[test]
+fn a_watched_part_whose_carrier_is_down_or_busy_is_uploaded_to_one_other_at_once() {
+    for is_down in [true, false] {
+        let (mut ranking, mut recipients, now) = watched_part();
+        let carrier = recipients.first()[0].validator;
+        match is_down {
+            true => ranking.health.lost(carrier),
+            false => recipients.set_back(carrier, Setback::LetGo),
+        }
+        assert!(recipients.is_held(), "one validator's word must not narrow the window");
+        let sent = recipients.poll(&ranking, now);
+        assert_eq!(sent.iter().filter(|it| !it.watches).count(), 1, "{sent:?}");
+    }
 }

@@ -6,11 +6,12 @@ use std::time::Duration;
 use tidewater_api::{Backend, Handle, Interface, LedgerNews, Reply, Server, routes};
 use tidewater_node::NodeConfig;
 use tidewater_store::StoreReader;
+use tidewater_types::api::Awaited;
 use tidewater_types::api::Identity;
 use tidewater_types::{
     Batch, HandOver, IncompatiblePeer, Question, SecretKey, ValidatorId, Verified,
 };
-use tidewater_validator::{Execution, QueueFull, Status, Witness};
+use tidewater_validator::{Execution, Look, QueueFull, Status, Watch, Witness};
 use tokio::net::{TcpListener, TcpStream};
 
 use super::network::*;
@@ -23,6 +24,7 @@ impl Backend for Stuck {
         &self.0
     }
     fn submit(&self, _: Vec<Verified<Batch>>, _: Duration, _: Reply<Vec<Result<(), QueueFull>>>) {}
+    fn look(&self, _: Vec<Awaited>, _: Watch, _: Reply<Look>) {}
     fn ask(&self, _: Question, _: Reply<bool>) {}
     fn witness(&self, _: Witness, _: Reply<()>) {}
     fn stop_for_rival(&self, _: Arc<HandOver>) {}

@@ -19,3 +19,4 @@ mod setbacks;
 mod timers;
 mod uplink;
 mod venue;
+mod watching;

@@ -343,3 +343,43 @@ fn a_batch_that_can_run_at_once_goes_before_one_that_would_wait_in_the_ledger() 
         assert_eq!(venues(&mut queue, MB, 0), order);
     }
 }
+
+/// A full batch that follows the one before it, and is so many into its cycle.
+fn link(venue: u16, place: u64) -> Batch {
+    let terms = *batch(venue, 1024 * place).terms();
+    let terms = BatchTerms { after: (place > 0).then(|| terms.first_nonce - 1), ..terms };
+    Batch::sign(&config(1).chain, &key(venue), terms, &vec![Transaction::Noop {}; 1024]).unwrap()
+}
+
+#[test]
+fn a_venues_payment_passes_the_deep_batches_of_its_own_cycle() {
+    let mut queue = queue();
+    assert!(submit(&mut queue, &link(0, 900), 0) && submit(&mut queue, &batch(0, 1 << 20), 0));
+    assert_eq!(pack(&mut queue, 0, 0), [1 << 20, 900 * 1024]);
+}
+
+#[test]
+fn a_deep_batch_waits_for_room_or_for_its_cycles_front_and_then_its_standby_still_holds() {
+    let mut queue = queue();
+    queue.limiter.carry(slot(1, 0), VenueId(1), queue.limiter.reach(VenueId(0)) - MB);
+    assert!(submit(&mut queue, &link(0, 100), 0) && submit(&mut queue, &link(0, 101), 100));
+    queue.enter(Round(20), ms(2000));
+    assert!(pack(&mut queue, 0, 2000).is_empty());
+    (0..100).for_each(|place| queue.saw(&link(0, place)));
+    assert_eq!([2000, 2200].map(|ms| pack(&mut queue, 0, ms)), [[100 * 1024], [101 * 1024]]);
+}
+
+#[test]
+fn a_standby_waits_in_an_auction_unless_the_cycle_is_small_or_few_venues_make_the_crowd() {
+    let carried_at_once = |crowd: u16, weight| {
+        let mut queue = queue();
+        (0..crowd).for_each(|id| queue.limiter.charge(slot(1, 1), VenueId(10 + id), weight));
+        assert!(submit(&mut queue, &batch(1, 7), 100));
+        assert!((0..2).all(|place| submit(&mut queue, &link(0, place), 100)));
+        let at_once = venues(&mut queue, MB, 200).len();
+        queue.enter(Round(20), ms(2000));
+        assert_eq!(at_once + venues(&mut queue, MB, 2000).len(), 3);
+        at_once
+    };
+    assert_eq!([carried_at_once(20, MB), carried_at_once(4, 5 * MB)], [1, 3]);
+}

@@ -22,6 +22,15 @@ use super::RateLimiter;
 const RESERVE_PARTS: usize = 4;
 
 impl RateLimiter {
+    /// How [deep](crate::mempool::chains) a venue's batch may be: the room that others leave.
+    /// That bounds what the ledger can later run at once.
+    pub(crate) fn reach(&self, venue: VenueId) -> usize {
+        let under_way = self.venues.values().map(|usage| usage.under_way);
+        let (all, ours) = under_way.fold((0, 0), |(all, ours), it| (all + it.all, ours + it.ours));
+        let others = (all - self.usage(venue).under_way.all).min(self.validators * ours);
+        self.speed.busy_weight().saturating_sub(others)
+    }
+
     /// Whether execution has room for a batch that costs `weight`, of a venue with `waiting` due.
     pub(super) fn has_room(&self, venue: VenueId, weight: usize, waiting: usize) -> bool {
         let busy = self.speed.busy_weight();
