@@ -139,6 +139,9 @@ pub(crate) async fn deliver(
     assert_eq!(batches.len(), pass.count);
     let escape = pass.escape(client.options().escape, &batches);
     let watched_after = pass.watched_after;
+    if let Some(after) = watched_after {
+        client.ranking().health.uplink_is_full_until(Instant::now() + after);
+    }
     let delivery = Delivery {
         pass,
         client: client.clone(),

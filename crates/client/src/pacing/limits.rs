@@ -69,6 +69,8 @@ pub struct Limits {
     out_bytes: [usize; 2],
     out_parts: [usize; 2],
     upload_limit: usize,
+    /// The same as watched parts have found it. They have no copies, and so never overstate it.
+    watched_limit: usize,
     /// What the uplink last carried in a span, even if that is below the least limit.
     measured_bytes: usize,
     /// When a stuck part last lowered the limit.
@@ -131,6 +133,7 @@ impl Default for Limits {
             out_bytes: [0; 2],
             out_parts: [0; 2],
             upload_limit: FIRST_UPLOAD_BYTES,
+            watched_limit: FIRST_UPLOAD_BYTES,
             measured_bytes: 0,
             cut_at: None,
             uploaded_bytes: 0,
@@ -151,7 +154,10 @@ impl Offer<'_> {
 impl Limits {
     /// Admits as many batches as the uplink should carry in one span, if there is room for any.
     pub fn admit(&mut self, offer: Offer<'_>, now: Instant) -> Option<Lease> {
-        let (lane, limit) = (offer.lane(), self.upload_limit);
+        let is_watched = offer.may_be_watched
+            && offer.cycle_bytes > WATCHED_CYCLE_BYTES
+            && self.upload_limit >= LEAST_WATCHED_UPLOAD_BYTES;
+        let (lane, limit) = (offer.lane(), self.limit_on_uploading(is_watched));
         let burst_whole_at = self.burst_whole_at.map_or(now, |at| at.max(now));
         let is_burst = self.out_bytes[lane] >= self.out_limit;
         let may_burst = lane == LARGE
@@ -161,9 +167,6 @@ impl Limits {
         if self.uploading_bytes[lane] >= limit || is_full && !offer.is_awaited {
             return None;
         }
-        let is_watched = offer.may_be_watched
-            && offer.cycle_bytes > WATCHED_CYCLE_BYTES
-            && limit >= LEAST_WATCHED_UPLOAD_BYTES;
         let ahead = (self.uploading_bytes[lane] + offer.cycle_bytes).min(limit);
         let watched_after = is_watched.then(|| WATCHED_SPAN.mul_f64(ahead as f64 / limit as f64));
         let goes_alone =
@@ -233,9 +236,12 @@ impl Limits {
         let uploading = self.uploading_bytes[lease.lane];
         let was_full = match lease.watched_after {
             // The last parts of a cycle go furthest, and have the uplink to themselves.
-            Some(_) => took > WATCHED_SPAN && uploading > self.upload_limit / 2,
+            Some(_) => took > WATCHED_SPAN && uploading > self.limit_on_uploading(true) / 2,
             None => took > SPAN && uploading > LEAST_UPLOAD_BYTES,
         };
+        if lease.watched_after.is_some() {
+            self.watched_limit = self.watched_limit.max(in_a_span);
+        }
         if was_full || in_a_span > self.upload_limit {
             self.set_upload_limit(in_a_span);
             // A small part is read before its other copies have left, so it overstates the pace.
@@ -319,7 +325,14 @@ impl Limits {
         Self { burst_whole_at: Some(Instant::now() + 1000 * BURST_REFILLS_IN), ..Self::default() }
     }
 
+    fn limit_on_uploading(&self, is_watched: bool) -> usize {
+        if is_watched { self.upload_limit.min(self.watched_limit) } else { self.upload_limit }
+    }
+
     fn set_upload_limit(&mut self, bytes: usize) {
+        if bytes < self.upload_limit {
+            self.watched_limit = self.watched_limit.min(bytes.max(LEAST_WATCHED_UPLOAD_BYTES));
+        }
         self.upload_limit = bytes.clamp(LEAST_UPLOAD_BYTES, MOST_UPLOAD_BYTES);
     }
 }

@@ -53,6 +53,8 @@ pub struct Health {
     rotation: (usize, Instant),
     rotation_gap: Duration,
     slack: Duration,
+    /// Until then any check may be queued behind a large cycle.
+    uplink_free_at: Instant,
     wants_sweep: bool,
     next_sweep_at: Instant,
 }
@@ -73,8 +75,8 @@ struct Peer {
 
 impl Peer {
     /// When its check will be late. Nothing is expected of one that has never answered.
-    fn late_at(&self, slack: Duration) -> Option<Instant> {
-        let asked_at = self.asked_at?;
+    fn late_at(&self, slack: Duration, uplink_free_at: Instant) -> Option<Instant> {
+        let asked_at = uplink_free_at.clamp(self.asked_at?, self.asked_at? + MOST_SLACK);
         let round_trips = flights(self.uploaded_bytes) + 1;
         Some(asked_at + round_trips * self.usual? + slack)
     }
@@ -98,6 +100,7 @@ impl Health {
             rotation: (first % validators, now + ROTATION_GAP),
             rotation_gap: ROTATION_GAP,
             slack: SLACK,
+            uplink_free_at: now,
             wants_sweep: false,
             next_sweep_at: now,
         }
@@ -142,7 +145,9 @@ impl Health {
     pub fn start_checks(&mut self, now: Instant) -> ValidatorSet {
         for id in self.ids() {
             if !self.down.contains(id)
-                && self.peers[id.index()].late_at(self.slack).is_some_and(|at| at <= now)
+                && self.peers[id.index()]
+                    .late_at(self.slack, self.uplink_free_at)
+                    .is_some_and(|at| at <= now)
             {
                 self.set_up(id, false);
                 self.peers[id.index()].is_only_late = true;
@@ -167,7 +172,8 @@ impl Health {
     /// When to call [`Health::start_checks`] if nothing happens first.
     pub fn deadline(&self) -> Instant {
         let up = self.ids().filter(|&id| !self.down.contains(id));
-        let late = up.filter_map(|id| self.peers[id.index()].late_at(self.slack));
+        let late =
+            up.filter_map(|id| self.peers[id.index()].late_at(self.slack, self.uplink_free_at));
         late.chain(self.wants_sweep.then_some(self.next_sweep_at))
             .fold(self.rotation.1, Instant::min)
     }
@@ -182,6 +188,12 @@ impl Health {
     pub fn sending(&mut self, id: ValidatorId, bytes: usize) {
         self.peers[id.index()].uploaded_bytes += bytes;
         self.wanted.insert(id);
+    }
+
+    /// The venue's uplink may be full until then, so a check that is late meanwhile shows nothing.
+    /// One that is never answered still ends at its timeout.
+    pub fn uplink_is_full_until(&mut self, until: Instant) {
+        self.uplink_free_at = self.uplink_free_at.max(until);
     }
 
     /// A validator has answered its check, and says whether it is fit to carry.
@@ -287,6 +299,18 @@ mod tests {
         assert_eq!(health.down(), set([16]));
         run(&mut health, &mut now, ms(2 * 68 + 50), dark);
         assert_eq!(health.down(), dark);
+    }
+
+    #[test]
+    fn a_check_that_waits_behind_the_venues_own_upload_is_not_late() {
+        let mut now = Instant::now();
+        let mut health = virginia(150, now).health;
+        health.uplink_is_full_until(now + ms(700));
+        health.sending(ValidatorId(16), 22_000);
+        run(&mut health, &mut now, ms(700), set([16]));
+        assert_eq!(health.down(), set([]));
+        run(&mut health, &mut now, ms(100), set([16]));
+        assert_eq!(health.down(), set([16]));
     }
 
     /// Runs for 20 s, while each answer takes `late_ms` longer than usual. Says how many checks began.

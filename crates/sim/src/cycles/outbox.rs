@@ -87,6 +87,9 @@ impl Cycles {
             &order,
             self.origin + now,
         );
+        if let Some(after) = lease.watched_after {
+            venue.ranking.health.uplink_is_full_until(self.origin + now + after);
+        }
         let first = recipients.first().to_vec();
         self.parts.push(Part {
             venue: number,

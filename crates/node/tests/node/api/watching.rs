@@ -24,7 +24,7 @@ async fn watch(network: &Network, batch: &Batch, hold_ms: u64) -> Reply {
     let body_at = response.windows(4).position(|it| it == b"\r\n\r\n").unwrap() + 4;
     let mut decoder = ReplyDecoder::new(vec![batch.clone()]);
     decoder.push(&response[body_at..]);
-    decoder.next_reply().unwrap().unwrap().1
+    decoder.pop().unwrap().unwrap().1
 }
 
 #[tokio::test]
