@@ -1,6 +1,6 @@
 # Liars that hold many of a venue's batches can use up its rate limit
 
-**State:** partly mended
+**State:** mended
 **Cost:** once in 1,024 rounds, liars that hold a limit's worth of a venue's batches can delay it by ten rounds, or by a parcel's life if they let that become common; all carriers together may send one `venue_window_mb` of a venue's in 64 rounds although it is over its limit
 
 ## How it showed
@@ -51,6 +51,10 @@ Without the wait for a lapse the rule is simpler, but a flood's worst second the
 [A venue that has had an overdue parcel is charged only for sure ones](../../decisions/322-charging-for-sure-parcels.md). It then has its whole limit.
 A batch that is too heavy for a quarter of the carriers to send at once goes by lot, and such a venue's lots are drawn a third as often.
 
+## The third fix
+A carrier that has been refused for six rounds, while the venue used under half of its limit and execution had room, was wrong about how many others hold such a batch. So it halves that guess, and again every six rounds.
+At 150 validators the heaviest batch then goes within about 24 rounds. A flood never gets so far, since the first draw lets enough go to make its venue busy.
+
 ## The test
 In `crates/validator/tests`, with 31 validators, `hogging::liars_that_hold_a_venues_batches_add_no_round_to_its_wait` and the three around it.
-Beside the limiter, `liars_hold_back_no_carriers_heaviest_batch` is expected to fail.
+Beside the limiter, `liars_hold_back_no_carriers_heaviest_batch`.

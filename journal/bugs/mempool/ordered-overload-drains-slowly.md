@@ -1,7 +1,7 @@
 # An overload of ordered cycles drains slowly
 
-**State:** partly mended
-**Cost:** a batch that would wait in the ledger takes its turn as if its venue were four times as large
+**State:** mended
+**Cost:** a batch that would wait in the ledger takes its turn as if its venue were four times as large, and waits while the chain is full
 
 ## How it showed
 [The bound on execution's backlog](../../decisions/341-a-bound-on-executions-backlog.md) was tuned on unordered cycles. Its test failed once [cycles were ordered and spread](../../decisions/330-early-batches-wait.md).
@@ -18,13 +18,16 @@ These are `tidewater-lab measure overload --validators 7 --execution-slowdown 10
 Every carrier sends its part of a chain at the same pace, and only the first part can run. The others use the room that execution has, and then wait in the ledger, where they no longer count. So execution idles,
 and later gets a whole cycle in one height. This was reasoned from the figures and the fix, and not traced.
 
-## The fix
+## The first fix
 A carrier prefers batches that can run at once. It learns that a batch can when the one before is certified, which is a trip late.
 
-## What is left
-The backlog drains 9 to 15% below capacity, and small venues' p99 passes 2 s on one seed of three. In the test's run it drains at 134,000, and one large cycle is still unanswered after 24 s. Before the fix that run drained at 155,000, and answered all in 18.4 s.
+## What that left
+The backlog drained 9 to 15% below capacity, and small venues' p99 passes 2 s on one seed of three. In the test's run it drains at 134,000, and one large cycle is still unanswered after 24 s. Before the fix that run drained at 155,000, and answered all in 18.4 s.
 The slowest cycles of a longer overload show a second cause. Parts that were carried within 0.4 s were sent again after about 16 s, and committed after 18 to 23. They had probably waited in the ledger until it let them go.
 Untried: taking a batch as able to run once the one before is seen in a parcel, and counting what waits in the ledger against early batches alone.
 
+## The second fix
+[Carriers follow each cycle's front](../../decisions/441-a-chain-is-carried-in-its-order.md). The backlog drains 3 to 5% below capacity, and small venues' p99 is 1.2 to 1.6 s.
+
 ## The test
-`costs::small_venues_do_not_wait_behind_an_overload_and_execution_stays_busy` holds small venues to 2 s, and its last assertion is expected to fail.
+`costs::small_venues_do_not_wait_behind_an_overload_and_execution_stays_busy` holds small venues to 2 s, and execution to 95% of its speed.

@@ -25,8 +25,7 @@ impl RateLimiter {
     /// How [deep](crate::mempool::chains) a venue's batch may be: the room that others leave.
     /// That bounds what the ledger can later run at once.
     pub(crate) fn reach(&self, venue: VenueId) -> usize {
-        let under_way = self.venues.values().map(|usage| usage.under_way);
-        let (all, ours) = under_way.fold((0, 0), |(all, ours), it| (all + it.all, ours + it.ours));
+        let (all, ours) = self.weights_under_way();
         let others = (all - self.usage(venue).under_way.all).min(self.validators * ours);
         self.speed.busy_weight().saturating_sub(others)
     }
@@ -34,13 +33,13 @@ impl RateLimiter {
     /// Whether execution has room for a batch that costs `weight`, of a venue with `waiting` due.
     pub(super) fn has_room(&self, venue: VenueId, weight: usize, waiting: usize) -> bool {
         let busy = self.speed.busy_weight();
-        let (all, ours) = (self.venues.values().map(|usage| usage.under_way))
-            .fold((self.unchecked, 0), |(all, ours), it| (all + it.all, ours + it.ours));
+        let (checked, ours) = self.weights_under_way();
+        let all = checked + self.unchecked;
         let trusted = |total: usize| total.min(self.validators * ours);
 
         // Every other carrier may have sent as much as we just have, in parcels still on their way.
         let unseen = (self.validators - 1) * self.just_carried.iter().sum::<usize>();
-        if trusted(all + unseen) + self.random_part(venue, self.validators * weight) < busy {
+        if trusted(all + unseen) + self.guess(venue, self.validators * weight) < busy {
             return true;
         }
 

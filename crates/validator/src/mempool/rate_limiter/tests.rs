@@ -107,6 +107,7 @@ impl Model {
             limiter.carry(slot, venue, batch);
             charges.push((venue, batch));
         }
+        waiting.iter().filter(|it| *it.1 >= batch).for_each(|(&venue, _)| limiter.refused(venue));
         let weight = charges.len() * batch;
         self.parcels.extend((weight > 0).then_some((slot, charges)));
         weight
@@ -399,12 +400,11 @@ fn nothing_is_kept_of_a_venue_that_has_gone_quiet() {
 }
 
 #[test]
-#[should_panic(expected = "known issue liars-use-up-a-venues-limit")]
 fn liars_hold_back_no_carriers_heaviest_batch() {
     let mut model = Model::new(150, 40_000 * 40, |config| config.tuning.burst_windows = 0);
     model.batch = MB;
     model.hoard(0, 100 * MB);
     model.hand(0, 5, MB);
     let carried: usize = model.run(32).iter().sum();
-    assert!(carried == 5 * MB, "known issue liars-use-up-a-venues-limit");
+    assert_eq!(carried, 5 * MB);
 }
