@@ -22,10 +22,11 @@ use tidewater_types::{
 use super::target::Target;
 
 /// The routes that any venue may read. Another that it is granted about another venue is a leak.
-const PUBLIC: [&str; 7] = [
+const PUBLIC: [&str; 8] = [
     "/health",
     "/v1/accounts/",
     "/v1/ancestors/",
+    "/v1/peers",
     "/v1/assets/",
     "/v1/council",
     "/v1/epochs",
