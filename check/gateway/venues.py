@@ -111,6 +111,8 @@ class Gateway:
             assert response.status == 200
             return Answer(200, response.read())
         answer = Answer(response.status, json.load(response))
+        if "error" in answer.body and not path.startswith("/health"):
+            assert answer.body["error"]["class"] != ("final" if answer.status >= 500 else "retry"), answer
         components = self.description["components"]
         promised = self.description["paths"]["/cycles"]["get"]["responses"]["default"]
         for route, methods in self.description["paths"].items():

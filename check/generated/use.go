@@ -48,6 +48,15 @@ func main() {
 	check(pledged.Restriction.RestrictionObject.Pledged.Until == 4_102_444_800_000, pledged)
 	check(must(venue.Account(call, 4_000_000_000).Execute()).Account.Get() == nil, "an account that is not open")
 	check(must(venue.Accounts(call).Numbers("7-9").Execute()).Accounts["7"].Balance == "1000000", "accounts")
+	check(must(venue.Assets(call).Execute()).Assets[0].Asset == 0, "assets")
+	found := must(venue.Payments(call).Ref("T-1").Execute())
+	for !found.GetCurrent() {
+		found = must(venue.Payments(call).Ref("T-1").Execute())
+	}
+	paid := found.Payments[0]
+	check(paid.GetCycleLine() == 1 && paid.Moved[0].Amount == "-5", paid)
+	check(must(venue.Statement(call).Account(paid.Moved[0].Account).Execute()).Lines[0].GetRef() == "T-1", "statement")
+	check(must(venue.Failures(call).Limit(1).Execute()).Payments[0].Result == "unbalanced", "failures")
 
 	client := validator.NewAPIClient(toValidator)
 	chain := client.VenuesAPI

@@ -3,6 +3,7 @@
 mod anchored;
 mod booking;
 mod books;
+mod client_config;
 mod council;
 mod demo;
 mod epochs;
@@ -25,7 +26,7 @@ mod when;
 use std::process::ExitCode;
 use std::sync::LazyLock;
 
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 use tidewater_cli::testnet;
 use tidewater_node::FileError;
 use tidewater_types::Versions;
@@ -123,8 +124,19 @@ enum Command {
     ExportAccounts(operator::audit::Export),
 }
 
+fn parse() -> Result<Command, output::Failure> {
+    let matches = client_config::apply(Command::command())?.get_matches();
+    Ok(Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit()))
+}
+
 fn main() -> ExitCode {
-    let command = Command::parse();
+    let command = match parse() {
+        Ok(command) => command,
+        Err(failure) => {
+            let json = std::env::args_os().any(|word| word == "--json");
+            return output::Format { json }.finish(Err::<&str, _>(failure));
+        }
+    };
     // These have validators to stop, and listen from their first moment.
     if !matches!(command, Command::Demo(_) | Command::Localnet(_) | Command::Node(_)) {
         signals::end_by_default();

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 
 use schemars::JsonSchema;
 use serde::Serialize;
+use tidewater_client::Class;
 use tidewater_node::{FileError, last_line, printable};
 use tidewater_store::StoreError;
 use tidewater_types::SigningError;
@@ -13,27 +14,46 @@ use tidewater_types::SigningError;
 /// The choice between text and JSON.
 #[derive(Clone, Copy, clap::Args)]
 pub struct Format {
-    /// Print one JSON object: the result, or {"error": {"code", "message"}}.
+    /// Print one JSON object: the result, or {"error": {"code", "class", "message"}}.
     #[arg(long)]
     pub json: bool,
 }
 
 /// Why a command could not do its job.
 #[derive(Clone, Debug, Serialize, JsonSchema)]
-#[schemars(rename = "Reason")]
+#[serde(into = "Reason")]
+#[schemars(with = "Reason")]
 pub struct Failure {
-    /// A name that will not change.
     pub code: &'static str,
-    /// What happened, and what to do about it.
     pub message: String,
     /// True for a refusal whose id could not be looked up, and so may have been paid before.
-    #[serde(skip)]
     pub is_id_in_doubt: bool,
+}
+
+/// Why a request failed.
+#[derive(Serialize, JsonSchema)]
+struct Reason {
+    /// A name that will not change.
+    code: &'static str,
+    class: Class,
+    /// What happened, and what to do about it.
+    message: String,
+}
+
+impl From<Failure> for Reason {
+    fn from(failure: Failure) -> Self {
+        Self { code: failure.code, class: failure.class(), message: failure.message }
+    }
 }
 
 impl Failure {
     pub fn new(code: &'static str, message: impl ToString) -> Self {
         Self { code, message: message.to_string(), is_id_in_doubt: false }
+    }
+
+    /// A refusal whose id is in doubt must be repeated, or it would pass for "unpaid".
+    pub fn class(&self) -> Class {
+        if self.is_id_in_doubt { Class::Retry } else { Class::of(self.code) }
     }
 }
 

@@ -33,6 +33,7 @@ mod ancestry;
 mod anchors;
 mod belief;
 mod certificates;
+mod class;
 mod client;
 mod committee;
 mod connection;
@@ -76,6 +77,7 @@ mod venue;
 mod window;
 mod witness;
 
+pub use class::Class;
 pub use client::Client;
 pub use cycle::{Cycle, Settled};
 pub use delay::{Distance, Packets, delayed};

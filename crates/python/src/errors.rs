@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use pyo3::prelude::*;
-use tidewater_client::Error;
+use tidewater_client::{Class, Error};
 
 use crate::values::make;
 
@@ -95,6 +95,12 @@ fn of_library(error: &Error) -> PyErr {
 /// An `InvalidError`.
 pub fn invalid(code: &str, message: impl Display) -> PyErr {
     exception("InvalidError", code, message)
+}
+
+/// `retry`, `final` or `person`.
+#[pyfunction]
+pub fn error_class(code: &str) -> &'static str {
+    Class::of(code).name()
 }
 
 /// Only a Python thread may call this.

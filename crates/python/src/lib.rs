@@ -21,6 +21,7 @@ mod _native {
     use crate::{
         calls::{Bell, Call},
         client::Client,
+        errors::error_class,
         files::{Genesis, Key},
         history::History,
         offline::{

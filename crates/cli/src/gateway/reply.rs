@@ -15,7 +15,7 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_api::{charset_of, check_headers};
-use tidewater_client::parse_id;
+use tidewater_client::{Class, parse_id};
 use tidewater_types::api::Code;
 use tokio::task::block_in_place;
 
@@ -80,9 +80,10 @@ fn status_of(code: &str) -> StatusCode {
         "too_large" => StatusCode::PAYLOAD_TOO_LARGE,
         "unsupported_media_type" => StatusCode::UNSUPPORTED_MEDIA_TYPE,
         "system" | "bad_journal" | "damaged_journal" => StatusCode::INTERNAL_SERVER_ERROR,
-        "not_current" | "forked" | "signing_failed" | "journal_busy" | "migration_needed"
-        | "database_failed" | "books_behind" => StatusCode::SERVICE_UNAVAILABLE,
         "unanswered" => StatusCode::GATEWAY_TIMEOUT,
+        // The operators end these two, and the same request is then answered.
+        "forked" | "migration_needed" => StatusCode::SERVICE_UNAVAILABLE,
+        _ if Class::of(code) == Class::Retry => StatusCode::SERVICE_UNAVAILABLE,
         _ => StatusCode::CONFLICT,
     }
 }

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from decimal import Decimal
 from os import PathLike
 from types import GenericAlias
-from typing import Any, Generic, Self, TypeAlias, TypeVar, final, overload
+from typing import Any, Generic, Literal, Self, TypeAlias, TypeVar, final, overload
 
 from .batch import Batch, Part
 from .draft import Draft
@@ -30,6 +30,7 @@ __all__ = [
     "decode_batch",
     "draft_accounts",
     "encode_draft",
+    "error_class",
     "nonces_of",
     "parse_id",
     "record_movements",
@@ -166,6 +167,7 @@ class Venue:
     def reopen(self, id: _Id, corrections: Transactions) -> Call[list[Answer]]: ...
     def close_ids(self, first: _Id, last: _Id) -> Call[None]: ...
 
+def error_class(code: str) -> Literal["retry", "final", "person"]: ...
 def parse_id(given: _Id) -> int:
     """An id is a number. As text it is digits, which single underscores may group."""
 

@@ -1,7 +1,9 @@
 """What can go wrong. A validator's fault is never among these: the client just goes elsewhere."""
 
 from collections.abc import Sequence
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Literal
+
+from . import _native
 
 if TYPE_CHECKING:
     from .receipt import Answer
@@ -13,6 +15,11 @@ class TidewaterError(Exception):
     def __init__(self, message: str = "", code: str = "") -> None:
         super().__init__(message)
         self.code = code
+
+    @property
+    def error_class(self) -> Literal["retry", "final", "person"]:
+        """Whether to repeat the call, to give it up, or to have someone look. None of them means unpaid."""
+        return _native.error_class(self.code)
 
 
 class InvalidError(TidewaterError, ValueError):
