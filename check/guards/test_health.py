@@ -304,5 +304,7 @@ def test_a_frozen_disk_is_named_by_a_running_prometheus_and_by_health_and_the_lo
     )
     until("status says so", lambda: "for its disk" in (shown(chain, 3)["problem"] or ""))
     until("it is logged", lambda: "A frozen disk" in (chain.home / "v3.log").read_text())
+    # By now the log's queue is full, and the ordering thread waits too.
+    until("its metrics go on", lambda: gauge(chain, 3, "disk_wait_seconds") > 20)
     (chain.home / "frozen").unlink()
     until("it is well again", lambda: chain.is_healthy(3))

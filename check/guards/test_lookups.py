@@ -1,8 +1,10 @@
 """A read-only gateway on a real chain, which is private unless a test says otherwise."""
 
 import json
+import sqlite3
 import subprocess
 from collections.abc import Iterator
+from contextlib import closing
 from typing import Any
 from urllib.parse import quote
 
@@ -119,6 +121,29 @@ def test_pages_join_and_each_trade_of_a_large_net_keeps_its_line(office: Office)
     looked_up = [chain.run("nonce", 0, f"1:{n}", "--key", "clerk.key")["outcome"] for n in (8193, 8194)]
     assert looked_up == ["insufficient_funds", "ok"]
     assert "net 2, its line 2" in office.verified("/proof?id=1&line=8194")
+
+
+def test_a_hidden_payment_is_found_in_books_of_version_3_and_after_their_upgrade(office: Office) -> None:
+    chain = office.chain
+    chain.outcomes(1, [pay(100, 0, 1, "in"), pay(100, 1, 2, "other"), pay(100, 1, 3, "in")], "--net")
+    chain.outcomes(1, [{"settle": [[100, -9], [2, 5], [0, 4]], "ref": "in"}])
+    found = office.ask("/payments?ref=in")["payments"]
+    assert [[(it["account"], it["amount"]) for it in one["moved"]] for one in found] == [
+        [(0, "1")],
+        [(1, "3")],
+        [(2, "5"), (0, "4")],
+    ]
+    office.indexer.terminate()
+    office.indexer.wait()
+    answer = chain.run("books", "reference", "in")["transactions"]
+    with closing(sqlite3.connect(chain.home / "books.db")) as books, books:
+        [(noted,)] = books.execute("SELECT last_rows FROM books")
+        books.execute("UPDATE books SET version = 3, last_rows = ?", [noted.rsplit(" ", 2)[0]])
+        books.executescript("DROP TABLE failed_trades; DROP TABLE withheld_accounts")
+    assert chain.run("books", "reference", "in")["transactions"] == answer
+    chain.run("index", "--key", "clerk.key", "--until", "now")
+    assert chain.run("books", "reference", "in")["transactions"] == answer
+    assert chain.run("books", "failures")["failures"] == []
 
 
 def test_a_read_only_gateway_moves_nothing_and_no_final_refusal_is_a_server_error(office: Office) -> None:

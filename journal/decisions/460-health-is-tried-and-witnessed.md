@@ -41,3 +41,7 @@ A hold passes with a warning and has its own alert: `PUT /reopenings` must get t
 ## Testing the alerts
 Three restarts at the default interval take over four minutes. So `check/guards/test_health.py` scrapes real validators through
 real faults, and has `promtool` judge the scrapes as if they were a minute apart. A running Prometheus is used for the frozen disk.
+
+Two runs were made by hand at the real default intervals. Eight kills in five minutes fired `CrashLoop`, and nothing paged for the three
+healthy validators. `fsfreeze` on one validator's ext4 stopped its ordering thread after 11 s, `/metrics` went on answering, and
+`DiskFrozen` alone paged, between 72 and 98 s.

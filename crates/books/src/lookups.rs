@@ -3,7 +3,7 @@
 //! Every key begins with the period, so a lookup costs one probe of an index in each period that it
 //! spans, and then only what it finds.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::Serialize;
 use tidewater_client::{Cause, for_each_movement};
@@ -17,8 +17,6 @@ use crate::{Books, Cut, Error, Time, failures, schema};
 
 /// A page ends once it has read about this much, since one trade can take its whole net.
 const PAGE_BYTES: usize = 32 << 20;
-/// What a pass over one period's entries counts as.
-const PERIOD_BYTES: usize = 4 << 20;
 /// No netted cycle has more nets.
 const MOST_NETS: u64 = 1024;
 
@@ -285,8 +283,7 @@ impl Books {
                     break;
                 }
             }
-            found[earlier..].iter_mut().try_for_each(|one| self.explain(one))?;
-            bytes += self.explain_withheld(period, &mut found[earlier..])?;
+            found[earlier..].iter_mut().try_for_each(|one| self.explain(period, one))?;
             if next.is_some() {
                 return Ok((found, next));
             }
@@ -325,10 +322,10 @@ impl Books {
         })
     }
 
-    /// Adds its movements, and a trade's line, unless it is withheld.
-    fn explain(&mut self, found: &mut Referenced) -> Result<(), Error> {
+    /// Adds its movements, and a trade's line.
+    fn explain(&mut self, period: u64, found: &mut Referenced) -> Result<(), Error> {
         let (Some(transaction), Some(nonce)) = (&found.transaction, found.nonce) else {
-            return Ok(());
+            return self.explain_withheld(period, found);
         };
         let mut moved = Vec::new();
         for_each_movement(transaction, &found.outcome, |account, amount, cause| {
@@ -367,41 +364,35 @@ impl Books {
         Ok(counts.sum::<Option<u64>>().filter(|_| nets.len() as u64 == earlier))
     }
 
-    /// Adds the movements of those that are withheld, and says what that counts as. Entries are in
-    /// the order of their accounts, so it takes one pass over the period's.
-    fn explain_withheld(&mut self, period: u64, found: &mut [Referenced]) -> Result<usize, Error> {
-        const ENTRIES: &str = "SELECT position, line, account, amount, cause, trade FROM entries
-            WHERE period = $1 AND position >= $2 AND position <= $3";
-        let is_withheld = |one: &Referenced| one.transaction.is_none();
-        let positions =
-            BTreeSet::from_iter(found.iter().filter(|it| is_withheld(it)).map(|it| it.position.0));
-        let (Some(&first), Some(&last)) = (positions.first(), positions.last()) else {
-            return Ok(0);
+    /// Adds the movements of a transaction or a trade that the books know only by its entries.
+    fn explain_withheld(&mut self, period: u64, found: &mut Referenced) -> Result<(), Error> {
+        const ACCOUNTS: &str =
+            "SELECT account FROM withheld_accounts WHERE position = $1 AND trade = $2";
+        // Until they are upgraded, it takes a pass over the period.
+        const IN_VERSION_3: &str = "SELECT DISTINCT account FROM entries
+            WHERE period = $3 AND position = $1 AND COALESCE(trade, -1) = $2";
+        const ENTRIES: &str = "SELECT line, amount, cause FROM entries
+            WHERE period = $3 AND account = $4 AND position = $1 AND COALESCE(trade, -1) = $2";
+        let (position, trade) =
+            (found.position.0, found.trade.map_or(failures::NONE, |it| it as i64));
+        let accounts = match self.summary.version < schema::VERSION {
+            true => self.database.all(IN_VERSION_3, &row![position, trade, period])?,
+            false => self.database.all(ACCOUNTS, &row![position, trade])?,
         };
-        let mut entries = BTreeMap::new();
-        self.database.each(ENTRIES, &row![period, first, last], &mut |row| {
-            if positions.contains(&row[0].unsigned()) {
-                let trade = row[5].present().map(|trade| trade.unsigned() as usize);
-                entries.insert((row[0].unsigned(), trade, row[1].unsigned()), row.to_vec());
-            }
-            Ok(())
-        })?;
-        for one in found.iter_mut().filter(|it| is_withheld(it)) {
-            let of_it = (one.position.0, one.trade, 0)..=(one.position.0, one.trade, u64::MAX);
-            for (_, row) in entries.range(of_it) {
-                let damaged = || Error::Damaged("an entry has no known cause or account".into());
+        let damaged = || Error::Damaged("an entry has no known cause or account".into());
+        let mut by_line = BTreeMap::new();
+        for account in accounts.iter().map(|row| AccountId(row[0].unsigned() as u32)) {
+            let (_, asset) = self.account(account)?.ok_or_else(damaged)?;
+            for row in self.database.all(ENTRIES, &row![position, trade, period, account.0])? {
                 let cause =
-                    *Cause::ALL.iter().find(|it| it.name() == row[4].text()).ok_or_else(damaged)?;
-                let account = AccountId(row[2].unsigned() as u32);
-                let (_, asset) = self.account(account)?.ok_or_else(damaged)?;
-                one.movements.push(Movement {
-                    account,
-                    asset,
-                    amount: row[3].signed().into(),
-                    cause,
-                });
+                    *Cause::ALL.iter().find(|it| it.name() == row[2].text()).ok_or_else(damaged)?;
+                by_line.insert(
+                    row[0].unsigned(),
+                    Movement { account, asset, amount: row[1].signed().into(), cause },
+                );
             }
         }
-        Ok(PERIOD_BYTES)
+        found.movements = by_line.into_values().collect();
+        Ok(())
     }
 }

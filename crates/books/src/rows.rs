@@ -13,7 +13,7 @@ use tidewater_types::{
 use crate::Error;
 use crate::balances::Balances;
 use crate::database::{Database, Value, row};
-use crate::failures::Failures;
+use crate::failures::{Failures, NONE};
 
 /// How many rows are turned into values at a time, so that a large table is never held twice.
 pub(crate) const CHUNK_ROWS: usize = 1 << 16;
@@ -30,6 +30,7 @@ pub(crate) struct Rows {
     trades: Vec<[Value; 5]>,
     entries: Vec<Entry>,
     failures: Failures,
+    withheld_accounts: Vec<(u64, i64, u32)>,
     /// How many of them have their balances.
     struck: usize,
 }
@@ -166,7 +167,7 @@ impl Rows {
         Stamp { period, height, timestamp }: Stamp,
         balances: &mut Balances,
     ) {
-        const NONE: Option<String> = None;
+        const NULL: Option<String> = None;
         let (text, ok) =
             (|line: &Line| line.reference.as_ref().map(ToString::to_string), Outcome::Ok.code());
         while let Some(first) = lines.peek().filter(|line| line.position < end) {
@@ -184,6 +185,7 @@ impl Rows {
                     }
                     Some(_) => {}
                 }
+                self.withheld_accounts.push((position, trade.map_or(NONE, i64::from), account.0));
                 let line = (self.entries.len() - start) as u32;
                 self.entries.push(Entry {
                     account,
@@ -202,11 +204,11 @@ impl Rows {
                 timestamp.0,
                 signer,
                 0u64,
-                NONE,
+                NULL,
                 reference,
                 ok,
                 WITHHELD,
-                NONE
+                NULL
             ]);
         }
     }
@@ -295,6 +297,11 @@ impl Rows {
             database.insert("trades", &self.trades)
         })?;
         self.failures.write(database, period)?;
+        self.withheld_accounts.sort_unstable();
+        self.withheld_accounts.dedup();
+        let withheld =
+            self.withheld_accounts.iter().map(|&(at, trade, account)| row![at, trade, account]);
+        database.insert("withheld_accounts", &Vec::from_iter(withheld))?;
         let row = |&Entry { account, position, line, trade, amount, balance, cause }: &Entry| {
             row![period, account.0, position, line, amount, balance, cause.name(), trade]
         };

@@ -9,15 +9,27 @@ CREATE TABLE failed_trades (
   PRIMARY KEY (period, account, position, trade)
 ) /* WITHOUT ROWID */;
 
+-- The accounts that each withheld transaction has moved, without which only a pass over a whole
+-- period would find its entries.
+CREATE TABLE withheld_accounts (
+  position BIGINT NOT NULL,
+  trade    BIGINT NOT NULL, -- as above
+  account  BIGINT NOT NULL,
+  PRIMARY KEY (position, trade, account)
+) /* WITHOUT ROWID */;
+INSERT INTO withheld_accounts SELECT DISTINCT position, COALESCE(trade, -1), account FROM entries
+  WHERE EXISTS (SELECT 1 FROM transactions WHERE nonce = 0 AND body = 'null')
+    AND position IN (SELECT position FROM transactions WHERE nonce = 0 AND body = 'null');
+
 /* POSTGRESQL
--- Whoever could read the transactions can read this too.
+-- Whoever could read the transactions can read these too.
 DO $$ DECLARE reader TEXT; BEGIN
   FOR reader IN
     SELECT CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END
     FROM pg_class, aclexplode(relacl)
     WHERE oid = 'transactions'::regclass AND privilege_type = 'SELECT'
   LOOP
-    EXECUTE 'GRANT SELECT ON failed_trades TO ' || reader;
+    EXECUTE 'GRANT SELECT ON failed_trades, withheld_accounts TO ' || reader;
   END LOOP;
 END $$;
 POSTGRESQL */

@@ -13,7 +13,7 @@ use crate::database::{Database, row};
 use crate::{Books, Error, schema};
 
 /// Each table that answers rest on, with its key.
-const KEYS: [(&str, &[&str]); 13] = [
+const KEYS: [(&str, &[&str]); 14] = [
     ("assets", &["asset"]),
     ("accounts", &["account"]),
     ("asset_runs", &["first_account"]),
@@ -27,15 +27,16 @@ const KEYS: [(&str, &[&str]); 13] = [
     ("hand_overs", &["epoch"]),
     ("given_up", &["base"]),
     ("failed_trades", &["period", "account", "position"]),
+    ("withheld_accounts", &["position", "trade", "account"]),
 ];
 
-/// An expression for the highest key of each of those, with spaces between them. Version 3 lacks the last.
+/// An expression for the highest key of each of those, with spaces between them. Version 3 lacks the last two.
 fn last_rows(version: u64) -> String {
     let last = |(table, key): (&str, &[&str])| {
         let (text, order) = (key.join(" || '.' || "), key.join(" DESC, "));
         format!("COALESCE((SELECT {text} || '' FROM {table} ORDER BY {order} DESC LIMIT 1), '-')")
     };
-    KEYS.map(last)[..KEYS.len() - usize::from(version == 3)].join(" || ' ' || ")
+    KEYS.map(last)[..KEYS.len() - if version == 3 { 2 } else { 0 }].join(" || ' ' || ")
 }
 
 /// Ends every transaction that adds or removes rows.

@@ -1,10 +1,11 @@
 //! How a command ends: with a report for people or for programs, or with a coded failure.
 
+use std::borrow::Cow;
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::process::ExitCode;
 
-use schemars::JsonSchema;
+use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde::Serialize;
 use tidewater_client::Class;
 use tidewater_node::{FileError, last_line, printable};
@@ -20,9 +21,8 @@ pub struct Format {
 }
 
 /// Why a command could not do its job.
-#[derive(Clone, Debug, Serialize, JsonSchema)]
+#[derive(Clone, Debug, Serialize)]
 #[serde(into = "Reason")]
-#[schemars(with = "Reason")]
 pub struct Failure {
     pub code: &'static str,
     pub message: String,
@@ -38,6 +38,17 @@ struct Reason {
     class: Class,
     /// What happened, and what to do about it.
     message: String,
+}
+
+/// Under its own name it would take the place of the ledger's `Failure` in generated clients.
+impl JsonSchema for Failure {
+    fn schema_name() -> Cow<'static, str> {
+        Reason::schema_name()
+    }
+
+    fn json_schema(generator: &mut SchemaGenerator) -> Schema {
+        Reason::json_schema(generator)
+    }
 }
 
 impl From<Failure> for Reason {

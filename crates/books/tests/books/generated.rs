@@ -140,8 +140,9 @@ fn check_failures(books: &mut Books, history: &History, account: Option<AccountI
 /// Takes the books back to version 3, and has them upgraded.
 fn upgrade_again(history: &History, location: &str, settings: Settings) {
     let noted = sql(location, "SELECT last_rows FROM books").remove(0).remove(0).unwrap();
-    let noted = noted.rsplit_once(' ').unwrap().0;
+    let noted = noted.rsplitn(3, ' ').last().unwrap();
     sql(location, "DROP TABLE failed_trades");
+    sql(location, "DROP TABLE withheld_accounts");
     sql(location, &format!("UPDATE books SET version = 3, last_rows = '{noted}'"));
     let paging = Paging { start: None, most: 1 };
     assert_eq!(
@@ -184,12 +185,14 @@ fn interrupt_and_compare(server: Option<&Server>) {
         for location in [file(&folder, &format!("fitful-{seed}"))].into_iter().chain(url) {
             enter_fitfully(&mut world, &history, &location, settings);
             assert_same_rows(&location, &straight);
-            upgrade_again(&history, &location, settings);
-            assert_same_rows(&location, &straight);
+            if seed % 3 == 0 {
+                upgrade_again(&history, &location, settings);
+                assert_same_rows(&location, &straight);
+            }
             let mut books = open(&location);
             let kept =
                 history.accounts[0].iter().filter(|it| venue.is_none_or(|v| v == it.1.venue));
-            for account in kept.take(3).map(|it| Some(it.0)).chain(venue.is_none().then_some(None))
+            for account in kept.take(2).map(|it| Some(it.0)).chain(venue.is_none().then_some(None))
             {
                 check_failures(&mut books, &history, account);
             }

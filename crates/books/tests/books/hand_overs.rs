@@ -33,7 +33,7 @@ fn hand_over_at(History { chain, records, .. }: &History, base: usize) {
     chain.follow(HandOver { plan, validators, councillors: Vec::new() }.into()).unwrap();
 }
 
-const LATER_TABLES: [&str; 7] = [
+const LATER_TABLES: [&str; 8] = [
     "trades",
     "asset_kinds",
     "hand_overs",
@@ -41,6 +41,7 @@ const LATER_TABLES: [&str; 7] = [
     "given_up",
     "last_certified",
     "failed_trades",
+    "withheld_accounts",
 ];
 
 pub fn as_first_released(location: &str) {

@@ -77,6 +77,8 @@
         <NtryDtls>
           <TxDtls>
             <Refs>
+              <PmtInfId>0</PmtInfId>
+              <InstrId>1</InstrId>
               <EndToEndId>T-1</EndToEndId>
               <TxId>0/0</TxId>
             </Refs>

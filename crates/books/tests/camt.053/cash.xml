@@ -77,6 +77,8 @@
         <NtryDtls>
           <TxDtls>
             <Refs>
+              <PmtInfId>0</PmtInfId>
+              <InstrId>1</InstrId>
               <EndToEndId>T-1</EndToEndId>
               <TxId>0/0</TxId>
             </Refs>
@@ -111,6 +113,8 @@
         <NtryDtls>
           <TxDtls>
             <Refs>
+              <PmtInfId>0</PmtInfId>
+              <InstrId>1</InstrId>
               <EndToEndId>T-1</EndToEndId>
               <TxId>0/0</TxId>
             </Refs>
@@ -145,6 +149,8 @@
         <NtryDtls>
           <TxDtls>
             <Refs>
+              <PmtInfId>17592186044415</PmtInfId>
+              <InstrId>1048574</InstrId>
               <EndToEndId>NOTPROVIDED</EndToEndId>
               <TxId>1/18446744073709551613</TxId>
             </Refs>
@@ -179,6 +185,8 @@
         <NtryDtls>
           <TxDtls>
             <Refs>
+              <PmtInfId>17592186044415</PmtInfId>
+              <InstrId>1048576</InstrId>
               <EndToEndId>NOTPROVIDED</EndToEndId>
               <TxId>1/18446744073709551615</TxId>
             </Refs>

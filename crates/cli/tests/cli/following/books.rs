@@ -215,7 +215,8 @@ async fn books_of_version_2_that_lack_their_closing_are_closed_again() {
 fn as_version_2_without(stage: &Stage, table: &str) {
     let sql =
         "ALTER TABLE books DROP COLUMN last_rows; ALTER TABLE last_certified DROP COLUMN notes;
-        DROP TABLE failed_trades; UPDATE books SET version = 2; DELETE FROM";
+        DROP TABLE failed_trades; DROP TABLE withheld_accounts;
+        UPDATE books SET version = 2; DELETE FROM";
     let books = rusqlite::Connection::open(stage.path("books.db")).unwrap();
     books.execute_batch(&format!("{sql} {table}")).unwrap();
 }
