@@ -73,7 +73,7 @@ def scrape(chain: Harbour, v: int) -> dict[str, str]:
 
 
 def gauge(chain: Harbour, v: int, name: str) -> float:
-    return float(scrape(chain, v).get(f"tidewater_{name}", 0))
+    return float(scrape(chain, v).get(f"tidewater_{name}", "nan"))
 
 
 def shown(chain: Harbour, v: int) -> Any:
@@ -121,7 +121,7 @@ def test_status_names_a_validator_that_is_mostly_frozen_until_it_has_been_back_f
         pool.submit(freeze)
         try:
             until("its peers say so", lambda: "took part in only" in (shown(chain, 3)["problem"] or ""))
-            until("it knows so itself", lambda: float(scrape(chain, 3).get("tidewater_attendance", 1)) < 0.5)
+            until("it knows so itself", lambda: gauge(chain, 3, "attendance") < 0.5)
         finally:
             enough.set()
     until("all are healthy", lambda: chain.attempt("status", *READER)["healthy"] == 4)

@@ -32,11 +32,16 @@ impl Attendance {
         if status.epoch != self.counted.0 {
             (self.counted, self.last) = ((status.epoch, Round(0)), Default::default());
         }
+        let (has_proposed, is_running) = (self.last.1 != Round(0), status.phase == Phase::Running);
+        // One that wakes only to catch up would otherwise never be looked at.
+        if has_proposed {
+            let absent = (missed + usize::from(!is_running)).min(LOOKS_KEPT);
+            (0..absent).for_each(|_| self.note(status.validator, 0));
+        }
         // Rounds from before it ran may be missing from its graph, through nobody else's fault.
-        if status.phase != Phase::Running || self.last.1 == Round(0) {
+        if !(has_proposed && is_running) {
             self.counted.1 = status.round;
         } else {
-            (0..missed.min(LOOKS_KEPT)).for_each(|_| self.note(status.validator, 0));
             for (peer, percent) in status.peers.iter().zip(self.shares(status)) {
                 self.note(peer.validator, percent);
             }
@@ -137,5 +142,8 @@ mod tests {
     fn a_validator_that_sleeps_counts_that_only_against_itself() {
         let views = (1..100).map(|look| view(80 * look, |_, _| true));
         assert_eq!(after(views, 3), [25, 100, 100, 100]);
+        let behind =
+            |look: u64| Status { phase: Phase::CatchingUp, ..view(80 * look, |_, _| true) };
+        assert_eq!(after((1..10).map(behind), 3), [0]);
     }
 }
