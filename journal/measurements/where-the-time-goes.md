@@ -104,3 +104,7 @@ These runs are of `a86a79e0`, by the same method and seed, on other machines. Cy
 - **The healthy wait did not fall.** In five of its six slowest cycles, a carrier in São Paulo was slow to take or send the batch.
 - **Changes of epoch.** With five changes in 50 s, the longest cycle of `epochs` took 2,093. That of `epochs-crash` took 3,054, **over its target of 2,500,** and copies were 40%. Both had 49 newcomers sharing machines.
   Our time limit ended 45 machines of the first after its trace, so the second's network was not ready when its warm-up began.
+
+## The third question
+Votes now count without their history, an anchor offers parcels, and a large cycle is uploaded once. What are the waits at full size now, healthy, with 49 killed and among liars, and do bursts meet their targets on real links?
+One machine cannot say, since 150 validators wait for its cores. The earlier runs could not tell a gain from quieter hosts, so this time `a1618bbc` runs on the same machines, in turn with the new code.
