@@ -102,7 +102,10 @@ def test_pages_join_and_each_trade_of_a_large_net_keeps_its_line(office: Office)
         pay(0, 1, 10**6 if n in fails else 1, "same") if n in named else pay(4 + n % 2, 5 - n % 2, 1, f"{n}")
         for n in lines
     ]
-    chain.outcomes(0, trades, "--net")
+    file = chain.home / chain.write_lines("spaced", trades)
+    file.write_text("\n" + file.read_text())
+    told = chain.run("submit", file, "--net", *chain.desk(0))["failures"]
+    assert [(it["line"], it["cycle_line"]) for it in told] == [(n + 1, n) for n in fails]
     for n in range(3):
         chain.outcomes(0, [pay(0, 1, 1, "same")] * 20 + [pay(0, 1, 10**6, f"last-{n}")])
     places = [(it["id"], it["cycle_line"]) for it in office.pages("/payments?ref=same&limit=3", "payments")]
@@ -120,7 +123,7 @@ def test_pages_join_and_each_trade_of_a_large_net_keeps_its_line(office: Office)
     assert [it["cycle_line"] for it in events[: len(fails)]] == fails
     looked_up = [chain.run("nonce", 0, f"1:{n}", "--key", "clerk.key")["outcome"] for n in (8193, 8194)]
     assert looked_up == ["insufficient_funds", "ok"]
-    assert "net 2, its line 2" in office.verified("/proof?id=1&line=8194")
+    assert "net 2, its line 2" in office.verified("/proof?id=1&cycle_line=8194")
 
 
 def test_a_hidden_payment_is_found_in_books_of_version_3_and_after_their_upgrade(office: Office) -> None:
@@ -168,11 +171,12 @@ def test_a_read_only_gateway_moves_nothing_and_no_final_refusal_is_a_server_erro
         "/statement?account=0&name=bob": (400, "bad_request"),
         "/statement?account=0&from=2027-01-04&to=2027-01-04": (400, "bad_span"),
         "/statement?name=wrong": (400, "bad_directory"),
+        "/statement?name=M%FCller": (404, "unknown_name"),
         "/statement?name=nobody": (404, "unknown_name"),
         "/statement?name=south": (404, "unknown_account"),
         "/failures?account=100": (404, "unknown_account"),
-        "/proof?id=1&line=0": (400, "bad_request"),
-        "/proof?id=1&line=3": (404, "unknown_id"),
+        "/proof?id=1&cycle_line=0": (400, "bad_request"),
+        "/proof?id=1&cycle_line=3": (404, "unknown_id"),
         "/proof?id=2": (404, "unknown_id"),
     }.items():
         assert gateway.refusal("GET", path) == refusal, path
@@ -206,7 +210,7 @@ def test_a_proof_names_its_assets_and_shows_no_balance(empty: Harbour, is_privat
     [own] = (it["opened"] for it in chain.outcomes(0, [{"open": {"asset": 0}}]))
     trade = {"settle": [[own, -200], [cash, 200], [300, -7], [bonds, 7]]}
     assert chain.outcomes(0, [pay(0, own, 777, "T"), trade]) == ["ok", "ok"]
-    shown = office.verified("/proof?id=4&line=2")
+    shown = office.verified("/proof?id=4&cycle_line=2")
     assert f"account {cash}: +2.00 USD" in shown
     assert f"account {bonds}: +7 GILT" in shown
 

@@ -1,5 +1,8 @@
 //! `tidewater`: what operators and venues run. It holds no code that lies.
 
+// Proving that a gateway's settlement is `Send` goes deeper than the default allows.
+#![recursion_limit = "256"]
+
 mod anchored;
 mod booking;
 mod books;

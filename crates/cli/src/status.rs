@@ -42,6 +42,8 @@ struct Status {
     height: Option<Height>,
     healthy: usize,
     quorum: usize,
+    /// Whether a quorum passed their own health checks, whatever their record in the last minute.
+    committing: bool,
     /// False if too few said what they know of the others, so that each is taken at its own word.
     peers_heard: bool,
     validators: Vec<Shown>,
@@ -96,6 +98,7 @@ async fn gather(options: &Options) -> Result<Status, Failure> {
     }
     let committee = client.committee();
     let heard = validators.iter().filter(|shown| shown.says.is_some()).count();
+    let passing = validators.iter().filter(|shown| shown.problem.is_none()).count();
     add_proofs(&mut validators, &chain.latest());
     add_attendance(&mut validators, committee);
     Ok(Status {
@@ -103,6 +106,7 @@ async fn gather(options: &Options) -> Result<Status, Failure> {
         height: validators.iter().filter_map(|shown| shown.height).max(),
         healthy: validators.iter().filter(|shown| shown.problem.is_none()).count(),
         quorum: committee.quorum(),
+        committing: passing >= committee.quorum(),
         peers_heard: heard >= committee.one_honest(),
         validators,
     })
@@ -198,6 +202,12 @@ impl fmt::Display for Status {
             let well = answer_ms.map(|ms| format!("ok, in {ms} ms"));
             let health = problem.as_deref().or(well.as_deref()).unwrap_or_default();
             writeln!(f, "{:>9}  {name:wide$}  {height:>10}  {present:>7}  {health}", validator.0)?;
+        }
+        if self.committing && healthy < quorum {
+            writeln!(
+                f,
+                "A quorum says that the chain IS COMMITTING now, but not all of it can be relied on."
+            )?;
         }
         let count = validators.len();
         match self.peers_heard {

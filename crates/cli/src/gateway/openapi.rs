@@ -125,7 +125,7 @@ fn add_lookups(it: &mut Document) {
     route(it, "GET /assets", "assets", "The chain's assets")
         .gives::<reads::Assets>("Their proved state");
     route(it, "GET /proof", "proof", "A proof of one line of a cycle, which names its assets")
-        .query::<reads::WhichLine>(&["id", "line"])
+        .query::<reads::WhichLine>(&["id", "cycle_line"])
         .gives::<ReceiptFile>("A file for `tidewater verify`. It shows that line's whole batch.");
 }
 

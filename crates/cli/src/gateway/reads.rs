@@ -69,15 +69,15 @@ pub async fn assets(gateway: Shared) -> Result<Json<Assets>, Failure> {
 pub struct WhichLine {
     /// The id of one of the venue's cycles or trades.
     id: String,
-    /// A line of it, from 1, with each trade of a net as one. By default 1.
-    line: Option<u32>,
+    /// As answers and lookups give it: from 1, with no blank line counted. By default 1.
+    cycle_line: Option<u32>,
 }
 
 pub async fn proof(
     gateway: Shared,
     Parameters(asked): Parameters<WhichLine>,
 ) -> Result<Json<ReceiptFile>, Failure> {
-    let (client, line) = (&gateway.client, asked.line.unwrap_or(1));
+    let (client, line) = (&gateway.client, asked.cycle_line.unwrap_or(1));
     let sought =
         Sought::line(&asked.id, line.into()).map_err(|why| Failure::new("bad_request", why))?;
     let none =

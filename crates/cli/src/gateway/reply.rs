@@ -142,7 +142,11 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Parameters<T> {
             Code::UnsupportedMediaType => Failure::new("unsupported_media_type", refusal.message),
             _ => bad_request(refusal.message),
         })?;
-        Ok(Self(Query::try_from_uri(&parts.uri).map_err(bad_request)?.0))
+        let query = Query::try_from_uri(&parts.uri).map_err(|why| {
+            let why = why.body_text().replace("Failed to deserialize query string: ", "");
+            bad_request(format!("the parameters after ? will not do: {why}; see /openapi.json"))
+        });
+        Ok(Self(query?.0))
     }
 }
 

@@ -11,8 +11,8 @@ use tidewater_client::Client;
 use tidewater_settings::sync_name;
 use tidewater_types::api::BatchJson;
 use tidewater_types::{
-    Anchor, Batch, BatchResult, CertifiedHeader, Chain, HandOver, Height, Instruction, MerklePath,
-    Nonce, Outcome, Receipt, Reference, SavedReceipt, Timestamp, Trade, Transaction,
+    Anchor, Batch, BatchResult, CertifiedHeader, Chain, CycleLine, HandOver, Height, Instruction,
+    MerklePath, Nonce, Outcome, Receipt, Reference, SavedReceipt, Timestamp, Trade, Transaction,
 };
 
 use super::assets::Assets;
@@ -101,6 +101,9 @@ pub struct Summary {
     /// Where each transaction, or each trade of a `net`, is in the cycle's file, if there is one.
     #[serde(skip)]
     pub lines: Vec<usize>,
+    /// How many trades the cycle has before this batch, if that is known and it has only nets there.
+    #[serde(skip)]
+    pub trades_before: Option<u64>,
 }
 
 /// A transaction or a trade, with what was asked if the batch is at hand.
@@ -117,7 +120,11 @@ pub struct Placed {
 /// All that a person can find a transaction by.
 #[derive(Serialize, JsonSchema)]
 pub struct Place {
+    /// In the file or the body, with blank lines counted.
     line: Option<usize>,
+    /// As the chain knows it, with none counted. Lookups give this one, and proofs take it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cycle_line: Option<u64>,
     #[serde(rename = "ref")]
     reference: Option<Reference>,
     nonce: Nonce,
@@ -160,6 +167,7 @@ impl Summary {
             assets: Assets::new(chain),
             batch: batch.cloned(),
             lines: Vec::new(),
+            trades_before: None,
         }
     }
 
@@ -169,7 +177,7 @@ impl Summary {
         Self { anchored, ..Self::new(client.chain(), receipt, batch) }
     }
 
-    fn is_net(&self) -> bool {
+    pub fn is_net(&self) -> bool {
         matches!(self.result.outcomes.get(0), Some(Outcome::Netted(_)))
     }
 
@@ -191,8 +199,14 @@ impl Summary {
             _ => Vec::new(),
         };
         let nonce = self.result.first_nonce;
-        let place =
-            move || Place { line: None, reference: None, nonce, trade: None, is_in_net: true };
+        let place = move || Place {
+            line: None,
+            cycle_line: None,
+            reference: None,
+            nonce,
+            trade: None,
+            is_in_net: true,
+        };
         let draws = draws.into_iter().map(move |draw| (place(), Outcome::Drew(vec![draw]), None));
         self.items(|outcome| *outcome != Outcome::Ok).into_iter().chain(draws)
     }
@@ -216,10 +230,16 @@ impl Summary {
         });
         let item = |(at, outcome)| {
             let instruction: Option<Instruction> = (*asked).get(at).cloned();
+            let first = self.result.first_nonce;
+            let cycle = match is_net {
+                true => CycleLine::in_net(first, Some(at as u64), self.trades_before),
+                false => CycleLine::of(first + at as u64),
+            };
             let place = Place {
+                cycle_line: cycle.line,
                 line: self.lines.get(at).copied(),
                 reference: instruction.as_ref().and_then(|one| one.reference.clone()),
-                nonce: self.result.first_nonce + if is_net { 0 } else { at as u64 },
+                nonce: first + if is_net { 0 } else { at as u64 },
                 trade: is_net.then_some(at),
                 is_in_net: is_net,
             };

@@ -200,10 +200,14 @@ pub async fn settle(
     let wait_ms = started.elapsed().as_millis();
     let mut batches: Vec<_> = settled.iter().map(keep).collect::<Result<_, _>>()?;
     let (mut lines, mut failures, mut trades) = (lines.into_iter(), Vec::new(), Vec::new());
+    let mut trades_before = Some(0);
     for (fate, one) in batches.iter_mut().zip(&settled) {
         let lines = lines.by_ref().take(one.batch.item_count()).collect();
+        let before = trades_before.take();
         if let Fate::Committed(summary) = fate {
-            summary.lines = lines;
+            (summary.lines, summary.trades_before) = (lines, before);
+            let count = one.batch.item_count() as u64;
+            trades_before = before.filter(|_| summary.is_net()).map(|it| it + count);
             failures.extend(summary.failures());
             trades.extend(telling.format.json.then(|| summary.trades()).into_iter().flatten());
         }

@@ -90,7 +90,7 @@ async fn each_trade_is_shown_by_its_line_or_reference_wherever_a_settle_would_be
         (&again["run"], &again["failures"]),
         (&json!("repeated"), &json!([again["trades"][2]]))
     );
-    let last = json!({"line": 5, "ref": "T-4", "nonce": "1048576", "trade": 3, "outcome": "ok"});
+    let last = json!({"line": 5, "cycle_line": 4, "ref": "T-4", "nonce": "1048576", "trade": 3, "outcome": "ok"});
     assert_eq!(again["trades"][3], last);
     assert_eq!(desk.json(&format!("{SUBMIT} --id 1"))["error"]["code"], "id_reused");
 

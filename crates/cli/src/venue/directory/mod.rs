@@ -123,6 +123,12 @@ impl Directory {
                 return flaw.map_or(Ok(*account), |flaw| Err(Refusal::row(name, flaw)));
             }
             (_, Some(Meaning::Shared), _) => "has several accounts; write it as ID/ASSET".into(),
+            (_, None, _) if name.contains(char::REPLACEMENT_CHARACTER) => {
+                "was not sent in UTF-8".into()
+            }
+            (_, None, None) if !name.is_ascii() => {
+                "is not in the directory, unless its accents are composed in another way".into()
+            }
             (_, None, None) => "is not in the directory".into(),
             (_, None, Some(flaw)) => format!("is not in the directory, whose {flaw}"),
         };

@@ -383,7 +383,7 @@ async fn every_failure_is_named_by_its_line_and_its_reference() {
     assert!(text.ends_with("1100 ok, 30 FAILED, first line 1103, ref \"P-0\"\n"), "{text}");
     let report = desk.submit("0");
     let outcome = &report["batches"][1]["outcomes"][105];
-    let last = json!({"line": 1132, "ref": "P-29", "nonce": "1129", "outcome": outcome});
+    let last = json!({"line": 1132, "cycle_line": 1130, "ref": "P-29", "nonce": "1129", "outcome": outcome});
     assert_eq!(report["failures"].as_array().unwrap()[29..], [last]);
 }
 
