@@ -519,6 +519,8 @@ async fn an_archive_is_unhealthy_while_it_lacks_history_that_it_must_hold() {
             network.pay().await;
         }
     }
+    // It would otherwise fetch what it lacks, perhaps before it is asked.
+    network.fleet.kill(&[ARCHIVE]);
     network.restart(OTHERS[0], None);
     let late = network.venue.client().validator(OTHERS[0]);
     while !late.health().await.expect_err("it is healthy").to_string().contains("is an archive") {
@@ -530,7 +532,9 @@ async fn an_archive_is_unhealthy_while_it_lacks_history_that_it_must_hold() {
     network.testnet.install(OTHERS[0], &settings).unwrap();
     let command = network.testnet.node_command(Path::new(PROGRAM), OTHERS[0]);
     network.fleet.start(OTHERS[0], &command, &network.folder.path().join("log.txt")).unwrap();
-    network.until_ready().await;
+    while late.health().await.is_err() {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
 }
 
 #[tokio::test]
