@@ -62,3 +62,9 @@ Labelling a whole batch would take a question and a certificate for each of some
 labelled, and `submit --receipts` adds none. A proof still shows its whole batch.
 
 A wrong step: `nonce` first waited for the present, which a receipt does not need. On a stalled chain it then took over ten seconds.
+
+## What a new user met
+An independent test went live from `going-live.md` on a private chain of two venues, and found no wrong balance or leak. It did find two
+numberings: a cycle's answer counts a file's blank lines, and the chain cannot. `/proof?line=` with the first then proved another payment.
+Refusing blank lines would have stopped repeats of cycles that are already signed. So the answer now has both, and the proof's parameter
+is `cycle_line`. It also wanted accents in members' names, which stay ASCII so that none can pass for another on a screen.
