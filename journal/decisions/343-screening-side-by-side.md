@@ -47,6 +47,8 @@ On `short-maker`, 2.5 times is 154 ns. With `ws` the root takes 75 to 83, and ex
 
 **A wrong guess.** I expected screening to leave about 35 ns in order. It leaves nearly all of the reference's 105. The likely cause is that the time goes in fetching balances and not in the rules, but I took no profile of that.
 
+[A forecast](452-forecasting-a-busy-account.md) has since taken `short-maker` off this path.
+
 ## Against the last release
 These are the reference's time over that of eight threads, with `--seconds 15` and seeds 4102 to 4104, by turns on an idle EPYC. The later `exec` also times the undo log and the header's digests. Every result was equal.
 
