@@ -2,8 +2,8 @@
 
 **State:** in force
 **Area:** clients
-**Decision:** The standbys of a cycle of over 1 MiB are watchers: they get only the batches' names, and say when nobody is carrying one. While many venues burst, every standby of a cycle that is not small waits 16 rounds.
-**Cost:** A watcher wakes the ordering thread a few times for each part. A lying watcher can ask for its copy, which it used to get anyway. While a large cycle leaves, its venue notices a dark validator up to 1 s later.
+**Decision:** The standbys of a cycle of over 1 MiB are watchers: they get only the batches' names, and say when nobody is carrying one. While many venues burst and a standby has a queue itself, it waits up to 16 rounds, unless the cycle is small.
+**Cost:** An auction among `f` censors takes about 6% longer. A watcher wakes the ordering thread a few times for each part. A lying watcher can ask for its copy, which it used to get anyway. While a large cycle leaves, its venue notices a dark validator up to 1 s later.
 
 ## The problem
 [On 150 machines](../measurements/where-the-time-goes.md) a cycle of 600,000 took 5.6 s, where the simulator gave 1.8, and an auction 8.5. The simulator's venues had no limit, and its disks took 2 ms over anything.
@@ -61,8 +61,32 @@ With the venue's uplink no longer in the way, copies rose to 0.40. They were of 
 | 10 rounds, if it holds 24 KiB of the venue's | 0.20 | 4,469 |
 | **16 rounds, the same** | 0.01 | 3,918 |
 
-A crowd is at least five venues that together have 8 MiB more under way than their recent pace explains. A plain total would be simpler, but one flood, or any heavy steady load, would then lengthen every censored wait.
-With no limits, `auction+censor` went from 3,836 to 3,434, and the longest beside it from 1,818 to 1,618. **Small venues' p99 there rose from 1,818 to 1,903.**
+A crowd is venues that together have 8 MiB more under way than their recent pace explains, and each counts for 2 MiB at most. A plain total would be simpler, but one flood, or any heavy steady load, would then lengthen every censored wait.
+
+On seed 0 that also took `auction+censor` from 3,836 to 3,434, and I took the wait to be free. Fresh seeds showed otherwise. So a standby waits only while it has lately had to hold a batch back itself.
+The censors' runs have no limits, and seeds 20 to 22. The thin one has seed 20.
+
+| | `auction+censor`: burst, ms | Small venues' p99 | Thin `auction`: burst | Copies |
+| --- | --- | --- | ---: | ---: |
+| Five copies | 3,059; 3,308; 4,213 | 1,978; 1,308; 1,965 | | |
+| 16 rounds in any crowd | 4,122; 3,686; 5,451 | 1,892; 1,817; 2,478 | 3,929 | 0.01 |
+| Only within 2 rounds of its own queue | 3,625; 3,409; 3,835 | 1,756; 1,380; 1,882 | 4,574 | 0.24 |
+| **Within 5** | 3,747; 3,541; 3,925 | 1,765; 1,692; 2,051 | 3,991 | 0.04 |
+
+**So a censored batch in an auction still waits a little longer than it did.** A standby does not know who the carrier is, and so cannot tell a queue from a censor. Naming the carrier to it is untried.
+`giant+censor` on seed 20 took 2,951, where it had taken 2,782.
+
+## On real processes
+Ten validators on `internet`, on a very busy machine, with `venue_uplink_mbit = 170`: `giant` took 4,858 ms before and 3,142 with watchers, in one run each. That was before the mend of health checks below, which has only its unit test.
+
+**With all 150 on one machine nothing is gained.** These are `generate auction w --validators 150 --network internet --seconds 18 --seed 9111`, by turns on 32 cores, before the last row above:
+
+| | p99, s | The burst, s | Copies | The cores' wait for their host, s |
+| --- | --- | --- | --- | --- |
+| `a1618bbc` | 26.5; 27.8; 19.0 | 35.5; 36.5; 26.4 | 0.01; 0.01; 0.04 | 124; 82; 5 |
+| With this | 24.2; 21.9; 24.5 | 34.0; 32.1; 31.6 | 0.00; 0.02; 0.13 | 58; 23; 1 |
+
+The target is 15 s. About 28 cores were busy, at 2.4 to 3.1 µs for each transaction in each validator, and 150 times 2.7 million of those is over 30 s of the machine. Only less CPU for a transaction can close that.
 
 ## Wrong guesses
 - **The simulator showed no copies, and ten real validators still had 0.34.** Health checks queued behind the venue's own upload, so carriers seemed down and were replaced. The window was also far too wide, since a small part that one near validator reads counts as five.

@@ -370,16 +370,21 @@ fn a_deep_batch_waits_for_room_or_for_its_cycles_front_and_then_its_standby_stil
 }
 
 #[test]
-fn a_standby_waits_in_an_auction_unless_the_cycle_is_small_or_few_venues_make_the_crowd() {
-    let carried_at_once = |crowd: u16, weight| {
+fn a_standby_waits_in_an_auction_of_many_venues_while_it_has_a_queue_itself() {
+    let carried_at_once = |crowd: u16, weight, has_queued: bool| {
         let mut queue = queue();
         (0..crowd).for_each(|id| queue.limiter.charge(slot(1, 1), VenueId(10 + id), weight));
+        assert!(submit(&mut queue, &batch(2, 7), 0));
+        assert!(!has_queued || venues(&mut queue, 0, 0).is_empty());
+        assert_eq!(venues(&mut queue, MB, 0), [2]);
         assert!(submit(&mut queue, &batch(1, 7), 100));
         assert!((0..2).all(|place| submit(&mut queue, &link(0, place), 100)));
-        let at_once = venues(&mut queue, MB, 200).len();
-        queue.enter(Round(20), ms(2000));
-        assert_eq!(at_once + venues(&mut queue, MB, 2000).len(), 3);
+        let at_once = venues(&mut queue, MB, 200);
+        queue.enter(Round(6), ms(700));
+        assert_eq!(at_once.len() + venues(&mut queue, MB, 700).len(), 3);
         at_once
     };
-    assert_eq!([carried_at_once(20, MB), carried_at_once(4, 5 * MB)], [1, 3]);
+    assert_eq!(carried_at_once(20, MB, true), [1], "a small cycle's standby does not wait");
+    assert_eq!(carried_at_once(20, MB, false).len(), 3);
+    assert_eq!(carried_at_once(3, 7 * MB, true).len(), 3);
 }
