@@ -1,6 +1,8 @@
 """Private chains. Only `pytest.fail` shows an open bug, so a failed assertion still fails CI."""
 
 import json
+import time
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
 import pytest
@@ -139,5 +141,13 @@ def test_a_suspended_key_that_repeats_a_paid_id_is_told_to_wait(empty: Harbour) 
     [paid] = empty.run(*paying, "first")["batches"]
     empty.decree([{"suspend": {"venue": 1, "pledgees": "block"}}])
     assert empty.refusal(*paying, "second") == "suspended"
-    empty.decree([{"resume": 1}])
+    # Some of these are refused the receipt just before the key is resumed, and ask why just after.
+    with ThreadPoolExecutor(41) as pool:
+        resuming = pool.submit(empty.decree, [{"resume": 1}])
+        repeats: list[Future[Any]] = []
+        while not resuming.done() and len(repeats) < 40:
+            repeats.append(pool.submit(empty.attempt, *paying, f"during-{len(repeats)}"))
+            time.sleep(0.1)
+    resuming.result()
+    assert "used_before" not in {it.result().get("error", {}).get("code") for it in repeats}
     assert [it["batch"] for it in empty.run(*paying, "second")["batches"]] == [paid["batch"]]
