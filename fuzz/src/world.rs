@@ -139,6 +139,7 @@ fn graph(chain: &Chain, parcels: &[Parcel]) -> Graph {
                 convicts: ValidatorSet::default(),
                 seen: Round(0),
                 complaints: ValidatorSet::default(),
+                refusals: ValidatorSet::default(),
                 acks: Vec::from_iter(parcels.get(round.0 as usize - 1).and_then(Parcel::id)),
             };
             let vertex = Vertex::sign(chain, &key(author.0), draft);

@@ -44,6 +44,12 @@ made up for the purpose. (The hostile graphs of `crates/consensus/tests` and
 round before. One author acknowledges something new in each round, and a run has one mishap at most.
 Graphs that are alike for the rules are explored once, so the real code sees one of each kind.
 
+## Refusing votes
+
+One slot has twins. Each of four to seven validators cites either or neither, and may refuse their author, and each liar signs all six such vertices.
+It demands that a slot is never both skipped directly and certified, and is skipped once every honest validator refuses it, and it holds the real rule to its counts.
+It finds that broken if a refusal still votes, if it does not abstain, if `f + 1` refusals skip, or if a liar's count twice. Whom a validator refuses is not modelled, since safety does not depend on it.
+
 ## Keeping a parcel
 
 One parcel, and two heights. Either may order it, and the second one's collection round reaches it.

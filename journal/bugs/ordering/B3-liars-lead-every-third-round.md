@@ -1,6 +1,6 @@
 # B3: Liars that led every third round halted the chain
 
-**State:** partly mended
+**State:** mended
 **Cost:** protocol: the ordering state holds a drawn seed. The graph may hold 294 rounds at 150 validators, and not 192. In a stall every vertex is echoed, and in protocol 11 is 81 bytes longer.
 
 ## How it showed
@@ -51,10 +51,13 @@ An attacker that corrupted validators of its choice after a draw still stalled t
 In protocol 11, [later rounds are led by lot](../../decisions/175-leaders-by-lot-in-a-stall.md), which nobody can foresee or grind. The same attack now gets 2 to 13 s at 31 validators.
 `the_lowest_true_ticket_leads_and_a_lower_false_one_does_not` and `liars_that_are_chosen_after_the_draw_do_not_lead_every_third_round` need it.
 
+## The third fix
+Liars that were both primaries still got the first twelve rounds, which took about 8 s. A leader that spoils a slot is now refused its next ones, and `cordon` stops the heights for 1.3 s at most.
+
 ## What is left
-Liars that are both primaries still get the first twelve rounds, which take about 8 s under attack. They then get a further turn with a chance of one in three, again and again, which is [C5](C5-waits-over-six-seconds.md).
+Liars reach the lots only if they are most of the leader set. They then get a further turn with a chance of one in three, again and again, which is [C5](C5-waits-over-six-seconds.md).
 They know their own lots, and can choose when to strike. By calculation, at 150 the best moment in an hour gives 3.9 such turns on average, where a known order gave 8.7.
 
 Two leads were read, and are no bugs. `Pacemaker::overtime` ignores lots, but it is used only outside lockstep, where no round is led by lot. A withdrawn parcel takes no enclosed message with it, since only the round lane encloses.
 
-`liars_that_are_chosen_after_the_draw_keep_no_cycle_waiting_for_long` allows 6 s, takes 8.1, and is expected to fail.
+`liars_that_are_chosen_after_the_draw_keep_no_cycle_waiting_for_long` allows 6 s, and took 8.1 before.

@@ -30,6 +30,8 @@ Lockstep does not make the growing wait needless. Without it, on two seeds at 64
 a wait of 2.1 s where 2.04 s is allowed, and cycles of 5.4 s under `spoil`. They passed once the old bytes were back. Nothing was mended by that, and neither run was traced.
 
 ## What is left
+With refusals the tests of `cordon` and `usurp` that are named below pass. But `spoil` took 15 to 21 s on 150 processes that share one machine.
+
 **The first case is not mended.** On an idle machine its longest cycle [took 5.4 to 10.5 s](../../measurements/what-the-fixes-cost.md), and 5.3 to 8.2 s before. [The independent check](../../reviews/checks-of-the-first-fixes.md#at-150-validators) saw 11.0 s under a mix of liars, with the CPUs full.
 It takes no liar: at `75a5e16`, under `pause` with seed 14004, [a cycle waited 6.7 s](../../reviews/runs-of-the-check.md#at-150-validators-at-75a5e16) while 49 validators caught up on the same machine. That was not traced, and has no test of its own. `34ef07c` had done worse.
 There `check run -full -fast-signatures -seed 14001` also failed, with 7.2 s beside 9 liars and 40 other faults. It could not keep up with its load even before the faults.

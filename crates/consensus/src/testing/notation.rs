@@ -7,6 +7,7 @@
 //! rounds 3-5: all cite all
 //! round 6: a b cite all and ack c5 d'5; c d cite all and accuse a
 //! round 7: c cites all; others cite all but c and complain of c
+//! round 8: all cite all and refuse c
 //! expect a1 committed directly
 //! next height orders a1 b1 a2
 //! next height takes c5
@@ -113,6 +114,7 @@ impl Figure {
 
     fn add(&mut self, round: u64, clause: &str) {
         let (clause, acks) = clause.split_once(" and ack ").unwrap_or((clause, ""));
+        let (clause, refusals) = clause.split_once(" and refuse ").unwrap_or((clause, ""));
         let (clause, complaints) = clause.split_once(" and complain of ").unwrap_or((clause, ""));
         let (clause, accusations) = clause.split_once(" and accuse ").unwrap_or((clause, ""));
         let acks = acks.split_whitespace().map(|name| parse(name, 0));
@@ -142,6 +144,7 @@ impl Figure {
                 salt: [twin; 8],
                 accusations,
                 complaints: set(&complaints.replace(' ', "")),
+                refusals: set(&refusals.replace(' ', "")),
                 acks: acks.clone(),
                 ..Draft::default()
             };

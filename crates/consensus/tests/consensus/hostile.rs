@@ -1,6 +1,6 @@
 //! Random graphs that `f` liars and an unkind network could make.
 //!
-//! Votes sit on the thresholds, liars sign up to three twins a round, and some of their vertices
+//! Votes and refusals sit on the thresholds, liars sign up to three twins a round, and some of their vertices
 //! cite parents that do not exist, which only collection can waive.
 
 use std::collections::BTreeMap;
@@ -10,7 +10,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use tidewater_consensus::{Draft, Layer, ParcelId, Valid, Vertex};
 use tidewater_types::protocol::{MAX_LAYERS, MAX_PARCEL_WEIGHT};
-use tidewater_types::{Digest, Round, ValidatorId};
+use tidewater_types::{Digest, Round, ValidatorId, ValidatorSet};
 
 use tidewater_consensus::testing::{Built, Fixture, layers, parcel, slot};
 
@@ -37,8 +37,11 @@ pub fn hostile_graph(fixture: &Fixture, rng: &mut ChaCha8Rng) -> Vec<Built> {
     let mut weather = Weather { fixture, rng, generosity, conformity, slots: BTreeMap::new() };
 
     let mut all = Vec::new();
+    let wariness = *[0.0, 0.2, 0.5].choose(weather.rng).unwrap();
     for round in 1..=ROUNDS {
         authors.shuffle(weather.rng);
+        let most = if weather.rng.random_bool(wariness) { committee.max_faulty() } else { 0 };
+        let refused = Vec::from_iter(authors.sample(weather.rng, most).copied());
         for author in 0..committee.size() {
             let lies = liars.contains(&author);
             for twin in 0..if lies { weather.rng.random_range(1..=3) } else { 1 } {
@@ -47,12 +50,14 @@ pub fn hostile_graph(fixture: &Fixture, rng: &mut ChaCha8Rng) -> Vec<Built> {
                 if lies && weather.rng.random_bool(0.1) {
                     cited.extend(weather.invented_layer(round, &cited));
                 }
-                let vertex = fixture.sign(
-                    slot(round, author),
-                    twin,
-                    cited,
-                    weather.acks(round, committee.size()),
-                );
+                let vertex = fixture.sign_draft(Draft {
+                    slot: slot(round, author),
+                    salt: [twin; 8],
+                    layers: cited,
+                    acks: weather.acks(round, committee.size()),
+                    refusals: weather.refusals(&refused),
+                    ..Draft::default()
+                });
                 weather.slots.entry((round, author)).or_default().push(vertex.clone());
                 all.push(Built { valid: Valid::logged(vertex, &fixture.chain).unwrap(), parents });
             }
@@ -108,7 +113,12 @@ impl Weather<'_> {
         heard.into_iter().enumerate().filter_map(cite).collect()
     }
 
-    /// A parent that nobody signed, in a round that some views have collected and some have not.
+    /// Some of those whom a round's vertices may refuse.
+    fn refusals(&mut self, refused: &[usize]) -> ValidatorSet {
+        let some = refused.iter().filter(|_| self.rng.random_bool(0.6));
+        some.map(|id| ValidatorId(*id as u16)).collect()
+    }
+
     /// Acknowledgements of recent and lapsed parcels, some of them twins, and heavy enough to make
     /// heights full.
     fn acks(&mut self, round: u64, size: usize) -> Vec<ParcelId> {
@@ -125,6 +135,7 @@ impl Weather<'_> {
         acks
     }
 
+    /// A parent that nobody signed, in a round that some views have collected and some have not.
     fn invented_layer(&mut self, round: u64, cited: &[Layer]) -> Option<Layer> {
         let chain = &self.fixture.chain;
         let round =

@@ -2,9 +2,9 @@
 
 use tidewater_consensus::{Draft, Graph, Layer, Obstacle, ParcelId, Rejection, Valid, Vertex};
 use tidewater_types::protocol::{MAX_PARCEL_WEIGHT, MIN_PARCEL_WEIGHT};
-use tidewater_types::{Round, ValidatorId, Wire};
+use tidewater_types::{Chain, Genesis, Round, ValidatorId, Wire};
 
-use tidewater_consensus::testing::{Built, Fixture, all_anchors, layers, parcel, slot};
+use tidewater_consensus::testing::{Built, Fixture, all_anchors, layers, parcel, set, slot};
 
 fn first_round(fixture: &Fixture) -> Vec<Built> {
     (0..4).map(|author| fixture.build(slot(1, author), 0, Vec::new())).collect()
@@ -69,6 +69,20 @@ fn each_vertex_of_a_mixed_lot_gets_its_own_verdict() {
     };
     let verdicts: Vec<_> = Valid::check_each(&lot, &fixture.chain).into_iter().map(name).collect();
     assert_eq!(verdicts, expected);
+}
+
+#[test]
+fn a_vertex_refuses_at_most_f_validators_and_in_protocol_11_none() {
+    let fixture = Fixture::new(4, all_anchors(8));
+    let old = Genesis { protocol_version: 11, ..fixture.chain.genesis().clone() };
+    let is_valid = |names, chain: &Chain| {
+        let draft = Draft { slot: slot(1, 0), refusals: set(names), ..Draft::default() };
+        let vertex = Vertex::decode(&fixture.sign_draft(draft).encode()).unwrap();
+        vertex.draft().refusals == set(names) && Valid::logged(vertex, chain).is_ok()
+    };
+    let verdicts = |chain: &Chain| ["", "b", "bc", "e"].map(|names| is_valid(names, chain));
+    assert_eq!(verdicts(&fixture.chain), [true, true, false, false]);
+    assert_eq!(verdicts(&Chain::new(old).unwrap()), [true, false, false, false]);
 }
 
 #[test]

@@ -80,6 +80,8 @@ rules! {
         empowers_issuers,
         /// A decree that only suspends outlasts the decrees that do not decide on its venues.
         keeps_signed_suspensions,
+        /// A vertex can refuse its vote to leaders that it cites.
+        has_refusals,
     }
 }
 

@@ -21,6 +21,11 @@ use tidewater_types::{Round, ValidatorId, ValidatorSet};
 /// A complaint lasts until it has been ordered, and the rounds that were scheduled by then have passed.
 const COMPLAINT_ROUNDS: u64 = 2 * SCHEDULED_ROUNDS;
 
+/// The certificates for a slot of round `r` are in `r + 2`, and could be here when we propose in
+/// `r + 3`. But nobody waits for certificates, so they are given two more rounds. With only one
+/// more, liars that hurry the rounds had honest leaders replaced.
+pub(super) const ROUNDS_TO_COMMIT: u64 = 5;
+
 #[derive(Default)]
 pub(super) struct Complaints {
     /// The slots that we waited for and have yet to judge, oldest first.
@@ -37,10 +42,7 @@ impl Complaints {
     pub(super) fn judge(&mut self, graph: &Graph, round: Round) -> ValidatorSet {
         let mut failed = ValidatorSet::default();
         self.awaited.retain(|slot| {
-            // The certificates for a slot of round `r` are in `r + 2`, and could be here when we
-            // propose in `r + 3`. But nobody waits for certificates, so they are given two more rounds.
-            // With only one more, liars that hurry the rounds had honest leaders replaced.
-            let is_due = slot.round + 5 <= round;
+            let is_due = slot.round + ROUNDS_TO_COMMIT <= round;
             let has_failed = slot.round > graph.collected()
                 && (abstainers(graph, *slot).len() > graph.committee().max_faulty()
                     || is_due && !matches!(directly(graph, *slot), Some(Verdict::Commit(_))));

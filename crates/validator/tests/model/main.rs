@@ -1,4 +1,5 @@
-//! Model checks of the rules for ordering parcels, keeping them, coming back, and bounded history.
+//! Model checks of the rules for ordering parcels, keeping them, coming back, refusing votes,
+//! and bounded history.
 //!
 //! Each model is explored to its last state under the rules as they are built, and again with each
 //! of some planted errors, for which it must find a counterexample.
@@ -14,6 +15,7 @@ mod epochs;
 mod history;
 mod keeping;
 mod order;
+mod refusing;
 
 use std::fmt::Debug;
 use std::hash::Hash;

@@ -65,7 +65,7 @@ impl Scene {
         }
     }
 
-    /// The liars sign so many rounds, and vote for no leader.
+    /// The liars sign so many rounds, and vote for a leader only if the honest refuse it.
     fn abstain(&mut self, rounds: u64) {
         for _ in 0..rounds {
             let Self { network, round, parents, liars, honest, .. } = &*self;
@@ -74,10 +74,12 @@ impl Scene {
             leaders.truncate(1 + leaders.iter().position(|id| honest.contains(&id.0)).unwrap_or(0));
             self.network.publish(&lies, 0..self.liars.start);
             self.parents = [&self.signed(self.round)[..], &lies].concat();
-            self.parents.retain(|parent| !leaders.contains(&parent.author()));
             self.lies.insert(self.round, lies);
             self.round += 1;
             self.wait_for_the_honest();
+            let honest = self.signed(self.round);
+            leaders.retain(|id| honest.iter().any(|it| !it.draft().refusals.contains(*id)));
+            self.parents.retain(|parent| !leaders.contains(&parent.author()));
         }
     }
 

@@ -105,6 +105,7 @@ impl History {
                 accusations,
                 convicts: accusations,
                 complaints,
+                refusals: Default::default(),
                 acks,
             },
         );

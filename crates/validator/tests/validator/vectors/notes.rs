@@ -18,6 +18,7 @@ fn vertex(chain: &Chain, notes: &[Note]) -> Vertex {
         accusations: ValidatorSet::EMPTY,
         convicts: ValidatorSet::EMPTY,
         complaints: ValidatorSet::EMPTY,
+        refusals: ValidatorSet::EMPTY,
         acks: Vec::new(),
     };
     Vertex::sign(chain, &validator_key(0), draft)

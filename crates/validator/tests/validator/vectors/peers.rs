@@ -41,6 +41,7 @@ fn vertex(chain: &Chain, round: u64, author: u16, parents: &[Vertex], acks: &[Pa
         layers: parents.chunk_by(|a, b| a.round() == b.round()).map(layer).collect(),
         accusations: (round == 3).then_some(ValidatorId(3)).into_iter().collect(),
         seen: Round(round) - 2,
+        refusals: Default::default(),
         complaints: (round == 3).then_some(ValidatorId(1)).into_iter().collect(),
         convicts: (round == 3).then_some(ValidatorId(2)).into_iter().collect(),
         acks: acks.to_vec(),
