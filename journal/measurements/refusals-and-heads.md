@@ -1,7 +1,8 @@
 # Refusals and heads, side by side
 
-Two designs against liars were built on the same commit, `c23a17de`. [Refusals](../set-aside/refusals.md) skip a leader that has spoilt a slot. With heads, only anchors need their parents, so liars cannot plant history in an honest vote.
+Two designs against liars were built on the same commit, `c23a17de`. [Refusals](../decisions/490-refusing-a-leader.md) skip a leader that has spoilt a slot. With heads, only anchors need their parents, so liars cannot plant history in an honest vote.
 The author of refusals ran both. Both were still changing, and neither was tuned on these seeds.
+*Refusals* here include the rules *steady* and *patient*, which [the product leaves out](../decisions/490-refusing-a-leader.md#why-steady-and-patient-were-left-out).
 
 ## What it shows
 - **Only heads cure `spoil`,** which needs no leader: 1.2 s simulated, and 1.5 to 2.0 s on 150 processes. There refusals took 15 to 21 s.
@@ -10,7 +11,7 @@ The author of refusals ran both. Both were still changing, and neither was tuned
 - Healthy, the simulator cannot tell the three apart.
 - Neither keeps every lying pair of primaries to a p99 of 2.5 s.
 
-So heads are the better design, if their safety holds, which this page does not judge. Refusals are no fallback until their loss on busy machines is explained.
+So heads are the better design, if their safety holds, which this page does not judge. Refusals with those two rules are no fallback until their loss on busy machines is explained.
 
 ## On 150 processes
 One virtual AMD EPYC of 32 cores ran the two release builds in turn, with unordered cycles. Each figure is a cycle's p50 / p99 in ms, and the longest stall. The present rules were not run beside them.

@@ -81,6 +81,7 @@ mod tests {
                 accusations: Default::default(),
                 convicts: Default::default(),
                 complaints: Default::default(),
+                refusals: Default::default(),
             };
             // The rest is for its layers of parents.
             let full = weight(committee, &Vertex::sign(&chain, &key(0), draft)) + 400;
