@@ -52,10 +52,10 @@ In protocol 11, [later rounds are led by lot](../../decisions/175-leaders-by-lot
 `the_lowest_true_ticket_leads_and_a_lower_false_one_does_not` and `liars_that_are_chosen_after_the_draw_do_not_lead_every_third_round` need it.
 
 ## The third fix
-Liars that were both primaries still got the first twelve rounds, which took about 8 s. A leader that spoils a slot is now refused its next ones, and `cordon` stops the heights for 1.3 s at most.
+Liars that were both primaries still got the first twelve rounds, which took about 8 s. A leader that spoils a slot is now [refused its next ones](../../decisions/490-refusing-a-leader.md), and in 11 seeds at 31 validators `cordon` stopped the heights for 2.2 s at most.
 
 ## What is left
-Liars reach the lots only if they are most of the leader set. They then get a further turn with a chance of one in three, again and again, which is [C5](C5-waits-over-six-seconds.md).
+Liars can still reach the lots, if enough of the leader set lie or if they spoil honest leaders' slots. They then get a further turn with a chance of one in three, again and again, which is [C5](C5-waits-over-six-seconds.md).
 They know their own lots, and can choose when to strike. By calculation, at 150 the best moment in an hour gives 3.9 such turns on average, where a known order gave 8.7.
 
 Two leads were read, and are no bugs. `Pacemaker::overtime` ignores lots, but it is used only outside lockstep, where no round is led by lot. A withdrawn parcel takes no enclosed message with it, since only the round lane encloses.

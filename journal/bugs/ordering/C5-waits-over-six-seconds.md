@@ -30,7 +30,7 @@ Lockstep does not make the growing wait needless. Without it, on two seeds at 64
 a wait of 2.1 s where 2.04 s is allowed, and cycles of 5.4 s under `spoil`. They passed once the old bytes were back. Nothing was mended by that, and neither run was traced.
 
 ## What is left
-With refusals the tests of `cordon` and `usurp` that are named below pass. But `spoil` took 15 to 21 s on 150 processes that share one machine.
+[Refusals](../../decisions/490-refusing-a-leader.md) shorten the stalls that lying leaders cause, and the figures below are from before them. Each lying leader can still spoil one slot and use up one grown wait, so `usurp` took 6.1 s in one seed of 14. `spoil` and `seesaw` need no leader, and are not cured.
 
 **The first case is not mended.** On an idle machine its longest cycle [took 5.4 to 10.5 s](../../measurements/what-the-fixes-cost.md), and 5.3 to 8.2 s before. [The independent check](../../reviews/checks-of-the-first-fixes.md#at-150-validators) saw 11.0 s under a mix of liars, with the CPUs full.
 It takes no liar: at `75a5e16`, under `pause` with seed 14004, [a cycle waited 6.7 s](../../reviews/runs-of-the-check.md#at-150-validators-at-75a5e16) while 49 validators caught up on the same machine. That was not traced, and has no test of its own. `34ef07c` had done worse.
@@ -44,7 +44,7 @@ tidewater-lab measure split smother --validators 31 --scaled --rate 300 --second
 ```
 
 Six seconds is not a bound. Once liars have left the scheduled slots undecided, the stall goes on for as long as every third leader is a liar, and [lots](../../decisions/175-leaders-by-lot-in-a-stall.md) do not change that chance. A third of the validators, picked at random, lead three such turns about once in 27 times.
-A cycle then waited 14 s or more at 31 validators. `liars_that_happen_to_lead_three_turns_keep_no_cycle_waiting_for_long` is expected to fail.
+A cycle then waited 14 s or more at 31 validators. `liars_that_happen_to_lead_three_turns_keep_no_cycle_waiting_for_long` passes since refusals.
 The pause cannot stay short meanwhile, since a validator cannot tell a lying leader from an honest one whose votes the liars delay.
 
 Two seeds of a sweep at `84c5047` passed the simulator's bound in these ways. With 31 validators, seed 310155 and `--rigour stalls`, the liars of `cordon` led three turns by chance. With 30, seed 311386 and `--rigour cargo`,
@@ -55,9 +55,9 @@ At `06cb2c21`, seed 9800024 with 28 validators and `--rigour cargo` [passed its 
 Protocol 11 changed every simulated chain's id, and so its leaders, and three tests then failed. The attack `links-10-0` made a cycle wait 5.6 s where 4.5 s is allowed, and `spoil` at 31 validators 5.03 s where 5 s is.
 In the third, `lead-twins` on the next core led to no conviction. None was traced, and nothing was mended: simulated chains were given their earlier ids back, and with those draws all three pass under the new rules.
 
-Those draws are now played too, and [the third was no bug](../../reviews/restoring-the-fault-tests.md). `such_convictions_keep_the_target_whichever…` was expected to fail by 30 ms. It has passed since standbys wait for a busy committee, and 80 draws took 4.8 s at most, which may be chance. Still expected to fail is `leaders_that_use_up_every_wait…`, in which `usurp` has the first four leaders.
+Those draws are now played too, and [the third was no bug](../../reviews/restoring-the-fault-tests.md). `such_convictions_keep_the_target_whichever…` was expected to fail by 30 ms. It has passed since standbys wait for a busy committee, and 80 draws took 4.8 s at most, which may be chance. `leaders_that_use_up_every_wait…`, in which `usurp` has the first four leaders, was expected to fail until refusals.
 Since the first primaries retire at round 64, the attack on links takes at most 3.7 s in 96 draws, and its test must pass. That mends nothing: liars can be the next primaries too.
-So is `a_liar_that_follows_a_failed_leader…`, which is seed 9800024 again: it passed its bound in 3 draws of 16.
+Still expected to fail is `a_liar_that_follows_a_failed_leader…`, which is seed 9800024 again: it passed its bound in 3 draws of 16.
 
 At `a86a79e0` two more tests drew bad leaders. Under `seesaw` at 64 a cycle took 5.6 s where 5 is allowed, and under `trickle` at 31, 4.1 s where 3 is. Four other draws of each took at most 2.9 and 2.3 s.
 In the traces, both stalls came before round 64. Under `seesaw` an honest leader's slot of round 30 stayed undecided, and the heights stood for 4.2 s. Under `trickle` two liars had become the primaries, and left three slots undecided.
@@ -65,3 +65,4 @@ Later leaders are drawn from an anchor's digest, so any change of timing draws t
 the longest cycle under `trickle` was 2.7 s before and 2.5 s after, in 24 seeds, and under `seesaw` 5.0 and 3.8 s, in 12 (`measure NAME --rate 200 --scaled --seconds 7 --fault-at-s 1`).
 **The system was not mended.** Each failing run keeps its seed and limit as an expected failure of its wait alone, which may not pass twice the limit. The next two draws must pass whole.
 An independent review called this honest but less strict, since those two were known to pass.
+With refusals the run of `trickle` keeps its bound, and must pass.

@@ -62,9 +62,8 @@ fn other_twins_for_every_honest_validator_are_cited_and_fetched() {
     }
 }
 
-/// In this draw two liars become the primaries, and leave three slots undecided.
+/// In this draw two liars once became the primaries, and left three slots undecided.
 #[test]
-#[should_panic(expected = "known issue C5")]
 fn liars_that_trickle_twins_and_lead_keep_no_cycle_waiting_beyond_the_bound() {
     let plan = among(Trickle, 6);
     let bounds = Bounds::of(&plan);
@@ -74,7 +73,7 @@ fn liars_that_trickle_twins_and_lead_keep_no_cycle_waiting_beyond_the_bound() {
     assert!(shares_fetched(&figures.tally) >= LIARS * LIARS, "it missed: {figures:?}");
     assert!(figures.tally.of(Count::Convictions) > 0, "it signed no twin");
     let longest = Duration::from_millis(figures.longest_ms());
-    assert!(longest <= bounds.wait, "known issue C5: {figures}");
+    assert!(longest <= bounds.wait, "{figures}");
 }
 
 #[test]
