@@ -65,4 +65,4 @@ Later leaders are drawn from an anchor's digest, so any change of timing draws t
 the longest cycle under `trickle` was 2.7 s before and 2.5 s after, in 24 seeds, and under `seesaw` 5.0 and 3.8 s, in 12 (`measure NAME --rate 200 --scaled --seconds 7 --fault-at-s 1`).
 **The system was not mended.** Each failing run keeps its seed and limit as an expected failure of its wait alone, which may not pass twice the limit. The next two draws must pass whole.
 An independent review called this honest but less strict, since those two were known to pass.
-With refusals the run of `trickle` keeps its bound, and must pass.
+With refusals both runs keep their bounds, and must pass. Neither was traced again, so that of `seesaw` may only have drawn other leaders.

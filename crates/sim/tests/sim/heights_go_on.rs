@@ -60,9 +60,8 @@ fn a_vote_that_is_too_heavy_to_cite_is_waited_for() {
     });
 }
 
-/// In this draw of the leaders, an honest one's slot stays undecided for 4 s.
+/// In this draw of the leaders, an honest one's slot once stayed undecided for 4 s.
 #[test]
-#[should_panic(expected = "known issue C5")]
 fn such_a_vote_leaves_no_slot_undecided_beyond_the_target() {
     let plan = among(Seesaw, 64, 6);
     let figures = Figures::of(&plan, ONSET, 2 * TARGET);
@@ -70,7 +69,7 @@ fn such_a_vote_leaves_no_slot_undecided_beyond_the_target() {
     assert!(figures.are_within(Bounds { wait: 2 * TARGET, ..bounds }), "{figures:?}");
     assert_eq!(figures.unanswered, 0, "{figures}");
     assert!(tally.of(Count::Convictions) == 0 && tally.of(Count::Lies) > 0, "{tally:?}");
-    assert!(Duration::from_millis(figures.longest_ms()) <= TARGET, "known issue C5: {figures}");
+    assert!(Duration::from_millis(figures.longest_ms()) <= TARGET, "{figures}");
 }
 
 /// It once kept the target at 64, and not at 100.
