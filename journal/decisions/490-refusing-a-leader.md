@@ -66,7 +66,7 @@ These trials had both rules. Each figure is a cycle's p99 in seconds, on seeds 0
 
 ## What was checked
 - A model explores every vote and refusal of four to seven validators, with twins, holds the real rule to its counts, and finds four planted errors. The search for forks in hostile graphs now has refusals.
-- With steady and patient still in, 586 fresh seeds of `sim` with assertions on broke no promise: 200 of `--rigour stalls`, 110 of that with `--epochs`, 208 of `full` with epochs, decrees and nets, and 68 of `cargo`. They had 4 to 16 validators, over 3,200 power cuts, 700 harmed disks and 827 changes of epoch. That sweep was not repeated without them.
+- With steady and patient still in, 586 fresh seeds of `sim` with assertions on broke no promise: 200 of `--rigour stalls`, 110 of that with `--epochs`, 208 of `full` with epochs, decrees and nets, and 68 of `cargo`. They had 4 to 16 validators, over 3,200 power cuts, 700 harmed disks and 827 changes of epoch. Without them 240 fresh seeds broke none: 990000 to 990119 of `stalls` with 10 validators, and 991000 to 991119 of `full` with 7 and `--epochs`.
 - Five expected failures now pass, with their seeds and limits: three of `cordoned`, and those of `trickle` and `seesaw`. `a_liar_that_follows_a_failed_leader…` still fails.
 - With both primaries playing `omit`, `clique`, `drag`, `usurp` or `hollow`, epochs end and every batch is answered. An anchor still needs its whole history, so a leader cannot leave an acknowledgement out for long.
 - The hand-written liars of `long_stall` and `stocks` no longer stalled the chain, since they voted for the backup. They now vote for a refused leader, which keeps its slot open while an honest validator is away.
