@@ -40,7 +40,11 @@ impl Client {
     pub async fn latest_header(&self) -> Result<Arc<CertifiedHeader>, Error> {
         let called_at = sender::now();
         let seen = &Mutex::new(None);
-        let ask = || self.ask(Height(0), |it| self.header_stamped_after(called_at, it, seen));
+        let ask = || {
+            // Read now: the answers beside this one may raise it before a validator is asked.
+            let known = self.verified_height();
+            self.ask(Height(0), move |it| self.header_stamped_after(called_at, known, it, seen))
+        };
         let fresh = async { Ok(ask().await) };
         let decided = async { Ok(self.header_decided_from_now().await) };
         let (vouched, mut fresh, decided) =
@@ -89,21 +93,25 @@ impl Client {
         self.ask_several(among, Height(0), latest).map_ok(highest).await
     }
 
-    /// Follows one validator's headers until one is stamped after `time`, and notes the highest.
+    /// Follows one validator's headers above `known` until one is stamped after `time`, and notes the highest.
     async fn header_stamped_after(
         &self,
         time: Timestamp,
+        mut known: Height,
         remote: Remote,
         seen: &Mutex<Option<Arc<CertifiedHeader>>>,
     ) -> Result<Arc<CertifiedHeader>, Fault> {
         loop {
-            match remote.clone().at_least(self.verified_height() + 1).latest_header().await {
+            // A hand-over may have lowered the verified height.
+            let floor = known.min(self.verified_height()) + 1;
+            match remote.clone().at_least(floor).latest_header().await {
                 Ok(certified) => {
                     let mut seen = seen.lock().expect("no panic under the lock");
                     *seen = Some(highest(seen.take().into_iter().chain([certified.clone()])));
                     if certified.header.timestamp > time {
                         return Ok(certified);
                     }
+                    known = self.verified_height();
                 }
                 Err(fault) if fault.code() == Some(Code::NotHeld) => {
                     sleep(PAUSE_AFTER_NOT_HELD).await;
