@@ -44,7 +44,17 @@ The design first had two more rules, which are in [a patch](../set-aside/steady-
 - **Patient.** They grow as before for a vertex that has come, cannot yet be cited, and would complete a quorum that the proposal needs.
 
 With them `spoil` took 15 to 21 s on 150 busy processes. The rules before took 6 to 7 s there on another day, and were not run beside it. The simulator does not show the loss: with `--ordering-slowdown 90` at 31 it gives 8.2 to 9.0 s, against 9.4 to 9.7.
-Our guess is that a vote which is still in a queue, or whose author is a suspect, earns no patience. [A cap on the growth](../bugs/ordering/C5-waits-over-six-seconds.md#the-fix) once failed in the same way. The cause was not traced, and the figures above are all simulated.
+Our guess is that a vote which is still in a queue, or whose author is a suspect, earns no patience. [A cap on the growth](../bugs/ordering/C5-waits-over-six-seconds.md#the-fix) once failed in the same way. The cause was not traced.
+
+Without them the loss is nearly gone. These are a cycle's p99 under `spoil`, with `a1618bbc` and `e5d0d78e` in turn on 150 processes. The median and the longest stall were a little worse on all three seeds.
+
+| Seed | Before, s | With refusals | The cores waited for their host, s |
+| --- | ---: | ---: | ---: |
+| 9400 | 7.6 | 7.6 | 229; 85 |
+| 9401 | 5.2 | 7.0 | 25; 6 |
+| 9402 | 6.1 | 6.4 | 2; 1 |
+
+[On 150 machines](../measurements/where-the-time-goes.md#the-third-question), in one run each, `spoil` fell from 8.2 s to 6.7, and `usurp` from 6.4 to 3.4.
 
 Leaving them out has a price: each lying leader can still use up one grown wait before it is refused. On seeds 8800 to 8802 the longest cycle under `usurp` was 3.2 s with them, and is 6.1 s without.
 
@@ -70,8 +80,10 @@ These trials had both rules. Each figure is a cycle's p99 in seconds, on seeds 0
 - Five expected failures now pass, with their seeds and limits: three of `cordoned`, and those of `trickle` and `seesaw`. `a_liar_that_follows_a_failed_leader…` still fails.
 - With both primaries playing `omit`, `clique`, `drag`, `usurp` or `hollow`, epochs end and every batch is answered. An anchor still needs its whole history, so a leader cannot leave an acknowledgement out for long.
 - The hand-written liars of `long_stall` and `stocks` no longer stalled the chain, since they voted for the backup. They now vote for a refused leader, which keeps its slot open while an honest validator is away.
+- An independent review of a quarter of an hour found no miscount of votes. Its 1,043 fresh seeds, at 4 to 13 validators, broke no safety promise, and one broke the bound on waits. No simulated liar chooses its own refusals.
 
 ## What is left
 1. `spoil` and `seesaw` need no leader, and cost about what they did. Liars can still plant history in an honest vote.
 2. Where many of the leader set lie, each spoils one slot, and a cycle can [still wait over 6 s](../bugs/ordering/C5-waits-over-six-seconds.md).
 3. Strikes do not outlast an epoch.
+4. Liars can have honest backups struck, which favours unstruck liars for the vacancies.

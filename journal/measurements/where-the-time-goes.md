@@ -108,3 +108,53 @@ These runs are of `a86a79e0`, by the same method and seed, on other machines. Cy
 ## The third question
 Votes now count without their history, an anchor offers parcels, and a large cycle is uploaded once. What are the waits at full size now, healthy, with 49 killed and among liars, and do bursts meet their targets on real links?
 One machine cannot say, since 150 validators wait for its cores. The earlier runs could not tell a gain from quieter hosts, so this time `a1618bbc` runs on the same machines, in turn with the new code.
+
+*Before* is `a1618bbc`. *Heads* is a draft of [that design](../set-aside/heads.md), with offers. It failed its gate while these ran, so the same machines then ran the product as it is *now*, with [refusals](../decisions/490-refusing-a-leader.md), at `e5d0d78e`.
+Runs took 34 s, or 30 for bursts, with seed 9301 unless another is named. **The hosts were busy:** in a run's 128 s of two cores' time, the median machine waited 6 to 14 s for its host, and the worst 97 to 136 s. Runs marked † wrote a timeline, which costs CPU.
+
+| p50 / p99, ms | Before | Now | Heads |
+| --- | ---: | ---: | ---: |
+| `standard` | 729 / 1,049 | 750 / 1,021 † | 586 / 960 † |
+| The same, private, seed 9302 | | | 602 / 1,185 |
+| `crash` | 1,152 / 1,665 | 1,444 / 2,105 † | 1,460 / 2,070 † |
+| The same, seed 9304 | 1,171 / 1,703 | 1,232 / 1,624 | |
+| `crash --with-leader`, seed 9303 | 1,431 / 2,330 | 1,317 / 1,810 | |
+| `dark-regions` | | | 1,413 / 2,166 |
+| `spoil --without-leader` | 4,143 / 8,172 | 3,065 / 6,728 † | 1,517 / 3,315 † |
+| `usurp --with-leader` | 1,603 / 6,356 | 1,540 / 3,373 | 1,554 / 3,702 |
+| `giant`: the burst, and the longest beside it | | 4,178 / 1,757 | 3,673 / 1,049 |
+| `auction`: the same | | 6,164 / 2,815 † | 9,722 / 2,916 † |
+| `national` | | 871 / 1,302 | |
+
+Every cycle was answered, and every run but `national` passed the lab's checks. That one was still checking when our script began the next run, and deleted its validators' data, so it reports three that stopped, and has no verdict.
+Our time limit ended the validators of `spoil` before, after the venues had finished. One more run of heads was stopped unfinished, to make room.
+
+| Now: ms since due, for half / 90% / the last machine | `standard`, typical | slow | `crash`, typical | slow | `spoil`, typical | slow |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| **The limit** | 400 | | 500 | | 500 | |
+| The venue has signed | 2 | 38 | 1 | 38 | 2 | 2 |
+| The carrier has the batch | 10 | 269 | 7 | 165 | 15 | 14 |
+| Its parcel leaves | 11 | 269 | 8 | 166 | 46 | 340 |
+| Validators hold the parcel | 105 / 172 / 384 | 339 / 415 / 652 | 104 / 167 / 280 | 286 / 354 / 410 | 142 / 210 / 544 | 453 / 526 / 748 |
+| The anchor's round is sent | 325 / 365 / 525 | 716 / 768 / 1,023 | 561 / 609 / 694 | 1,018 / 1,089 / 1,236 | 1,198 / 1,251 / 1,389 | 1,924 / 1,973 / 2,072 |
+| Votes are sent | 446 / 487 / 636 | 841 / 883 / 1,493 | 816 / 868 / 946 | 1,374 / 1,445 / 1,579 | 1,803 / 1,876 / 2,041 | 2,043 / 2,089 / 2,205 |
+| Certificates are sent | 566 / 608 / 786 | 962 / 1,004 / 1,483 | 1,074 / 1,125 / 1,216 | 1,721 / 1,777 / 1,896 | 2,560 / 2,617 / 2,778 | 2,372 / 2,419 / 2,556 |
+| The height is ordered | 678 / 713 / 847 | 1,074 / 1,111 / 1,451 | 1,334 / 1,376 / 1,424 | 2,020 / 2,081 / 2,127 | 2,955 / 3,019 / 3,164 | 6,765 / 6,824 / 7,035 |
+| It is executed | 684 / 722 / 924 | 1,083 / 1,118 / 1,529 | 1,346 / 1,393 / 1,461 | 2,043 / 2,110 / 2,232 | 3,001 / 3,090 / 3,471 | 6,785 / 6,854 / 7,106 |
+| The carrier has `f + 1` signatures | 741 | 1,130 | 1,428 | 2,163 | 3,078 | 6,891 |
+| The venue has verified it | 750 | 1,160 | 1,443 | 2,182 | 3,062 | 6,911 |
+| Ordering's CPU: computing | 14.4% | 14.5% | 7.3% | 7.5% | 13.0% | 12.9% |
+| Ordering's CPU: receiving | 3.5% | 3.7% | 3.9% | 4.2% | 4.9% | 5.3% |
+| Ordering's CPU: sending | 2.5% | 2.8% | 2.4% | 2.5% | 5.3% | 6.0% |
+| Executing, on its own threads | 4.7% | 5.0% | 5.0% | 3.6% | 3.6% | 3.0% |
+| On disk: a sync is awaited | 6.7% | 7.7% | 4.2% | 3.8% | 12.1% | 15.8% |
+| The next vertex waits for a quorum's vertices | 91.2% | 90.9% | 94.5% | 94.8% | 9.7% | 9.6% |
+| The next vertex waits for the leader's vertex | 1.2% | 1.3% | 0.0% | 0.0% | 23.1% | 19.7% |
+| The next vertex waits for a timer | 0.1% | 0.1% | 0.1% | 0.1% | 11.2% | 10.4% |
+| **Why the last were last** | Distance | The largest venue's upload | Slower machines | The onset, and slower machines | Waiting for liars | Undecided slots |
+
+- **Healthy, the typical cycle is 1.9 times its limit,** and machines wait 91% of the time. Offers took 150 ms off it, but they need heads. The four slowest cycles are all the largest venue's, whose batches took 100 to 320 ms to reach a carrier.
+- **With 49 down nothing has changed.** A round takes 255 ms where light needs 155, since it waits for every survivor. The differences between the builds are within those between runs.
+- **Under `spoil` coordination is still the cost,** and only heads remove it. Refusals halve the wait under `usurp`.
+- **Heads made standbys copy.** Copies were 0.9 to 1.4 times what was committed under `crash`, `dark-regions` and `spoil`, against under 0.2 without heads. That was not traced, and a next attempt must.
+- **Bursts gained, on hosts no quieter than before:** `giant` from 5.6 s to 4.2, the auction from 8.5 to 6.2, and cycles beside it from 5.9 to 2.8. Its copies fell from 28% to 8%. All three still miss their targets.

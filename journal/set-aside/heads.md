@@ -146,4 +146,5 @@ Liars confirmed the first three, a lighter form of the fifth, and the tenth, whi
 2. **Model it with twins, stocks and fetching,** and demand progress. No search has those, and all the halts were there. No limit that stays fixed in a stall may be reachable through an honest claim.
 3. **Write a liar for each row above,** and run them at 105 validators or more, where the default stocks bind.
 4. **Test `--give-up`.** A reporter's `orders_to` and `pays_to` come from its own log, which under heads may give too few heights. A plan might then skip records without asking for consent.
-5. Mend seed 7101549, and then run the sweep and a fresh attack on one commit that nobody changes.
+5. Trace why [standbys copied more than was committed](../measurements/where-the-time-goes.md#the-third-question) under faults on 150 machines.
+6. Mend seed 7101549, and then run the sweep and a fresh attack on one commit that nobody changes.

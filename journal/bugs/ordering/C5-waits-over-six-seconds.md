@@ -66,3 +66,7 @@ the longest cycle under `trickle` was 2.7 s before and 2.5 s after, in 24 seeds,
 **The system was not mended.** Each failing run keeps its seed and limit as an expected failure of its wait alone, which may not pass twice the limit. The next two draws must pass whole.
 An independent review called this honest but less strict, since those two were known to pass.
 With refusals both runs keep their bounds, and must pass. Neither was traced again, so that of `seesaw` may only have drawn other leaders.
+
+## Seen with refusals
+- `sim --validators 13 --seeds 9520059 --rigour stalls --epochs` waits 7.2 s. It has four `usurp` liars and a leader set of one. The wait seems to grow behind an undecided slot, and the next liar uses it up.
+- By reading, the pause of lockstep depends on a validator's own height in an epoch's first 44 rounds or so, which can lengthen a stall there. [Heads](../../set-aside/heads.md) has a mend.
