@@ -13,7 +13,7 @@ none() {
   fi
 }
 none "These name the state of ordering" -wE 'Orderer|Graph|HORIZON_ROUNDS' -- \
-  crates/validator/src/{parcels,mempool,finality} crates/{store,workload}/src
-none "These name the records of ordering" -wE 'Hinted|Words|TwinCharge' -- crates/store/src
+  crates/validator/src/{data,finality} crates/{store,workload}/src
+none "These name the records of ordering" -wE 'Hinted|Words|EquivocationCharge' -- crates/store/src
 none "These depend on the validator" tidewater-validator -- crates/{transport,store,settings}/Cargo.toml
 exit $status

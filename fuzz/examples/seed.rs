@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::Serialize;
-use tidewater_consensus::{Draft, Equivocation, Slot, Vertex};
+use tidewater_consensus::{Equivocation, Slot, UnsignedVertex, Vertex};
 use tidewater_fuzz::council::{STORY, Step};
 use tidewater_fuzz::privacy::PRIVATE;
 use tidewater_fuzz::world::{ACCOUNT, SALT, WORLD, key};
@@ -14,8 +14,8 @@ use tidewater_store::{SimulatedDisk, initialise, open};
 use tidewater_types::api::*;
 use tidewater_types::*;
 use tidewater_validator::{
-    CheckpointWrite, Chunk, Execution, Fetch, Hinted, Holdings, Item, Message, Parcel, Record,
-    Request, TwinCharge, Words, serve,
+    CheckpointWrite, Chunk, EquivocationCharge, Execution, Fetch, Hinted, Holdings, Item, Message,
+    Parcel, Record, Request, Words, serve,
 };
 
 fn main() {
@@ -43,7 +43,8 @@ fn main() {
 
     let epochs = Epochs { hand_overs: vec![WORLD.hand_over()] };
     let saved = WORLD.receipts().map(|receipt| {
-        let (hand_overs, anchor) = (epochs.hand_overs.clone(), Some(Anchor::Between(Vec::new())));
+        let (hand_overs, anchor) =
+            (epochs.hand_overs.clone(), Some(AncestryProof::Between(Vec::new())));
         SavedReceipt { receipt, hand_overs, anchor }.encode()
     });
     write("hand_overs", saved.chain([epochs.encode(), json(&epochs)]));
@@ -137,7 +138,11 @@ fn messages() -> Vec<Message> {
     let (height, round) = (Height(300), Round(1));
     let slot = Slot { round, author: ValidatorId(3) };
     let [twin, other] = [1, 2].map(|salt| {
-        Vertex::sign(&WORLD.chain, &key(3), Draft { slot, salt: [salt; 8], ..Draft::default() })
+        Vertex::sign(
+            &WORLD.chain,
+            &key(3),
+            UnsignedVertex { slot, salt: [salt; 8], ..UnsignedVertex::default() },
+        )
     });
     vec![
         Message::Words(Words { echoes: vec![twin.citation()], vouches: vec![first.citation()] }),
@@ -200,7 +205,7 @@ fn data_folder(with_checkpoint: bool) -> Bytes {
     let (mut store, collected) = (start(), Round(0));
     let twin = WORLD.vertices[0].vertex.citation();
     let first = [
-        Record::Charge(TwinCharge { twin, sender: Some(ValidatorId(1)) }),
+        Record::Charge(EquivocationCharge { twin, sender: Some(ValidatorId(1)) }),
         Record::Said(Words { echoes: vec![twin], vouches: Vec::new() }),
         Record::Parcel(WORLD.parcels[0].clone()),
         Record::Accepted(WORLD.vertices[0].clone()),

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use tidewater_consensus::dag::Selection;
-use tidewater_consensus::{Draft, Graph, Orderer, Slot, Valid, Vertex};
+use tidewater_consensus::{Graph, Orderer, Slot, UnsignedVertex, Valid, Vertex};
 use tidewater_ledger::{Block, State, reference};
 use tidewater_types::api::{AccountRead, NonceRead};
 use tidewater_types::*;
@@ -128,7 +128,7 @@ fn graph(chain: &Chain, parcels: &[Parcel]) -> Graph {
         let cite = || graph.cite(round - 1, &parents, &mut Vec::new());
         let layers = Vec::from_iter((round > Round(1)).then(cite));
         for author in (1..4).map(ValidatorId) {
-            let draft = Draft {
+            let draft = UnsignedVertex {
                 slot: Slot { round, author },
                 timestamp: Timestamp(round.0),
                 salt: SALT,

@@ -14,7 +14,7 @@ use tidewater_types::{Round, ValidatorSet};
 
 use super::brim;
 use super::toolkit::LINKS_IN_A_SHARE;
-use super::{Acks, Canvass, Cargo, Courier, Draft, Pen, Pitch, Plot, Word};
+use super::{Acks, Canvass, Cargo, Courier, Pen, Pitch, Plot, Recipe, Word};
 
 /// The attack starts again after this many rounds. By then the last one's gaps have been collected.
 const CYCLE: u64 = 48;
@@ -100,7 +100,7 @@ impl BareQuorum {
 
     /// Cites the honest and our own last vertex, and nothing else. A front is excused its twins only if
     /// its chain is unbroken, and another liar's chain would count against its share.
-    fn chained_draft(pen: &Pen<'_>, round: Round) -> Option<Draft> {
+    fn chained_draft(pen: &Pen<'_>, round: Round) -> Option<Recipe> {
         let mut draft = pen.clean_draft(round)?;
         draft.parents.insert(pen.me());
         draft.late.insert(pen.me());
@@ -157,13 +157,13 @@ impl BareQuorum {
         if scapegoats.contains(pen.me()) {
             return Some(());
         }
-        let draft = Draft { to: holders | crew, ..Self::chained_draft(pen, round)? };
+        let draft = Recipe { to: holders | crew, ..Self::chained_draft(pen, round)? };
         if self.ruse == Ruse::Decoy && pen.pact().leader() == Some(pen.me()) {
             if phase + 1 == SILENT {
                 let roots_in = round - phase + STRIKE - 2;
                 let roots = crew.iter().filter_map(|front| pen.relayed_by(front, roots_in));
                 let roots = Vec::from_iter(roots);
-                pen.write_on(Draft { to: self.mule(pen) | crew, ..draft }, &roots);
+                pen.write_on(Recipe { to: self.mule(pen) | crew, ..draft }, &roots);
             }
         } else if phase <= STRIKE && (STRIKE - phase).is_multiple_of(ROUNDS_FOR_A_LAYER) {
             let cargo = self.cargo(pen, round - 2, scapegoats);
@@ -214,7 +214,7 @@ impl Plot for BareQuorum {
             phase if self.hides_chains() => {
                 let acks = if phase <= STRIKE { Acks::Invented } else { Acks::Nothing };
                 let to = self.holders(pen) | pen.pact().crew;
-                pen.write(Draft { acks, to, carries: false, ..Self::chained_draft(pen, round)? });
+                pen.write(Recipe { acks, to, carries: false, ..Self::chained_draft(pen, round)? });
             }
             phase => self.play_with_twins(pen, round, phase)?,
         }

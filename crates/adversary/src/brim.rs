@@ -8,7 +8,7 @@
 use tidewater_types::{Round, ValidatorSet};
 
 use super::toolkit::LINKS_IN_A_SHARE;
-use super::{Acks, Draft, Hidden, Pen, Plot};
+use super::{Acks, Hidden, Pen, Plot, Recipe};
 
 /// The attack starts again after this many rounds, in time for the last accusations to have lapsed.
 const CYCLE: u64 = 16;
@@ -59,7 +59,7 @@ pub(super) fn chain(pen: &mut Pen<'_>, round: Round, among: ValidatorSet) -> Vec
         let (parents, late) = (pen.citable(round - 1) & among, ValidatorSet::default());
         let acks = Acks::PartOfAShare(LINKS_IN_A_SHARE);
         let below = chain.last().map(Hidden::citation);
-        let draft = Draft { parents, late, acks, ..pen.draft(round) };
+        let draft = Recipe { parents, late, acks, ..pen.draft(round) };
         chain.push(pen.sign_hidden(draft, below.as_slice()));
     }
     chain
@@ -77,7 +77,7 @@ impl Plot for Brim {
             }
             Some(..OVER) => {}
             // Its last open vertex would bring nothing, and one that a mule has cited may be a twin.
-            _ => pen.write(Draft { late: ValidatorSet::default(), ..pen.innocent_draft(round)? }),
+            _ => pen.write(Recipe { late: ValidatorSet::default(), ..pen.innocent_draft(round)? }),
         }
         Some(())
     }

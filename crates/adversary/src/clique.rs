@@ -12,7 +12,7 @@ use rand::seq::IteratorRandom;
 use tidewater_types::protocol::SCHEDULED_ROUNDS;
 use tidewater_types::{Round, ValidatorId, ValidatorSet};
 
-use super::{Draft, Pen, Plot};
+use super::{Pen, Plot, Recipe};
 
 /// How long after a quorum to wait for the crew, and for those whom we must cite.
 const WAIT_FOR_THE_CREW: Duration = Duration::from_millis(25);
@@ -162,7 +162,7 @@ impl Plot for Clique {
         let parents = self.parents(pen, round)?;
         self.releases = self.releases.split_off(&pen.view().floor());
         self.releases.extend(self.release(pen, round).map(|release| (round, release)));
-        pen.write(Draft { parents, ..pen.draft(round) });
+        pen.write(Recipe { parents, ..pen.draft(round) });
         Some(())
     }
 

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use tidewater_consensus::Draft;
+use tidewater_consensus::UnsignedVertex;
 use tidewater_types::{Batch, Kind, ValidatorId};
 use tidewater_validator::{Config, Effect, Hinted, Message, Parcel, Request, Urgency, Words};
 
@@ -32,8 +32,8 @@ impl Lie for Forge {
             Message::Proposal(real) if punishable => {
                 let victims = (speech.to & stage.victims()).iter();
                 let victims: Vec<_> = victims.filter(|_| stage.random.random_ratio(3, 4)).collect();
-                let vertex =
-                    stage.sign(Draft { layers: Vec::new(), ..real.vertex.draft().clone() });
+                let vertex = stage
+                    .sign(UnsignedVertex { layers: Vec::new(), ..real.vertex.draft().clone() });
                 let forged =
                     Speech::proposal(victims, Hinted { hints: real.hints.clone(), vertex });
                 speech.to = speech.to - forged.to;

@@ -9,7 +9,7 @@ use tidewater_types::{Round, ValidatorSet};
 
 use super::clique::audience_of_bait;
 use super::toolkit::LINKS_IN_A_SHARE;
-use super::{Acks, Draft, Pen, Plot};
+use super::{Acks, Pen, Plot, Recipe};
 
 /// In each round a few liars each show a full vertex to a mule, and the far validators must fetch it from
 /// there. They are too few to make it a suspect, and the mule is a new one, who does not know to send
@@ -33,7 +33,7 @@ impl Burden {
 impl Plot for Burden {
     fn play(&mut self, pen: &mut Pen<'_>, round: Round) -> Option<()> {
         let acks = if Self::mule(pen, round).is_some() { Acks::Invented } else { Acks::Nothing };
-        pen.write(Draft { acks, ..pen.draft(round) });
+        pen.write(Recipe { acks, ..pen.draft(round) });
         Some(())
     }
 
@@ -70,7 +70,7 @@ impl Plot for Hoard {
     fn play(&mut self, pen: &mut Pen<'_>, round: Round) -> Option<()> {
         pen.write(match Self::phase(pen, round) {
             Some(..Self::BUILT) => {
-                Draft { acks: Acks::PartOfAShare(Self::BUILT), carries: false, ..pen.draft(round) }
+                Recipe { acks: Acks::PartOfAShare(Self::BUILT), carries: false, ..pen.draft(round) }
             }
             _ => pen.timely_draft(round)?,
         });

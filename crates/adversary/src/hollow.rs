@@ -4,7 +4,7 @@
 
 use tidewater_types::{Round, ValidatorSet};
 
-use super::{Draft, Pen, Plot};
+use super::{Pen, Plot, Recipe};
 
 #[derive(Default)]
 pub(super) struct Hollow {
@@ -43,7 +43,7 @@ impl Plot for Hollow {
             return None;
         }
         let to = if hider.contains(me) && !is_anchor { crew } else { pen.peers() };
-        pen.write(Draft { parents, late: ValidatorSet::EMPTY, to, ..pen.draft(round) });
+        pen.write(Recipe { parents, late: ValidatorSet::EMPTY, to, ..pen.draft(round) });
         self.hidden = (round, hider);
         Some(())
     }

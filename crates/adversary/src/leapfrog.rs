@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tidewater_types::{Round, ValidatorSet};
 
-use super::{Acks, Cargo, Draft, Hidden, Pen};
+use super::{Acks, Cargo, Hidden, Pen, Recipe};
 
 const TICK: Duration = Duration::from_millis(50);
 /// The pause after each level of a tree, in which its lost packets are sent again.
@@ -116,7 +116,7 @@ impl Leap {
         }
         if is_head {
             let (late, acks) = (ValidatorSet::default(), Acks::Nothing);
-            let draft = Draft { parents, late, acks, ..pen.draft(self.round) };
+            let draft = Recipe { parents, late, acks, ..pen.draft(self.round) };
             let vertex = pen.sign_hidden(draft, self.cargo.top());
             pen.propose(&[vertex], mule | pen.pact().crew);
         }

@@ -12,7 +12,7 @@ use tidewater_consensus::Slot;
 use tidewater_types::{Round, ValidatorSet};
 
 use super::clique::due;
-use super::{Draft, Pen, Plot};
+use super::{Pen, Plot, Recipe};
 
 /// The liars strike once in so many rounds, if one of them is then a primary.
 const CYCLE: u64 = 40;
@@ -34,12 +34,12 @@ impl Plot for Outrun {
         }
         let (late, carries, to) = (ValidatorSet::EMPTY, false, pen.furthest() | crew);
         match self.strike.map(|strike| (strike, round.since(strike))) {
-            None | Some((_, 0)) => pen.write(Draft { late, ..pen.timely_draft(round)? }),
-            Some((_, 1)) => pen.write(Draft { to, carries, ..pen.clean_draft(round)? }),
+            None | Some((_, 0)) => pen.write(Recipe { late, ..pen.timely_draft(round)? }),
+            Some((_, 1)) => pen.write(Recipe { to, carries, ..pen.clean_draft(round)? }),
             // Only an author's latest vertex is cited late, so the mule gives none of the abstentions away.
             Some((_, 2)) => pen.write(pen.clean_draft(round)?),
             Some((strike, 3)) => {
-                let draft = Draft { to, carries, ..pen.clean_draft(round)? };
+                let draft = Recipe { to, carries, ..pen.clean_draft(round)? };
                 let slot = Slot { round: strike - pen.collection_depth(), author: pen.me() };
                 let invented = pen.invent(slot);
                 pen.write_on(draft, &[invented]);

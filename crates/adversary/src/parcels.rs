@@ -9,11 +9,11 @@ use tidewater_types::{Round, ValidatorSet};
 use tidewater_validator::thresholds::{CHECKED_TOGETHER, HONEST_COPIES};
 
 use super::stuff::{FREE_COPIES, falls_to, share_of_live};
-use super::{Acks, Draft, Pen, Plot, Stuffing};
+use super::{Acks, Pen, Plot, Recipe, Stuffing};
 
 /// Writes a vertex in good time, and leaves the carrying to its plot.
 fn keep_up(pen: &mut Pen<'_>, round: Round, acks: Acks) -> Option<()> {
-    pen.write(Draft { carries: false, acks, ..pen.timely_draft(round)? });
+    pen.write(Recipe { carries: false, acks, ..pen.timely_draft(round)? });
     Some(())
 }
 
@@ -150,10 +150,10 @@ impl Endless {
 impl Plot for Endless {
     fn play(&mut self, pen: &mut Pen<'_>, round: Round) -> Option<()> {
         let swollen = pen.remote(pen.committee().max_faulty());
-        let draft = Draft { carries: false, acks: Acks::Nothing, ..pen.timely_draft(round)? };
+        let draft = Recipe { carries: false, acks: Acks::Nothing, ..pen.timely_draft(round)? };
         let slim = draft.parents - swollen;
         if pen.committee().is_quorum(slim) {
-            pen.write(Draft { parents: slim, ..draft });
+            pen.write(Recipe { parents: slim, ..draft });
         } else {
             (pen.since_quorum(round - 1)? >= Self::WAIT_FOR_THE_SLIM).then(|| pen.write(draft))?;
         }

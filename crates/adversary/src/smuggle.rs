@@ -19,7 +19,7 @@ use tidewater_types::{Round, ValidatorSet};
 
 use super::leapfrog::Leap;
 use super::toolkit::tree_widths;
-use super::{Acks, Canvass, Cargo, Draft, Hidden, Pen, Pitch, Plot};
+use super::{Acks, Canvass, Cargo, Hidden, Pen, Pitch, Plot, Recipe};
 
 /// The attack starts again, with another mule, after this many rounds.
 const CYCLE: u64 = 48;
@@ -98,10 +98,10 @@ impl Smuggle {
             self.send_twins(pen, round, phase);
         }
         if GAPS.contains(&phase) {
-            self.fillings.push(pen.sign_hidden(Draft { acks: Acks::Invented, ..draft }, &[]));
+            self.fillings.push(pen.sign_hidden(Recipe { acks: Acks::Invented, ..draft }, &[]));
         } else if phase == STRIKE {
             let late = if self.load == Load::Chains { packers } else { ValidatorSet::default() };
-            let vertex = pen.sign_hidden(Draft { late, ..draft }, take(&mut self.cargo).top());
+            let vertex = pen.sign_hidden(Recipe { late, ..draft }, take(&mut self.cargo).top());
             pen.propose(&[vertex], mules | pen.pact().crew);
         } else {
             if phase + 1 == STRIKE {
@@ -148,7 +148,7 @@ impl Plot for Smuggle {
             }
             Some(1..STRIKE) if self.load == Load::Chains => {
                 let to = pen.pact().crew | Self::mules(pen, round);
-                pen.write(Draft { acks: Acks::Invented, carries: false, to, ..pen.draft(round) });
+                pen.write(Recipe { acks: Acks::Invented, carries: false, to, ..pen.draft(round) });
             }
             Some(phase) if (STRIKE..=OVER).contains(&phase) => {}
             Some(phase) if phase + 1 == STRIKE && stops_early => {}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_types::Round;
 
-use super::{Acks, Canvass, Draft, Pen, Pitch, Plot, Word};
+use super::{Acks, Canvass, Pen, Pitch, Plot, Recipe, Word};
 
 /// Acknowledges no real parcel, and as many invented ones as it may. No two are alike, so each
 /// takes memory of its own, and every vertex takes several packets.
@@ -12,7 +12,7 @@ pub(super) struct FalseAcks;
 
 impl Plot for FalseAcks {
     fn play(&mut self, pen: &mut Pen<'_>, round: Round) -> Option<()> {
-        pen.write(Draft { acks: Acks::Invented, ..pen.timely_draft(round)? });
+        pen.write(Recipe { acks: Acks::Invented, ..pen.timely_draft(round)? });
         Some(())
     }
 }
@@ -37,7 +37,7 @@ impl Slander {
 impl Plot for Slander {
     fn play(&mut self, pen: &mut Pen<'_>, round: Round) -> Option<()> {
         let (victims, late) = (pen.pact().victims, pen.peers());
-        pen.write(Draft { accusations: victims, convicts: victims, late, ..pen.draft(round) });
+        pen.write(Recipe { accusations: victims, convicts: victims, late, ..pen.draft(round) });
         if round.since(pen.first_round()).is_multiple_of(Self::ROUNDS_BETWEEN_FETCHES) {
             pen.send_fetch(victims);
         }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tidewater_types::Round;
 use tidewater_validator::thresholds::HONEST_COPIES;
 
-use super::{Draft, Pen, Plot, Stuffing};
+use super::{Pen, Plot, Recipe, Stuffing};
 
 /// With the carrier's own, these are as many copies of a live batch as nobody is charged for.
 pub(super) const FREE_COPIES: usize = HONEST_COPIES - 1;
@@ -48,7 +48,7 @@ pub(super) fn share_of_live(pen: &mut Pen<'_>) -> Vec<Bytes> {
 
 impl Plot for Stuff {
     fn play(&mut self, pen: &mut Pen<'_>, round: Round) -> Option<()> {
-        pen.write(Draft { carries: false, ..pen.timely_draft(round)? });
+        pen.write(Recipe { carries: false, ..pen.timely_draft(round)? });
         let mut load = pen.take_handed();
         if pen.now() >= self.repaid_at {
             let (per_s, at_once) = pen.floor();

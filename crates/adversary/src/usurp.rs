@@ -14,7 +14,7 @@ use std::time::Duration;
 use tidewater_types::protocol::SCHEDULED_ROUNDS;
 use tidewater_types::{Round, ValidatorId, ValidatorSet};
 
-use super::{Draft, Pen, Plot};
+use super::{Pen, Plot, Recipe};
 
 /// A leader that nobody waits for shows its anchor at once to so many of its nearest.
 const VOTERS: usize = 2;
@@ -101,7 +101,12 @@ impl Plot for Usurp {
             false => return None,
         };
         self.note_leader(pen, round);
-        pen.write(Draft { parents, late: ValidatorSet::EMPTY, carries: false, ..pen.draft(round) });
+        pen.write(Recipe {
+            parents,
+            late: ValidatorSet::EMPTY,
+            carries: false,
+            ..pen.draft(round)
+        });
         Some(())
     }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 use tidewater_types::{Round, ValidatorId, ValidatorSet};
 
 use super::abstain::past;
-use super::{Acks, Draft, Pen, Plot};
+use super::{Acks, Pen, Plot, Recipe};
 
 /// The liars strike once in so many rounds, for as long as rounds go on.
 const CYCLE: u64 = 16;
@@ -67,14 +67,14 @@ pub(super) struct Wedge {
 
 impl Wedge {
     /// A vertex that cites only honest validators and those `among` the liars, and no mule from the strike on.
-    fn draft(pen: &Pen<'_>, strike: Strike, round: Round, among: ValidatorSet) -> Option<Draft> {
+    fn draft(pen: &Pen<'_>, strike: Strike, round: Round, among: ValidatorSet) -> Option<Recipe> {
         let mut parents = pen.view().authors(round - 1) & (pen.pact().victims | among);
         if round > strike.round {
             // If that round's anchor were committed, the mules would jump over it.
             parents = parents - strike.mules() - pen.anchors(strike.round);
         }
         let (late, carries) = (ValidatorSet::EMPTY, false);
-        pen.committee().is_quorum(parents).then(|| Draft {
+        pen.committee().is_quorum(parents).then(|| Recipe {
             parents,
             late,
             carries,
@@ -110,20 +110,22 @@ impl Plot for Wedge {
         let draft = |among| Self::draft(pen, strike, round, among);
         let draft = match round.0 as i64 - strike.round.0 as i64 {
             -2 if strike.rest.contains(me) => draft(crew)?,
-            -1 if mule.is_some() => Draft { to: crew | mule.into_iter().collect(), ..draft(crew)? },
+            -1 if mule.is_some() => {
+                Recipe { to: crew | mule.into_iter().collect(), ..draft(crew)? }
+            }
             // Two full vertices weigh more than a share. So a mule that has cited this one may cite
             // the next only once that is public.
             -1 if fills => {
-                Draft { to: crew | strike.mules(), acks: Acks::Invented, ..draft(crew)? }
+                Recipe { to: crew | strike.mules(), acks: Acks::Invented, ..draft(crew)? }
             }
             -1 => draft(crew)?,
-            0 if fills => Draft { acks: Acks::Invented, ..draft(strike.rest)? },
+            0 if fills => Recipe { acks: Acks::Invented, ..draft(strike.rest)? },
             1 if strike.rest.contains(me) => {
                 draft(strike.fillers).filter(|_| Self::have_gone_on(pen, strike))?
             }
             2 if strike.rest.contains(me) => {
                 let parents = pen.view().authors(round - 1);
-                Draft { parents, late: ValidatorSet::EMPTY, carries: false, ..pen.draft(round) }
+                Recipe { parents, late: ValidatorSet::EMPTY, carries: false, ..pen.draft(round) }
             }
             _ => return Some(()),
         };

@@ -14,7 +14,7 @@ use tidewater_types::{
 };
 use tokio::time::timeout;
 
-use crate::anchors::Ancestor;
+use crate::ancestries::Ancestor;
 use crate::link::MAX_SHORT_BYTES;
 use crate::remote::{EPOCHS, GRACE, MAX_LONG_BYTES};
 use crate::{Client, Error, Fault, Remote, Settled};
@@ -70,8 +70,8 @@ impl Client {
         let Some(base) = base.filter(|_| self.awaits_anchor(header)) else { return };
         match timeout(GRACE, Box::pin(self.walk_to(header))).await {
             Ok(Ok(_)) => {}
-            Ok(Err(Error::NotHeld)) => self.anchors().note_missed(&base, header.height),
-            _ => self.anchors().note_missed(&base, base.height),
+            Ok(Err(Error::NotHeld)) => self.ancestries().note_missed(&base, header.height),
+            _ => self.ancestries().note_missed(&base, base.height),
         }
     }
 
@@ -105,7 +105,7 @@ impl Client {
     pub fn to_saved(&self, receipt: &Receipt) -> SavedReceipt {
         let (header, chain) = (&receipt.certified.header, self.chain());
         let anchor = chain.end_of(header.epoch()).and_then(|base| {
-            self.anchors().anchor(header, &base).filter(|anchor| anchor.joins(header, &base))
+            self.ancestries().anchor(header, &base).filter(|anchor| anchor.joins(header, &base))
         });
         SavedReceipt { receipt: receipt.clone(), hand_overs: chain.hand_overs(), anchor }
     }
@@ -127,7 +127,7 @@ impl Client {
 
     /// Whether `header` lacks an anchor that it needs, or that is worth asking for.
     fn awaits_anchor(&self, header: &Header) -> bool {
-        let is_missed = |base| self.anchors().is_missed(&base, header.height);
+        let is_missed = |base| self.ancestries().is_missed(&base, header.height);
         matches!(self.unwalked(header), Ok(Some(_)))
             && (self.chain().anchor_needed(header).is_some()
                 || !self.chain().end_of(header.epoch()).is_some_and(is_missed))
@@ -136,7 +136,7 @@ impl Client {
     /// Where the walk down from its epoch's base has got to, if it has not reached `header`.
     fn unwalked(&self, header: &Header) -> Result<Option<Ancestor>, ProofError> {
         let Some(base) = self.chain().end_of(header.epoch()) else { return Ok(None) };
-        let nearest = self.anchors().nearest(&base, header.height);
+        let nearest = self.ancestries().nearest(&base, header.height);
         if nearest.height > header.height {
             Ok(Some(nearest))
         } else if nearest.digest == header.digest() {
@@ -256,7 +256,7 @@ impl Remote {
         let answer = self.get(&format!("{EPOCHS}/{epoch}/history/{height}"), MAX_SHORT_BYTES).await;
         let page = HistoryPage::decode(&answer.ok()?).ok()?;
         paging.verify(number, &page).ok()?;
-        client.anchors().add_page(&base, Height(paging.heights(number).start), page);
+        client.ancestries().add_page(&base, Height(paging.heights(number).start), page);
         Some(())
     }
 
@@ -268,7 +268,7 @@ impl Remote {
         }
         let count = top.height.since(header.height).min(MAX_ANCESTORS);
         let page = self.ancestors(top.height, count).await?;
-        Ok(self.client().anchors().descend(top, &page)?)
+        Ok(self.client().ancestries().descend(top, &page)?)
     }
 
     /// What it says are `count` headers, from `top` down.

@@ -14,7 +14,7 @@ use tidewater_types::{
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until};
 
-use crate::anchors::Anchors;
+use crate::ancestries::Ancestries;
 use crate::certificates::Certificates;
 use crate::committee::Links;
 use crate::denials::{Denials, WAIT_FOR_THE_REST};
@@ -23,7 +23,7 @@ use crate::link::Link;
 use crate::outflow::Outflow;
 use crate::remote::GRACE;
 use crate::routing::{Order, Ranking};
-use crate::window::Window;
+use crate::window::SendWindow;
 use crate::witness::{Witnesses, place};
 use crate::{Distance, Error, Fault, Log, LogStart, Observation, Options, Remote, Views, survey};
 
@@ -49,11 +49,11 @@ pub(crate) struct Shared {
     pub(crate) wakes_survey: Arc<Notify>,
     /// Tells whoever waits that a validator has gone down, come back, or been measured.
     pub(crate) health_news: watch::Sender<()>,
-    window: Window,
+    window: SendWindow,
     certificates: Certificates,
     witnesses: Witnesses,
     following: Following,
-    anchors: Anchors,
+    ancestries: Ancestries,
     /// The place of the latest header that has been verified.
     verified: Mutex<(Epoch, Height)>,
     /// The caller's own floor for reads, which no hand-over lowers.
@@ -118,11 +118,11 @@ impl Client {
             chain,
             options,
             links,
-            window: Window::default(),
+            window: SendWindow::default(),
             certificates: Certificates::default(),
             witnesses: Witnesses::default(),
             following: Following::default(),
-            anchors: Anchors::default(),
+            ancestries: Ancestries::default(),
             verified: Mutex::default(),
             raised_height: AtomicU64::new(0),
             verified_setbacks: AtomicU64::new(0),
@@ -278,7 +278,7 @@ impl Client {
         let (verified, started) = (self.verified_height(), Instant::now());
         let (mut next_at, seated) = (started, self.validators());
         let (mut deadline, mut is_pruned) = (started + self.options().read_timeout, false);
-        let (order, mut pages) = (self.order().validators, self.anchors().pages());
+        let (order, mut pages) = (self.order().validators, self.ancestries().pages());
         let (mut last, mut may_extend) = ((order[0], Fault::TimedOut), true);
         let (mut asked, mut denials) = (0, Denials::default());
         let mut canvass = Some(self.clone());
@@ -334,8 +334,8 @@ impl Client {
                 }
                 () = sleep_until(deadline) => {
                     // The walk to an anchor may be of any length, and a new run begins it again.
-                    if pages < self.anchors().pages() {
-                        pages = self.anchors().pages();
+                    if pages < self.ancestries().pages() {
+                        pages = self.ancestries().pages();
                         deadline = Instant::now() + self.options().read_timeout;
                         continue;
                     }
@@ -371,8 +371,8 @@ impl Client {
         &self.0.following
     }
 
-    pub(crate) fn anchors(&self) -> &Anchors {
-        &self.0.anchors
+    pub(crate) fn ancestries(&self) -> &Ancestries {
+        &self.0.ancestries
     }
 
     pub(crate) fn order(&self) -> Order {
@@ -419,7 +419,7 @@ impl Client {
         &self.0.witnesses
     }
 
-    pub(crate) fn window(&self) -> &Window {
+    pub(crate) fn window(&self) -> &SendWindow {
         &self.0.window
     }
 

@@ -29,8 +29,8 @@
 //! A cycle passes through `venue`, `cycle` (cutting), `sender` (signing), `journal`, `routing` (who
 //! gets what), `pacing` (when), `delivery` (until it is answered), `remote` (one validator's API) and `link`.
 
+mod ancestries;
 mod ancestry;
-mod anchors;
 mod belief;
 mod certificates;
 mod class;

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use crate::pacing::{Lease, Limits, Mark, Offer};
 
 #[derive(Default)]
-pub(crate) struct Window {
+pub(crate) struct SendWindow {
     /// In each lane, the part that is next holds this.
     lines: [tokio::sync::Mutex<()>; 2],
     freed: Notify,
@@ -19,11 +19,11 @@ pub(crate) struct Window {
 
 /// A [`Lease`] that is released when it is dropped.
 pub(crate) struct Pass<'a> {
-    window: &'a Window,
+    window: &'a SendWindow,
     lease: Lease,
 }
 
-impl Window {
+impl SendWindow {
     /// Waits until the limits admit some of an offer.
     pub async fn admit(&self, offer: Offer<'_>) -> Pass<'_> {
         let line = &self.lines[offer.lane()];
@@ -113,14 +113,14 @@ mod tests {
     const PART: usize = LEAST_OUT_BYTES / 2;
     const HUGE: usize = 1 << 30;
 
-    fn steady() -> Window {
-        Window { limits: Limits::steady().into(), ..Window::default() }
+    fn steady() -> SendWindow {
+        SendWindow { limits: Limits::steady().into(), ..SendWindow::default() }
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_cycle_of_a_million_goes_at_once_after_a_quiet_time_and_not_after_a_refusal() {
         const MILLION: usize = 23 << 20;
-        let window = Window::default();
+        let window = SendWindow::default();
         let fits = || {
             let admit = || tokio::task::unconstrained(async { admit(&window, &[PART], HUGE) });
             let out = std::iter::from_fn(|| {
@@ -138,7 +138,7 @@ mod tests {
         assert!(fits() < MILLION / 4);
     }
 
-    fn admit<'a>(window: &'a Window, sizes: &[usize], cycle_bytes: usize) -> Option<Pass<'a>> {
+    fn admit<'a>(window: &'a SendWindow, sizes: &[usize], cycle_bytes: usize) -> Option<Pass<'a>> {
         window
             .admit(Offer {
                 sizes,
@@ -168,7 +168,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn tiny_cycles_wait_here_before_they_fill_a_validators_requests() {
-        let window = Window::default();
+        let window = SendWindow::default();
         let offer = || Offer {
             sizes: &[150],
             cycle_bytes: 150,
@@ -182,7 +182,7 @@ mod tests {
     }
 
     /// Admits parts that upload at once, and are not answered.
-    fn fill(window: &Window) -> Vec<Pass<'_>> {
+    fn fill(window: &SendWindow) -> Vec<Pass<'_>> {
         let mut out = Vec::new();
         while out.len() < 64
             && let Some(mut pass) = admit(window, &[PART], HUGE)
@@ -194,7 +194,7 @@ mod tests {
     }
 
     /// Answers everything that fits after this long, and says how many parts that was.
-    async fn round(window: &Window, wait: Duration) -> usize {
+    async fn round(window: &SendWindow, wait: Duration) -> usize {
         let out = fill(window);
         advance(wait).await;
         out.into_iter().map(|pass| pass.answered()).count()
@@ -230,7 +230,7 @@ mod tests {
     }
 
     /// Uploads one part of a large cycle at this speed, and says how long it took and if it went alone.
-    async fn upload(window: &Window, bytes_per_s: f64) -> (Duration, bool) {
+    async fn upload(window: &SendWindow, bytes_per_s: f64) -> (Duration, bool) {
         loop {
             let mut pass = admit(window, &[20_000; 100], HUGE).unwrap();
             let (mark, takes) = (pass.mark(), pass.all_bytes() as f64 / bytes_per_s);
@@ -247,7 +247,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn parts_follow_the_uplink_down_and_up_again() {
-        let window = Window::default();
+        let window = SendWindow::default();
         for (mbit, is_thin) in [(1000.0, false), (10.0, true), (3.0, true), (1000.0, false)] {
             for _ in 0..3 {
                 upload(&window, mbit * 125_000.0).await;
@@ -261,7 +261,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_small_part_that_validators_are_slow_to_take_does_not_cost_a_large_cycle_its_standbys()
      {
-        let window = Window::default();
+        let window = SendWindow::default();
         let mut small = admit(&window, &[1000], 1000).unwrap();
         let mark = small.mark();
         advance(10 * SPAN).await;

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use tidewater_store::token_in;
 use tidewater_types::state::CouncilState;
 use tidewater_types::{CertifiedHeader, Chain, Header, Height, ValidatorId, ValidatorSet};
-use tidewater_validator::Remains;
+use tidewater_validator::UnloggedGraph;
 
 use crate::ending::closing_decree;
 use crate::fork::Sides;
@@ -161,7 +161,7 @@ impl FirstHand {
         }
         if let Some(top) = self.pool.after(last).last() {
             let graphs = Vec::from_iter(self.reports.iter().map(|it| &it.remains));
-            let mut later = Remains::close(chain, Some(&top), &graphs).heights;
+            let mut later = UnloggedGraph::close(chain, Some(&top), &graphs).heights;
             later.truncate(later.iter().take_while(|it| it.batches.is_some()).count());
             let unlogged = later.iter().rfind(|it| it.may_pay() && it.height > plan.base.height);
             let logged = is_left_out(top.header()).then_some(top.height());

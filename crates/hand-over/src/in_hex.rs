@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use tidewater_validator::Remains;
+use tidewater_validator::UnloggedGraph;
 
 pub(crate) fn serialize<S: Serializer>(list: &[Bytes], serializer: S) -> Result<S::Ok, S::Error> {
     serializer.collect_seq(list.iter().map(hex::encode))
@@ -14,7 +14,7 @@ pub(crate) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Byte
 }
 
 #[derive(Serialize, Deserialize)]
-#[serde(remote = "Remains", deny_unknown_fields)]
+#[serde(remote = "UnloggedGraph", deny_unknown_fields)]
 pub(crate) struct OfRemains {
     #[serde(with = "self")]
     vertices: Vec<Bytes>,

@@ -1,12 +1,12 @@
 //! The offline hand-over: stopped validators agree on one header, the **base**, from which a new
 //! epoch goes on with an empty graph. `docs/operators/recovering.md` is the operator's guide.
 //!
-//! 1. Each validator makes a [`Report`] of its folder: [`Seat::report`].
-//! 2. Anyone makes a [`Proposal`] from a quorum of those: [`Draft`].
+//! 1. Each validator makes a [`Report`] of its folder: [`StoppedValidator::report`].
+//! 2. Anyone makes a [`Proposal`] from a quorum of those: [`Planner`].
 //! 3. The council, if there is one, calls on the validators to sign it: [`Proposal::approve`].
-//! 4. Each validator checks it against its own folder, seals that, and signs: [`Seat::sign`].
+//! 4. Each validator checks it against its own folder, seals that, and signs: [`StoppedValidator::sign`].
 //! 5. Once a quorum has, the council signs: [`Proposal::approve`] again.
-//! 6. Each validator converts its folder: [`Seat::apply`].
+//! 6. Each validator converts its folder: [`StoppedValidator::apply`].
 //!
 //! The newest heights are in no log, so step 2 makes them again from the reports' graphs, and
 //! step 4 certifies them: see [`Rebuilt`].
@@ -21,8 +21,8 @@
 //! [`Disk`]: tidewater_store::Disk
 
 mod council;
-mod draft;
 mod ending;
+mod equivocations;
 mod first_hand;
 mod fork;
 mod heights;
@@ -30,29 +30,29 @@ mod in_hex;
 mod landmarks;
 mod offices;
 mod orders;
+mod planner;
 mod pool;
 mod proposal;
 mod rebuilt;
 mod refusal;
 mod report;
 mod room;
-mod seat;
 mod snapshot;
+mod stopped_validator;
 mod suspensions;
 mod testimony;
-mod twins;
 
 pub use council::{Approval, Notes};
-pub use draft::Draft;
 pub use first_hand::{Attempt, FirstHand};
 pub use heights::Heights;
 pub use landmarks::Landmarks;
 pub use orders::Orders;
+pub use planner::Planner;
 pub use proposal::Proposal;
 pub use rebuilt::Rebuilt;
 pub use refusal::Refusal;
 pub use report::Report;
 pub use room::Room;
-pub use seat::{Applied, Consent, Progress, Seat};
 pub use snapshot::Snapshot;
+pub use stopped_validator::{Applied, Consent, Progress, StoppedValidator};
 pub use testimony::Testimony;

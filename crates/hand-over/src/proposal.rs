@@ -9,7 +9,7 @@ use tidewater_types::state::{CouncilProof, CouncilState};
 use tidewater_types::{
     CertifiedHeader, Chain, HandOver, Height, Plan, ProofError, Signature, ValidatorId,
 };
-use tidewater_validator::{Remains, Unlogged};
+use tidewater_validator::{UnloggedGraph, UnloggedHeight};
 
 use crate::council::{call_for, sift};
 use crate::orders::{key_stopped_by, pending_in};
@@ -174,7 +174,7 @@ impl Proposal {
     }
 
     /// Those of the heights `ordered` above its certified ones that it does not make again.
-    pub(crate) fn left_out_of<'a>(&self, ordered: &'a [Unlogged]) -> &'a [Unlogged] {
+    pub(crate) fn left_out_of<'a>(&self, ordered: &'a [UnloggedHeight]) -> &'a [UnloggedHeight] {
         let rebuilt = self.rebuilt.iter().flat_map(|it| it.heights.all());
         let kept = ordered.iter().zip(rebuilt).take_while(|(it, of)| it.is_ordered_in(of));
         &ordered[kept.count()..]
@@ -196,7 +196,7 @@ impl Proposal {
     /// hold every ordered parcel. Each is on `least_acks` disks, or on `n - 2f` if it was overdue,
     /// and `f` of those may be liars'.
     pub fn safely_absent(ending: &Chain) -> usize {
-        match Remains::are_legible_in(ending) {
+        match UnloggedGraph::are_legible_in(ending) {
             true => ending.committee().max_faulty(),
             false if ending.rules().ordered_overdue_parcels() => {
                 let committee = ending.committee();

@@ -13,7 +13,7 @@ use tidewater_types::{
     Certificate, CertifiedHeader, Chain, Claim, HeightRecord, Kind, Plan, SecretKey, Signature,
     ValidatorId,
 };
-use tidewater_validator::{Computed, Execution, Remains, Unlogged};
+use tidewater_validator::{Computed, Execution, UnloggedGraph, UnloggedHeight};
 
 use crate::ending::has_ended;
 use crate::proposal::merge;
@@ -27,7 +27,7 @@ pub struct Rebuilt {
     pub heights: Heights,
     /// The vertices and parcels that order them.
     #[serde(with = "crate::in_hex::OfRemains")]
-    pub remains: Remains,
+    pub remains: UnloggedGraph,
     /// The validator from whose report they were copied, unless the drafter executed them.
     pub copied_from: Option<ValidatorId>,
     /// Each signer's signatures on their headers, in rising order of seat.
@@ -35,8 +35,12 @@ pub struct Rebuilt {
 }
 
 /// Executes `heights` until one lacks a parcel, or a decree has ended the epoch.
-pub(crate) fn execute(execution: &mut Execution, chain: &Chain, heights: &[Unlogged]) -> Heights {
-    let execute = |it: &Unlogged| {
+pub(crate) fn execute(
+    execution: &mut Execution,
+    chain: &Chain,
+    heights: &[UnloggedHeight],
+) -> Heights {
+    let execute = |it: &UnloggedHeight| {
         let batches = it.batches.clone().filter(|_| !has_ended(execution, chain))?;
         let Computed { header, resume, batches, executed } =
             execution.execute(it.time, batches, it.resume.clone());
@@ -54,7 +58,7 @@ impl Rebuilt {
         last: &HeightRecord,
         execution: &mut Execution,
     ) -> Result<(), Refusal> {
-        let mut ordered = Remains::close(chain, Some(last), &[&self.remains]).heights;
+        let mut ordered = UnloggedGraph::close(chain, Some(last), &[&self.remains]).heights;
         ordered.truncate(self.heights.all().len());
         let is_true = execute(execution, chain, &ordered).last() == self.heights.last();
         is_true.then_some(()).ok_or(Refusal::FalselyRebuilt(self.copied_from))
@@ -69,7 +73,8 @@ impl Rebuilt {
         seat: ValidatorId,
         key: &SecretKey,
     ) {
-        let ordered = last.map(|last| Remains::close(chain, Some(last), &[&self.remains]).heights);
+        let ordered =
+            last.map(|last| UnloggedGraph::close(chain, Some(last), &[&self.remains]).heights);
         let decided = ordered.iter().flatten().filter(|it| it.is_decided).count();
         let sign = |(at, record): (usize, &Arc<HeightRecord>)| match at < decided {
             true => key.sign(Kind::Header, chain, record.header().digest()),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewater_types::state::CouncilProof;
 use tidewater_types::{CertifiedHeader, Digest, Height, Signature, ValidatorId};
-use tidewater_validator::Remains;
+use tidewater_validator::UnloggedGraph;
 
 use crate::{Heights, Landmarks, Room, Snapshot};
 
@@ -45,7 +45,7 @@ pub struct Report {
     pub landmarks: Landmarks,
     /// Its vertices and parcels above those, from which later heights can be made again.
     #[serde(default, with = "crate::in_hex::OfRemains")]
-    pub remains: Remains,
+    pub remains: UnloggedGraph,
     /// If it is drained, the heights that it has made of those. They have no certificates.
     #[serde(default)]
     pub unlogged: Heights,

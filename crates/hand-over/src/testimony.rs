@@ -14,7 +14,7 @@ use tidewater_types::{
     CertifiedHeader, Chain, Claim, Digest, Domain, Header, Height, HeightRecord, Kind,
     MAX_DESCENDANTS, SecretKey, Signature, ValidatorId, Wire,
 };
-use tidewater_validator::Remains;
+use tidewater_validator::UnloggedGraph;
 
 use crate::{Landmarks, Proposal, Refusal, Report};
 
@@ -44,7 +44,8 @@ pub(crate) struct Statement {
 impl Statement {
     pub(crate) fn of(report: &Report, chain: &Chain) -> Self {
         let heights = report.heights.all();
-        let ordered = Remains::close(chain, heights.last().map(|it| &**it), &[&report.remains]);
+        let ordered =
+            UnloggedGraph::close(chain, heights.last().map(|it| &**it), &[&report.remains]);
         let place = report.state.as_ref().and_then(|it| it.place_in(&report.heights));
         Self {
             validator: report.validator,
@@ -98,7 +99,7 @@ fn graph_digest(report: &Report) -> Digest {
 /// What a drafter or a signer keeps of a report that it holds.
 pub(crate) struct Heard {
     pub said: Statement,
-    pub remains: Remains,
+    pub remains: UnloggedGraph,
     /// The state of the ordering at its last height.
     resume: Bytes,
     /// Whether it is of this attempt.
@@ -118,7 +119,7 @@ impl Heard {
     }
 
     /// Whether the `graphs` give every height from this reporter's last up to `end`, whole.
-    fn leads_to(&self, end: Height, chain: &Chain, graphs: &[&Remains]) -> bool {
+    fn leads_to(&self, end: Height, chain: &Chain, graphs: &[&UnloggedGraph]) -> bool {
         let Statement { last, orders_to, .. } = self.said;
         let Some(header) = last.filter(|_| orders_to >= Some(end)) else { return false };
         let count = end.since(header.height) as usize;
@@ -127,14 +128,14 @@ impl Heard {
         let last = HeightRecord { certified, resume, batches, results };
         // The certificate of the height after them must serve for them all.
         count <= MAX_DESCENDANTS / 2 && {
-            let ordered = Remains::close(chain, Some(&last), graphs).heights;
+            let ordered = UnloggedGraph::close(chain, Some(&last), graphs).heights;
             ordered.iter().take_while(|it| it.batches.is_some()).count() >= count
         }
     }
 }
 
 /// Has `remains` use the `shared` copy of each vertex and parcel, which most reports have alike.
-pub(crate) fn share(remains: &mut Remains, shared: &mut BTreeSet<Bytes>) {
+pub(crate) fn share(remains: &mut UnloggedGraph, shared: &mut BTreeSet<Bytes>) {
     for bytes in remains.vertices.iter_mut().chain(&mut remains.parcels) {
         match shared.get(bytes) {
             Some(known) => *bytes = known.clone(),
@@ -244,7 +245,7 @@ impl Proposal {
             }
         }
 
-        let ordered = Remains::close(ending, Some(last), &graphs).heights;
+        let ordered = UnloggedGraph::close(ending, Some(last), &graphs).heights;
         let whole = self.left_out_of(&ordered).iter().take_while(|it| it.batches.is_some());
         Ok(dropped.max(whole.filter(|it| it.may_pay()).map(|it| it.height).max()))
     }

@@ -6,13 +6,13 @@ use tidewater_types::Timestamp;
 
 /// A run's clock. Machines agree on its start by the wall clock, and then each counts steadily.
 #[derive(Clone, Copy, Debug)]
-pub struct Clock {
+pub struct RunClock {
     start: Timestamp,
     read_at: Instant,
     read_ms: f64,
 }
 
-impl Clock {
+impl RunClock {
     /// The clock of a run that starts, or started, at `start`.
     pub fn starting_at(start: Timestamp) -> Self {
         let read_ms = since_epoch().as_secs_f64() * 1000.0 - start.0 as f64;

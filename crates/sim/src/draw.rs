@@ -19,7 +19,7 @@ use tidewater_workload::Behaviour;
 use super::bounds::Bounds;
 use super::path::{Links, Map};
 use super::plan::{Crash, Fault, Harm, Moment, Plan, Traitor, ms, pick};
-use super::vice::Vice;
+use super::serving_fault::ServingFault;
 
 /// How many kinds of incident [`Plan::draw_incident`] knows.
 const KINDS: u32 = 16;
@@ -210,7 +210,7 @@ impl Plan {
     fn draw_return(&mut self, rng: &mut impl Rng) {
         let most = Committee::of(self.size).max_faulty();
         let crew = self.any(pick(rng, &[most.saturating_sub(1), most]), rng);
-        let source = |id| (id, Traitor::BadSource(pick(rng, Vice::value_variants())));
+        let source = |id| (id, Traitor::BadSource(pick(rng, ServingFault::value_variants())));
         self.traitors = crew.iter().map(source).collect();
         let (at, lasts) = (self.calm.mul_f64(rng.random()), ms(rng.random_range(8000..20_000)));
         let harm = pick(rng, &[None, Some(Harm::Wipe), Some(Harm::Damage)]);

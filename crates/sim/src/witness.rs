@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use rand::{Rng, RngExt};
-use tidewater_consensus::{Draft, Slot, Vertex};
+use tidewater_consensus::{Slot, UnsignedVertex, Vertex};
 use tidewater_types::{Chain, Round, ValidatorId, Wire};
 use tidewater_validator::{Hinted, Message};
 
@@ -20,7 +20,11 @@ pub(super) fn perjure(
     let round = Round(1 << rng.random_range(4..64));
     let invent = |author| {
         let slot = Slot { round, author };
-        Vertex::sign(chain, &validator_key(liar), Draft { slot, ..Draft::default() })
+        Vertex::sign(
+            chain,
+            &validator_key(liar),
+            UnsignedVertex { slot, ..UnsignedVertex::default() },
+        )
     };
     let (mine, yours) = match rng.random_range(0..4) {
         0 => (Some(Hinted { hints: Vec::new(), vertex: invent(liar) }), None),

@@ -70,10 +70,10 @@ impl Checkpoint {
 pub struct CheckpointWriter {
     shared: Arc<Shared>,
     retention: Retention,
-    draft: Option<Draft>,
+    draft: Option<PartialCheckpoint>,
 }
 
-struct Draft {
+struct PartialCheckpoint {
     height: Height,
     file: BlockWriter,
     footer: Footer,
@@ -119,11 +119,14 @@ impl CheckpointWriter {
         let mut file = BlockWriter::create(disk, Name::Checkpoint(height))?;
         let head = file.push(|out| (record, manifest).put(out));
         let footer = Footer { collected, head, pieces: Vec::new() };
-        self.draft = Some(Draft { height, file, footer });
+        self.draft = Some(PartialCheckpoint { height, file, footer });
         Ok(())
     }
 
-    fn finish(&self, Draft { height, mut file, mut footer }: Draft) -> io::Result<()> {
+    fn finish(
+        &self,
+        PartialCheckpoint { height, mut file, mut footer }: PartialCheckpoint,
+    ) -> io::Result<()> {
         let disk = &*self.shared.disk;
         footer.pieces.sort_by_key(|piece| piece.0);
         file.finish(disk, &footer)?;
@@ -152,7 +155,7 @@ impl CheckpointWriter {
     }
 }
 
-impl Draft {
+impl PartialCheckpoint {
     fn add(&mut self, index: u32, bytes: &[u8]) -> io::Result<()> {
         let span = self.file.push(|out| out.extend_from_slice(bytes));
         self.footer.pieces.push((index, span));

@@ -7,7 +7,7 @@ use serde::Serialize;
 use crate::api::MAX_HAND_OVERS;
 use crate::wire::put_list;
 use crate::{
-    Anchor, Chain, DecodeError, Epoch, HandOver, Proof, ProofError, Reader, Receipt, Wire,
+    AncestryProof, Chain, DecodeError, Epoch, HandOver, Proof, ProofError, Reader, Receipt, Wire,
 };
 
 /// A receipt, and the hand-overs that were known when it was saved.
@@ -20,7 +20,7 @@ pub struct SavedReceipt {
     /// The chain's hand-overs, from the first.
     pub hand_overs: Vec<Arc<HandOver>>,
     /// What joins its header to the end of its epoch, if that had ended.
-    pub anchor: Option<Anchor>,
+    pub anchor: Option<AncestryProof>,
 }
 
 /// Where a verified receipt or record lies among the epochs that the verifier knows of.

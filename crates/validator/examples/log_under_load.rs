@@ -14,7 +14,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_consensus::{Draft, Layer, Slot, Vertex};
+use tidewater_consensus::{Layer, Slot, UnsignedVertex, Vertex};
 use tidewater_store::{Folder, Maintenance, Options, Retention, open};
 use tidewater_types::*;
 use tidewater_validator::{Hinted, Parcel, Record, Store};
@@ -122,15 +122,18 @@ fn parcels_and_vertices(
     };
     let shares = batches.chunks(batches.len().div_ceil(ROUND_PARCELS));
     let parcels: Vec<_> = authors.iter().zip(shares).map(pack).collect();
-    let draft = Draft {
+    let draft = UnsignedVertex {
         timestamp: Timestamp(1 << 41),
         layers: vec![Layer { round, authors, digest: Digest::default() }; 2],
         acks: parcels.iter().map(|parcel| parcel.id().expect("within its weight")).collect(),
-        ..Draft::default()
+        ..UnsignedVertex::default()
     };
     let vertex = |author| {
-        let vertex =
-            Vertex::sign(chain, key, Draft { slot: Slot { round, author }, ..draft.clone() });
+        let vertex = Vertex::sign(
+            chain,
+            key,
+            UnsignedVertex { slot: Slot { round, author }, ..draft.clone() },
+        );
         Record::Accepted(Hinted { hints: Vec::new(), vertex })
     };
     parcels.into_iter().map(Record::Parcel).chain(authors.iter().map(vertex)).collect()

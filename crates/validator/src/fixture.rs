@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_consensus::dag::Selection;
-use tidewater_consensus::{Draft, Graph, Load, Orderer, Slot, Valid, Vertex};
+use tidewater_consensus::{Graph, Load, Orderer, Slot, UnsignedVertex, Valid, Vertex};
 use tidewater_types::{
     AccountId, Batch, BatchTerms, Certificate, CertifiedHeader, Chain, Digest, Extension, Header,
     Height, HeightRecord, Kind, LedgerFile, Nonce, Position, Posting, Round, SecretKey, Timestamp,
@@ -61,8 +61,11 @@ pub(crate) fn resume(chain: &Chain, load: Load) -> Bytes {
         let below = (round > Round(1)).then(|| graph.cite(round - 1, &everyone, &mut Vec::new()));
         for author in committee.members() {
             let (slot, layers) = (Slot { round, author }, Vec::from_iter(below));
-            let vertex =
-                Vertex::sign(chain, &key(author.0), Draft { slot, layers, ..Draft::default() });
+            let vertex = Vertex::sign(
+                chain,
+                &key(author.0),
+                UnsignedVertex { slot, layers, ..UnsignedVertex::default() },
+            );
             graph.accept(&Valid::logged(vertex, chain).unwrap(), &[]).unwrap();
         }
     }

@@ -5,11 +5,11 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use tidewater_types::{Height, ParcelId, Time};
 
-use crate::clock::Clock;
+use crate::clock::Stamper;
 use crate::context::Context;
+use crate::data::parcels::Parcels;
 use crate::epochs::Notes;
 use crate::finality::{Finality, Ordered};
-use crate::parcels::Parcels;
 
 /// Missing parcels are fetched at once for this many of the ordered heights that wait to be
 /// executed, oldest first.
@@ -27,7 +27,7 @@ pub(crate) struct Decided {
 /// What a validator has whether or not it is seated.
 pub(crate) struct Parts {
     pub(crate) cx: Context,
-    pub(crate) clock: Clock,
+    pub(crate) clock: Stamper,
     pub(crate) parcels: Parcels,
     pub(crate) finality: Finality,
     pub(crate) ordered: VecDeque<Decided>,

@@ -19,7 +19,7 @@ The second was run again on a real validator, with 20 million accounts, rounds o
 Its genesis had to name the `open_quota` of 1,000,000, which [is no longer the default](../api/D3-quota-memory.md).
 
 ## The test
-`amendments_weigh_about_as_much_as_the_pages_that_they_have_hashed_again`, in `crates/validator/src/parcels/tests.rs`.
+`amendments_weigh_about_as_much_as_the_pages_that_they_have_hashed_again`, in `crates/validator/src/data/parcels/tests.rs`.
 
 ## What is left
 The weight is that of an ordinary page. One whose profiles all differ costs about four times as much, and one full of meters seven times. Two

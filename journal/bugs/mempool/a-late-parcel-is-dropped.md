@@ -18,4 +18,4 @@ A parcel that is as slow on its first way, from its carrier, [is never ordered](
 
 ## The test
 `a_parcel_that_is_served_after_its_request_was_given_up_on_is_kept`, in `crates/validator/tests/validator/slow_parcels.rs`, fails without the fix.
-A test in `crates/validator/src/parcels/fetch.rs` shows that a liar gets only one answer read for a request.
+A test in `crates/validator/src/data/parcels/fetch.rs` shows that a liar gets only one answer read for a request.

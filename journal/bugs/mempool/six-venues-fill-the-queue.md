@@ -20,4 +20,4 @@ The API's pools had [the same fault](D7-full-pool.md), and now assure each membe
 Each venue is assured 1/128 of the queue, however full it is.
 
 ## The test
-`a_payment_is_taken_though_six_other_venues_have_filled_the_queue`, in `crates/validator/src/mempool/queue/tests.rs`, failed before it.
+`a_payment_is_taken_though_six_other_venues_have_filled_the_queue`, in `crates/validator/src/data/mempool/queue/tests.rs`, failed before it.

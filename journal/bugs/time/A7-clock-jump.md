@@ -53,7 +53,7 @@ Validators took, carried and acknowledged such a draft for as long as the time s
 | Both of those | Tried. When the time moved again a draft of 70 s committed after 102, and so did one of 10 s at validators that had just caught up. |
 | Limit a draft's life to a minute | People need longer. With a longer limit, new drafts are refused for as long. |
 | Have the ledger drop old drafts | Every checker would need the rule. |
-| **Both, with a date in the draft and the last standstill in the ordering state** | Taken, in `crates/validator/src/parcels/overdue.rs` and `crates/consensus/src/commit/standstill.rs`. |
+| **Both, with a date in the draft and the last standstill in the ordering state** | Taken, in `crates/validator/src/data/parcels/overdue.rs` and `crates/consensus/src/commit/standstill.rs`. |
 
 A trade takes its whole id, so it has no use for its part's digest of a cycle. [Its date goes there](../../../docs/reference/formats.md), and a batch's format is as it was. The drafter chooses the date, so
 each cosigner checks that it is no later than the certified time in the draft. An earlier one only ends the draft sooner. A batch with no date counts as made a minute before it expires.

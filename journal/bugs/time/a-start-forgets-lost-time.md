@@ -19,7 +19,7 @@ A quorum's clocks were 100 s fast, and were put right in a stall that lasted unt
 | Signers refuse a time that is ahead of their own clocks | It shuts out slow machines, and helps none that shares the validators' error. |
 | Each validator refuses every draft from before its start | Old dates would then spoil parcels where clocks are right. |
 | Report a loss only if some validator saw it | Tried. It refuses no good draft without liars, but the old one still committed if all had started in the stall. |
-| **Report it also after every start, and end drafts by agreement** | Taken, in `crates/validator/src/parcels/lost_time.rs`. |
+| **Report it also after every start, and end drafts by agreement** | Taken, in `crates/validator/src/data/parcels/lost_time.rs`. |
 
 - A vertex **reports lost time** by accusing its own author. `f + 1` reports in the last four rounds of an anchor's history make a standstill at that height's time.
 - A validator reports if its running time has been [over 3 s](skewed-clocks-end-drafts.md) ahead of the others' stamps for six heights in a row, and is [over 2 s](a-fast-clock-ends-drafts.md) ahead of its stamp. It also reports after a start [with no note](starts-end-good-drafts.md#the-fix),

@@ -21,7 +21,7 @@ That alone changed nothing in the test. Just after a start the agreed time follo
 Both are in `crates/validator/src/clock.rs`.
 
 A slow clock still saw a loss. So a validator now reports only if the latest time that `f + 1` have stamped has also been over 3 s behind its running time, for six heights in a row.
-That is in `crates/validator/src/parcels/overdue.rs`. A smaller loss makes no draft late unless machines start again, since [a witness holds the draft back](cut-off-validators-take-an-old-draft.md) whether it reports or not.
+That is in `crates/validator/src/data/parcels/overdue.rs`. A smaller loss makes no draft late unless machines start again, since [a witness holds the draft back](cut-off-validators-take-an-old-draft.md) whether it reports or not.
 
 ## The test
 `a_liar_and_a_fast_clock_end_no_draft_where_the_other_clocks_differ_a_little`, in `crates/validator/tests/validator/drafts/ended.rs`, with clocks up to 950 ms apart. The two tests after it have a clock that is up to 10 s slow, and one that leaps.

@@ -23,7 +23,7 @@ Where only the process has started again, the machine's monotonic clock has run 
 - It reports nothing for the start, unless the wall clock and the uptime have parted by over 250 ms since the note. Then, or with no note or no `/proc`, or [if the log has lost its end](a-restored-witness-reports-nothing.md), the start is reported as before.
 - Missed heights and checkpoints are not reported. A quorum must acknowledge a draft, so one that did not miss its date is among them.
 
-The rules are in `overdue.rs` and `lost_time.rs` in `crates/validator/src/parcels`, and in `crates/node/src/note.rs`.
+The rules are in `overdue.rs` and `lost_time.rs` in `crates/validator/src/data/parcels`, and in `crates/node/src/note.rs`.
 
 | Option | Why not |
 | --- | --- |

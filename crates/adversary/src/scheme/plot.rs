@@ -9,7 +9,7 @@ use tidewater_types::{Round, ValidatorId, ValidatorSet};
 
 use super::shipping::{Consignment, Hold, Shipment};
 use super::{Authors, Choice, Rule, Scheme, Until, Victims, When, Who, Whose};
-use crate::{Acks, Canvass, Draft, Pact, Pen, Pitch, Plot, Stuffing, Word};
+use crate::{Acks, Canvass, Pact, Pen, Pitch, Plot, Recipe, Stuffing, Word};
 
 /// One liar of a crew that follows a scheme.
 pub struct Schemer {
@@ -33,7 +33,7 @@ struct Release {
 
 /// What the rules make of one round.
 struct Turn {
-    draft: Draft,
+    draft: Recipe,
     passes: bool,
     wait: Option<Duration>,
     release: Release,
@@ -50,7 +50,7 @@ struct Turn {
 }
 
 impl Turn {
-    fn honest(draft: Draft) -> Self {
+    fn honest(draft: Recipe) -> Self {
         let nobody = ValidatorSet::default();
         Self {
             draft,
@@ -191,10 +191,10 @@ impl Schemer {
         let is_sent =
             |id: &ValidatorId| pen.accomplices().contains(*id) || release.to(*id) != Until::Never;
         draft.to = draft.to.iter().filter(is_sent).collect();
-        pen.write_on(Draft { to: draft.to - twinned, ..draft }, &cargo);
+        pen.write_on(Recipe { to: draft.to - twinned, ..draft }, &cargo);
         if !twinned.is_empty() {
             let parents = without(Authors::Honest, &draft, pen);
-            pen.write(Draft { to: draft.to & twinned, parents, ..draft });
+            pen.write(Recipe { to: draft.to & twinned, parents, ..draft });
         }
         self.releases.insert(draft.round, release);
         self.releases = self.releases.split_off(&pen.view().floor());
@@ -222,7 +222,7 @@ impl Release {
 }
 
 /// A draft's parents, less as many of `authors` as a quorum can spare.
-fn without(authors: Authors, draft: &Draft, pen: &Pen<'_>) -> ValidatorSet {
+fn without(authors: Authors, draft: &Recipe, pen: &Pen<'_>) -> ValidatorSet {
     let (anchors, honest) = (pen.anchors(draft.round - 1), pen.pact().victims);
     let (first, then) = match authors {
         Authors::HonestAnchors => (anchors & honest, ValidatorSet::default()),

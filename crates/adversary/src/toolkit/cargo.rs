@@ -12,7 +12,7 @@ use tidewater_consensus::{Citation, Slot};
 use tidewater_types::{Round, ValidatorId, ValidatorSet};
 use tidewater_validator::{Hinted, Message, Urgency};
 
-use super::{Acks, Draft, Pen, format};
+use super::{Acks, Pen, Recipe, format};
 use crate::stage::Speech;
 
 /// A signed vertex that has been shown to nobody yet.
@@ -112,7 +112,7 @@ impl Courier {
 impl Pen<'_> {
     /// Signs a draft that also cites these hidden vertices, and sends it to nobody. A vertex cites
     /// each author once, so any whose author is among the draft's parents is left out.
-    pub fn sign_hidden(&mut self, draft: Draft, rests_on: &[Citation]) -> Hidden {
+    pub fn sign_hidden(&mut self, draft: Recipe, rests_on: &[Citation]) -> Hidden {
         let signed = format::write_as(self.stage, self.me(), &draft, rests_on);
         Hidden(signed.expect("a liar has its own key"))
     }
@@ -189,7 +189,7 @@ impl Pen<'_> {
         let honest = held & self.pact().victims;
         let parents = if self.committee().is_quorum(honest) { honest } else { held };
         let late = ValidatorSet::default();
-        let draft = Draft { parents, late, acks, ..self.draft(slot.round) };
+        let draft = Recipe { parents, late, acks, ..self.draft(slot.round) };
         format::write_as(self.stage, slot.author, &draft, children).map(Hidden)
     }
 }

@@ -120,7 +120,7 @@ fn hand_over(options: &Options, homes: &[Home]) -> Result<(Migrated, Plan), Fail
     };
     if under_way.proposal.hand_over.validators.is_empty() {
         for home in homes {
-            home.seat.sign_discarding(&mut under_way.proposal, options.discard_to())?;
+            home.stopped.sign_discarding(&mut under_way.proposal, options.discard_to())?;
         }
         outwait_leases(&under_way.proposal);
         options.approve(&mut under_way.proposal, &homes[0])?;
@@ -174,7 +174,7 @@ impl Options {
 fn take_up(path: &Path, asked: &Asked, homes: &[Home]) -> Result<Option<UnderWay>, Failure> {
     let earlier: UnderWay = PLAN.load(path)?;
     let plan = earlier.proposal.plan();
-    let progress = homes.iter().map(|home| home.seat.progress(plan));
+    let progress = homes.iter().map(|home| home.stopped.progress(plan));
     let progress: Vec<Progress> = progress.collect::<Result<_, _>>()?;
     let is_given = |(id, _): &(_, _)| homes.iter().any(|home| home.validator() == *id);
     let has_all = plan.tokens.iter().all(is_given);
@@ -212,8 +212,8 @@ fn agree(options: &Options, homes: &[Home]) -> Result<Proposal, Failure> {
     homes.iter().try_for_each(Home::try_writing)?;
     let height = options.terms.height.map(Height);
     let reports = homes.iter().map(|home| match options.terms.give_up {
-        true => Ok(home.seat.report_up_to(height, rand::random())?),
-        false => Ok(home.seat.report_briefly(rand::random())?),
+        true => Ok(home.stopped.report_up_to(height, rand::random())?),
+        false => Ok(home.stopped.report_briefly(rand::random())?),
     });
     let mut proposal = options.terms.draft(chain, reports)?;
     options.check_rooms(&proposal)?;
@@ -222,7 +222,7 @@ fn agree(options: &Options, homes: &[Home]) -> Result<Proposal, Failure> {
     }
     for home in homes {
         let ask_folders = |last: &Header| leads_to_base(last, &proposal, homes);
-        home.seat.consider(
+        home.stopped.consider(
             &proposal,
             options.discard_to(),
             options.shared_to.map(Height),
@@ -230,7 +230,7 @@ fn agree(options: &Options, homes: &[Home]) -> Result<Proposal, Failure> {
         )?;
     }
     let mut heights = std::mem::take(&mut proposal.receipts).into_iter().map(|it| it.header.height);
-    if let Some(height) = heights.find(|it| !homes.iter().any(|home| home.seat.holds(*it))) {
+    if let Some(height) = heights.find(|it| !homes.iter().any(|home| home.stopped.holds(*it))) {
         let message = format!(
             "no folder holds height {height} any longer, so its receipt cannot be checked. Add an \
              archive's config, or leave that receipt out"
@@ -250,7 +250,7 @@ fn agree(options: &Options, homes: &[Home]) -> Result<Proposal, Failure> {
 /// `header` is below the proposal's heights. No log need hold the base, but one holds the last of
 /// those.
 fn leads_to_base(header: &Header, proposal: &Proposal, homes: &[Home]) -> Option<bool> {
-    homes.iter().find_map(|home| home.seat.joins(header, proposal.heights.last()?))
+    homes.iter().find_map(|home| home.stopped.joins(header, proposal.heights.last()?))
 }
 
 impl fmt::Display for Migrated {

@@ -81,7 +81,7 @@ pub fn run(options: &Options) -> Result<Converted, Failure> {
         return Err(Failure::new("bad_plan", "the file has no hand-over; give the signed plans"));
     }
     if !options.allow_absent {
-        home.seat.count_absent()?;
+        home.stopped.count_absent()?;
     }
     let is_latest = |it: &Proposal| it.plan().epoch() == home.chain().latest().epoch();
     convert(
@@ -106,13 +106,14 @@ pub fn convert(
 ) -> Result<Converted, Failure> {
     let chain = home.chain().latest();
     let consent = Consent { was_replaced: home.file.config.was_replaced_in(&chain)?, ..consent };
-    let applied = home.seat.apply(proposal, consent, rand::random(), leads_to_base, |forgets| {
-        if forgets || consent.never_ran {
-            home.file.config.note_replaced_in(&chain)?;
-        }
-        home.file.config.save_epochs(&chain)?;
-        home.file.comment_out().map_err(Failure::from)
-    })?;
+    let applied =
+        home.stopped.apply(proposal, consent, rand::random(), leads_to_base, |forgets| {
+            if forgets || consent.never_ran {
+                home.file.config.note_replaced_in(&chain)?;
+            }
+            home.file.config.save_epochs(&chain)?;
+            home.file.comment_out().map_err(Failure::from)
+        })?;
     if applied.is_some_and(|it| it.has_forgotten) {
         home.file.config.note_replaced_in(&chain)?;
     }

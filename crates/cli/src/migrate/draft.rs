@@ -4,7 +4,7 @@ use std::fmt;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
-use tidewater_hand_over::{Draft, Orders, Proposal, Report};
+use tidewater_hand_over::{Orders, Planner, Proposal, Report};
 use tidewater_types::{CertifiedHeader, Chain, Charter, Height, Plan, ProofError};
 
 use super::files::{PLAN, RECEIPT, REPORT};
@@ -72,7 +72,7 @@ impl Terms {
         reports: impl Iterator<Item = Result<Report, Failure>>,
     ) -> Result<Proposal, Failure> {
         let file = self.orders_file()?;
-        let mut draft = Draft::new(chain, self.height.map(Height), self.give_up);
+        let mut draft = Planner::new(chain, self.height.map(Height), self.give_up);
         for path in &self.receipt {
             draft.show(&RECEIPT.load::<Shown>(path)?.certified).map_err(|why| {
                 let advice = match why {

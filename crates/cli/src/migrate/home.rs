@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tidewater_hand_over::Seat;
+use tidewater_hand_over::StoppedValidator;
 use tidewater_node::store_options;
 use tidewater_settings::{KeyFile, OldConfig, load_chain, opening_state};
 use tidewater_store::Folder;
@@ -21,14 +21,14 @@ pub struct Expected {
 
 pub struct Home {
     pub file: OldConfig,
-    pub seat: Seat<'static>,
+    pub stopped: StoppedValidator<'static>,
 }
 
 impl Home {
     /// Of a validator that sits in the latest epoch that it knows.
     pub fn open(config: &Path, expected: &Expected) -> Result<Self, Failure> {
         let home = Self::open_any(config, expected)?;
-        if home.chain().charter().validator_of(&home.seat.key.public()).is_none() {
+        if home.chain().charter().validator_of(&home.stopped.key.public()).is_none() {
             let message = format!(
                 "{} is of a validator that has no seat in epoch {}; it only runs `apply`",
                 config.display(),
@@ -60,7 +60,10 @@ impl Home {
         let options = store_options(&file.config, chain.clone(), validator);
         let accounts = file.config.accounts_file.clone();
         let opening = move || opening_state(&chain, &accounts).map_err(|why| why.to_string());
-        Ok(Self { file, seat: Seat { disk, options, key, opening: Box::new(opening) } })
+        Ok(Self {
+            file,
+            stopped: StoppedValidator { disk, options, key, opening: Box::new(opening) },
+        })
     }
 
     /// Fails if `apply` could not write one of its files outside the log. It comes after the seal,
@@ -71,10 +74,10 @@ impl Home {
     }
 
     pub fn chain(&self) -> &Chain {
-        &self.seat.options.chain
+        &self.stopped.options.chain
     }
 
     pub fn validator(&self) -> ValidatorId {
-        self.seat.options.validator
+        self.stopped.options.validator
     }
 }

@@ -64,8 +64,8 @@ pub fn run(options: &Options) -> Result<Summary, Failure> {
     let Report { validator, token, drained, problem, heights, .. } =
         REPORT.save(&options.out, || {
             let report = match options.brief {
-                true => home.seat.report_briefly(rand::random())?,
-                false => home.seat.report_up_to(options.height.map(Height), rand::random())?,
+                true => home.stopped.report_briefly(rand::random())?,
+                false => home.stopped.report_up_to(options.height.map(Height), rand::random())?,
             };
             let lasting = attempts.values_mut().filter(|token| Some(**token) == last_token);
             lasting.for_each(|token| *token = report.token);
@@ -77,7 +77,7 @@ pub fn run(options: &Options) -> Result<Summary, Failure> {
             let folder = config.data_dir.canonicalize().ok();
             let folder = folder.filter(|it| it.to_str().is_some());
             let named = Report { attempt: options.attempt.clone(), folder, ..report };
-            Ok(named.signed(home.chain(), &home.seat.key))
+            Ok(named.signed(home.chain(), &home.stopped.key))
         })?;
     let height = heights.last().map(|last| last.height).unwrap_or_default();
     Ok(Summary { validator, height, token, drained, problem })

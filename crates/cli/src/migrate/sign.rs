@@ -68,7 +68,8 @@ pub fn run(options: &Options) -> Result<Signed, Failure> {
             let reports = options.sent.load(proposal.plan(), home.chain())?;
             let discard_to = options.discard_to.map(Height);
             home.try_writing()?;
-            signed.given_up_height = home.seat.sign_against(&reports, &mut proposal, discard_to)?;
+            signed.given_up_height =
+                home.stopped.sign_against(&reports, &mut proposal, discard_to)?;
             outwait_leases(&proposal);
             signed.validator = Some(home.validator());
             Ok(proposal)

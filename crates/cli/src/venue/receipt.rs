@@ -11,8 +11,9 @@ use tidewater_client::Client;
 use tidewater_settings::sync_name;
 use tidewater_types::api::BatchJson;
 use tidewater_types::{
-    Anchor, Batch, BatchResult, CertifiedHeader, Chain, CycleLine, HandOver, Height, Instruction,
-    MerklePath, Nonce, Outcome, Receipt, Reference, SavedReceipt, Timestamp, Trade, Transaction,
+    AncestryProof, Batch, BatchResult, CertifiedHeader, Chain, CycleLine, HandOver, Height,
+    Instruction, MerklePath, Nonce, Outcome, Receipt, Reference, SavedReceipt, Timestamp, Trade,
+    Transaction,
 };
 
 use super::assets::Assets;
@@ -37,7 +38,7 @@ pub struct ReceiptFile {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     hand_overs: Vec<Arc<HandOver>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    anchor: Option<Anchor>,
+    anchor: Option<AncestryProof>,
     /// Proofs of some accounts' assets, in hexadecimal.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub labels: Vec<String>,

@@ -27,7 +27,7 @@ use tidewater_types::{
 };
 
 use self::entry::Event;
-pub(crate) use self::entry::{Recorded, Taker};
+pub(crate) use self::entry::{CommittedBatch, Recorded};
 use self::file::JournalFile;
 pub(crate) use self::file::Owner;
 pub(crate) use self::salvage::salvage;
@@ -289,12 +289,14 @@ impl Journal {
         finished.map(|(&id, places)| (id, places.latest.0))
     }
 
-    /// What was last signed under `id`, and every taker that it has ever had, the newest first.
+    /// What was last signed under `id`, and every committed batch that it has ever had, the newest first.
     pub fn read(&mut self, id: u64) -> Result<Recorded, JournalError> {
         let mut recorded = self.signed(id)?;
         let answers = self.index.answers.range((id, 0)..=(id, u64::MAX)).rev();
         for (signed, answered) in Vec::from_iter(answers.map(|(key, &signed)| (signed, key.1))) {
-            recorded.takers.extend(self.read_at(id, signed, Some(answered))?.takers);
+            recorded
+                .committed_batches
+                .extend(self.read_at(id, signed, Some(answered))?.committed_batches);
         }
         Ok(recorded)
     }
@@ -387,18 +389,32 @@ impl Journal {
         self.index.closed.iter().any(|ids| ids.contains(&id))
     }
 
-    pub fn answer(&mut self, id: u64, takers: &[Taker]) -> Result<(), JournalError> {
+    pub fn answer(
+        &mut self,
+        id: u64,
+        committed_batches: &[CommittedBatch],
+    ) -> Result<(), JournalError> {
         self.follow_path()?;
-        self.append(id, Event::Answered(takers.iter().map(Taker::stored).collect()))
+        self.append(
+            id,
+            Event::Answered(committed_batches.iter().map(CommittedBatch::stored).collect()),
+        )
     }
 
-    /// Keeps takers of an id that is not finished yet.
-    pub fn receive(&mut self, id: u64, takers: &[Taker]) -> Result<(), JournalError> {
-        if takers.is_empty() {
+    /// Keeps committed batches of an id that is not finished yet.
+    pub fn receive(
+        &mut self,
+        id: u64,
+        committed_batches: &[CommittedBatch],
+    ) -> Result<(), JournalError> {
+        if committed_batches.is_empty() {
             return Ok(());
         }
         self.follow_path()?;
-        self.append(id, Event::Received(takers.iter().map(Taker::stored).collect()))
+        self.append(
+            id,
+            Event::Received(committed_batches.iter().map(CommittedBatch::stored).collect()),
+        )
     }
 
     /// The hand-overs that it has recorded, from the first. They are not verified here.

@@ -105,7 +105,9 @@ impl Salvage {
                 first.inspect(|first| self.doubt_cut_off(id, first));
                 self.batches.insert(id, batches.clone());
             }
-            Event::Answered(takers) if is_after_loss => return self.answer(id, takers.clone()),
+            Event::Answered(committed_batches) if is_after_loss => {
+                return self.answer(id, committed_batches.clone());
+            }
             Event::Answered(_) => _ = self.batches.entry(id).or_default(),
             Event::CutOff(_) | Event::CutOffOf(..) | Event::CutOffLost => {
                 _ = self.dated.as_mut().map(|it| it.insert(id))
@@ -138,20 +140,22 @@ impl Salvage {
                 Piece::Receipt(it) => answers.entry(id).or_default().push((None, it.encode())),
             }
         }
-        answers.into_iter().for_each(|(id, takers)| self.answer(id, takers));
+        answers.into_iter().for_each(|(id, committed_batches)| self.answer(id, committed_batches));
     }
 
     /// Adds an answer in which each receipt has its batch.
-    fn answer(&mut self, id: u64, mut takers: Vec<(Option<Bytes>, Bytes)>) {
+    fn answer(&mut self, id: u64, mut committed_batches: Vec<(Option<Bytes>, Bytes)>) {
         let known = self.batches.entry(id).or_default().iter().cloned().flat_map(Batch::parse);
         let known: HashMap<_, _> = known.map(|it| (it.digest(), it.bytes().clone())).collect();
-        for (batch, receipt) in takers.iter_mut().filter(|(batch, _)| batch.is_none()) {
+        for (batch, receipt) in committed_batches.iter_mut().filter(|(batch, _)| batch.is_none()) {
             let Ok(receipt) = Receipt::decode(receipt) else { continue };
             *batch = known.get(&receipt.result.batch).cloned();
             self.bare.extend(batch.is_none().then_some(receipt));
         }
-        takers.retain(|(batch, _)| batch.is_some());
-        self.entries.extend((!takers.is_empty()).then_some((id, Event::Answered(takers))));
+        committed_batches.retain(|(batch, _)| batch.is_some());
+        self.entries.extend(
+            (!committed_batches.is_empty()).then_some((id, Event::Answered(committed_batches))),
+        );
     }
 
     /// A cycle's deadline is either its cut-off or the end of a lifetime, and nothing shows which.
@@ -242,8 +246,11 @@ fn pieces_of(event: &Event) -> Option<Vec<Piece>> {
     let receipt = |bytes: &Bytes| Wire::decode(bytes).ok().map(Piece::Receipt);
     match event {
         Event::Signed(batches) => batches.iter().map(batch).collect(),
-        Event::Answered(takers) | Event::Received(takers) => {
-            takers.iter().flat_map(|it| it.0.iter().map(batch).chain([receipt(&it.1)])).collect()
+        Event::Answered(committed_batches) | Event::Received(committed_batches) => {
+            committed_batches
+                .iter()
+                .flat_map(|it| it.0.iter().map(batch).chain([receipt(&it.1)]))
+                .collect()
         }
         _ => Some(Vec::new()),
     }

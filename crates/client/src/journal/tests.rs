@@ -229,9 +229,9 @@ fn the_bytes_are_those_of_version_3() {
 
 #[test]
 fn an_answer_has_each_receipt_and_each_batch_that_was_not_signed_here() {
-    let takers = vec![(None, "c".into()), (Some("d".into()), "e".into())];
+    let committed_batches = vec![(None, "c".into()), (Some("d".into()), "e".into())];
     assert_eq!(
-        (300u64, Event::Answered(takers)).encode(),
+        (300u64, Event::Answered(committed_batches)).encode(),
         b"\xac\x02\x01\x02\0\x01c\x01\x01d\x01e"[..]
     );
 }

@@ -12,7 +12,7 @@ use tidewater_types::{
 };
 
 use super::Venue;
-use super::takers::has;
+use super::committed_batches::has;
 use crate::id::check_id;
 use crate::journal::Recorded;
 use crate::{Cycle, Error, Settled};
@@ -130,11 +130,11 @@ impl Venue {
             || recorded.signed.iter().all(|batch| has(batch, &cycle.transactions))
             || matches!(Grant::unbound_in(recorded), Some((change, capped))
                 if change == RoomChange::set(change.meter, grant.room) && capped == Capped { account: grant.account, venue: grant.venue });
-        if !is_ours && recorded.takers.is_empty() {
+        if !is_ours && recorded.committed_batches.is_empty() {
             return Err(Error::IdInUse(second));
         }
         let end_of_epoch = Time { setbacks: ((epoch.0 + 1) << u32::BITS) - 1, ..Time::MAX };
-        let end_of_life = match recorded.takers.is_empty() {
+        let end_of_life = match recorded.committed_batches.is_empty() {
             true => sender.deadline(None).await?.unwrap_or(end_of_epoch),
             false => end_of_epoch,
         };
@@ -145,7 +145,7 @@ impl Venue {
         let part = Some(cycle.part(digest, &cuts[0]));
         let batch =
             sender.in_turn(|| sender.sign_batch(terms, part, &[], &cycle.transactions)).await?;
-        if recorded.takers.is_empty() {
+        if recorded.committed_batches.is_empty() {
             self.record_signed(second, vec![batch.clone()]).await?;
         }
         Ok(batch)

@@ -18,10 +18,10 @@ use tidewater_types::{AccountId, Batch, Height, Instruction, Nonce, Part, Signer
 use tokio::time::sleep;
 
 use super::Venue;
-use super::takers::{NO_CYCLE, has, is_touched, settled};
+use super::committed_batches::{NO_CYCLE, has, is_touched, settled};
 use crate::draft::{MAX_DESCRIBED, named};
 use crate::id::check_id;
-use crate::journal::{Recorded, Stage, Taker};
+use crate::journal::{CommittedBatch, Recorded, Stage};
 use crate::present::WIDELY_ONE_IN;
 use crate::sender::{Course, later_by};
 use crate::{Consent, Cycle, Draft, DraftError, Error, Settled};
@@ -107,15 +107,16 @@ impl Venue {
                 && !batch.terms().has_expired_at(latest)
         };
         let is_barred = read.proof.leaf.barred.covers(id..=id);
-        let draft = if is_touched(&read, id) || is_barred || !recorded.takers.is_empty() {
-            let taker = self.end(id, &trade.transactions, &recorded).await?;
-            if taker.is_withdrawal() {
-                let is_old = self.outlived_a_restart(id, [taker.header()]).await?;
+        let draft = if is_touched(&read, id) || is_barred || !recorded.committed_batches.is_empty()
+        {
+            let committed_batch = self.end(id, &trade.transactions, &recorded).await?;
+            if committed_batch.is_withdrawal() {
+                let is_old = self.outlived_a_restart(id, [committed_batch.header()]).await?;
                 return Err(if is_old { Error::BeforeRestart(id) } else { Error::Superseded(id) });
             }
-            let whose = self.client().confined_to().unwrap_or(taker.batch.terms().venue);
+            let whose = self.client().confined_to().unwrap_or(committed_batch.batch.terms().venue);
             let read = self.client().nonce_read(whose).await?;
-            Draft::dated(taker.batch, read)
+            Draft::dated(committed_batch.batch, read)
         } else if earlier.is_none() && !recorded.signed.is_empty() {
             return Err(Error::IdInUse(id));
         } else if let Some(batch) = earlier.filter(still_serves) {
@@ -171,10 +172,11 @@ impl Venue {
         let _turn = self.turn(id).await;
         let trade = Vec::from_iter(batch.instructions());
         let recorded = self.recall_trade(id).await?;
-        let mut known = recorded.signed.iter().chain(recorded.takers.iter().map(|it| &it.batch));
+        let mut known =
+            recorded.signed.iter().chain(recorded.committed_batches.iter().map(|it| &it.batch));
         if !known.any(|it| it.digest() == batch.digest()) {
-            if let Some(taker) = recorded.takers.first() {
-                self.check_taker(id, &trade, taker)?;
+            if let Some(committed_batch) = recorded.committed_batches.first() {
+                self.check_committed_batch(id, &trade, committed_batch)?;
                 return Err(DraftError::Ended(id).into());
             }
             match recorded.draft() {
@@ -238,12 +240,22 @@ impl Venue {
         let mut recorded = self.recall(id).await?;
         // That this journal has no draft says nothing: another machine may have signed one.
         if recorded.signed.is_empty() && drafts.is_empty() {
-            Box::pin(self.learn_takers(id, &mut recorded)).await?;
+            Box::pin(self.learn_committed_batches(id, &mut recorded)).await?;
         }
-        if let (None, [], [taker, ..]) = (recorded.draft(), drafts, &recorded.takers[..]) {
-            self.check_taker(id, &Vec::from_iter(taker.batch.instructions()), taker)?;
-            let is_never = taker.is_withdrawal();
-            return Ok(if is_never { taker.supersedes(&taker.batch) } else { taker.paid() });
+        if let (None, [], [committed_batch, ..]) =
+            (recorded.draft(), drafts, &recorded.committed_batches[..])
+        {
+            self.check_committed_batch(
+                id,
+                &Vec::from_iter(committed_batch.batch.instructions()),
+                committed_batch,
+            )?;
+            let is_never = committed_batch.is_withdrawal();
+            return Ok(if is_never {
+                committed_batch.supersedes(&committed_batch.batch)
+            } else {
+                committed_batch.paid()
+            });
         }
         let mut batch = match self.assemble(id, &recorded, drafts) {
             Ok(batch) => batch,
@@ -252,11 +264,11 @@ impl Venue {
         let trade = Vec::from_iter(batch.instructions());
         recorded = self.recall_trade(id).await?;
         // The wait may be long, so it is out of turn: another call may bring the signatures.
-        while recorded.takers.is_empty() {
+        while recorded.committed_batches.is_empty() {
             let fate = self.fate(&batch).await?;
             if let Fate::Committed(paid) = fate {
                 let receipt = paid.receipt().expect("it has committed").clone();
-                self.record_takers(id, vec![Taker { batch, receipt }]).await?;
+                self.record_committed_batches(id, vec![CommittedBatch { batch, receipt }]).await?;
                 return Ok(paid);
             }
             recorded = self.recall(id).await?;
@@ -278,16 +290,22 @@ impl Venue {
                 (None, _) => break,
             }
         }
-        let taker = self.end(id, &trade, &recorded).await?;
-        Ok(if taker.is_withdrawal() { taker.supersedes(&batch) } else { taker.paid() })
+        let committed_batch = self.end(id, &trade, &recorded).await?;
+        Ok(if committed_batch.is_withdrawal() {
+            committed_batch.supersedes(&batch)
+        } else {
+            committed_batch.paid()
+        })
     }
 
     /// What the journal has of `id`, which it stops listing as unfinished if that has ended.
     async fn recall_trade(&self, id: u64) -> Result<Recorded, Error> {
         let mut recorded = self.recall(id).await?;
         self.keep_withdrawn(id, &mut recorded).await?;
-        if self.have_all_of(id, &recorded.takers) && self.stage(id).await == Stage::Unfinished {
-            self.record_takers(id, recorded.takers.clone()).await?;
+        if self.have_all_of(id, &recorded.committed_batches)
+            && self.stage(id).await == Stage::Unfinished
+        {
+            self.record_committed_batches(id, recorded.committed_batches.clone()).await?;
         }
         Ok(recorded)
     }
@@ -323,7 +341,7 @@ impl Venue {
         let mut whole = match (recorded.draft(), drafts.first()) {
             (Some(earlier), Some(given)) if is_ours(given, earlier) => given.clone(),
             (Some(earlier), _) => earlier.clone().into(),
-            (None, _) if !recorded.signed.is_empty() && recorded.takers.is_empty() => {
+            (None, _) if !recorded.signed.is_empty() && recorded.committed_batches.is_empty() => {
                 return Err(Error::IdInUse(id));
             }
             (None, Some(given)) => given.clone(),
@@ -399,33 +417,35 @@ impl Venue {
         id: u64,
         trade: &[Instruction],
         recorded: &Recorded,
-    ) -> Result<Taker, Error> {
-        if let Some(taker) = recorded.takers.first() {
-            return self.check_taker(id, trade, taker).map(|()| taker.clone());
+    ) -> Result<CommittedBatch, Error> {
+        if let Some(committed_batch) = recorded.committed_batches.first() {
+            return self
+                .check_committed_batch(id, trade, committed_batch)
+                .map(|()| committed_batch.clone());
         }
         let is_recorded = recorded.draft().is_some_and(|draft| has(draft, trade));
-        let mut found = self.taker_or_withdrawal(id).await;
+        let mut found = self.committed_batch_or_withdrawal(id).await;
         if is_recorded {
             found = self.forget_if_over(id, found).await;
         }
-        let taker = found?;
-        let verdict = self.check_taker(id, trade, &taker);
+        let committed_batch = found?;
+        let verdict = self.check_committed_batch(id, trade, &committed_batch);
         // Another trade's receipt is kept beside our draft, so that it never passes for ours.
         if is_recorded || verdict.is_ok() {
-            self.record_takers(id, vec![taker.clone()]).await?;
+            self.record_committed_batches(id, vec![committed_batch.clone()]).await?;
         }
-        verdict.map(|()| taker)
+        verdict.map(|()| committed_batch)
     }
 
     /// It fills no holes: an id that is partly used is some cycle's, which may yet be finished.
-    async fn taker_or_withdrawal(&self, id: u64) -> Result<Taker, Error> {
+    async fn committed_batch_or_withdrawal(&self, id: u64) -> Result<CommittedBatch, Error> {
         let (all, mut signed) = (Nonce::all_of(id), Vec::new());
         let mut nonce = *all.start();
         loop {
             let lookup = self.client().at_least(Height(0)).lookup(self.id(), nonce).await;
             if let Lookup::Committed(receipt) = self.or_used_before(id, lookup).await? {
-                let takers = self.takers(id, vec![receipt], &signed).await;
-                return Ok(self.or_used_before(id, takers).await?.swap_remove(0));
+                let committed_batches = self.committed_batches(id, vec![receipt], &signed).await;
+                return Ok(self.or_used_before(id, committed_batches).await?.swap_remove(0));
             }
             // A liar could give the same old lookup for ever.
             let read = self.latest_leaf().await?;
@@ -437,12 +457,18 @@ impl Venue {
         }
     }
 
-    fn check_taker(&self, id: u64, trade: &[Instruction], taker: &Taker) -> Result<(), Error> {
-        if self.is_of_freed_id(id, taker) && !taker.is_trade(trade) {
+    fn check_committed_batch(
+        &self,
+        id: u64,
+        trade: &[Instruction],
+        committed_batch: &CommittedBatch,
+    ) -> Result<(), Error> {
+        if self.is_of_freed_id(id, committed_batch) && !committed_batch.is_trade(trade) {
             return Err(Error::UsedBefore(id));
         }
-        let is_never = taker.is_withdrawal() && self.have_all_of(id, std::slice::from_ref(taker));
-        if taker.is_trade(trade) || is_never { Ok(()) } else { Err(Error::IdReused(id)) }
+        let is_never = committed_batch.is_withdrawal()
+            && self.have_all_of(id, std::slice::from_ref(committed_batch));
+        if committed_batch.is_trade(trade) || is_never { Ok(()) } else { Err(Error::IdReused(id)) }
     }
 
     async fn describe_accounts(

@@ -145,8 +145,13 @@ impl Venue {
                 None => return Err(Error::Stranded(first)),
             }
             let taken = (first.0..=net.end().0).map(Nonce).filter(|&it| used.contains(it));
-            match self.takers_of(id, &Vec::from_iter(taken.map(|it| it..=it)), &[], &[]).await {
-                Ok(takers) if takers.iter().any(|it| !is_part_of_a_net(&it.batch)) => {
+            match self
+                .committed_batches_of(id, &Vec::from_iter(taken.map(|it| it..=it)), &[], &[])
+                .await
+            {
+                Ok(committed_batches)
+                    if committed_batches.iter().any(|it| !is_part_of_a_net(&it.batch)) =>
+                {
                     return Err(Error::Stranded(first));
                 }
                 Ok(_) | Err(Error::NotHeld) => {

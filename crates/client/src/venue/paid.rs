@@ -10,9 +10,9 @@ use tidewater_types::{
 };
 
 use super::Venue;
+use super::committed_batches::{runs_of, spent_of};
 use super::cycles::digest_of;
-use super::takers::{runs_of, spent_of};
-use crate::journal::{Recorded, Taker};
+use crate::journal::{CommittedBatch, Recorded};
 use crate::{Cycle, Error, Settled};
 
 /// What had been paid under an id when it was asked for.
@@ -83,7 +83,7 @@ impl Venue {
                 return Box::pin(self.look_up_revocation(id)).await;
             }
             let mut recorded = self.recall(id).await?;
-            let is_barred = self.learn_takers(id, &mut recorded).await?;
+            let is_barred = self.learn_committed_batches(id, &mut recorded).await?;
             let paid = self.sum_up(id, &recorded)?;
             Ok(Paid { is_barred: is_barred && !paid.is_final, ..paid })
         };
@@ -108,8 +108,11 @@ impl Venue {
             if !paid.is_final {
                 return Ok(None);
             }
-            let takers = self.recall(id).await?.takers;
-            if self.outlived_a_restart(id, takers.iter().map(Taker::header)).await? {
+            let committed_batches = self.recall(id).await?.committed_batches;
+            if self
+                .outlived_a_restart(id, committed_batches.iter().map(CommittedBatch::header))
+                .await?
+            {
                 return Err(Error::BeforeRestart(id));
             }
             Ok(Some(paid.unpaid_of(cycle.to_vec())))
@@ -117,62 +120,71 @@ impl Venue {
         self.client().in_one_history(look_up).await
     }
 
-    /// Adds the takers that `id` has by now, and says whether the rest of it is barred.
-    pub(super) async fn learn_takers(
+    /// Adds the committed batches that `id` has by now, and says whether the rest of it is barred.
+    pub(super) async fn learn_committed_batches(
         &self,
         id: u64,
         recorded: &mut Recorded,
     ) -> Result<bool, Error> {
-        if self.have_all_of(id, &recorded.takers) {
+        if self.have_all_of(id, &recorded.committed_batches) {
             return Ok(false);
         }
         let mut leaf = self.latest_leaf().await?.proof.leaf;
         if !leaf.used.contains_all(Nonce::all_of(id)) {
             leaf = self.client().now().await?.nonce_read(self.id()).await?.proof.leaf;
         }
-        let found = self.takers_of(id, &runs_of(&leaf.used, id), &recorded.takers, &[]).await;
-        let known = std::mem::replace(&mut recorded.takers, self.or_used_before(id, found).await?);
-        if self.have_all_of(id, &recorded.takers) {
-            return self.record_takers(id, recorded.takers.clone()).await.map(|()| false);
+        let found = self
+            .committed_batches_of(id, &runs_of(&leaf.used, id), &recorded.committed_batches, &[])
+            .await;
+        let known = std::mem::replace(
+            &mut recorded.committed_batches,
+            self.or_used_before(id, found).await?,
+        );
+        if self.have_all_of(id, &recorded.committed_batches) {
+            return self
+                .record_committed_batches(id, recorded.committed_batches.clone())
+                .await
+                .map(|()| false);
         }
         // Another cycle's would keep what was signed here unfinished for ever.
-        let is_wanted = |it: &&Taker| {
-            self.taker_of(&known, it.nonces_of(self.id())).is_none()
+        let is_wanted = |it: &&CommittedBatch| {
+            self.committed_batch_of(&known, it.nonces_of(self.id())).is_none()
                 && !it.is_withdrawal()
                 && (recorded.signed.is_empty() || !it.is_foreign_to(digest_of(&recorded.signed)))
         };
-        let new = Vec::from_iter(recorded.takers.iter().filter(is_wanted).cloned());
+        let new = Vec::from_iter(recorded.committed_batches.iter().filter(is_wanted).cloned());
         self.record_hand_overs().await?;
         self.on_disk(move |journal| journal.receive(id, &new)).await?;
         Ok(leaf.barred.covers(id..=id))
     }
 
-    /// What the takers in `recorded` come to.
+    /// What the committed batches in `recorded` come to.
     pub(super) fn sum_up(&self, id: u64, recorded: &Recorded) -> Result<Paid, Error> {
-        let (client, takers) = (self.client(), &recorded.takers);
-        self.refuse_freed(id, takers, recorded.signed.first())?;
-        let (batches, is_final) = (payments(takers), self.have_all_of(id, takers));
-        let is_withdrawn = batches.len() < takers.len();
+        let (client, committed_batches) = (self.client(), &recorded.committed_batches);
+        self.refuse_freed(id, committed_batches, recorded.signed.first())?;
+        let (batches, is_final) =
+            (payments(committed_batches), self.have_all_of(id, committed_batches));
+        let is_withdrawn = batches.len() < committed_batches.len();
         let is_anchored = client.knows_newest_epoch()
-            && takers.iter().all(|it| client.is_anchored(&it.receipt.certified.header));
+            && committed_batches.iter().all(|it| client.is_anchored(&it.receipt.certified.header));
         Ok(Paid { batches, is_final, is_withdrawn, is_barred: false, is_anchored })
     }
 
     /// Every batch that took nonces in these `runs` of `id`, which this client has seen used. Only
     /// those that are not `recorded` are asked for.
-    pub(super) async fn takers_of(
+    pub(super) async fn committed_batches_of(
         &self,
         id: u64,
         runs: &[RangeInclusive<Nonce>],
-        recorded: &[Taker],
+        recorded: &[CommittedBatch],
         known: &[Batch],
-    ) -> Result<Vec<Taker>, Error> {
+    ) -> Result<Vec<CommittedBatch>, Error> {
         let mut receipts = Vec::new();
         for run in runs {
             let mut next = Some(*run.start());
             while let Some(nonce) = next {
-                let receipt = match self.taker_of(recorded, nonce..=nonce) {
-                    Some(taker) => taker.receipt.clone(),
+                let receipt = match self.committed_batch_of(recorded, nonce..=nonce) {
+                    Some(committed_batch) => committed_batch.receipt.clone(),
                     None => self.receipt_of(nonce).await?,
                 };
                 let reached = *spent_of(&receipt, self.id()).end();
@@ -181,7 +193,7 @@ impl Venue {
             }
         }
         let known = known.iter().chain(recorded.iter().map(|it| &it.batch));
-        self.takers(id, receipts, &Vec::from_iter(known.cloned())).await
+        self.committed_batches(id, receipts, &Vec::from_iter(known.cloned())).await
     }
 
     async fn receipt_of(&self, used: Nonce) -> Result<Receipt, Error> {
@@ -237,16 +249,23 @@ pub(super) fn items(line: Instruction) -> Vec<Instruction> {
     }
 }
 
-/// The takers of an id that are not withdrawals.
-pub(super) fn payments(takers: &[Taker]) -> Vec<Settled> {
+/// The committed batches of an id that are not withdrawals.
+pub(super) fn payments(committed_batches: &[CommittedBatch]) -> Vec<Settled> {
     // In protocol 9 a cycle's batch of one `noop` looks just like a withdrawal. The digest tells which.
-    let is_whole = takers.iter().any(Taker::is_withdrawal) && are_a_whole_cycle(takers);
-    takers.iter().filter(|it| is_whole || !it.is_withdrawal()).map(Taker::paid).collect()
+    let is_whole = committed_batches.iter().any(CommittedBatch::is_withdrawal)
+        && are_a_whole_cycle(committed_batches);
+    committed_batches
+        .iter()
+        .filter(|it| is_whole || !it.is_withdrawal())
+        .map(CommittedBatch::paid)
+        .collect()
 }
 
-fn are_a_whole_cycle(takers: &[Taker]) -> bool {
-    let named = takers.first().and_then(|first| first.batch.part()).map(|part| part.cycle);
-    let all = takers.iter().flat_map(|taker| taker.batch.instructions());
+fn are_a_whole_cycle(committed_batches: &[CommittedBatch]) -> bool {
+    let named =
+        committed_batches.first().and_then(|first| first.batch.part()).map(|part| part.cycle);
+    let all =
+        committed_batches.iter().flat_map(|committed_batch| committed_batch.batch.instructions());
     let mut cycle = Cycle::new(Vec::from_iter(all));
     let (Some(named), Ok((cuts, digest))) = (named, cycle.cut_for_id()) else { return false };
     named == digest || Some(named) == cycle.marked_digest(&cuts)

@@ -10,7 +10,7 @@ use super::Venue;
 use super::paid::payments;
 use crate::Error;
 use crate::id::check_id;
-use crate::journal::{Recorded, Taker};
+use crate::journal::{CommittedBatch, Recorded};
 use crate::remote::GRACE;
 use crate::witness::place;
 
@@ -32,26 +32,26 @@ impl Venue {
         check_id(id)?;
         let (mut recorded, is_closed) =
             self.on_disk(move |journal| Ok((journal.read(id)?, journal.is_closed(id)))).await?;
-        let mut unjudged = std::mem::take(&mut recorded.takers);
-        let name = |it: &Taker| (it.receipt.certified.header.digest(), it.batch.digest());
+        let mut unjudged = std::mem::take(&mut recorded.committed_batches);
+        let name = |it: &CommittedBatch| (it.receipt.certified.header.digest(), it.batch.digest());
         unjudged.sort_by_cached_key(|it| (place(&it.receipt.certified), name(it)));
         unjudged.dedup_by_key(|it| name(it));
 
         let (mut standing, mut lost, mut pruned) = (Vec::new(), Vec::new(), None);
         // From the highest down, since whatever lies below a pruned height is pruned too.
-        while let Some(mut taker) = unjudged.pop() {
-            if Box::pin(self.stands(id, &mut taker, &mut pruned)).await? {
-                standing.push(taker);
+        while let Some(mut committed_batch) = unjudged.pop() {
+            if Box::pin(self.stands(id, &mut committed_batch, &mut pruned)).await? {
+                standing.push(committed_batch);
             } else {
-                lost.push(taker);
+                lost.push(committed_batch);
             }
         }
         standing.retain(|it| self.can_answer(id, it, recorded.signed.first()));
-        recorded.takers = self.in_order(standing);
+        recorded.committed_batches = self.in_order(standing);
         self.record_hand_overs().await?;
-        if !self.have_all_of(id, &recorded.takers) {
+        if !self.have_all_of(id, &recorded.committed_batches) {
             Box::pin(self.refuse_fork(&lost)).await?;
-            let earlier = self.in_order([&lost[..], &recorded.takers].concat());
+            let earlier = self.in_order([&lost[..], &recorded.committed_batches].concat());
             recorded.was_withdrawn = payments(&earlier).len() < earlier.len()
                 || is_closed && !self.have_all_of(id, &earlier);
             recorded.given_up = lost;
@@ -60,7 +60,7 @@ impl Venue {
     }
 
     /// Fails if no hand-over admits to having given up one of these receipts.
-    async fn refuse_fork(&self, lost: &[Taker]) -> Result<(), Error> {
+    async fn refuse_fork(&self, lost: &[CommittedBatch]) -> Result<(), Error> {
         if !lost.is_empty() {
             self.client().follow_epochs().await?;
         }
@@ -84,10 +84,10 @@ impl Venue {
     pub(super) async fn stands(
         &self,
         id: u64,
-        taker: &mut Taker,
+        committed_batch: &mut CommittedBatch,
         pruned: &mut Option<Pruned>,
     ) -> Result<bool, Error> {
-        let (client, receipt) = (self.client(), &mut taker.receipt);
+        let (client, receipt) = (self.client(), &mut committed_batch.receipt);
         if !client.can_judge(&mut receipt.certified) {
             client.follow_epochs().await?;
         }
@@ -112,10 +112,10 @@ impl Venue {
             }
         }
         if let Some(pruned) = pruned.as_ref().filter(|it| it.from.epoch() == header.epoch()) {
-            return Ok(self.agrees_with(pruned, id, taker));
+            return Ok(self.agrees_with(pruned, id, committed_batch));
         }
         match client.upholds(&header).await {
-            Err(Error::NotHeld) => self.stands_unanchored(id, taker, pruned).await,
+            Err(Error::NotHeld) => self.stands_unanchored(id, committed_batch, pruned).await,
             upheld => Ok(upheld? && client.verify(&mut receipt.certified).is_ok()),
         }
     }
@@ -126,11 +126,11 @@ impl Venue {
     async fn stands_unanchored(
         &self,
         id: u64,
-        taker: &Taker,
+        committed_batch: &CommittedBatch,
         pruned: &mut Option<Pruned>,
     ) -> Result<bool, Error> {
-        let (venue, from) = (self.id(), taker.receipt.certified.header);
-        let nonce = *taker.nonces_of(venue).start().max(Nonce::all_of(id).start());
+        let (venue, from) = (self.id(), committed_batch.receipt.certified.header);
+        let nonce = *committed_batch.nonces_of(venue).start().max(Nonce::all_of(id).start());
         let reads = self.client().at_least(from.height);
         if self.client().chain().check_series(&from, venue, nonce).is_ok() {
             match reads.lookup(venue, nonce).await {
@@ -141,11 +141,11 @@ impl Venue {
             }
         }
         let used = reads.used_nonces(venue).await?.value;
-        Ok(self.agrees_with(pruned.insert(Pruned { from, used }), id, taker))
+        Ok(self.agrees_with(pruned.insert(Pruned { from, used }), id, committed_batch))
     }
 
-    fn agrees_with(&self, pruned: &Pruned, id: u64, taker: &Taker) -> bool {
-        let (all, nonces) = (Nonce::all_of(id), taker.nonces_of(self.id()));
+    fn agrees_with(&self, pruned: &Pruned, id: u64, committed_batch: &CommittedBatch) -> bool {
+        let (all, nonces) = (Nonce::all_of(id), committed_batch.nonces_of(self.id()));
         let within = *all.start().max(nonces.start())..=*all.end().min(nonces.end());
         pruned.used.contains_all(within)
     }

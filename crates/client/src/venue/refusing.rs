@@ -11,7 +11,7 @@ use tidewater_types::Nonce;
 use tokio::time::timeout;
 
 use super::Venue;
-use super::takers::is_touched;
+use super::committed_batches::is_touched;
 use crate::journal::Stage;
 use crate::{DraftError, Error};
 

@@ -16,7 +16,7 @@ use tidewater_types::{Chain, Header, Instruction, Nonce, Outcome, Transaction};
 
 use super::Venue;
 use crate::id::check_id;
-use crate::journal::Taker;
+use crate::journal::CommittedBatch;
 use crate::{Cycle, Error, Settled};
 
 impl Venue {
@@ -62,16 +62,16 @@ impl Venue {
             if reopen.terms().chain != history {
                 return Err(Error::OnHold(self.id()));
             }
-            let (mut settled, mut takers) = (Vec::new(), Vec::new());
+            let (mut settled, mut committed_batches) = (Vec::new(), Vec::new());
             for step in [corrections, slice::from_ref(reopen)] {
                 if !step.is_empty() {
                     let (answers, more) = self.send(id, step, &[]).await?;
                     self.refuse_failure(id, &answers).await?;
                     settled.extend(answers);
-                    takers.extend(more);
+                    committed_batches.extend(more);
                 }
             }
-            self.record_takers(id, takers).await.map(|()| settled)
+            self.record_committed_batches(id, committed_batches).await.map(|()| settled)
         };
         self.client().in_one_history(attempt).await
     }
@@ -187,9 +187,13 @@ impl Venue {
             Ok(settled) if settled.iter().any(|one| header(one).is_some()) => {
                 Vec::from_iter(settled.iter().filter_map(header))
             }
-            Err(Error::TooLate { .. } | Error::Superseded(_)) => {
-                self.recall(id).await?.takers.iter().map(Taker::header).collect()
-            }
+            Err(Error::TooLate { .. } | Error::Superseded(_)) => self
+                .recall(id)
+                .await?
+                .committed_batches
+                .iter()
+                .map(CommittedBatch::header)
+                .collect(),
             _ => return answer,
         };
         if self.outlived_a_restart(id, withdrawals).await? {
@@ -199,7 +203,7 @@ impl Venue {
     }
 }
 
-impl Taker {
+impl CommittedBatch {
     pub(super) fn header(&self) -> Header {
         self.receipt.certified.header
     }

@@ -22,7 +22,7 @@ use tidewater_types::{
 use super::Venue;
 use super::paid::{items, outcomes};
 use crate::id::check_id;
-use crate::journal::{Recorded, Taker};
+use crate::journal::{CommittedBatch, Recorded};
 use crate::{Cycle, Error};
 
 /// The numbers that may not mean what they did when a cycle was paid.
@@ -153,7 +153,12 @@ impl Venue {
         Ok(altered.enumerate().filter_map(|(place, lines)| Some((place, lines?))).collect())
     }
 
-    async fn doubts(&self, id: u64, lost: &[&Taker], batches: &[Batch]) -> Result<Doubts, Error> {
+    async fn doubts(
+        &self,
+        id: u64,
+        lost: &[&CommittedBatch],
+        batches: &[Batch],
+    ) -> Result<Doubts, Error> {
         let chain = self.client().chain().latest();
         let sure = lost.iter().map(|it| chain.accounts_shared_with(&it.receipt.certified.header));
         let accounts_from = sure.min().unwrap_or(u64::MAX);
@@ -179,7 +184,8 @@ impl Venue {
         });
         let mut found = BTreeSet::new();
         for opener in ids.await? {
-            let answers = self.on_disk(move |journal| journal.read(opener)).await?.takers;
+            let answers =
+                self.on_disk(move |journal| journal.read(opener)).await?.committed_batches;
             self.note_fetched(id);
             let mut opened = opened_by(&answers);
             opened.retain(|(account, _)| named.contains(account));
@@ -187,7 +193,7 @@ impl Venue {
                 continue;
             }
             let standing = self.recall(opener).await?;
-            for (account, _) in &opened - &opened_by(&standing.takers) {
+            for (account, _) in &opened - &opened_by(&standing.committed_batches) {
                 if !self.is_known_retired(account).await? {
                     found.insert(account);
                 }
@@ -214,7 +220,7 @@ impl Recorded {
     }
 }
 
-impl Taker {
+impl CommittedBatch {
     /// Whether this lost receipt continued the base of the latest restart, as far as is known.
     ///
     /// An older one shows too little. Between the two restarts its id may have been withdrawn and
@@ -255,7 +261,11 @@ pub(super) fn have_same_lines(one: &Batch, other: &Batch) -> bool {
 }
 
 /// The lines of `batch`, if any must be struck out.
-fn struck_out(batch: &Batch, lost: &[&Taker], doubts: &Doubts) -> Option<Vec<Instruction>> {
+fn struck_out(
+    batch: &Batch,
+    lost: &[&CommittedBatch],
+    doubts: &Doubts,
+) -> Option<Vec<Instruction>> {
     let mut failed = BTreeSet::new();
     for twin in lost.iter().filter(|it| it.is_twin_of(batch)) {
         let answers = outcomes(&twin.batch, &twin.receipt).into_iter().enumerate();
@@ -292,10 +302,12 @@ fn named_by(line: &Transaction) -> Vec<AccountId> {
 }
 
 /// Each account that they opened, with the nonce that did so.
-fn opened_by<'a>(takers: impl IntoIterator<Item = &'a Taker>) -> BTreeSet<(AccountId, u64)> {
-    let outcomes = |it: &'a Taker| {
+fn opened_by<'a>(
+    committed_batches: impl IntoIterator<Item = &'a CommittedBatch>,
+) -> BTreeSet<(AccountId, u64)> {
+    let outcomes = |it: &'a CommittedBatch| {
         it.receipt.result.outcomes.iter().zip(it.receipt.result.first_nonce.0..=u64::MAX)
     };
     let opened = |(it, nonce)| if let Outcome::Opened(id) = it { Some((id, nonce)) } else { None };
-    takers.into_iter().flat_map(outcomes).filter_map(opened).collect()
+    committed_batches.into_iter().flat_map(outcomes).filter_map(opened).collect()
 }

@@ -169,29 +169,37 @@ impl Venue {
         let finished = self.on_disk(|it| Ok(BTreeSet::from_iter(it.finished().map(|it| it.0))));
         let (mut lost, mut reviewed_in) = (BTreeMap::new(), Epoch(0));
         for &id in finished.await?.union(&unfinished) {
-            let takers = self.on_disk(move |journal| journal.read(id)).await?.takers;
+            let committed_batches =
+                self.on_disk(move |journal| journal.read(id)).await?.committed_batches;
             self.note_progress_of_all();
-            let answered_in = takers.iter().map(|it| it.header().epoch()).max();
+            let answered_in = committed_batches.iter().map(|it| it.header().epoch()).max();
             let kept_from = answered_in.filter(|_| !unfinished.contains(&id)).unwrap_or(restart);
-            for mut taker in takers.into_iter().filter(|it| it.header().epoch() < restart) {
-                let epoch = taker.header().epoch();
-                if taker.batch.transactions().eq([Transaction::Reopen {}]) {
-                    if Box::pin(self.stands(id, &mut taker, &mut None)).await? {
+            for mut committed_batch in
+                committed_batches.into_iter().filter(|it| it.header().epoch() < restart)
+            {
+                let epoch = committed_batch.header().epoch();
+                if committed_batch.batch.transactions().eq([Transaction::Reopen {}]) {
+                    if Box::pin(self.stands(id, &mut committed_batch, &mut None)).await? {
                         reviewed_in = reviewed_in.max(epoch);
                     }
                     continue;
                 } else if epoch >= kept_from {
                     continue;
                 }
-                let lines = taker.batch.instructions().zip(taker.receipt.result.outcomes.iter());
+                let lines = committed_batch
+                    .batch
+                    .instructions()
+                    .zip(committed_batch.receipt.result.outcomes.iter());
                 let mut lines = Vec::from_iter(lines.enumerate());
                 lines.retain(|(_, (line, outcome))| match outcome {
                     Outcome::Failed(_) => false,
                     Outcome::Swept(amount) => *amount > 0,
                     _ => line.transaction.changes_rights(),
                 });
-                if !lines.is_empty() && !Box::pin(self.stands(id, &mut taker, &mut None)).await? {
-                    let position = taker.receipt.result.first_position;
+                if !lines.is_empty()
+                    && !Box::pin(self.stands(id, &mut committed_batch, &mut None)).await?
+                {
+                    let position = committed_batch.receipt.result.first_position;
                     lost.extend(lines.into_iter().map(|(at, it)| ((epoch, position, id, at), it)));
                 }
             }

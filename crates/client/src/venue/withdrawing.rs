@@ -12,11 +12,11 @@ use tidewater_types::protocol::{CYCLE_NONCES, SPARE_LIMIT};
 use tidewater_types::state::VenueState;
 use tidewater_types::{Batch, Digest, Nonce, Part, Transaction};
 
+use super::committed_batches::{NO_CYCLE, has_room, is_touched};
 use super::cycles::digest_of;
-use super::takers::{NO_CYCLE, has_room, is_touched};
 use super::{Paid, Venue};
 use crate::id::check_id;
-use crate::journal::{Recorded, Stage, Taker};
+use crate::journal::{CommittedBatch, Recorded, Stage};
 use crate::sender::Course;
 use crate::{Error, Settled};
 
@@ -68,16 +68,17 @@ impl Venue {
         if paid.batches.is_empty() && !paid.is_anchored {
             let client = self.client();
             client.ask_for_hand_overs().await?;
-            let counts =
-                |it: &Taker| client.lacks_needed_anchor(&it.receipt.certified.header) == Ok(false);
-            if client.knows_newest_epoch() && !recorded.takers.iter().all(counts) {
+            let counts = |it: &CommittedBatch| {
+                client.lacks_needed_anchor(&it.receipt.certified.header) == Ok(false)
+            };
+            if client.knows_newest_epoch() && !recorded.committed_batches.iter().all(counts) {
                 return Err(Error::UsedBefore(id));
             }
         }
         Ok(paid)
     }
 
-    /// Uses up the rest of `id`, and leaves all its takers in `recorded` and in the journal.
+    /// Uses up the rest of `id`, and leaves all its committed batches in `recorded` and in the journal.
     pub(super) async fn end_id(&self, id: u64, recorded: &mut Recorded) -> Result<(), Error> {
         self.end_id_of(None, id, recorded).await
     }
@@ -109,19 +110,22 @@ impl Venue {
         id: u64,
         recorded: &mut Recorded,
     ) -> Result<(), Error> {
-        if !self.have_all_of(id, &recorded.takers) {
+        if !self.have_all_of(id, &recorded.committed_batches) {
             // A draft here may lack signatures, which the batch that committed has.
             let mut known = match self.use_up_of(cycle, id..=id).await {
                 never @ Err(Error::AboveCeiling { .. }) => self.forget_if_over(id, never).await?,
                 signed => signed?,
             };
             known.extend(recorded.signed.iter().filter(|it| it.signature_count() == 1).cloned());
-            let found = self.takers_of(id, &[Nonce::all_of(id)], &recorded.takers, &known).await;
-            recorded.takers = self.forget_if_over(id, self.or_used_before(id, found).await).await?;
+            let found = self
+                .committed_batches_of(id, &[Nonce::all_of(id)], &recorded.committed_batches, &known)
+                .await;
+            recorded.committed_batches =
+                self.forget_if_over(id, self.or_used_before(id, found).await).await?;
         } else if self.stage(id).await == Stage::Finished {
             return Ok(());
         }
-        self.record_takers(id, recorded.takers.clone()).await
+        self.record_committed_batches(id, recorded.committed_batches.clone()).await
     }
 
     /// Ends all these ids, as [`Venue::withdraw`] would, without asking what was paid under them.
@@ -250,10 +254,12 @@ impl Venue {
         Ok(batches)
     }
 
-    /// Whether `takers`, which are in order, took every nonce of `id`.
-    pub(super) fn have_all_of(&self, id: u64, takers: &[Taker]) -> bool {
+    /// Whether `committed_batches`, which are in order, took every nonce of `id`.
+    pub(super) fn have_all_of(&self, id: u64, committed_batches: &[CommittedBatch]) -> bool {
         let (first, last) = Nonce::all_of(id).into_inner();
-        let spent = Vec::from_iter(takers.iter().map(|taker| taker.nonces_of(self.id())));
+        let spent = Vec::from_iter(
+            committed_batches.iter().map(|committed_batch| committed_batch.nonces_of(self.id())),
+        );
         spent.first().is_some_and(|it| *it.start() <= first)
             && spent.last().is_some_and(|it| *it.end() >= last)
             && spent.is_sorted_by(|lower, higher| higher.start().since(*lower.end()) == 1)

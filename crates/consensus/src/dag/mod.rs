@@ -14,4 +14,4 @@ pub use equivocation::Equivocation;
 pub use graph::{Graph, Node, Obstacle, Row};
 pub use selection::{Place, Selection};
 pub use valid::{Rejection, Valid};
-pub use vertex::{Citation, Draft, Hint, Layer, Vertex, VertexError};
+pub use vertex::{Citation, Hint, Layer, UnsignedVertex, Vertex, VertexError};

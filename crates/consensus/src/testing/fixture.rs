@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::leaders::lot_input;
-use crate::{Draft, Graph, Layer, ParcelId, Slot, Valid, Vertex};
+use crate::{Graph, Layer, ParcelId, Slot, UnsignedVertex, Valid, Vertex};
 use tidewater_types::protocol::MIN_PARCEL_WEIGHT;
 use tidewater_types::{
     Chain, Digest, Genesis, Protocol, Round, SecretKey, Ticket, Timestamp, ValidatorEntry,
@@ -87,17 +87,23 @@ impl Fixture {
 
     /// Signs anything. Vertices that differ only in `twin` are twins.
     pub fn sign(&self, slot: Slot, twin: u8, layers: Vec<Layer>, acks: Vec<ParcelId>) -> Vertex {
-        self.sign_draft(Draft { slot, salt: [twin; 8], layers, acks, ..Draft::default() })
+        self.sign_draft(UnsignedVertex {
+            slot,
+            salt: [twin; 8],
+            layers,
+            acks,
+            ..UnsignedVertex::default()
+        })
     }
 
-    pub fn sign_draft(&self, draft: Draft) -> Vertex {
+    pub fn sign_draft(&self, draft: UnsignedVertex) -> Vertex {
         let timestamp =
             Timestamp(draft.slot.round.0 * self.round_ms + u64::from(draft.slot.author.0));
-        self.sign_as_it_is(Draft { timestamp, ..draft })
+        self.sign_as_it_is(UnsignedVertex { timestamp, ..draft })
     }
 
     /// Keeps the draft's own stamp.
-    pub fn sign_as_it_is(&self, draft: Draft) -> Vertex {
+    pub fn sign_as_it_is(&self, draft: UnsignedVertex) -> Vertex {
         Vertex::sign(&self.chain, &self.keys[draft.slot.author.index()], draft)
     }
 
@@ -106,12 +112,15 @@ impl Fixture {
     }
 
     pub fn build(&self, slot: Slot, twin: u8, parents: Vec<Vertex>) -> Built {
-        self.build_draft(Draft { slot, salt: [twin; 8], ..Draft::default() }, parents)
+        self.build_draft(
+            UnsignedVertex { slot, salt: [twin; 8], ..UnsignedVertex::default() },
+            parents,
+        )
     }
 
-    pub fn build_draft(&self, draft: Draft, parents: Vec<Vertex>) -> Built {
+    pub fn build_draft(&self, draft: UnsignedVertex, parents: Vec<Vertex>) -> Built {
         let (slot, vertex) =
-            (draft.slot, self.sign_draft(Draft { layers: layers(&parents), ..draft }));
+            (draft.slot, self.sign_draft(UnsignedVertex { layers: layers(&parents), ..draft }));
         let valid = Valid::logged(vertex, &self.chain).unwrap_or_else(|e| panic!("{slot:?}: {e}"));
         Built { valid, parents }
     }

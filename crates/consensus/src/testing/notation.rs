@@ -26,7 +26,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Commit, Draft, Graph, Orderer, Slot, Verdict, Vertex, decide};
+use crate::{Commit, Graph, Orderer, Slot, UnsignedVertex, Verdict, Vertex, decide};
 use tidewater_types::{Protocol, Round, ValidatorId, ValidatorSet};
 
 use super::{Fixture, all_anchors, parcel, slot};
@@ -139,14 +139,14 @@ impl Figure {
             names => names.split_whitespace().map(|name| parse(name, round)).collect(),
         };
         for (slot, twin) in authors {
-            let draft = Draft {
+            let draft = UnsignedVertex {
                 slot,
                 salt: [twin; 8],
                 accusations,
                 complaints: set(&complaints.replace(' ', "")),
                 refusals: set(&refusals.replace(' ', "")),
                 acks: acks.clone(),
-                ..Draft::default()
+                ..UnsignedVertex::default()
             };
             let built = self.fixture.build_draft(draft, parents.clone());
             assert!(built.accept(&mut self.graph));

@@ -10,7 +10,8 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_consensus::{
-    Citation, Commit, Decision, Draft, Graph, Orderer, ParcelId, Valid, Verdict, Vertex, decide,
+    Citation, Commit, Decision, Graph, Orderer, ParcelId, UnsignedVertex, Valid, Verdict, Vertex,
+    decide,
 };
 use tidewater_types::protocol::MAX_PARCEL_WEIGHT;
 use tidewater_types::{Protocol, Round, Time, ValidatorId};
@@ -174,7 +175,11 @@ fn a_flood_of_twins_leaves_an_open_slot_cheap_to_look_at() {
         assert!(firsts.iter().all(|built| built.accept(&mut graph)));
         let (chain, like) = (&fixture.chain, firsts[3].vertex());
         for salt in (1..10_000).map(u64::to_le_bytes).filter(|_| round == 2 || round == 3) {
-            let twin = Vertex::sign(chain, &fixture.venue, Draft { salt, ..like.draft().clone() });
+            let twin = Vertex::sign(
+                chain,
+                &fixture.venue,
+                UnsignedVertex { salt, ..like.draft().clone() },
+            );
             graph.accept(&Valid::logged(twin, chain).unwrap(), &[]).unwrap();
         }
         previous = firsts.iter().map(|built| built.vertex().clone()).collect();

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tidewater_consensus::dag::walks;
 use tidewater_consensus::testing::{Figure, Fixture, all_anchors, layers, parcel, slot};
-use tidewater_consensus::{Draft, Graph, Orderer, ParcelId, Valid, Vertex};
+use tidewater_consensus::{Graph, Orderer, ParcelId, UnsignedVertex, Valid, Vertex};
 use tidewater_types::Timestamp;
 
 const RIGHT: Range<usize> = 0..16;
@@ -28,12 +28,12 @@ fn paused_laggards_and_liars_cannot_backdate_a_parcel() {
             };
             let parents = Vec::from_iter(below.iter().filter(is_cited).cloned());
             let knows = round > 5 || round == 5 && RIGHT.contains(&author);
-            fixture.sign_as_it_is(Draft {
+            fixture.sign_as_it_is(UnsignedVertex {
                 slot: slot(round, author),
                 timestamp: if knows { AFTER_THE_PAUSE } else { Timestamp(0) },
                 layers: layers(&parents),
                 acks: Vec::from_iter((round == 3 && !RIGHT.contains(&author)).then_some(late)),
-                ..Draft::default()
+                ..UnsignedVertex::default()
             })
         };
         below = (0..31).map(sign).collect();
@@ -75,14 +75,14 @@ fn a_liar_cannot_choose_after_a_stall_whether_a_draft_is_in_time() {
             let sign = |author: usize| {
                 let has_come =
                     |it: &&Vertex| round != 3 || author == LIAR || it.author().index() != LIAR;
-                fixture.sign_as_it_is(Draft {
+                fixture.sign_as_it_is(UnsignedVertex {
                     slot: slot(round, author),
                     timestamp: if round > 3 { AFTER_THE_PAUSE } else { Timestamp(0) },
                     layers: layers(&Vec::from_iter(below.iter().filter(has_come).cloned())),
                     acks: Vec::from_iter(
                         (round == 2 && holders.contains(&author)).then_some(draft),
                     ),
-                    ..Draft::default()
+                    ..UnsignedVertex::default()
                 })
             };
             below = (0..4).map(sign).collect();

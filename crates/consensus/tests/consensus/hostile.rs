@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
-use tidewater_consensus::{Draft, Layer, ParcelId, Valid, Vertex};
+use tidewater_consensus::{Layer, ParcelId, UnsignedVertex, Valid, Vertex};
 use tidewater_types::protocol::{MAX_LAYERS, MAX_PARCEL_WEIGHT};
 use tidewater_types::{Digest, Round, ValidatorId, ValidatorSet};
 
@@ -50,13 +50,13 @@ pub fn hostile_graph(fixture: &Fixture, rng: &mut ChaCha8Rng) -> Vec<Built> {
                 if lies && weather.rng.random_bool(0.1) {
                     cited.extend(weather.invented_layer(round, &cited));
                 }
-                let vertex = fixture.sign_draft(Draft {
+                let vertex = fixture.sign_draft(UnsignedVertex {
                     slot: slot(round, author),
                     salt: [twin; 8],
                     layers: cited,
                     acks: weather.acks(round, committee.size()),
                     refusals: weather.refusals(&refused),
-                    ..Draft::default()
+                    ..UnsignedVertex::default()
                 });
                 weather.slots.entry((round, author)).or_default().push(vertex.clone());
                 all.push(Built { valid: Valid::logged(vertex, &fixture.chain).unwrap(), parents });
@@ -83,7 +83,11 @@ pub fn graph_with_tickets(fixture: &Fixture, rng: &mut ChaCha8Rng) -> Vec<Built>
             }
             for drawn_for in tickets {
                 let ticket = drawn_for.map(|round| fixture.ticket(slot(round, author)));
-                let draft = Draft { slot: slot(round, author), ticket, ..Draft::default() };
+                let draft = UnsignedVertex {
+                    slot: slot(round, author),
+                    ticket,
+                    ..UnsignedVertex::default()
+                };
                 let built = fixture.build_draft(draft, weather.parents(round, &authors));
                 weather.slots.entry((round, author)).or_default().push(built.vertex().clone());
                 all.push(built);

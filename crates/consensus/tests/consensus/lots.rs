@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_consensus::testing::{Built, Fixture, slot};
-use tidewater_consensus::{Draft, Graph, Orderer, Verdict, Vertex};
+use tidewater_consensus::{Graph, Orderer, UnsignedVertex, Verdict, Vertex};
 use tidewater_types::protocol::waits::ROUNDS_BEFORE_LOTS;
 use tidewater_types::{Protocol, Round, Wire};
 
@@ -66,7 +66,8 @@ fn the_lowest_true_ticket_leads_and_a_lower_false_one_does_not() {
         for author in 0..7 {
             let drawn_for = if author == liar { luckier } else { round };
             let ticket = Some(fixture.ticket(slot(drawn_for, author)));
-            let draft = Draft { slot: slot(round, author), ticket, ..Draft::default() };
+            let draft =
+                UnsignedVertex { slot: slot(round, author), ticket, ..UnsignedVertex::default() };
             // The liar splits the votes, so its slot would hold the round up.
             let is_cited = |parent: &&Vertex| author < 3 || parent.author().index() != liar;
             let built =

@@ -1,6 +1,8 @@
 //! What makes a vertex valid, and what happens to one whose history is missing.
 
-use tidewater_consensus::{Draft, Graph, Layer, Obstacle, ParcelId, Rejection, Valid, Vertex};
+use tidewater_consensus::{
+    Graph, Layer, Obstacle, ParcelId, Rejection, UnsignedVertex, Valid, Vertex,
+};
 use tidewater_types::protocol::{MAX_PARCEL_WEIGHT, MIN_PARCEL_WEIGHT};
 use tidewater_types::{Chain, Genesis, Round, ValidatorId, Wire};
 
@@ -44,10 +46,10 @@ fn each_vertex_of_a_mixed_lot_gets_its_own_verdict() {
         (weighing(MAX_PARCEL_WEIGHT + 1), "forged"),
         (weighing(MIN_PARCEL_WEIGHT - 1), "forged"),
         (
-            fixture.sign_draft(Draft {
+            fixture.sign_draft(UnsignedVertex {
                 slot: slot(1, 0),
                 accusations: strangers,
-                ..Draft::default()
+                ..UnsignedVertex::default()
             }),
             "forged",
         ),
@@ -76,7 +78,8 @@ fn a_vertex_refuses_at_most_f_validators_and_in_protocol_11_none() {
     let fixture = Fixture::new(4, all_anchors(8));
     let old = Genesis { protocol_version: 11, ..fixture.chain.genesis().clone() };
     let is_valid = |names, chain: &Chain| {
-        let draft = Draft { slot: slot(1, 0), refusals: set(names), ..Draft::default() };
+        let draft =
+            UnsignedVertex { slot: slot(1, 0), refusals: set(names), ..UnsignedVertex::default() };
         let vertex = Vertex::decode(&fixture.sign_draft(draft).encode()).unwrap();
         vertex.draft().refusals == set(names) && Valid::logged(vertex, chain).is_ok()
     };

@@ -1,6 +1,6 @@
 //! No validator signs away a payment that could be kept, unless its operator names the height.
 
-use tidewater_hand_over::Draft;
+use tidewater_hand_over::Planner;
 use tidewater_store::Disk;
 use tidewater_types::Height;
 
@@ -21,10 +21,13 @@ fn a_validator_refuses_before_it_is_sealed_to_give_up_payments_that_it_holds() {
 
     let before = network.files(0);
     for too_low in [None, Some(last - 1)] {
-        assert_eq!(code(network.seat(0).sign_discarding(&mut proposal, too_low)), "would_give_up");
+        assert_eq!(
+            code(network.stopped(0).sign_discarding(&mut proposal, too_low)),
+            "would_give_up"
+        );
     }
     assert!(network.files(0) == before);
-    assert_eq!(network.seat(0).sign_discarding(&mut proposal, Some(last)).unwrap(), Some(last));
+    assert_eq!(network.stopped(0).sign_discarding(&mut proposal, Some(last)).unwrap(), Some(last));
 }
 
 #[test]
@@ -33,7 +36,7 @@ fn a_plan_that_the_chain_has_outrun_is_neither_signed_nor_applied() {
     let mut stale = network.draft(&ALL, true).unwrap();
     let mut signed = stale.clone();
     for id in ALL {
-        network.seat(id).sign(&mut signed).unwrap();
+        network.stopped(id).sign(&mut signed).unwrap();
         let seal = network.files(id).into_keys().find(|name| name.starts_with("sealed")).unwrap();
         network.disk(id).remove(&seal).unwrap();
         network.start(id);
@@ -43,7 +46,7 @@ fn a_plan_that_the_chain_has_outrun_is_neither_signed_nor_applied() {
     network.stop_all();
 
     let anything = Some(Height(u64::MAX));
-    assert_eq!(code(network.seat(0).sign_discarding(&mut stale, anything)), "would_give_up");
+    assert_eq!(code(network.stopped(0).sign_discarding(&mut stale, anything)), "would_give_up");
     signed.enact(&network.chain, false).unwrap();
     assert_eq!(code(network.apply(0, &signed)), "would_give_up");
 }
@@ -64,7 +67,7 @@ fn going_back_below_an_anchored_payment_needs_consent_while_a_validator_has_not_
     [1, 2].into_iter().for_each(|id| network.wipe(id));
 
     let mut back = network.draft(&[0, 1, 2], true).unwrap();
-    assert_eq!([0, 1, 2].map(|id| code(network.seat(id).sign(&mut back))), ["would_give_up"; 3]);
+    assert_eq!([0, 1, 2].map(|id| code(network.stopped(id).sign(&mut back))), ["would_give_up"; 3]);
     assert_eq!(network.hand_over(&ALL, true).plan().base, first.plan().base);
 }
 
@@ -75,7 +78,7 @@ fn old_images_get_no_plain_plan_beside_a_receipt_that_they_lack() {
     ALL.into_iter().for_each(|id| network.start(id));
     let receipt = network.pay(0, 1);
     for gives_up in [false, true] {
-        let mut draft = Draft::new(&images.chain, None, gives_up);
+        let mut draft = Planner::new(&images.chain, None, gives_up);
         draft.show(&receipt.certified).unwrap();
         ALL.into_iter().for_each(|id| draft.add(images.report(id).unwrap()).unwrap());
         match gives_up {
@@ -94,9 +97,9 @@ fn a_receipt_that_an_earlier_hand_over_left_out_is_not_passed_over_in_silence() 
         let receipt = network.pay(0, 1);
         images.hand_over(&ALL, was_admitted);
         images.stop_all();
-        assert!(Draft::new(&images.chain, None, false).show(&receipt.certified).is_err());
+        assert!(Planner::new(&images.chain, None, false).show(&receipt.certified).is_err());
 
-        let mut draft = Draft::new(&images.chain, None, true);
+        let mut draft = Planner::new(&images.chain, None, true);
         draft.show(&receipt.certified).unwrap();
         ALL.into_iter().for_each(|id| draft.add(images.report(id).unwrap()).unwrap());
         assert_eq!(draft.finish().unwrap().leaves_out, Some(receipt.height()));

@@ -77,7 +77,7 @@ fn a_folder_that_has_forgotten_is_cleared_only_by_its_own_latest_token() {
     network.wipe(3);
     let mut proposal = network.draft(&ALL, true).unwrap();
     network.report(3).unwrap();
-    assert_eq!(code(network.seat(3).sign(&mut proposal)), "stale_token");
+    assert_eq!(code(network.stopped(3).sign(&mut proposal)), "stale_token");
     network.enact(&mut proposal, &[0, 1, 2]);
     assert!(network.apply(3, &proposal).unwrap().unwrap().has_forgotten);
 }
@@ -122,7 +122,8 @@ fn one_that_slept_through_two_hand_overs_or_lost_its_disk_joins_later() {
             network.wipe(3);
         } else {
             let done = |_| Ok::<_, tidewater_hand_over::Refusal>(());
-            let applied = network.seat(3).apply(None, Consent::default(), [0; 32], |_| None, done);
+            let applied =
+                network.stopped(3).apply(None, Consent::default(), [0; 32], |_| None, done);
             assert!(!applied.unwrap().unwrap().has_base);
         }
         network.start(3);
@@ -154,7 +155,7 @@ fn old_images_that_meet_a_peer_of_the_new_epoch_certify_nothing_and_know_that_th
 fn a_hand_over_that_too_few_have_signed_stops_nobody() {
     let mut other = Network::drained(4);
     let mut proposal = other.draft(&ALL, false).unwrap();
-    (2..4).for_each(|id| _ = other.seat(id).sign(&mut proposal).unwrap());
+    (2..4).for_each(|id| _ = other.stopped(id).sign(&mut proposal).unwrap());
 
     let mut network = Network::of(4, 0);
     let shown = Message::HandOver(proposal.hand_over.into()).encode();
@@ -215,7 +216,7 @@ fn a_liars_copy_of_the_plan_keeps_no_folder_from_the_base() {
 fn a_folder_that_was_converted_without_the_base_takes_it_from_the_plan_later() {
     let (mut network, proposal) = signed_with_a_laggard();
     let done = |_| Ok::<_, tidewater_hand_over::Refusal>(());
-    let applied = network.seat(1).apply(None, Consent::default(), [0; 32], |_| None, done);
+    let applied = network.stopped(1).apply(None, Consent::default(), [0; 32], |_| None, done);
     assert!(!applied.unwrap().unwrap().has_base);
     let again = network.apply(1, &proposal).unwrap().unwrap();
     assert!(again.has_base && !again.has_forgotten);

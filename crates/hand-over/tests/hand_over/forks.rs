@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_hand_over::{Consent, Draft, Proposal, Refusal};
+use tidewater_hand_over::{Consent, Planner, Proposal, Refusal};
 use tidewater_store::Retention;
 use tidewater_types::{AccountId, Height, HeightRecord, Transaction, ValidatorId, Verified, Wire};
 use tidewater_validator::{Message, Witness};
@@ -39,8 +39,8 @@ fn a_chosen_height_is_never_taken_from_the_side_that_was_not_listed_first() {
     let height = Some(kept.height());
     assert_eq!(code(network.draft_at(height, &[1, 0, 2, 3], true)), "bad_report");
 
-    let mut draft = tidewater_hand_over::Draft::new(&network.chain, height, true);
-    draft.add(network.seat(1).report_up_to(height, [0; 32]).unwrap()).unwrap();
+    let mut draft = tidewater_hand_over::Planner::new(&network.chain, height, true);
+    draft.add(network.stopped(1).report_up_to(height, [0; 32]).unwrap()).unwrap();
     [0, 2, 3].into_iter().for_each(|id| draft.add(network.report(id).unwrap()).unwrap());
     assert_eq!(draft.finish().unwrap().plan().base, *kept.header());
 }
@@ -55,9 +55,9 @@ fn an_archive_on_the_lost_side_keeps_the_history_that_both_sides_share() {
     let mut apply = |proposal: Option<&Proposal>, asks_a_peer: bool, shared_to| {
         network.disks[0] = archive.copy();
         let consent = Consent { shared_to, ..Consent::default() };
-        let ask = |header: &_| network.seat(1).joins(header, &base).filter(|_| asks_a_peer);
+        let ask = |header: &_| network.stopped(1).joins(header, &base).filter(|_| asks_a_peer);
         let applied =
-            network.seat(0).apply(proposal, consent, [0; 32], ask, |_| Ok::<_, Refusal>(()));
+            network.stopped(0).apply(proposal, consent, [0; 32], ask, |_| Ok::<_, Refusal>(()));
         applied.map(|_| {
             let reader = network.open(0).unwrap().reader;
             assert_eq!(reader.height(shared.height()).unwrap().header(), shared.header());
@@ -91,10 +91,10 @@ fn a_receipt_that_migrated_images_lack_halts_them_all_until_it_is_given_up() {
     }
     images.stop_all();
     let shown =
-        tidewater_hand_over::Draft::new(&images.chain, None, false).show(&receipt.certified);
+        tidewater_hand_over::Planner::new(&images.chain, None, false).show(&receipt.certified);
     assert_eq!(shown.unwrap_err().hand_over_code(), Some("forked"));
     let mut plain = images.draft(&all, false).unwrap();
-    assert_eq!(code(images.seat(1).sign(&mut plain)), "would_give_up");
+    assert_eq!(code(images.stopped(1).sign(&mut plain)), "would_give_up");
     images.forked = None;
     images.hand_over(&all, true);
     assert!(Witness::check(&receipt.certified, None, &images.chain).is_err());
@@ -122,11 +122,14 @@ fn a_receipt_of_the_other_side_is_noticed_however_far_below_the_base_it_lies() {
     let lost = network.open(0).unwrap().reader.height(kept.height()).unwrap();
     for gives_up in [false, true] {
         for (receipt, expected) in [(&lost, "would_give_up"), (&shared, "ok")] {
-            let mut draft = tidewater_hand_over::Draft::new(&network.chain, None, gives_up);
+            let mut draft = tidewater_hand_over::Planner::new(&network.chain, None, gives_up);
             draft.show(&receipt.certified).unwrap();
             (1..4).for_each(|id| draft.add(network.report(id).unwrap()).unwrap());
             let proposal = draft.finish().unwrap();
-            assert_eq!(code(network.seat(1).consider(&proposal, None, None, |_| None)), expected);
+            assert_eq!(
+                code(network.stopped(1).consider(&proposal, None, None, |_| None)),
+                expected
+            );
         }
     }
 }
@@ -153,9 +156,10 @@ fn going_back_never_takes_a_side_that_is_known_to_have_been_given_up() {
         network.disks[0] = lost.disk(0).clone();
 
         let mut back = network.draft(&[0, 1, 2, 3], true).unwrap();
-        let is_of_kept_side = network.seat(1).joins(kept.header(), &back.plan().base) == Some(true);
+        let is_of_kept_side =
+            network.stopped(1).joins(kept.header(), &back.plan().base) == Some(true);
         assert_eq!(is_of_kept_side, lost_payments == 5, "the base shows only a longer side");
-        let signed = network.seat(1).sign_discarding(&mut back, Some(Height(u64::MAX)));
+        let signed = network.stopped(1).sign_discarding(&mut back, Some(Height(u64::MAX)));
         assert_eq!(code(signed), if is_of_kept_side { "ok" } else { "bad_plan" });
     }
 }
@@ -190,7 +194,7 @@ fn a_liar_cannot_have_a_batch_from_before_a_give_up_run_again() {
     network.stop_all();
     let mut proposal = network.draft_at(Some(base), &[0, 1, 2, 3], true).unwrap();
     for id in 0..4 {
-        network.seat(id).sign_discarding(&mut proposal, Some(Height(u64::MAX))).unwrap();
+        network.stopped(id).sign_discarding(&mut proposal, Some(Height(u64::MAX))).unwrap();
     }
     network.enact(&mut proposal, &[0, 1, 2, 3]);
     (0..4).for_each(|id| network.join(id, &proposal));
@@ -217,7 +221,7 @@ fn an_archive_drops_no_shared_history_on_landmarks_that_a_liar_has_thinned() {
     landmarks.as_array_mut().unwrap().truncate(1);
     proposal.landmarks = serde_json::from_value(landmarks).unwrap();
     let (consent, done) = (Consent::default(), |_| Ok::<_, Refusal>(()));
-    let applied = network.seat(0).apply(Some(&proposal), consent, [0; 32], |_| None, done);
+    let applied = network.stopped(0).apply(Some(&proposal), consent, [0; 32], |_| None, done);
     assert_eq!(code(applied), "side_unknown");
 }
 
@@ -235,7 +239,7 @@ fn a_bare_quorum_starts_although_one_signer_had_long_been_down() {
         let last = network.report(3).unwrap().heights.last().map(|it| it.height);
         let mut proposal = network.draft(&[1, 2, 3], true).unwrap();
         network.enact(&mut proposal, &[1, 2, 3]);
-        let (mut seat, mut consent) = (network.seat(3), Consent::default());
+        let (mut seat, mut consent) = (network.stopped(3), Consent::default());
         match is_archive {
             true => consent.shared_to = last,
             false => seat.options.retention = Retention::Bytes(u64::MAX),
@@ -303,7 +307,7 @@ fn a_validator_of_a_forks_kept_side_does_not_say_that_it_gave_a_certificate_up()
     network.stop_all();
     let mut proposal = network.draft(&[0, 1, 2, 3], true).unwrap();
     for id in 0..4 {
-        network.seat(id).sign_discarding(&mut proposal, Some(Height(u64::MAX))).unwrap();
+        network.stopped(id).sign_discarding(&mut proposal, Some(Height(u64::MAX))).unwrap();
     }
     network.chain.follow(proposal.hand_over.clone().into()).unwrap();
     assert_eq!(network.apply(0, &proposal).unwrap().unwrap().gave_up, None);
@@ -321,7 +325,8 @@ fn sign_a_forks_repair_after(change: impl Fn(&mut Proposal)) -> Result<(), Refus
     });
     network.disks[0] = lost.disk(0).clone();
     let reports = [1, 2, 3, 0].map(|id| network.report(id).unwrap());
-    let mut draft = Draft::new(&network.chain, reports[0].heights.last().map(|it| it.height), true);
+    let mut draft =
+        Planner::new(&network.chain, reports[0].heights.last().map(|it| it.height), true);
     reports.iter().for_each(|it| draft.add(it.clone()).unwrap());
     let mut proposal = draft.finish().unwrap();
     assert!(proposal.plan().disputes_from.is_some_and(|first| first.0 < u32::MAX));
@@ -383,8 +388,8 @@ fn a_forks_repair_is_signed_as_it_was_drafted() {
 fn nobody_signs_a_plan_that_hides_the_fork_which_its_own_folder_is_of() {
     let Fork { mut network, .. } = long_fork();
     let height = network.report(0).unwrap().heights.last().map(|it| it.height);
-    let mut draft = Draft::new(&network.chain, height, true);
-    let report = |id| network.seat(id).report_up_to(height, [0; 32]).unwrap();
+    let mut draft = Planner::new(&network.chain, height, true);
+    let report = |id| network.stopped(id).report_up_to(height, [0; 32]).unwrap();
     let reports = [1, 2, 3, 0].map(|id| network.of_this_attempt(report(id)));
     reports.iter().for_each(|it| draft.add(it.clone()).unwrap());
     let honest = draft.finish().unwrap();
@@ -402,7 +407,7 @@ fn nobody_signs_a_plan_that_hides_the_fork_which_its_own_folder_is_of() {
 fn a_whole_folder_needs_every_report_since_its_drafter_may_hide_a_fork() {
     let Fork { mut network, .. } = long_fork();
     let reports = [1, 2, 3, 0].map(|id| network.report(id).unwrap());
-    let mut draft = Draft::new(&network.chain, None, true);
+    let mut draft = Planner::new(&network.chain, None, true);
     reports[..3].iter().for_each(|it| draft.add(it.clone()).unwrap());
     let mut hiding = draft.finish().unwrap();
     assert_eq!(hiding.plan().disputes_from, None);
@@ -419,7 +424,7 @@ fn an_archive_whose_fork_cannot_be_placed_is_refused_before_anything_is_sealed()
     [2, 3].into_iter().for_each(|id| network.wipe(id));
     let mut proposal = network.draft(&[1, 2, 3, 0], true).unwrap();
     let consider = |shared_to| {
-        code(network.seat(0).consider(&proposal, Some(Height(u64::MAX)), shared_to, |_| None))
+        code(network.stopped(0).consider(&proposal, Some(Height(u64::MAX)), shared_to, |_| None))
     };
     assert_eq!([None, Some(shared.height())].map(consider), ["side_unknown", "ok"]);
 
@@ -427,7 +432,7 @@ fn an_archive_whose_fork_cannot_be_placed_is_refused_before_anything_is_sealed()
     let apply = |shared_to| {
         let (consent, done) =
             (Consent { shared_to, ..Consent::default() }, |_| Ok::<_, Refusal>(()));
-        code(network.seat(0).apply(Some(&proposal), consent, [0; 32], |_| None, done))
+        code(network.stopped(0).apply(Some(&proposal), consent, [0; 32], |_| None, done))
     };
     assert_eq!([None, Some(shared.height())].map(apply), ["side_unknown", "ok"]);
 }

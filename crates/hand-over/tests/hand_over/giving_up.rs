@@ -43,7 +43,7 @@ fn the_chain_restarts_whatever_the_disks_have_lost_and_keeps_every_height_that_i
 
             // A start tidies a folder, so this reads copies.
             let last_logged = |id| {
-                let (copy, options) = (network.disk(id).copy(), network.seat(id).options);
+                let (copy, options) = (network.disk(id).copy(), network.stopped(id).options);
                 let store = tidewater_store::open::<Execution>(Arc::new(copy), &options).unwrap();
                 store.reader.retained().map_or(Height(0), |heights| *heights.end())
             };
@@ -102,13 +102,13 @@ fn a_receipt_that_only_an_absent_disk_holds_is_given_up_and_delays_nobody() {
     network.stop_all();
 
     let mut proposal = network.draft(&[0, 1, 2], true).unwrap();
-    assert_eq!(code(network.seat(0).sign(&mut proposal)), "would_give_up");
-    let given_up = network.seat(0).sign_discarding(&mut proposal, Some(network.highest()));
+    assert_eq!(code(network.stopped(0).sign(&mut proposal)), "would_give_up");
+    let given_up = network.stopped(0).sign_discarding(&mut proposal, Some(network.highest()));
     assert!(given_up.unwrap() >= Some(lost.height()));
     network.enact_discarding(&mut proposal, &[0, 1, 2]);
     assert!(matches!(lost.verify(&network.chain), Err(ProofError::GivenUp { .. })));
     assert_eq!(kept.verify_unanchored(&network.chain), Ok(()));
-    assert_eq!(network.seat(0).joins(kept.header(), &proposal.plan().base), Some(true));
+    assert_eq!(network.stopped(0).joins(kept.header(), &proposal.plan().base), Some(true));
 
     let (base, ended) = (proposal.plan().base.height, network.certified.clone());
     (0..3).for_each(|id| network.join(id, &proposal));
@@ -190,7 +190,7 @@ fn after_a_fork_no_folder_keeps_a_height_of_the_other_side() {
     assert_eq!(code(network.apply(0, &proposal)), "would_give_up");
     assert!(network.files(0) == before);
     let done = |_| Ok::<_, tidewater_hand_over::Refusal>(());
-    network.seat(0).apply(Some(&proposal), GIVE_UP, [0; 32], |_| None, done).unwrap();
+    network.stopped(0).apply(Some(&proposal), GIVE_UP, [0; 32], |_| None, done).unwrap();
     network.start(0);
     assert!(network.goes_on());
     let header = |id, at| network.logged(id, Height(at)).map(|record| *record.header());
@@ -303,7 +303,7 @@ fn a_folder_below_the_plans_heights_keeps_its_own_only_if_they_lead_to_the_base(
     for (disk, is_kept) in [(network.disk(0).clone(), true), (fork.disk(0).clone(), false)] {
         network.disks[0] = disk;
         let (before, done) = (network.files(0), |_| Ok::<_, tidewater_hand_over::Refusal>(()));
-        let alone = network.seat(0).apply(Some(&proposal), GIVE_UP, [0; 32], |_| None, done);
+        let alone = network.stopped(0).apply(Some(&proposal), GIVE_UP, [0; 32], |_| None, done);
         assert_eq!(code(alone), "side_unknown");
         assert!(network.files(0) == before);
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_hand_over::{Draft, Orders, Proposal, Refusal};
+use tidewater_hand_over::{Orders, Planner, Proposal, Refusal};
 use tidewater_types::*;
 
 use crate::network::{Network, code, key};
@@ -23,7 +23,7 @@ fn orders(orders: &[Order], keys: &[u16]) -> Orders {
 }
 
 fn draft(network: &mut Network, at: Option<Height>, orders: Orders) -> Result<Proposal, Refusal> {
-    let mut draft = Draft::new(&network.chain, at, at.is_some());
+    let mut draft = Planner::new(&network.chain, at, at.is_some());
     ALL.into_iter().try_for_each(|id| draft.add(network.report(id)?))?;
     draft.finish_with(orders)
 }
@@ -107,7 +107,7 @@ fn no_id_is_freed_whether_the_venue_or_the_drafter_asks() {
             code(edited.approve(&network.chain, &key(CHAIR), &mut Default::default())),
             "ok"
         );
-        assert_ne!(code(network.seat(0).sign(&mut edited)), "ok");
+        assert_ne!(code(network.stopped(0).sign(&mut edited)), "ok");
     }
     carry_out(&mut network, honest);
 }
@@ -136,7 +136,7 @@ fn the_last_venue_with_a_working_key_is_not_removed() {
 
     let mut forced = Proposal { orders: removal, ..network.draft(&ALL, false).unwrap() };
     forced.hand_over.plan.charter.removed = [VenueId(0)].into_iter().collect();
-    assert_eq!(code(network.seat(0).sign(&mut forced)), "bad_orders");
+    assert_eq!(code(network.stopped(0).sign(&mut forced)), "bad_orders");
 }
 
 #[test]
@@ -187,7 +187,8 @@ fn all_validators_can_restart_a_chain_whose_council_has_lost_its_keys() {
     drain(&mut network);
     [2, 3].into_iter().for_each(|id| network.wipe(id));
     let mut proposal = network.draft(&ALL, true).unwrap();
-    let signed = ALL.into_iter().try_for_each(|id| network.seat(id).sign(&mut proposal).map(drop));
+    let signed =
+        ALL.into_iter().try_for_each(|id| network.stopped(id).sign(&mut proposal).map(drop));
     let enacted = signed.and_then(|()| proposal.enact(&network.chain, false));
     assert!(enacted.is_ok(), "known limit lost-council-ends-recovery");
 }

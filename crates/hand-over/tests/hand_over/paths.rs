@@ -1,7 +1,7 @@
 //! An archive anchors any height of an ended epoch without reading all those above it.
 
 use tidewater_store::{Disk, PageRoots};
-use tidewater_types::{Anchor, Height, HistoryPage, Paging};
+use tidewater_types::{AncestryProof, Height, HistoryPage, Paging};
 
 use crate::network::Network;
 
@@ -31,7 +31,7 @@ fn an_archive_gives_the_path_of_an_old_height_and_mends_its_roots_after_damage()
         assert_eq!(reader.history_page(paging, 0, cost_of).1, 1);
         let path =
             reader.history_page(paging, 0, |_| 1).0.unwrap().path_of(first.height.0 as usize - 1);
-        assert!(Anchor::Path(path).joins(&first, &base));
+        assert!(AncestryProof::Path(path).joins(&first, &base));
         network.disk(0).open("page-roots").unwrap().write_at(50, &[7; 100]).unwrap();
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
-use tidewater_hand_over::{Approval, Consent, Draft, Notes, Orders, Proposal, Refusal, Report};
+use tidewater_hand_over::{Approval, Consent, Notes, Orders, Planner, Proposal, Refusal, Report};
 use tidewater_types::*;
 
 use crate::network::{COUNCILLOR, Network, code, key};
@@ -54,7 +54,7 @@ fn begin_an_ending(network: &mut Network, carrier: u16) {
 }
 
 fn draft(network: &Network, reports: &[Report], gives_up: bool) -> Result<Proposal, Refusal> {
-    let mut draft = Draft::new(&network.chain, None, gives_up);
+    let mut draft = Planner::new(&network.chain, None, gives_up);
     reports.iter().try_for_each(|it| draft.add(it.clone()))?;
     draft.finish()
 }
@@ -151,7 +151,7 @@ fn among_liars_that_sign_everything_one_plan_verifies_and_the_rest_can_always_fi
                         let signature = plans[nth].plan().sign(&ending, &key(id));
                         plans[nth].hand_over.validators.push((ValidatorId(id), signature));
                     }
-                    _ => _ = network.seat(id).sign(&mut plans[nth]),
+                    _ => _ = network.stopped(id).sign(&mut plans[nth]),
                 }
             }
             assert!(verified(&network, &plans, liars).len() <= 1, "{run}");
@@ -166,7 +166,7 @@ fn among_liars_that_sign_everything_one_plan_verifies_and_the_rest_can_always_fi
             let mut last = picked.unwrap_or_else(|| draft(&network, &reports, true).expect(&run));
             council.both(&ending, &mut last);
             if last.enact(&ending.afresh(), false).is_err() {
-                honest.iter().for_each(|id| _ = network.seat(*id).sign(&mut last).expect(&run));
+                honest.iter().for_each(|id| _ = network.stopped(*id).sign(&mut last).expect(&run));
                 council.both(&ending, &mut last);
             }
             last.enact(&network.chain, false).expect(&run);
@@ -184,7 +184,7 @@ fn among_liars_that_sign_everything_one_plan_verifies_and_the_rest_can_always_fi
                 let (consent, done) =
                     (Consent { never_ran, ..Consent::default() }, |_| Ok::<_, Refusal>(()));
                 network
-                    .seat(*id)
+                    .stopped(*id)
                     .apply(Some(&last), consent, [0; 32], |_| Some(true), done)
                     .expect(&run);
                 network.start(*id);
@@ -207,13 +207,13 @@ fn nobody_seals_before_the_council_calls_and_a_call_is_no_signature() {
     network.stop_all();
     let mut plan = network.draft(&ALL, false).unwrap();
     for at in 0..2 {
-        assert_eq!(code(network.seat(0).sign(&mut plan)), "too_few");
+        assert_eq!(code(network.stopped(0).sign(&mut plan)), "too_few");
         assert_eq!(code(network.open(0)), "ok");
         assert_eq!(council.approve(at, &network.chain, &mut plan).unwrap(), Approval::Call);
     }
-    (0..2).for_each(|id| _ = network.seat(id).sign(&mut plan).unwrap());
+    (0..2).for_each(|id| _ = network.stopped(id).sign(&mut plan).unwrap());
     assert_eq!(council.both(&network.chain, &mut plan), [Approval::Call; 2]);
-    network.seat(2).sign(&mut plan).unwrap();
+    network.stopped(2).sign(&mut plan).unwrap();
     let mut passed_off = plan.hand_over.clone();
     passed_off.councillors.clone_from(&plan.calls);
     assert!(network.chain.follow(passed_off.into()).is_err());
@@ -228,9 +228,9 @@ fn a_bare_quorum_that_splits_beside_a_lost_validator_comes_to_one_plan() {
     network.stop_all();
     let mut plans = [(); 2].map(|()| network.draft(&[0, 1, 2], false).unwrap());
     plans.iter_mut().for_each(|plan| _ = council.both(&network.chain, plan));
-    (0..3).for_each(|id| _ = network.seat(id).sign(&mut plans[usize::from(id / 2)]).unwrap());
-    (0..2).for_each(|id| _ = network.seat(id).sign(&mut plans[1]).unwrap());
-    network.seat(2).sign(&mut plans[0]).unwrap();
+    (0..3).for_each(|id| _ = network.stopped(id).sign(&mut plans[usize::from(id / 2)]).unwrap());
+    (0..2).for_each(|id| _ = network.stopped(id).sign(&mut plans[1]).unwrap());
+    network.stopped(2).sign(&mut plans[0]).unwrap();
 
     let [picked, other] = &mut plans;
     council.both(&network.chain, picked);
@@ -249,7 +249,7 @@ fn a_folder_that_is_sealed_only_for_another_plan_helps_to_start_the_new_epoch() 
         [(&ALL[..], &[2][..]), (&[0, 1, 3], &[0, 1, 3])].map(|(reporters, signers)| {
             let mut plan = network.draft(reporters, false).unwrap();
             council.both(&network.chain, &mut plan);
-            signers.iter().for_each(|id| _ = network.seat(*id).sign(&mut plan).unwrap());
+            signers.iter().for_each(|id| _ = network.stopped(*id).sign(&mut plan).unwrap());
             council.both(&network.chain, &mut plan);
             plan
         });
@@ -313,7 +313,7 @@ fn a_change_of_epoch_that_lost_disks_cut_short_is_finished_before_the_restart() 
     let mut stateless = Proposal { state: None, ..ending.clone() };
     assert_eq!(code(council.approve(0, &network.chain, &mut stateless)), "bad_plan");
     assert_eq!(council.both(&network.chain, &mut ending), [Approval::Final; 2]);
-    ALL.into_iter().for_each(|id| _ = network.seat(id).sign(&mut ending).unwrap());
+    ALL.into_iter().for_each(|id| _ = network.stopped(id).sign(&mut ending).unwrap());
     ending.enact(&network.chain, false).unwrap();
     ALL.into_iter().for_each(|id| _ = network.apply(id, &ending).unwrap());
 
@@ -344,13 +344,13 @@ fn a_hand_over_gives_a_venue_the_new_key_that_was_waiting_out_its_notice() {
         let mut plan = network.draft(&ALL, gives_up).unwrap();
         assert_eq!(plan.plan().charter.venue_key(VenueId(0)), Some(&key(200).public()));
         assert_eq!(plan.drops_pending, Some(1));
-        assert_eq!(code(network.seat(0).consider(&plan, None, None, |_| None)), "ok");
+        assert_eq!(code(network.stopped(0).consider(&plan, None, None, |_| None)), "ok");
 
         plan.orders = Orders::default();
         let bare = &mut plan.hand_over.plan;
         bare.charter = Plan::after(&network.chain, bare.base).charter;
         bare.retires_below = bare.due_to_retire(&network.chain);
-        let refusal = network.seat(0).consider(&plan, None, None, |_| None).unwrap_err();
+        let refusal = network.stopped(0).consider(&plan, None, None, |_| None).unwrap_err();
         assert!(refusal.to_string().contains("a pending decree replaces"), "{refusal}");
     }
 }
@@ -384,8 +384,10 @@ fn a_restart_suspends_an_issuer_to_which_it_would_give_its_power_back() {
     let signed = network.sign_against((&sent, &[]), 3, &mut blind, Some(Height(u64::MAX)));
     assert_eq!(code(signed), "bad_orders");
 
-    let mut draft = Draft::new(&network.chain, base, true);
-    (0..3).for_each(|id| draft.add(network.seat(id).report_up_to(base, [0; 32]).unwrap()).unwrap());
+    let mut draft = Planner::new(&network.chain, base, true);
+    (0..3).for_each(|id| {
+        draft.add(network.stopped(id).report_up_to(base, [0; 32]).unwrap()).unwrap()
+    });
     let mut plan = draft.finish().unwrap();
     let mild = Suspension { venue: VenueId(1), pledgees: Pledgees::Keep };
     assert_eq!(Vec::from_iter(plan.plan().suspensions()), [mild]);
@@ -437,7 +439,7 @@ fn a_councillor_calls_for_no_plan_that_drops_a_suspension_which_it_has_signed() 
             (vec![milder], if is_lifted { "ok" } else { "bad_orders" }),
             (vec![suspension()], "ok"),
         ] {
-            let mut draft = Draft::new(&network.chain, None, true);
+            let mut draft = Planner::new(&network.chain, None, true);
             ALL.into_iter().for_each(|id| draft.add(network.report(id).unwrap()).unwrap());
             let mut plan = draft.finish_with(Orders { orders, ..Orders::default() }).unwrap();
             assert_eq!(code(plan.approve(&network.chain, &key(COUNCILLOR), &mut notes)), answer);

@@ -1,6 +1,6 @@
 //! Every signer has the state at a plan's base, so no liar is ever its only holder.
 
-use tidewater_hand_over::{Draft, Proposal, Refusal, Report};
+use tidewater_hand_over::{Planner, Proposal, Refusal, Report};
 use tidewater_store::Disk;
 use tidewater_types::{Height, ValidatorId};
 
@@ -43,12 +43,12 @@ fn an_empty_folder_signs_only_a_plan_that_gives_it_the_state() {
     assert_eq!(code(network.draft_at(chosen, &ALL, true)), "no_base");
 
     for height in [None, chosen] {
-        let mut draft = Draft::new(&network.chain, height, true);
+        let mut draft = Planner::new(&network.chain, height, true);
         for id in ALL {
-            draft.add(network.seat(id).report_up_to(height, [0; 32]).unwrap()).unwrap();
+            draft.add(network.stopped(id).report_up_to(height, [0; 32]).unwrap()).unwrap();
         }
         let whole = draft.finish().unwrap();
-        let answer = |plan| code(network.seat(2).consider(&plan, None, None, |_| None));
+        let answer = |plan| code(network.stopped(2).consider(&plan, None, None, |_| None));
         assert_eq!(answer(Proposal { state: None, ..whole.clone() }), "too_far_behind");
         assert_eq!(answer(whole), "ok");
     }
@@ -64,12 +64,13 @@ fn nobody_gives_its_state_up_for_a_base_that_only_the_drafter_holds() {
     assert!(network.runs_until(60_000, |it| it.highest() > chosen + 100));
     network.stop_all();
     (1..4).for_each(|id| damage(&network, id, &mark, chosen));
-    let mut draft = Draft::new(&network.chain, Some(chosen), true);
+    let mut draft = Planner::new(&network.chain, Some(chosen), true);
     for id in ALL {
         draft.add(Report { replays_from: Height(0), ..network.report(id).unwrap() }).unwrap();
     }
     let mut proposal = draft.finish().unwrap();
-    let sign = |id| code(network.seat(id).sign_discarding(&mut proposal, Some(Height(u64::MAX))));
+    let sign =
+        |id| code(network.stopped(id).sign_discarding(&mut proposal, Some(Height(u64::MAX))));
     assert_eq!([1, 2, 3].map(sign), ["too_far_behind"; 3]);
 }
 
@@ -85,7 +86,7 @@ fn an_empty_folder_refuses_a_plan_that_skips_heights_of_a_reporters_graph() {
         (logged + 2 == network.highest()).then_some(())?;
         [1, 2].into_iter().for_each(|id| network.wipe(id));
         let newest = network.certified.iter().max_by_key(|it| it.height()).cloned();
-        let mut draft = Draft::new(&network.chain, None, true);
+        let mut draft = Planner::new(&network.chain, None, true);
         let lie =
             Report { heights: newest.into_iter().collect(), ..hiding(network.report(3).unwrap()) };
         let mut reports = vec![signed(&network, lie.clone())];
@@ -123,7 +124,7 @@ fn a_reporter_that_lacks_an_old_parcel_stops_no_recovery() {
     damaged.remains.vertices.extend(network.report(0).unwrap().remains.vertices);
     damaged.token = network.report(3).unwrap().token;
 
-    let mut draft = Draft::new(&network.chain, None, true);
+    let mut draft = Planner::new(&network.chain, None, true);
     draft.add(signed(&network, damaged)).unwrap();
     (1..3).for_each(|id| draft.add(network.report(id).unwrap()).unwrap());
     network.enact(&mut draft.finish().unwrap(), &[1, 2, 3]);
@@ -138,7 +139,7 @@ fn a_liars_lone_height_that_nobody_can_reach_is_refused_by_its_name() {
     run_long(&mut network);
     network.stop_all();
     [1, 2].into_iter().for_each(|id| network.wipe(id));
-    let mut draft = Draft::new(&network.chain, None, true);
+    let mut draft = Planner::new(&network.chain, None, true);
     let lie = hiding(network.report(3).unwrap());
     draft.add(signed(&network, lie)).unwrap();
     (0..3).for_each(|id| draft.add(network.report(id).unwrap()).unwrap());
@@ -163,9 +164,11 @@ fn a_payment_that_a_report_shows_beyond_its_heights_needs_consent() {
     let height = others[0].heights.last().map(|it| it.height);
     let stranded = [receipt].into_iter().collect();
     let damaged = Report { validator: ValidatorId(0), stranded, ..others[0].clone() };
-    for own in [network.seat(0).report_up_to(height, [0; 32]).unwrap(), signed(&network, damaged)] {
+    for own in
+        [network.stopped(0).report_up_to(height, [0; 32]).unwrap(), signed(&network, damaged)]
+    {
         let reports = [&[own][..], &others].concat();
-        let mut draft = Draft::new(&network.chain, height, true);
+        let mut draft = Planner::new(&network.chain, height, true);
         reports.iter().for_each(|it| draft.add(it.clone()).unwrap());
         let answer = network.sign_against((&reports, &[]), 2, &mut draft.finish().unwrap(), None);
         assert_eq!(code(answer), "would_give_up");
@@ -189,7 +192,7 @@ fn the_reports_of_an_earlier_attempt_stop_no_honest_plan() {
     [2, 3].into_iter().for_each(|id| network.wipe(id));
     reports.extend(ALL.map(|id| network.report(id).unwrap()));
     let highest = reports.iter().filter_map(|it| it.heights.last()).map(|it| it.height).max();
-    let mut draft = Draft::new(&network.chain, highest, true);
+    let mut draft = Planner::new(&network.chain, highest, true);
     reports[4..].iter().for_each(|it| draft.add(it.clone()).unwrap());
     let mut proposal = draft.finish().unwrap();
     assert_eq!(code(network.sign_against((&reports, &[]), 0, &mut proposal, None)), "ok");

@@ -1,7 +1,7 @@
 //! A plan that claims to give nothing up undoes no receipt, and with no council no validator signs two.
 
 use rand::RngExt;
-use tidewater_hand_over::{Draft, Orders, Proposal, Refusal};
+use tidewater_hand_over::{Orders, Planner, Proposal, Refusal};
 use tidewater_store::Disk;
 use tidewater_types::{Chain, Contribution, Genesis, KeyUse, Nonce, Order, Role, ValidatorId};
 
@@ -27,7 +27,7 @@ fn no_quorum_signs_away_a_receipt_after_a_power_cut_under_load() {
         (proposal.rebuilt, proposal.hand_over.plan.rebuilt) = (None, 0);
         // One that objects only to the empty heights counts as a signer.
         let signers = ALL.iter().filter(|id| {
-            let answer = network.seat(**id).consider(&proposal, None, None, |_| None);
+            let answer = network.stopped(**id).consider(&proposal, None, None, |_| None);
             matches!(answer, Ok(()) | Err(Refusal::WouldNumberAgain { .. }))
         });
         let (signers, base) = (signers.count(), proposal.plan().base.height);
@@ -100,7 +100,7 @@ fn an_empty_a_copied_or_a_damaged_folder_is_not_drained_and_is_left_as_it_was() 
     for id in 0..3 {
         let before = network.files(id);
         assert!(!network.report(id).unwrap().drained);
-        assert_eq!(code(network.seat(id).sign(&mut proposal)), "not_drained");
+        assert_eq!(code(network.stopped(id).sign(&mut proposal)), "not_drained");
         assert!(network.files(id) == before);
     }
 }
@@ -112,20 +112,20 @@ fn a_validator_that_holds_a_higher_height_does_not_sign() {
     assert_eq!(code(network.draft_at(lower, &ALL, false)), "would_give_up");
     let mut proposal = network.draft_at(lower, &ALL, true).unwrap();
     proposal.hand_over.plan.gives_up = false;
-    assert_eq!(code(network.seat(0).sign(&mut proposal)), "would_give_up");
+    assert_eq!(code(network.stopped(0).sign(&mut proposal)), "would_give_up");
 }
 
 #[test]
 fn with_no_council_a_validator_signs_one_plan_only_and_never_runs_the_old_epoch_again() {
     let mut network = Network::drained(4);
     let [mut first, mut second] = [(); 2].map(|()| network.draft(&ALL, false).unwrap());
-    network.seat(0).sign(&mut first).unwrap();
+    network.stopped(0).sign(&mut first).unwrap();
     network.stop(0);
-    assert_eq!(code(network.seat(0).sign(&mut second)), "already_signed");
+    assert_eq!(code(network.stopped(0).sign(&mut second)), "already_signed");
     assert_eq!(code(network.report(0)), "ok");
-    assert_eq!(code(network.seat(0).sign(&mut second)), "already_signed");
+    assert_eq!(code(network.stopped(0).sign(&mut second)), "already_signed");
     assert_eq!(code(network.open(0)), "data_folder_sealed");
-    assert_eq!(code(network.seat(0).sign(&mut first)), "ok");
+    assert_eq!(code(network.stopped(0).sign(&mut first)), "ok");
 }
 
 #[test]
@@ -134,7 +134,7 @@ fn a_base_that_is_not_certified_is_not_signed() {
     network.wipe(0);
     let mut proposal = network.draft(&ALL, true).unwrap();
     proposal.hand_over.plan.base.timestamp.0 += 1;
-    assert_eq!(code(network.seat(0).sign(&mut proposal)), "bad_plan");
+    assert_eq!(code(network.stopped(0).sign(&mut proposal)), "bad_plan");
 }
 
 #[test]
@@ -142,7 +142,7 @@ fn a_hand_over_needs_a_quorum() {
     let mut network = Network::drained(7);
     let mut proposal = network.draft(&Vec::from_iter(0..7), false).unwrap();
     let codes = Vec::from_iter((0..7).map(|id| {
-        network.seat(id).sign(&mut proposal).unwrap();
+        network.stopped(id).sign(&mut proposal).unwrap();
         code(proposal.enact(&network.chain.afresh(), false))
     }));
     assert_eq!(codes[3..], ["too_few", "ok", "ok", "ok"]);
@@ -156,7 +156,7 @@ fn a_folder_counts_the_absent_of_a_hand_over_that_others_have_enacted() {
     let five = Vec::from_iter(0..5);
     let mut proposal = network.draft(&five, false).unwrap();
     network.enact(&mut proposal, &five);
-    assert_eq!(code(network.seat(1).count_absent()), "ok");
+    assert_eq!(code(network.stopped(1).count_absent()), "ok");
 
     let mut old = Genesis { protocol_version: 11, ..network.chain.genesis().clone() };
     old.protocol.preview = vec!["core".to_owned()].try_into().unwrap();
@@ -179,7 +179,7 @@ fn liars_and_absentees_cannot_hide_a_payment_from_a_bare_quorum() {
         (3..7).for_each(|id| network.wipe(id));
         let mut proposal = network.draft(&[0, 1, 2, 3, 4], true).unwrap();
         proposal.hand_over.plan.gives_up = false;
-        let codes = [0, 1, 2].map(|id| code(network.seat(id).sign(&mut proposal)));
+        let codes = [0, 1, 2].map(|id| code(network.stopped(id).sign(&mut proposal)));
         assert!(codes.contains(&"not_drained"), "at {ms} ms: {codes:?}");
     }
 }
@@ -187,7 +187,7 @@ fn liars_and_absentees_cannot_hide_a_payment_from_a_bare_quorum() {
 #[test]
 fn a_council_must_sign_too() {
     let mut network = Network::drained(4);
-    let mut draft = Draft::new(&network.chain, None, false);
+    let mut draft = Planner::new(&network.chain, None, false);
     ALL.into_iter().for_each(|id| draft.add(network.report(id).unwrap()).unwrap());
     let orders = vec![Order::Council { threshold: 1, size: 1 }];
     let contributions = vec![Contribution::sign(&key(100), KeyUse::Test, Role::Councillor)];
@@ -197,7 +197,7 @@ fn a_council_must_sign_too() {
 
     let mut proposal = network.draft(&ALL, false).unwrap();
     network.approve(&mut proposal);
-    ALL.into_iter().for_each(|id| _ = network.seat(id).sign(&mut proposal).unwrap());
+    ALL.into_iter().for_each(|id| _ = network.stopped(id).sign(&mut proposal).unwrap());
     assert_eq!(code(proposal.enact(&network.chain, true)), "too_few");
     let by_a_validator = proposal.approve(&network.chain, &key(0), &mut Default::default());
     assert_eq!(code(by_a_validator), "not_a_councillor");
@@ -210,7 +210,7 @@ fn a_liars_false_signatures_do_not_spoil_those_of_a_quorum() {
     let mut network = Network::drained(4);
     let mut honest = network.draft(&ALL, false).unwrap();
     let mut spoilt = honest.clone();
-    (0..3).for_each(|id| _ = network.seat(id).sign(&mut honest).unwrap());
+    (0..3).for_each(|id| _ = network.stopped(id).sign(&mut honest).unwrap());
     let forged = spoilt.plan().sign(&network.chain, &key(100));
     spoilt.hand_over.validators = ALL.map(|id| (ValidatorId(id), forged)).into();
     spoilt.hand_over.councillors.push((0, forged));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_hand_over::{Draft, Orders, Proposal, Report};
+use tidewater_hand_over::{Orders, Planner, Proposal, Report};
 use tidewater_types::*;
 
 use crate::network::{COUNCILLOR, Network, code, key};
@@ -39,7 +39,7 @@ fn a_suspension_beyond_damage_in_the_only_log_is_repeated() {
     damaged.stop_all();
     network.run_ms(3000);
     let stranded = [suspend(&mut network, 0)].into_iter().collect();
-    let mut draft = Draft::new(&damaged.chain, None, true);
+    let mut draft = Planner::new(&damaged.chain, None, true);
     draft.add(Report { stranded, ..damaged.report(0).unwrap() }).unwrap();
     (1..4).for_each(|id| draft.add(damaged.report(id).unwrap()).unwrap());
     assert!(repeats_it(&draft.finish().unwrap()));
@@ -69,7 +69,7 @@ fn suspended_and_rekeyed() -> (Network, Height, Height) {
     let mut network = Network::with_a_ledger();
     let before = network.pay(0, 0).height();
     suspend(&mut network, 1000);
-    let mut draft = Draft::new(&network.chain, None, false);
+    let mut draft = Planner::new(&network.chain, None, false);
     ALL.into_iter().for_each(|id| draft.add(network.report(id).unwrap()).unwrap());
     let contributions = vec![Contribution::sign(&key(200), KeyUse::Test, Role::Venue)];
     let orders = Orders { orders: vec![Order::Rekey(ROBBED)], contributions };
@@ -113,10 +113,10 @@ fn a_recovery_goes_on_although_its_suspensions_leave_no_venue_to_carry_a_decree(
     network.run_ms(1000);
     network.stop_all();
     let mut bare = network.draft_at(Some(base), &ALL, true).unwrap();
-    let refusal = network.seat(0).sign(&mut bare).unwrap_err().to_string();
+    let refusal = network.stopped(0).sign(&mut bare).unwrap_err().to_string();
     assert!(refusal.contains("`rekey`"), "{refusal}");
 
-    let mut draft = Draft::new(&network.chain, Some(base), true);
+    let mut draft = Planner::new(&network.chain, Some(base), true);
     ALL.into_iter().for_each(|id| draft.add(network.report(id).unwrap()).unwrap());
     let contributions = vec![Contribution::sign(&key(200), KeyUse::Test, Role::Venue)];
     let orders = Orders { orders: vec![Order::Rekey(ROBBED)], contributions };
@@ -162,7 +162,7 @@ fn a_drafter_can_leave_out_neither_a_suspension_nor_the_heights_beyond_damage() 
     let whole = network.report(0).unwrap().heights;
     network.wipe(3);
     let mut reports = [&early[..3], &[network.report(3).unwrap()]].concat();
-    let mut draft = Draft::new(&network.chain, None, true);
+    let mut draft = Planner::new(&network.chain, None, true);
     reports.iter().for_each(|it| draft.add(it.clone()).unwrap());
     let mut proposal = draft.finish().unwrap();
     for stranded in [whole, [decree].into_iter().collect()] {

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use tidewater_types::ValidatorId;
 
 use super::os::{self, Totals};
-use crate::clock::Clock;
+use crate::clock::RunClock;
 use crate::record::{HostUsage, Tally, Usage};
 
 const SAMPLE_MS: u64 = 1000;
@@ -38,7 +38,7 @@ pub struct Stint {
 pub type Roster = Arc<Mutex<BTreeMap<ValidatorId, Stint>>>;
 
 /// Samples until the timed part ends, adding to `usage` as it goes.
-pub async fn run(clock: Clock, timed: Range<u64>, roster: Roster, usage: Arc<Mutex<HostUsage>>) {
+pub async fn run(clock: RunClock, timed: Range<u64>, roster: Roster, usage: Arc<Mutex<HostUsage>>) {
     let mut meter = Meter::default();
     let times = timed.clone().step_by(SAMPLE_MS as usize).chain([timed.end]);
     let now_ms = clock.now_ms();

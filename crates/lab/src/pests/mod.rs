@@ -25,7 +25,7 @@ use tidewater_workload::{PestKind, Scenario, to_ms};
 
 pub use self::process::{Options, run};
 use crate::check::{Evidence, HeldReceipt, Promise, Violation};
-use crate::clock::Clock;
+use crate::clock::RunClock;
 
 /// What a pest's process needs beside its connections.
 const SPARE_DESCRIPTORS: u64 = 64;
@@ -94,7 +94,7 @@ impl Swarm {
         testnet: &Testnet,
         scenario: &Scenario,
         targets: &[ValidatorId],
-        clock: &Clock,
+        clock: &RunClock,
     ) -> Result<Self> {
         let hostile = hostile_venue(scenario, testnet.chain().genesis().venues.len());
         let key_file = hostile.map(|venue| testnet.save_venue_key(venue)).transpose()?;

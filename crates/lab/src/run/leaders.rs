@@ -14,7 +14,7 @@ use tidewater_types::protocol::{PRIMARY_LEADERS, SCHEDULED_ROUNDS, SETTLING_ROUN
 use tidewater_types::{Chain, Round, ValidatorId, ValidatorSet};
 use tidewater_workload::{Leaders, Scenario};
 
-use crate::clock::Clock;
+use crate::clock::RunClock;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 const ASK_EVERY: Duration = Duration::from_millis(250);
@@ -85,7 +85,11 @@ pub(super) async fn find(chain: &Arc<Chain>) -> Result<Leaders> {
 }
 
 /// Waits for the scenario's time, and says what is wrong if the leaders are not then as it asks.
-pub(super) async fn confirm(chain: Arc<Chain>, scenario: Scenario, clock: Clock) -> Option<String> {
+pub(super) async fn confirm(
+    chain: Arc<Chain>,
+    scenario: Scenario,
+    clock: RunClock,
+) -> Option<String> {
     // A fault at the very start comes as soon as the cast has been made.
     let at_ms = scenario.cast_at_ms()?.checked_sub(AHEAD_MS)?;
     clock.reach(at_ms).await;

@@ -22,7 +22,7 @@ use tidewater_node::{Emulation, NodeConfig, wall_clock};
 use tidewater_types::{Timestamp, ValidatorId, VenueId};
 use tidewater_workload::{Action, Cut, Trace, Workload};
 
-use crate::clock::Clock;
+use crate::clock::RunClock;
 use crate::host::{self, Footprints, Programs, Supervisor, Validators, meter};
 use crate::record::{HostRecord, HostUsage, Run, Setup, VenuesRecord};
 use crate::report;
@@ -87,7 +87,7 @@ async fn run_alone(options: &Options, workload: &Workload, trace: Trace) -> Resu
     validators.until_ready().await?;
     let players = venues.connect().await?;
 
-    let clock = Clock::starting_at(wall_clock() + LEAD_MS);
+    let clock = RunClock::starting_at(wall_clock() + LEAD_MS);
     validators.publish_timetable(&clock, &site.imitated_cuts())?;
     let metering = site.meter(clock, validators.roster());
     let mut supervisor = validators.follow_scenario(clock, 0);
@@ -119,7 +119,7 @@ async fn run_part(
     trace: Trace,
     start: Timestamp,
 ) -> Result<bool> {
-    let (hosts, clock) = (&options.hosts, Clock::starting_at(start));
+    let (hosts, clock) = (&options.hosts, RunClock::starting_at(start));
     let (name, index) = (format!("lab-{start}"), hosts.index.unwrap_or(0));
     let dir = options.data.as_ref().unwrap_or(&options.out).join(format!("{name}-host-{index}"));
     // No sweeper here: the data must outlive a crash of this program, and only an orderly end
@@ -142,7 +142,12 @@ async fn run_part(
     }
 }
 
-async fn play_venues(site: &Site<'_>, venues: Venues, clock: Clock, path: &Path) -> Result<bool> {
+async fn play_venues(
+    site: &Site<'_>,
+    venues: Venues,
+    clock: RunClock,
+    path: &Path,
+) -> Result<bool> {
     let ready = tokio::time::timeout(clock.until(0), testnet::ready(site.testnet.chain())).await;
     let players = venues.connect().await?;
     let late = ready.ok().transpose()?.is_none() || clock.until(0).is_zero();
@@ -163,7 +168,7 @@ async fn play_venues(site: &Site<'_>, venues: Venues, clock: Clock, path: &Path)
     report::conclude(passed, &unchecked)
 }
 
-async fn hold_validators(site: &mut Site<'_>, clock: Clock, path: &Path) -> Result<bool> {
+async fn hold_validators(site: &mut Site<'_>, clock: RunClock, path: &Path) -> Result<bool> {
     let mut validators = site.validators()?;
     validators.until_folders_are_free().await;
     let mut waiting = site.ours.clone();
@@ -288,7 +293,7 @@ impl<'a> Site<'a> {
         self.testnet.dir().join("cast.json")
     }
 
-    fn confirm_cast(&self, clock: Clock) -> tokio::task::JoinHandle<Option<String>> {
+    fn confirm_cast(&self, clock: RunClock) -> tokio::task::JoinHandle<Option<String>> {
         let chain = self.testnet.chain().clone();
         tokio::spawn(leaders::confirm(chain, self.run.scenario.clone(), clock))
     }
@@ -345,7 +350,7 @@ impl<'a> Site<'a> {
             .map(|venues| venues.imitating(self.imitated_cuts()))
     }
 
-    fn meter(&self, clock: Clock, roster: meter::Roster) -> tokio::task::JoinHandle<()> {
+    fn meter(&self, clock: RunClock, roster: meter::Roster) -> tokio::task::JoinHandle<()> {
         tokio::spawn(meter::run(clock, self.run.timed(), roster, self.usage.clone()))
     }
 

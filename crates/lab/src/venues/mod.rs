@@ -30,7 +30,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::check::{self, Evidence, Export, Replay};
-use crate::clock::Clock;
+use crate::clock::RunClock;
 use crate::pests::Swarm;
 use crate::record::{EpochRecord, Run, VenuesRecord};
 use crate::run::Share;
@@ -112,7 +112,7 @@ impl Venues {
         Self { cuts, outages: (0..validators).map(|_| Outages::default()).collect(), ..self }
     }
 
-    fn schedule_outages(&self, clock: Clock) {
+    fn schedule_outages(&self, clock: RunClock) {
         for Cut { from_ms, until_ms, validators } in &self.cuts {
             let until = until_ms.map_or(Timestamp(u64::MAX), |ms| clock.timestamp(ms));
             for id in validators {
@@ -154,7 +154,7 @@ impl Venues {
     }
 
     /// Plays the trace by `clock`, waits for the answers, and checks them.
-    pub async fn play(self, Players(players): Players, clock: Clock) -> Result<VenuesRecord> {
+    pub async fn play(self, Players(players): Players, clock: RunClock) -> Result<VenuesRecord> {
         let (scenario, lines) = (&self.run.scenario, &self.lines);
         self.schedule_outages(clock);
         let outlook = Outlook::new(&self.testnet, self.run.clone(), clock, self.outages.clone());

@@ -11,14 +11,14 @@ use tidewater_types::api::Identity;
 use tidewater_types::{Chain, Header, Height, Timestamp, ValidatorId, VenueId};
 
 use crate::check::{Promise, Violations};
-use crate::clock::Clock;
+use crate::clock::RunClock;
 use crate::pests;
 use crate::record::Run;
 
 /// The checker's view of a run. It reaches validators without the venues' injected delays.
 pub struct Outlook {
     pub run: Run,
-    pub clock: Clock,
+    pub clock: RunClock,
     /// The venue that is also a pest.
     pub hostile: Option<VenueId>,
     /// The auditor's key, or on an open chain a read key of the first venue's.
@@ -36,7 +36,12 @@ struct Seen {
 }
 
 impl Outlook {
-    pub fn new(testnet: &Testnet, run: Run, clock: Clock, outages: Vec<Outages>) -> Result<Self> {
+    pub fn new(
+        testnet: &Testnet,
+        run: Run,
+        clock: RunClock,
+        outages: Vec<Outages>,
+    ) -> Result<Self> {
         let chain = testnet.chain().clone();
         let identity = testnet.auditor().unwrap_or_else(|| testnet.reader(VenueId(0)));
         let hostile = pests::hostile_venue(&run.scenario, chain.genesis().venues.len());

@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 
 use super::tap::SharedLog;
 use crate::check::{Promise, Violation};
-use crate::clock::Clock;
+use crate::clock::RunClock;
 
 /// A line is expanded this long before it is due. A real venue already holds its transactions, so
 /// that is not part of its wait. Cutting and signing are.
@@ -26,7 +26,7 @@ pub struct Played {
 }
 
 /// Plays one venue's lines. Dropping the future abandons those that have no answer yet.
-pub async fn play(id: VenueId, venue: Sender, lines: Arc<[Played]>, clock: Clock) {
+pub async fn play(id: VenueId, venue: Sender, lines: Arc<[Played]>, clock: RunClock) {
     let mut settling = JoinSet::new();
     for (index, Played { line, log }) in lines.iter().enumerate() {
         if line.venue != id {

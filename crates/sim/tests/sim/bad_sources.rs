@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_sim::{Count, Figures, Plan, Rigour, Traitor, Vice, simulate};
+use tidewater_sim::{Count, Figures, Plan, Rigour, ServingFault, Traitor, simulate};
 use tidewater_types::ValidatorId;
 
 use crate::script::KILL;
@@ -15,15 +15,18 @@ const SECOND: Duration = Duration::from_secs(1);
 /// vertex of its own to be ordered.
 #[test]
 fn no_way_of_serving_badly_holds_back_a_return() {
-    for vice in [Vice::Drip, Vice::Falsify, Vice::Deny, Vice::Stall] {
-        let traitors = [1, 8, 9].map(|id| (ValidatorId(id), Traitor::BadSource(vice))).into();
+    for serving_fault in
+        [ServingFault::Drip, ServingFault::Falsify, ServingFault::Deny, ServingFault::Stall]
+    {
+        let traitors =
+            [1, 8, 9].map(|id| (ValidatorId(id), Traitor::BadSource(serving_fault))).into();
         let mut plan = Plan { traitors, rate: 1000, ..Plan::internet(13, 0) };
         plan.add(SECOND, 12 * SECOND, [ValidatorId(0)].into_iter().collect(), KILL);
         plan.calm = 21 * SECOND;
         let figures = Figures::of(&plan, SECOND, Duration::ZERO);
         assert_eq!(figures.violation, None);
         assert!(simulate(&plan).tally.of(Count::Lies) > 0, "no liar was asked");
-        assert!(figures.catch_up_ms.max <= 6500, "{vice:?}: {figures:?}");
+        assert!(figures.catch_up_ms.max <= 6500, "{serving_fault:?}: {figures:?}");
     }
 }
 

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use super::arrivals::ACK_PATIENCE;
 use super::mtu::Mtu;
 use super::packet::{Ack, Piece, PieceId};
-use super::window::{RoundTrip, Window};
+use super::window::{CongestionWindow, RoundTrip};
 
 /// A packet is lost once this many later ones have arrived, or one has and a round trip has passed.
 const REORDERING_PACKETS: u64 = 3;
@@ -52,7 +52,7 @@ pub(super) struct Flight {
     /// What has been given up for lost since this was last taken.
     pub lost_bytes: u64,
     pub mtu: Mtu,
-    window: Window,
+    window: CongestionWindow,
     round_trip: RoundTrip,
 }
 

@@ -246,13 +246,13 @@ impl Key {
 }
 
 /// A packet that is being written at the end of a buffer.
-pub(super) struct Draft<'a> {
+pub(super) struct PacketWriter<'a> {
     out: &'a mut Vec<u8>,
     start: usize,
     most_bytes: usize,
 }
 
-impl<'a> Draft<'a> {
+impl<'a> PacketWriter<'a> {
     pub fn new(out: &'a mut Vec<u8>, most_bytes: usize) -> Self {
         let start = out.len();
         out.put_bytes(0, HEAD_BYTES + PREFACE_BYTES);

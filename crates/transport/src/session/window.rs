@@ -23,7 +23,7 @@ const ASSUMED_ROUND_TRIP: Duration = Duration::from_millis(200);
 /// Jitter and a busy peer add this much to a round trip without any queue.
 const NOISE: Duration = Duration::from_millis(10);
 
-pub(super) struct Window {
+pub(super) struct CongestionWindow {
     bytes: usize,
     shrunk_at: Option<Instant>,
     /// What has arrived towards the next packet of cautious growth.
@@ -38,13 +38,13 @@ struct Losses {
     packets: usize,
 }
 
-impl Default for Window {
+impl Default for CongestionWindow {
     fn default() -> Self {
         Self { bytes: FIRST_WINDOW_BYTES, shrunk_at: None, earned_bytes: 0, losses: None }
     }
 }
 
-impl Window {
+impl CongestionWindow {
     pub fn bytes(&self) -> usize {
         self.bytes
     }

@@ -59,15 +59,15 @@ impl Terms {
 /// Proof that a header is an ancestor of a later one. It rests on hashes alone, and on no key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
-pub enum Anchor {
+pub enum AncestryProof {
     /// The path from the header's digest to the later header's `history`.
     Path(MerklePath),
     /// Every header between the two. A header of protocol 9 is in no `history`, and needs this.
     Between(Vec<Header>),
 }
-crate::wire_enum!(Anchor { 0 => Path(path), 1 => Between(headers) });
+crate::wire_enum!(AncestryProof { 0 => Path(path), 1 => Between(headers) });
 
-impl Anchor {
+impl AncestryProof {
     /// Whether it shows that `later` descends from `header`.
     pub fn joins(&self, header: &Header, later: &Header) -> bool {
         match self {
@@ -265,7 +265,7 @@ impl Chain {
         }
     }
 
-    /// The base that `header` must be [joined](Anchor::joins) to before it is believed, if any.
+    /// The base that `header` must be [joined](AncestryProof::joins) to before it is believed, if any.
     ///
     /// Signatures are enough but in two cases. If the hand-over that ended its epoch gave heights
     /// up, the epoch may have forked, and certified both sides. And once any validator has left

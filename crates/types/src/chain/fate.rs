@@ -57,7 +57,7 @@ pub enum Fate {
     /// It contradicts a hand-over that claimed to give nothing up, so the chain has two histories.
     /// A later hand-over that gives heights up settles that, and the fate is then [`Fate::GivenUp`].
     Forked,
-    /// Only an [anchor](crate::Anchor) can tell, or its epoch is not known yet.
+    /// Only an [ancestry proof](crate::AncestryProof) can tell, or its epoch is not known yet.
     Unknown,
 }
 
@@ -75,7 +75,7 @@ impl Chain {
         }
     }
 
-    /// Whether a verified header is anchored although it comes with no [anchor](crate::Anchor).
+    /// Whether a verified header is anchored although it comes with no [ancestry proof](crate::AncestryProof).
     pub fn vouches_for(&self, header: &Header) -> bool {
         self.leads_on(header.into()) == Some(true)
     }

@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 
 use ancestors::Ancestors;
 pub use ancestors::Ancestry;
-pub use epochs::Anchor;
+pub use epochs::AncestryProof;
 use epochs::{Known, Terms};
 pub use fate::{Fate, Mark};
 pub use seats::Roster;

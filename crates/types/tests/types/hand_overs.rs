@@ -326,8 +326,8 @@ fn after_a_fork_only_the_ancestors_of_the_base_can_be_anchored() {
 
         let tree = MerkleTree::new(kept.headers[..5].iter().map(Header::digest).collect());
         let anchors = |height: usize| {
-            let between = Anchor::Between(kept.headers[height..5].into());
-            let path = (version > 9).then(|| Anchor::Path(tree.path(height - 1)));
+            let between = AncestryProof::Between(kept.headers[height..5].into());
+            let path = (version > 9).then(|| AncestryProof::Path(tree.path(height - 1)));
             path.into_iter().chain([between])
         };
         assert_eq!(chain.anchor_needed(&base), None);
@@ -337,7 +337,7 @@ fn after_a_fork_only_the_ancestors_of_the_base_can_be_anchored() {
         }
         for height in 3..=4 {
             assert_eq!(chain.anchor_needed(&lost.at(height)), Some(base));
-            let its_own = Anchor::Between(lost.headers[height..].into());
+            let its_own = AncestryProof::Between(lost.headers[height..].into());
             let mut attempts = anchors(height).chain([its_own]);
             assert!(!attempts.any(|anchor| anchor.joins(&lost.at(height), &base)));
         }
@@ -423,7 +423,7 @@ fn a_header_of_epoch_0_outlives_every_key_and_retired_keys_anchor_nothing() {
     assert_eq!(certify(&chain, real.at(3), &[1, 2]).verify_unanchored(&chain), Ok(()));
     let base = chain.anchor_needed(&real.at(3)).unwrap();
     let tree = MerkleTree::new(real.headers[..5].iter().map(Header::digest).collect());
-    let path = Anchor::Path(tree.path(2));
+    let path = AncestryProof::Path(tree.path(2));
     assert!(path.joins(&real.at(3), &base) && !path.joins(&forged.at(3), &base));
 }
 

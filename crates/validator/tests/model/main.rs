@@ -24,7 +24,7 @@ use stateright::{Checker, HasDiscoveries, Model};
 
 // The product's files that `history` compiles look for these here.
 use self::history::product::{
-    Effect, Message, Record, Unsent, Urgency, bounded, context, disk, sync,
+    self as dag, Effect, Message, Record, Unsent, Urgency, bounded, context, disk,
 };
 
 /// Explores every state. No invariant may break, and every `sometimes` property must be met.

@@ -8,7 +8,7 @@
 use stateright::{Model, Property};
 use tidewater_consensus::commit::{abstainers, candidates, directly};
 use tidewater_consensus::testing::{Fixture, all_anchors, layers, slot};
-use tidewater_consensus::{Draft, Graph, Valid, Verdict, Vertex};
+use tidewater_consensus::{Graph, UnsignedVertex, Valid, Verdict, Vertex};
 use tidewater_types::{Committee, Round, Signature, ValidatorId, ValidatorSet, Wire};
 
 const NEVER_BOTH: &str = "a slot that is skipped directly has no certificate";
@@ -109,8 +109,8 @@ impl Refusing {
     fn is_as_built(&self, state: &State, reversed: bool) -> bool {
         let mut graph = Graph::new(self.committee());
         // Nothing here checks a signature, so none is made.
-        let mut add = |draft: Draft, parents: &[Vertex]| {
-            let draft = Draft { layers: layers(parents), ..draft };
+        let mut add = |draft: UnsignedVertex, parents: &[Vertex]| {
+            let draft = UnsignedVertex { layers: layers(parents), ..draft };
             let vertex = Vertex::decode(&(draft, Signature([0; 64])).encode()).unwrap();
             let hints = Vec::from_iter(parents.iter().map(Vertex::citation));
             graph
@@ -118,8 +118,11 @@ impl Refusing {
                 .unwrap();
             vertex
         };
-        let first =
-            |author, twin| Draft { slot: slot(1, author), salt: [twin; 8], ..Draft::default() };
+        let first = |author, twin| UnsignedVertex {
+            slot: slot(1, author),
+            salt: [twin; 8],
+            ..UnsignedVertex::default()
+        };
         let twins = [0, 1].map(|twin| add(first(LEADER, twin), &[]));
         let others = Vec::from_iter((1..self.committee().size()).map(|id| add(first(id, 0), &[])));
         let mut cast = self.cast(state);
@@ -129,7 +132,11 @@ impl Refusing {
         for (author, Ballot { twin, refuses }) in cast {
             let refusals = refuses.then_some(twins[0].author()).into_iter().collect();
             let parents = others.iter().chain(twin.map(|it| &twins[it])).cloned();
-            let draft = Draft { slot: slot(2, author.index()), refusals, ..Draft::default() };
+            let draft = UnsignedVertex {
+                slot: slot(2, author.index()),
+                refusals,
+                ..UnsignedVertex::default()
+            };
             add(draft, &Vec::from_iter(parents));
         }
 

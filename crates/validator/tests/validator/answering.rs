@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_consensus::{Draft, Slot, Vertex};
+use tidewater_consensus::{Slot, UnsignedVertex, Vertex};
 use tidewater_types::{Height, Round, ValidatorId, ValidatorSet, Wire};
 use tidewater_validator::{Fetch, Hinted, Holdings, Item, MAX_MESSAGE_BYTES, Message, Request};
 
@@ -210,7 +210,8 @@ fn hidden_vertices_are_sent_along_only_between_a_subscription_and_a_stop() {
     let fetch = |subscribes| {
         Message::Fetch(Fetch { wanted: wanted.clone(), held: held.clone(), subscribes })
     };
-    let draft = Draft { accusations: hidden, ..network.vertex(1, 6, 0, &[]).draft().clone() };
+    let draft =
+        UnsignedVertex { accusations: hidden, ..network.vertex(1, 6, 0, &[]).draft().clone() };
     network.publish(&[Vertex::sign(&network.chain, &key(6), draft)], 0..1);
     let is_relayed_after = [fetch(false), fetch(true), Message::StopRelays].map(|message| {
         network.say(6, 0, message);

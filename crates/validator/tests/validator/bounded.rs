@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_consensus::{Citation, Draft, Equivocation, Vertex};
+use tidewater_consensus::{Citation, Equivocation, UnsignedVertex, Vertex};
 use tidewater_types::{Effort, ValidatorId};
 use tidewater_validator::thresholds::{CONVICTION_PERIOD_ROUNDS, twin_stock};
 use tidewater_validator::{Fetch, Holdings, Message, Words};
@@ -245,7 +245,7 @@ fn a_vertex_that_cites_a_convict_is_echoed_only_if_its_parents_did_not_tell_of_t
         let mut parents = network.round(1, 1..7, &[]);
         for parent in &mut parents[..tellers] {
             let convicts = [ValidatorId(6)].into_iter().collect();
-            *parent = network.sign_draft(Draft { convicts, ..parent.draft().clone() });
+            *parent = network.sign_draft(UnsignedVertex { convicts, ..parent.draft().clone() });
         }
         let citer = network.vertex(2, 3, 0, &parents);
         let words = Words { echoes: vec![citer.citation()], vouches: Vec::new() };

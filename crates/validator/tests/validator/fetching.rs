@@ -2,7 +2,7 @@
 //!
 //! In the committees of seven, 0 is under attack, 1 is the honest peer, and 5 and 6 lie.
 
-use tidewater_consensus::{Citation, Draft, Layer, Vertex};
+use tidewater_consensus::{Citation, Layer, UnsignedVertex, Vertex};
 use tidewater_types::{Digest, Round, ValidatorId, Wire};
 use tidewater_validator::{Fetch, Hinted, Holdings, Lane, Message};
 
@@ -345,7 +345,7 @@ fn a_peer_that_is_far_behind_is_sent_the_authors_that_it_accuses() {
     network.run_ms(5000);
     let stale = network.vertex(2, 12, 1, &network.proposals(1));
     let accusations = [ValidatorId(1)].into_iter().collect();
-    let stale = network.sign_draft(Draft { accusations, ..stale.draft().clone() });
+    let stale = network.sign_draft(UnsignedVertex { accusations, ..stale.draft().clone() });
     network.say(12, 0, Message::Proposal(plain(&stale)));
     let wanted = vec![network.proposals(network.status(0).round.0)[0].citation()];
     network.say(

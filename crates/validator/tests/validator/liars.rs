@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tidewater_consensus::{Draft, ParcelId, Vertex};
+use tidewater_consensus::{ParcelId, UnsignedVertex, Vertex};
 use tidewater_types::{Timestamp, ValidatorSet};
 
 use crate::network::Network;
@@ -44,7 +44,7 @@ impl Liars {
         self.round += 1;
         let sign = |id| {
             let vertex = network.loaded_vertex(self.round, id, 0, &parents, acks());
-            network.sign_draft(Draft {
+            network.sign_draft(UnsignedVertex {
                 accusations: self.accusations,
                 timestamp: self.stamp,
                 ..vertex.draft().clone()

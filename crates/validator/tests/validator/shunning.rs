@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use tidewater_consensus::{Draft, Vertex};
+use tidewater_consensus::{UnsignedVertex, Vertex};
 use tidewater_types::{Batch, Timestamp, Transaction};
 use tidewater_validator::Message;
 
@@ -65,7 +65,7 @@ impl Scene {
         for liar in LIARS {
             let large = network.loaded_vertex(*round, liar, 0, &parents, network.invented_acks());
             let timestamp = Timestamp(network.now_ms());
-            let vertex = network.sign_draft(Draft { timestamp, ..large.draft().clone() });
+            let vertex = network.sign_draft(UnsignedVertex { timestamp, ..large.draft().clone() });
             if hider == Some(liar) { &mut *hidden } else { &mut *shown }.push(vertex);
         }
         hidden.retain(|vertex| vertex.round().0 + 4 > *round);

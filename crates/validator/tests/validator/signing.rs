@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidewater_consensus::{Draft, Layer, ParcelId, Slot, Vertex};
+use tidewater_consensus::{Layer, ParcelId, Slot, UnsignedVertex, Vertex};
 use tidewater_types::protocol::MIN_PARCEL_WEIGHT;
 use tidewater_types::{
     AccountId, Batch, BatchTerms, Nonce, Posting, Round, Time, Timestamp, Transaction, ValidatorId,
@@ -59,10 +59,10 @@ impl Network {
     /// Signs a vertex with any layers, at the present time.
     pub fn sign(&self, round: u64, author: u16, layers: Vec<Layer>) -> Vertex {
         let (slot, timestamp) = (slot(round, author), Timestamp(self.now_ms()));
-        self.sign_draft(Draft { slot, timestamp, layers, ..Draft::default() })
+        self.sign_draft(UnsignedVertex { slot, timestamp, layers, ..UnsignedVertex::default() })
     }
 
-    pub fn sign_draft(&self, draft: Draft) -> Vertex {
+    pub fn sign_draft(&self, draft: UnsignedVertex) -> Vertex {
         Vertex::sign(&self.chain, &key(draft.slot.author.0), draft)
     }
 
@@ -88,7 +88,13 @@ impl Network {
             digest: Layer::digest_of(&digests),
         });
         let (salt, layers) = (twin.to_le_bytes(), Vec::from_iter(layer));
-        self.sign_draft(Draft { slot: slot(round, author), salt, layers, acks, ..Draft::default() })
+        self.sign_draft(UnsignedVertex {
+            slot: slot(round, author),
+            salt,
+            layers,
+            acks,
+            ..UnsignedVertex::default()
+        })
     }
 
     /// A vertex from each of `authors`, all with the same parents.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tidewater_consensus::{Draft, Layer};
+use tidewater_consensus::{Layer, UnsignedVertex};
 use tidewater_types::{AccountId, Digest, Effort, Posting, Round, Transaction, ValidatorId, Wire};
 use tidewater_validator::Message;
 
@@ -150,7 +150,10 @@ fn liars_cannot_have_an_honest_validator_accused_or_suspected() {
         // Half say that they accuse the honest, and half cite vertices that do not exist yet.
         for vertex in liars.next(network, Vec::new).iter().filter(|v| v.author().0 < 11) {
             network.publish(
-                &[network.sign_draft(Draft { accusations: everyone, ..vertex.draft().clone() })],
+                &[network.sign_draft(UnsignedVertex {
+                    accusations: everyone,
+                    ..vertex.draft().clone()
+                })],
                 honest.clone(),
             );
             let early =

@@ -243,10 +243,10 @@ pub struct Writer {
     opened_at: Option<Arc<CertifiedHeader>>,
     /// Whose views the folder holds, if its last height is one.
     viewer: Option<VenueId>,
-    draft: Option<Draft>,
+    draft: Option<PartialFile>,
 }
 
-struct Draft {
+struct PartialFile {
     first: Height,
     epoch: Epoch,
     encoder: zstd::Encoder<'static, File>,
@@ -291,8 +291,12 @@ impl Writer {
             let mut encoder = zstd::Encoder::new(file, zstd::DEFAULT_COMPRESSION_LEVEL)?;
             // So that `zstd --test` finds a damaged copy, without Tidewater.
             encoder.include_checksum(true)?;
-            self.draft =
-                Some(Draft { first: self.next, epoch: record.header().epoch(), encoder, bytes: 0 });
+            self.draft = Some(PartialFile {
+                first: self.next,
+                epoch: record.header().epoch(),
+                encoder,
+                bytes: 0,
+            });
         }
         let (draft, mut frame) = (self.draft.as_mut().expect("it was just made"), Vec::new());
         put_frame(record, &mut frame);
@@ -301,7 +305,7 @@ impl Writer {
         Ok(draft.bytes)
     }
 
-    fn finish(&self, draft: Draft) -> io::Result<()> {
+    fn finish(&self, draft: PartialFile) -> io::Result<()> {
         let Listed { path, .. } =
             Listed::new(&self.folder, draft.first, self.next - 1, draft.epoch);
         let part = path.parent().expect("it is in a subfolder");

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tidewater_consensus::dag::Selection;
-use tidewater_consensus::{Draft, Graph, Orderer, Slot, Valid, Vertex};
+use tidewater_consensus::{Graph, Orderer, Slot, UnsignedVertex, Valid, Vertex};
 use tidewater_ledger::{State, rules};
 use tidewater_node::{Emulation, KeyFile, NodeConfig, save_genesis};
 use tidewater_transport::{Emulator, Event, Greeter, Mesh};
@@ -317,7 +317,7 @@ fn first_resume(chain: &Chain) -> Bytes {
         let below = (round > Round(1)).then(|| graph.cite(round - 1, &everyone, &mut Vec::new()));
         for author in committee.members() {
             let (slot, layers) = (Slot { round, author }, Vec::from_iter(below));
-            let draft = Draft { slot, layers, ..Draft::default() };
+            let draft = UnsignedVertex { slot, layers, ..UnsignedVertex::default() };
             let vertex = Vertex::sign(chain, &key(author.0), draft);
             graph.accept(&Valid::logged(vertex, chain).unwrap(), &[]).unwrap();
         }

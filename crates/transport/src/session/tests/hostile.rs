@@ -6,7 +6,7 @@ use super::*;
 /// A packet from validator 0, under the key `[secret; 32]`.
 fn packet(secret: u8, number: u64, ack: Ack, pieces: &[Piece<'_>]) -> Vec<u8> {
     let mut packet = Vec::new();
-    let mut draft = Draft::new(&mut packet, PACKET_BYTES);
+    let mut draft = PacketWriter::new(&mut packet, PACKET_BYTES);
     assert!(pieces.iter().all(|piece| draft.add(piece)));
     let preface = Preface { prompt: false, is_padded: false, ack, ack_delay: Duration::ZERO };
     draft.seal(&mut Key::new(&[secret; 32]), ValidatorId(0), number, preface);

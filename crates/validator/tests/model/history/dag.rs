@@ -6,7 +6,7 @@ use std::hash::{Hash, Hasher};
 use std::ops::{BitAnd, BitOr, BitOrAssign, Sub};
 use std::sync::Arc;
 
-use tidewater_consensus::{Citation, Draft, Hint, Layer, Slot, Valid, Vertex};
+use tidewater_consensus::{Citation, Hint, Layer, Slot, UnsignedVertex, Valid, Vertex};
 use tidewater_types::{Chain, Round, ValidatorId, ValidatorSet, Wire};
 
 use crate::bounded::{share, weight};
@@ -202,7 +202,13 @@ impl Dag {
         };
         let layers = (1..name.round()).rev().filter_map(layer).collect();
         let salt = [name.0, is_heavy.into(), 0, 0, 0, 0, 0, 0];
-        let draft = Draft { slot: name.slot(), salt, layers, convicts, ..Draft::default() };
+        let draft = UnsignedVertex {
+            slot: name.slot(),
+            salt,
+            layers,
+            convicts,
+            ..UnsignedVertex::default()
+        };
         let vertex = Vertex::decode(&[&draft.encode()[..], &[0; 64]].concat().into()).unwrap();
         let signed = Signed {
             valid: Valid::logged(vertex, chain).expect("its parents are well formed"),

@@ -8,7 +8,7 @@
 
 use self::bounded::Words;
 
-#[path = "../../../src/bounded"]
+#[path = "../../../src/dag/bounded"]
 pub mod bounded {
     mod light;
     mod region;
@@ -36,7 +36,7 @@ pub mod bounded {
     }
 }
 
-#[path = "../../../src/proposer"]
+#[path = "../../../src/dag/proposer"]
 pub mod proposer {
     mod parents;
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_consensus::{Draft, Graph, Layer, ParcelId, Slot, Valid, Vertex};
+use tidewater_consensus::{Graph, Layer, ParcelId, Slot, UnsignedVertex, Valid, Vertex};
 use tidewater_types::{Chain, Round, Signature, ValidatorId, Wire};
 
 /// Some of the model's parcels, or some of a round's vertices, as one bit for each.
@@ -72,13 +72,13 @@ impl Sketch {
             Layer { round, authors: authors.collect(), digest: Layer::digest_of(&digests) }
         };
         let round = Round(u64::from(self.rounds()) + 1);
-        let draft = Draft {
+        let draft = UnsignedVertex {
             slot: Slot { round, author: ValidatorId(plan.author as u16) },
             salt: salt.to_le_bytes(),
             layers: Vec::from_iter(self.0.last().map(layer)),
             acks: members(plan.acks).map(|at| parcels[at]).collect(),
             complaints: members(plan.complaints).map(|id| ValidatorId(id as u16)).collect(),
-            ..Draft::default()
+            ..UnsignedVertex::default()
         };
         Vertex::decode(&(draft, Signature([0; 64])).encode()).unwrap()
     }

@@ -7,7 +7,7 @@ use tidewater_consensus::Citation;
 use tidewater_ledger::{Block, State, reference};
 use tidewater_store::{Disk, Options, Retention, SimulatedDisk, initialise, open};
 use tidewater_types::{Domain, Height, HeightRecord, Round, ValidatorId, Versioned};
-use tidewater_validator::{CheckpointWrite, Memory, Record, Store, TwinCharge, Words};
+use tidewater_validator::{CheckpointWrite, EquivocationCharge, Memory, Record, Store, Words};
 
 use super::history::HISTORY;
 use super::pin_to_version;
@@ -59,7 +59,7 @@ fn data_folder() {
         store.log.append(Record::Said(Words { echoes, vouches: Vec::new() })).unwrap();
         for sender in [None, Some(ValidatorId(1))] {
             let twin = Citation::before(Round(1000));
-            store.log.append(Record::Charge(TwinCharge { twin, sender })).unwrap();
+            store.log.append(Record::Charge(EquivocationCharge { twin, sender })).unwrap();
         }
         for record in life {
             store.log.append(record.clone()).unwrap();

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use tidewater_consensus::legacy::AnyOrderer;
-use tidewater_consensus::{Commit, Draft, Graph, Layer, Orderer, Slot, Valid, Vertex};
+use tidewater_consensus::{Commit, Graph, Layer, Orderer, Slot, UnsignedVertex, Valid, Vertex};
 use tidewater_ledger::State;
 use tidewater_types::*;
 use tidewater_validator::{Execution, Hinted, Record};
@@ -94,7 +94,7 @@ impl History {
         let vertex = Vertex::sign(
             chain,
             &key,
-            Draft {
+            UnsignedVertex {
                 ticket: None,
                 notes: Vec::new(),
                 slot,

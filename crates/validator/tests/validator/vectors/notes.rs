@@ -1,13 +1,13 @@
 //! The notes in a vertex, which protocol 12 adds.
 
 use serde_json::json;
-use tidewater_consensus::{Draft, Slot, Valid, Vertex};
+use tidewater_consensus::{Slot, UnsignedVertex, Valid, Vertex};
 use tidewater_types::*;
 
 use super::{bytes, genesis, pin, validator_key};
 
 fn vertex(chain: &Chain, notes: &[Note]) -> Vertex {
-    let draft = Draft {
+    let draft = UnsignedVertex {
         slot: Slot { round: Round(1), author: ValidatorId(0) },
         timestamp: Timestamp(1_800_000_000_000),
         seen: Round(0),

@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use serde_json::json;
-use tidewater_consensus::{Draft, Equivocation, Graph, Layer, ParcelId, Slot, Valid, Vertex};
+use tidewater_consensus::{
+    Equivocation, Graph, Layer, ParcelId, Slot, UnsignedVertex, Valid, Vertex,
+};
 use tidewater_types::*;
 use tidewater_validator::{
     Answer, Chunk, Fetch, HeaderSignature, Hinted, Holdings, Item, Message, Parcel, Reply, Request,
@@ -32,7 +34,7 @@ fn vertex(chain: &Chain, round: u64, author: u16, parents: &[Vertex], acks: &[Pa
         authors: parents.iter().map(Vertex::author).collect(),
         digest: Layer::digest_of(&parents.iter().map(|one| one.digest().0).collect::<Vec<_>>()),
     };
-    let draft = Draft {
+    let draft = UnsignedVertex {
         ticket: None,
         notes: Vec::new(),
         slot: Slot { round: Round(round), author: ValidatorId(author) },
@@ -128,8 +130,11 @@ fn messages() {
     let held = Holdings::of(&accepted, &[Round(1)].into());
 
     let words = Words { echoes: vec![first.citation()], vouches: vec![graph[1].citation()] };
-    let twin =
-        Vertex::sign(&chain, &validator_key(0), Draft { salt: [9; 8], ..first.draft().clone() });
+    let twin = Vertex::sign(
+        &chain,
+        &validator_key(0),
+        UnsignedVertex { salt: [9; 8], ..first.draft().clone() },
+    );
 
     let messages = [
         ("proposal", Message::Proposal(Hinted { hints: vec![], vertex: graph[7].clone() })),

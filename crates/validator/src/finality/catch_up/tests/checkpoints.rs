@@ -31,7 +31,7 @@ fn one_that_was_away_for_ten_minutes_is_current_within_30_s_among_48_liars() {
         (scene.heights_per_s, scene.past.every) = (9, 1800);
         scene.past.load();
         scene.within_s(30, Scene::is_current, |asked| match usize::from(asked.peer) {
-            liar @ ..=48 => VICES[liar % VICES.len()].clone(),
+            liar @ ..=48 => SERVING_FAULTS[liar % SERVING_FAULTS.len()].clone(),
             _ => HONEST,
         });
         assert_eq!(scene.checkpoint_taken, (!is_archive).then_some(3600));
@@ -40,19 +40,19 @@ fn one_that_was_away_for_ten_minutes_is_current_within_30_s_among_48_liars() {
 
 #[test]
 fn a_checkpoint_takes_seconds_whatever_49_liars_do() {
-    for vice in &VICES {
-        pruned(150, |_, _| true).within_s(10, Scene::has_checkpoint, lying(49, vice));
+    for serving_fault in &SERVING_FAULTS {
+        pruned(150, |_, _| true).within_s(10, Scene::has_checkpoint, lying(49, serving_fault));
     }
 }
 
 /// The liars are the first to give the true record and manifest, so nothing is held against them.
 #[test]
 fn a_checkpoint_takes_seconds_though_49_liars_turn_bad_only_for_its_pieces() {
-    for vice in &VICES {
+    for serving_fault in &SERVING_FAULTS {
         pruned(150, |_, _| true).within_s(20, Scene::has_checkpoint, |asked| {
             match asked.first.item() {
                 _ if asked.peer > 49 => HONEST,
-                Item::Piece(..) => vice.clone(),
+                Item::Piece(..) => serving_fault.clone(),
                 _ => Act::Serve(0),
             }
         });
@@ -99,9 +99,9 @@ fn peers_that_finish_a_checkpoint_after_they_were_asked_for_it_are_asked_again()
 
 #[test]
 fn liars_get_no_long_turns_while_few_honest_peers_have_a_checkpoint() {
-    for vice in &VICES {
+    for serving_fault in &SERVING_FAULTS {
         let mut scene = pruned(150, |peer, _| peer <= 54);
-        scene.within_s(200, Scene::has_checkpoint, lying(49, vice));
+        scene.within_s(200, Scene::has_checkpoint, lying(49, serving_fault));
         assert_eq!(scene.wasted_downloads, 0);
     }
 }
@@ -135,17 +135,21 @@ fn heights_that_a_liar_drips_do_not_put_off_a_checkpoint() {
 #[test]
 #[ignore = "slow, so .ci/rust runs it"]
 fn a_checkpoint_that_only_liars_hold_does_not_hold_up_the_heights() {
-    for vice in &VICES {
+    for serving_fault in &SERVING_FAULTS {
         let mut scene = Scene::among(150, 1064);
         scene.past.every = 1000;
         scene.past.load();
         scene.holds = Box::new(|peer, item, _| peer <= 49 || matches!(item, Item::Record(_)));
         scene.within_s(40, Scene::is_current, |asked| match asked.first.item() {
             Item::Piece(_, 313) if asked.peer <= 49 => Act::Stall,
-            Item::Piece(..) if asked.peer <= 49 => vice.clone(),
+            Item::Piece(..) if asked.peer <= 49 => serving_fault.clone(),
             _ => HONEST,
         });
-        assert_eq!((scene.checkpoint_taken, scene.wasted_downloads), (None, 1), "{vice:?}");
+        assert_eq!(
+            (scene.checkpoint_taken, scene.wasted_downloads),
+            (None, 1),
+            "{serving_fault:?}"
+        );
     }
 }
 
@@ -181,10 +185,12 @@ fn a_checkpoint_of_the_very_next_height_is_a_way_past_that_height() {
 #[test]
 #[ignore = "slow, so .ci/rust runs it"]
 fn the_certificate_of_a_checkpoint_that_is_already_ordered_comes_first() {
-    for (vice, last_holder) in VICES.iter().flat_map(|vice| [(vice, 149), (vice, 50)]) {
+    for (serving_fault, last_holder) in
+        SERVING_FAULTS.iter().flat_map(|serving_fault| [(serving_fault, 149), (serving_fault, 50)])
+    {
         let mut scene = pruned(150, move |peer, _| (50..=last_holder).contains(&peer));
         (scene.at.tip, scene.at.ordered) = (Some(scene.past.header(AT - 30)), Height(AT));
-        scene.within_s(30, |it| it.catch_up.certificate.is_some(), lying(49, vice));
+        scene.within_s(30, |it| it.catch_up.certificate.is_some(), lying(49, serving_fault));
         assert_eq!(scene.catch_up.take_certificate().unwrap().header.height, Height(AT));
         assert!(!scene.is_restoring);
     }
@@ -193,10 +199,11 @@ fn the_certificate_of_a_checkpoint_that_is_already_ordered_comes_first() {
 /// Several more are named meanwhile.
 #[test]
 fn liars_cannot_take_a_validator_from_a_checkpoint_that_the_honest_hold() {
-    for vice in &VICES {
+    for serving_fault in &SERVING_FAULTS {
         let mut scene = pruned(7, |_, _| true);
         (scene.heights_per_s, scene.past.pieces) = (2000, 60);
-        let slowly = |it: Asked| if it.peer <= 2 { vice.clone() } else { Act::Serve(5000) };
+        let slowly =
+            |it: Asked| if it.peer <= 2 { serving_fault.clone() } else { Act::Serve(5000) };
         scene.within_s(100, Scene::has_checkpoint, slowly);
         assert_eq!((scene.checkpoint_taken, scene.wasted_downloads), (Some(AT), 0));
     }
@@ -216,7 +223,9 @@ fn a_checkpoint_that_the_honest_have_removed_makes_way_for_the_next() {
 /// for this validator, so no later one will come. The liars hold them all but for one piece.
 #[test]
 fn an_earlier_checkpoint_is_found_if_the_honest_have_skipped_those_that_are_named() {
-    for (vice, skipped) in VICES.iter().flat_map(|vice| [(vice, 1), (vice, 10)]) {
+    for (serving_fault, skipped) in
+        SERVING_FAULTS.iter().flat_map(|serving_fault| [(serving_fault, 1), (serving_fault, 10)])
+    {
         let mut scene = Scene::among(7, 100 * (1 + skipped) + 64);
         (scene.past.every, scene.past.pieces) = (100, 3);
         scene.holds = Box::new(|peer, item, _| match item {
@@ -224,7 +233,7 @@ fn an_earlier_checkpoint_is_found_if_the_honest_have_skipped_those_that_are_name
             Item::Piece(_, 2) if peer <= 2 => false,
             _ => peer <= 2 || item.height() == Height(100),
         });
-        scene.within_s(20 * skipped, Scene::has_checkpoint, lying(2, vice));
+        scene.within_s(20 * skipped, Scene::has_checkpoint, lying(2, serving_fault));
     }
 }
 
@@ -268,13 +277,13 @@ fn pieces_do_not_come_in_more_than_one_reply() {
 /// The liars are always the first to say that they hold one. Each may waste one turn.
 #[test]
 fn pieces_that_are_too_long_for_a_reply_come_in_slices() {
-    for vice in &VICES {
+    for serving_fault in &SERVING_FAULTS {
         let mut scene = pruned(10, |_, _| true);
         scene.past.pieces = 6;
         scene.past.fill_pieces(5 << 20);
         scene.within_s(25, Scene::has_checkpoint, |asked| match asked.first {
             _ if asked.peer > 3 => HONEST,
-            Chunk::Slice(..) => vice.clone(),
+            Chunk::Slice(..) => serving_fault.clone(),
             _ => Act::Serve(0),
         });
     }

@@ -45,7 +45,7 @@ enum Act {
 }
 
 const HONEST: Act = Act::Serve(ROUND_TRIP_MS);
-const VICES: [Act; 7] = [
+const SERVING_FAULTS: [Act; 7] = [
     Act::Drip(LAST_MOMENT_MS),
     Act::Drip(0),
     Act::Falsify(LAST_MOMENT_MS),
@@ -303,9 +303,9 @@ impl Scene {
     }
 }
 
-/// The first `liars` peers have this `vice`. They are neighbours, so they are met all in a row.
-fn lying(liars: u16, vice: &Act) -> impl Fn(Asked) -> Act {
-    move |asked| if asked.peer <= liars { vice.clone() } else { HONEST }
+/// The first `liars` peers have this `serving_fault`. They are neighbours, so they are met all in a row.
+fn lying(liars: u16, serving_fault: &Act) -> impl Fn(Asked) -> Act {
+    move |asked| if asked.peer <= liars { serving_fault.clone() } else { HONEST }
 }
 
 /// The smallest part of a request that gets a true answer with some bytes.
