@@ -1,6 +1,6 @@
 # How each liar and pest works
 
-[The lab's reference](../../docs/reference/lab.md) gives each in a line. This page has their tactics, and why each was written.
+[The last section](#every-behaviour-in-a-line) gives each in a line. The rest of this page has their tactics, and why each was written.
 
 Each behaviour names an intent, and is [aimed again](../decisions/037-aiming-the-liars-again.md) when the
 protocol changes. These eight tamper with what an honest validator says.
@@ -207,3 +207,37 @@ shows them in `protocol`. If that is not enough, it says how much it needs and e
 several machines it never changes the intervals, since all must agree: give `--protocol-set`. The
 forecast knows nothing of what liars will add, or of a machine so busy that the 32 rounds which are not yet
 collected outlast an interval.
+
+## Every behaviour in a line
+
+[The lab's reference](../../docs/reference/lab.md#liars-and-pests) has the first eight. These attack the ordering:
+
+| `behaviour` | The liars |
+| --- | --- |
+| `hoard`, `burden` | Make one honest validator the only source of heavy history, in bursts or every round. |
+| `poison` | Send falsely signed vertices, to waste CPU. |
+| `clique` | Cite each other and no honest leader. |
+| `drag` | Also deliver their anchors and votes at the last moment. |
+| `unseat` | Also make honest leaders late, to replace them. |
+| `split` | Also leave their own anchors undecided. |
+| `smother`, `orphan` | Convince standbys that a lost batch is being carried. |
+| `stuff-bytes`, `stuff-signatures` | Replay the largest, or smallest, valid batches. |
+| `false-parcels` | Send and acknowledge invalid parcels. |
+| `withhold-parcels` | Get parcels ordered and then refuse to serve them. |
+| `twin-parcels` | Get honest standbys charged for copies. |
+| `endless-parcels`, `false-acks` | Swell vertices with light or invented parcels. |
+| `slander` | Accuse every honest validator. |
+| `smuggle`, `smuggle-twins`, `leapfrog` | Offer more hidden history than may be cited. Allow 15 seconds. |
+| `brim`, `brim-twins`, `trickle` | Offer just as much as may be cited. |
+| `bare-quorum`, `bare-quorum-twins`, `bare-quorum-trees` | Have a minimal quorum vouch for heavy history, which the rest must fetch. |
+| `whisper`, `decoy`, `stack` | Do so with one honest validator as the source. |
+| `launder` | Do so while making honest peers relay equivocations. |
+| `babble`, `far-ahead`, `glut` | Fill memory with invented votes, vertices or acknowledgements. |
+| `frame`, `spoil`, `seesaw` | Make one needed honest vote look late, slow or too heavy. |
+| `outrun`, `estrange` | Let only some honest validators order a height. |
+| `outlast`, `dribble` | Stall the chain after a validator's absence, or keep that validator behind. |
+| `cordon` | Leave every third leader's slot undecided. |
+| `wedge` | Leave two honest validators one parent short of a quorum. |
+| `usurp`, `usurp-dangling` | Leave every slot that they lead undecided, and use up every wait. The second also fakes vertices that are on their way. |
+| `hollow` | Show anchors of which a parent stays hidden. |
+| `false-ready`, `old-keys`, `omit` | Attack a change of epoch. The last never say `ready`, and keep one honest validator's note out of their anchors. |

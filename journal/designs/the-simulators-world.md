@@ -173,3 +173,16 @@ that fail first.
 copy of the last commit, and runs what the patch names, which is a test or a sweep of some seeds.
 `scripts/cargo-mutants.sh` plants faults blindly, and [the journal](../reviews/tests-that-notice.md) has
 those that survive.
+
+## The keys of `measure` in a line each
+
+`epochs` makes five changes of epoch, which its `tally` counts, and mixes with others, as in `epochs+split`.
+
+| Key | Meaning |
+| --- | --- |
+| `cycle_ms`, `last_cycle_ms`, `small_cycle_ms` | Cycle times: overall, at the end, and for small venues. |
+| `burst_ms`, `beside_burst_ms` | As in a real run, for `giant` and `auction`. The burst is due a second after the faulty begin, as in `giant+censor`. |
+| `carried_ms`, `wait_ms`, `round_ms`, `catch_up_ms` | The time to route a cycle, certify a batch, complete a round, and catch up. |
+| `committed_per_s`, `unanswered`, `duplicate_share`, `dropped_share` | Throughput and wasted work. |
+| `peak_mb`, `busiest_cores` | The worst honest validator's memory and ordering CPU. |
+| `sent_mbit`, `sent_messages`, `signatures_checked` | The mean honest validator's work each second. |
