@@ -3,7 +3,7 @@
 This is the page as it then stood, so its open bugs are those of that time. [The latest](the-check-at-a7e4c72.md) is in the documents.
 
 Someone who wrote none of Tidewater's code ran every validator as its own process, recorded what clients sent and got back while validators failed under load,
-and held the record against [the 62 promises](../../check/FROZEN.md) that the project made at `34ef07c`. It is not a third party's audit.
+and held the record against [the 62 promises](the-promises-at-34ef07c.md) that the project made at `34ef07c`. It is not a third party's audit.
 
 **47 promises were kept, 2 broken, and 13 not checked.** "Kept" means only that these runs did not break it. 13 of those that it did not break have an open bug all the same,
 which the project's own tests show. Those promises are not wholly kept: see [the known issues](../../docs/known-issues.md).

@@ -1,7 +1,7 @@
 # The independent check at 1f2b2c7a
 
 Someone who wrote none of Tidewater's code ran 4 to 13 validators as real processes, recorded what clients sent and got back while validators failed under load, and held the record against
-[the 62 promises](../../check/FROZEN.md) and those that have been made since [the check at `a7e4c72`](the-check-at-a7e4c72.md). All runs were on the default protocol, with no preview. It is not a third party's audit.
+[the 62 promises](the-promises-at-34ef07c.md) and those that have been made since [the check at `a7e4c72`](the-check-at-a7e4c72.md). All runs were on the default protocol, with no preview. It is not a third party's audit.
 
 **Of the 62, 48 were kept, 6 were broken and 8 were not tried.** The broken ones are P7, P9, P10, P21, P27 and P32, each in a way that [the README](../../docs/known-issues.md) already admits.
 "Kept" means only that these runs did not break it. Known issues and limits break 9 of those in other tests: P3, P6, P30, P31, P34, P43, P45, P56 and P60.

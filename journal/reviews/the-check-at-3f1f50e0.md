@@ -1,7 +1,7 @@
 # The independent check at 3f1f50e0
 
 Someone who wrote none of Tidewater's code ran 4 to 10 validators of protocol 10 as real processes, recorded what clients sent and got back while validators failed under load, and held the record against
-[the 62 promises](../../check/FROZEN.md) and those made since [the check at `1f2b2c7a`](the-check-at-1f2b2c7a.md). No run had a preview. It is not a third party's audit.
+[the 62 promises](the-promises-at-34ef07c.md) and those made since [the check at `1f2b2c7a`](the-check-at-1f2b2c7a.md). No run had a preview. It is not a third party's audit.
 
 **Of the 62, 49 were kept, 5 were broken and 8 were not tried.** P7, P9, P10 and P27 are still broken, each by [a stated limit](../../docs/known-issues.md). P21 and P32 now hold. P52 was newly broken.
 "Kept" means only that these runs did not break it. [Known issues](../../docs/known-issues.md) break some of those in other tests, among them P3, P6, P30 to P32, P34 and P43.

@@ -1,7 +1,7 @@
 # The independent check at 97e22ac3
 
 Someone who wrote none of Tidewater's code ran real processes, mostly 4 or 7 validators, recorded what clients sent and got back while validators failed under load, and held the record against
-[the 62 promises](../../check/FROZEN.md) and those made since [the check at `3f1f50e0`](the-check-at-3f1f50e0.md). It is not a third party's audit.
+[the 62 promises](the-promises-at-34ef07c.md) and those made since [the check at `3f1f50e0`](the-check-at-3f1f50e0.md). It is not a third party's audit.
 
 **Of the 62, 48 were kept, 5 were broken and 9 were not tried.** P7, P9 and P10 are still broken by [a stated limit](../../docs/known-issues.md). P36 was newly broken, and so was P33, with the preview `core`.
 Four newer promises broke too. [The findings](#the-findings) are below. With at most `f` faults, no run undid a receipt or paid twice.

@@ -3,7 +3,7 @@
 This is the check of `a7e4c72`. [A later one](the-check-at-1f2b2c7a.md) had 4 to 13 validators.
 
 Someone who wrote none of Tidewater's code ran every validator as its own process, recorded what clients sent and got back while validators failed under load,
-and held the record against [the 62 promises](../../check/FROZEN.md) that the project made at `34ef07c`. It is not a third party's audit.
+and held the record against [the 62 promises](the-promises-at-34ef07c.md) that the project made at `34ef07c`. It is not a third party's audit.
 
 **In the last check 54 promises were kept and 8 were broken.** The broken ones are P2, P3, P6, P7, P9, P10, P21 and P32, and each is [a known issue](../../docs/known-issues.md). P3 and P32 broke on a starved machine.
 "Kept" means only that these runs did not break it. **Open bugs break 10 of those in the project's own tests:** P27, P30, P31, P34, P42, P43, P45, P48, P56 and P60.

@@ -1,7 +1,7 @@
 # The last independent check
 
 Someone who wrote none of Tidewater's code ran the default chain as real processes, at 4 to 13 validators and at 150, recorded what clients sent and got back while validators failed under load, and held the record against
-[the 62 promises](../../check/FROZEN.md) and the newer ones. It follows [the check at `97e22ac3`](the-check-at-97e22ac3.md), and is not a third party's audit.
+[the 62 promises](the-promises-at-34ef07c.md) and the newer ones. It follows [the check at `97e22ac3`](the-check-at-97e22ac3.md), and is not a third party's audit.
 
 **Of the 62, 51 were kept, 3 were broken and 8 were not tried.** P7, P9 and P10 are still broken by [a stated limit](../../docs/known-issues.md#limits): old images of more than `f` disks.
 One other run failed, also with more than `f` old images: [finding 1](#the-findings). With at most `f` faults, no run undid a receipt or paid twice.
