@@ -48,7 +48,7 @@ pub enum Map {
 }
 
 impl Links {
-    /// The `internet` profile of `docs/design/storage-and-links.md`.
+    /// The `internet` profile of `docs/reference/lab.md`.
     pub const INTERNET: Self = Self {
         map: Map::World,
         loss: 0.001,

@@ -1,7 +1,7 @@
 //! The network that a test chain's transport imitates, between each session and its socket.
 //!
 //! It acts on sealed packets, so loss recovery and congestion control meet it as they would the
-//! real thing. `docs/design/storage-and-links.md` says what it leaves out.
+//! real thing. `docs/reference/lab.md` says what it leaves out.
 
 use std::collections::VecDeque;
 use std::fs;

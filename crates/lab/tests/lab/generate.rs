@@ -1,4 +1,4 @@
-//! The named workloads are what `docs/reference/lab.md` says they are, as the serial reference sees
+//! The named workloads are what `generate --help` says they are, as the serial reference sees
 //! them.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
