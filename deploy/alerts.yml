@@ -48,7 +48,7 @@ groups:
       - alert: BatchesNotCommitted
         expr: avg_over_time(tidewater_queue_stalled_seconds[2m]) > 5
         labels: { severity: page }
-        annotations: { summary: It accepts batches and none is ordered., runbook: recovering.md#batches-that-do-not-commit }
+        annotations: { summary: It accepts batches and none is ordered., runbook: troubleshooting.md#batches-that-do-not-commit }
 
       - alert: ValidatorBehind
         expr: tidewater_network_height - tidewater_certified_height > 64
@@ -88,7 +88,7 @@ groups:
       - alert: PeerOfAnotherVersion
         expr: tidewater_peers_incompatible > 0
         labels: { severity: warning }
-        annotations: { summary: "{{ $value }} peers are refused. See /v1/status.", runbook: running.md#versions }
+        annotations: { summary: "{{ $value }} peers are refused. See /v1/status.", runbook: upgrading.md#versions }
 
       - alert: PeerConvicted
         expr: tidewater_peers_convicted > 0
