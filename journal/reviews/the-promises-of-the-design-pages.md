@@ -8,6 +8,7 @@ The last column names the one page and heading that now holds each. These things
 
 - The page on epochs said that waiting slices are let go at a change, and the protocol's page that they are kept. The code keeps them.
 - The page on time said that only a hold moves a pledge's end. By the ledger's rules a halt and a freeze do too, and it now says so.
+- The page on privacy said that `strangers_may_read = true` shows a stranger everything. An independent test found that it does so only on a test chain.
 - The ledger's table of orders lacked `auditors`. The rules of a hand-over did not say which of them apply to an online one.
 - Tuning and corner cases that no user relies on went to [the finer rules](../designs/the-finer-rules.md), the later liars to
   [their own page](../designs/how-each-liar-works.md#every-behaviour-in-a-line), and `measure`'s further keys to
