@@ -40,4 +40,5 @@ done
 
 north="--key north/venue.key --journal north.journal"
 south="--key south/venue.key --journal south.journal"
-pay() { tidewater submit - "$@" --json | jq -e '.failures == []'; }
+# Passes only if the cycle on standard input has committed, and none of its lines failed.
+pay() { tidewater submit - "$@" --json > answer.json && jq -e '.failures == []' answer.json; }

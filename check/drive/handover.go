@@ -13,7 +13,7 @@ import (
 	"tidewater/check/wire"
 )
 
-// drainFor is how long docs/operators/recovering.md has the operators wait after the venues have
+// drainFor is how long docs/operators/upgrading.md has the operators wait after the venues have
 // stopped.
 const drainFor = 10 * time.Second
 

@@ -1,4 +1,4 @@
-"""A chain that is founded from another's export, as docs/operators/starting.md shows."""
+"""A chain that is founded from another's export, as docs/operators/restarting.md shows."""
 
 import shutil
 import time

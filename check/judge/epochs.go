@@ -37,7 +37,7 @@ func (t *trial) follow() {
 }
 
 // mayLose says whether the operators chose to give up receipts of an epoch, said so in the open, and
-// had too few disks left to keep them: see docs/operators/recovering.md.
+// had too few disks left to keep them: see docs/operators/restarting.md.
 func (t *trial) mayLose(epoch uint64) bool {
 	return epoch < uint64(len(t.endings)) && t.endings[epoch].HandOver == record.GivingUp &&
 		t.verifier.HandOvers()[epoch].GivesUp && t.lostOrLying(t.endings[epoch].From) > t.Genesis.MaxFaulty()+1

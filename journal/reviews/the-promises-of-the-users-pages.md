@@ -16,6 +16,9 @@ changed beside the wording:
 - The examples' set-up, and the checks of the members' rehearsal, moved to `scripts/rehearsal-venues.sh` and `scripts/rehearsal-members.sh`.
   The pages source them, so CI still runs them.
 
+The README and these pages under `docs/` went from about 32,000 words to 22,100, by `wc -w`, of which 4,400 are examples and markup. The aim
+was 17,000. What is left is nearly all promises and steps, so the list was put before that figure.
+
 ## `README.md`
 
 | Id | Promise | Now in |
