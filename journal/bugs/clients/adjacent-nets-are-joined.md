@@ -1,7 +1,7 @@
 # A file of 65 small nets was refused
 
 **State:** mended
-**Cost:** Adjacent `net` lines no longer cover each other's trades.
+**Cost:** Adjacent `net` lines cover each other's trades only if they commit in one height, in an ordered cycle.
 
 ## How it showed
 An independent test submitted 5 kB, and was told that it was over 20 MiB.
