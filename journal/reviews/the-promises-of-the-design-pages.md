@@ -22,7 +22,7 @@ The last column names the one page and heading that now holds each. These things
 | --- | --- | --- |
 | D1 | Up to `f = ⌊(n−1)/3⌋` validators may crash or lie. A quorum is `n − f`. The network is partially synchronous. | [protocol.md: The model](../../docs/design/protocol.md#the-model) |
 | D2 | Each committed anchor makes one height, and `f + 1` signatures on its header make a receipt. | [protocol.md: How a batch commits](../../docs/design/protocol.md#how-a-batch-commits) |
-| D3 | A vertex cites a quorum of the previous round, at most one parent by each author, and holds no transactions. | [protocol.md: The graph](../../docs/design/protocol.md#the-graph) |
+| D3 | A vertex cites a quorum of the previous round, at most one parent by each author, and holds no transactions. | [protocol.md: The graph](../../docs/design/protocol.md#the-graph), [protocol.md#how-a-batch-commits](../../docs/design/protocol.md#how-a-batch-commits) |
 | D4 | Two vertices for one slot may both enter the graph. | [protocol.md: The graph](../../docs/design/protocol.md#the-graph) |
 | D5 | At most one parcel is ordered for each carrier and round. | [protocol.md: Data](../../docs/design/protocol.md#data) |
 | D6 | A standby carries a batch if no parcel of it appears or too few acknowledge it. It waits up to eight times as long while the committee lags. | [protocol.md: Data](../../docs/design/protocol.md#data) |
@@ -48,7 +48,7 @@ The last column names the one page and heading that now holds each. These things
 | D26 | A vertex's non-public history is at most 12.5 kB and eight vertices for each author. Reliable broadcast makes more of it public. | [protocol.md: Bounding what liars can cost](../../docs/design/protocol.md#bounding-what-liars-can-cost) |
 | D27 | An equivocator is proved to all, and for 1,024 to 2,048 rounds is not waited for. | [protocol.md: Bounding what liars can cost](../../docs/design/protocol.md#bounding-what-liars-can-cost) |
 | D28 | Liars can leave at most 612 kB with one honest validator alone. Each peer has budgets. Safety needs none of this. | [protocol.md: Bounding what liars can cost](../../docs/design/protocol.md#bounding-what-liars-can-cost) |
-| D29 | A duplicate batch is dropped. A header holds the roots, the time and the previous digest. | [protocol.md: Results](../../docs/design/protocol.md#results) |
+| D29 | A duplicate batch is dropped. A header holds the roots, the time and the previous digest. | [protocol.md: Results](../../docs/design/protocol.md#results), [protocol.md#how-an-id-is-paid-once](../../docs/design/protocol.md#how-an-id-is-paid-once) |
 | D30 | `f + 1` signatures certify a header and its ancestors. A validator whose own header differs halts. | [protocol.md: Results](../../docs/design/protocol.md#results) |
 | D31 | At a start a validator signs nothing until a quorum has answered, and gives the rest 2 s, or ten minutes after a long outage. | [protocol.md: Recovery](../../docs/design/protocol.md#recovery) |
 | D32 | With an empty, copied or damaged disk it hears from `n − f − 1` others, at least `2f + 1`, and resumes two rounds above them. | [protocol.md: Recovery](../../docs/design/protocol.md#recovery) |
@@ -120,7 +120,7 @@ The last column names the one page and heading that now holds each. These things
 | D83 | The table of what a venue gets from each source. | [privacy.md: What a venue can read](../../docs/design/privacy.md#what-a-venue-can-read) |
 | D84 | A read key and an administrator read as the venue. A suspended key reads only its used nonces and what is public. | [privacy.md: What a venue can read](../../docs/design/privacy.md#what-a-venue-can-read) |
 | D85 | Every header commits to each venue's view, so no line can be omitted. Views have no body or nonce of another's transaction. | [privacy.md: What a venue can read](../../docs/design/privacy.md#what-a-venue-can-read) |
-| D86 | A payee proves a payment by its exported history, which shows its other lines too. | [privacy.md: What a venue can read](../../docs/design/privacy.md#what-a-venue-can-read) |
+| D86 | A payee proves a payment by its exported history, which shows its other lines too. | [books.md#proving-a-payment](../../docs/venues/books.md#proving-a-payment) |
 | D87 | A proved read takes one commit, and a stalled chain answers none. The sizes and rates of questions. | [privacy.md: What a venue can read](../../docs/design/privacy.md#what-a-venue-can-read) |
 | D88 | A directory learns only your own accounts' decimals. A cosigner cannot see another's withdrawal. | [privacy.md: What a venue can read](../../docs/design/privacy.md#what-a-venue-can-read) |
 | D89 | A payment fails first for what its signers could read, and otherwise as `declined`. Hidden facts leak only through a payment that could have succeeded. | [privacy.md: Failures](../../docs/design/privacy.md#failures) |
@@ -130,7 +130,7 @@ The last column names the one page and heading that now holds each. These things
 | D93 | Disclosed to a declined payer, to cosigners, to a funder's keeper and to a payee: the four lists. One unit stays drawn. | [privacy.md: What is disclosed](../../docs/design/privacy.md#what-is-disclosed) |
 | D94 | Disclosed to all: timing, members, decrees, supplies, halts, issuers, load, and all from before the chain was private. The assembler sees the opening balances. | [privacy.md: What is disclosed](../../docs/design/privacy.md#what-is-disclosed) |
 | D95 | `setup` writes `strangers_may_read = false`. What a stranger reads without that line, or with `true`. | [privacy.md: Setting one up](../../docs/design/privacy.md#setting-one-up) |
-| D96 | The genesis has only supplies and digests. Who gets each file of `openings`, and which commands take it. | [privacy.md: Setting one up](../../docs/design/privacy.md#setting-one-up) |
+| D96 | The genesis has only supplies and digests. Who gets each file of `openings`, and which commands take it. | [starting.md#the-ceremony](../../docs/operators/starting.md#the-ceremony) |
 | D97 | `accounts.csv` has a salt and replaces your file, so each `assemble` gives another chain id. | [privacy.md: Setting one up](../../docs/design/privacy.md#setting-one-up) |
 | D98 | An auditor reads all and moves nothing. A new private chain needs one. A decree or hand-over replaces up to 255, or makes a chain private for good. | [privacy.md: Setting one up](../../docs/design/privacy.md#setting-one-up) |
 | D99 | Views cost about as much as execution, which `views_ns` reports. | [privacy.md: Setting one up](../../docs/design/privacy.md#setting-one-up) |
@@ -186,10 +186,10 @@ The last column names the one page and heading that now holds each. These things
 | D134 | A setback or a hand-over expires every open deadline. A pledge outlives a setback, and a lapsed one is cleared. | [time.md: How a height gets its time](../../docs/design/time.md#how-a-height-gets-its-time) |
 | D135 | A batch or decree with a deadline needs a majority's timely acknowledgements, or later `f + 1` confirmations, and runs first in its height. | [time.md: Deadlines in a stall](../../docs/design/time.md#deadlines-in-a-stall) |
 | D136 | Any other parcel needs half of all validators, or about three rounds more. | [time.md: Deadlines in a stall](../../docs/design/time.md#deadlines-in-a-stall) |
-| D137 | A draft that came in time stays undecided in a stall, and liars may choose its outcome. | [time.md: Limits](../../docs/design/time.md#limits) |
+| D137 | A draft that came in time stays undecided in a stall, and liars may choose its outcome. | [known-issues.md#limits](../../docs/known-issues.md#limits) |
 | D138 | A batch may expire waiting for a majority's clocks. Among four with one down, one fast clock can cause that. | [time.md: Limits](../../docs/design/time.md#limits) |
 | D139 | With over `f` slow clocks or liars, a batch with no deadline can find an ended pledge in force. | [time.md: Limits](../../docs/design/time.md#limits) |
-| D140 | If most clocks are slow, a batch can settle late. | [time.md: Limits](../../docs/design/time.md#limits) |
+| D140 | If most clocks are slow, a batch can settle late. | [known-issues.md#limits](../../docs/known-issues.md#limits) |
 | D141 | A full height can postpone a draft, which a withdrawal may then overtake. | [time.md: Limits](../../docs/design/time.md#limits) |
 
 ## docs/testing.md

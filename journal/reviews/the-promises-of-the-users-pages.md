@@ -216,7 +216,7 @@ was 17,000. What is left is nearly all promises and steps, so the list was put b
 | U166 | A standby instance needs only the key. A different file is `id_reused`, and `paid --cycle` lists the rest by whole transactions, once the id has ended. | [venues/settling.md#two-instances](../../docs/venues/settling.md#two-instances) |
 | U167 | One net holds 100,000 trades, or 20 MiB in 64 slices, which commit together. | [venues/netting.md#limits-of-netting](../../docs/venues/netting.md#limits-of-netting) |
 | U168 | A larger cycle is refused before signing, unless netted in parts, with what that costs. A repeat needs no flag. | [venues/netting.md#limits-of-netting](../../docs/venues/netting.md#limits-of-netting) |
-| U169 | Validators keep 40 MiB of slices, while one comes every 512 heights. A slow net waits for at most one of each other venue's, up to 96. | [venues/netting.md#limits-of-netting](../../docs/venues/netting.md#limits-of-netting) |
+| U169 | Validators keep 40 MiB of slices, while one comes every 512 heights. A slow net waits for at most one of each other venue's, up to 96. | [venues/netting.md#limits-of-netting](../../docs/venues/netting.md#limits-of-netting), [protocol.md#batches-that-wait](../../docs/design/protocol.md#batches-that-wait) |
 | U170 | A saved receipt reveals its whole slice. | [venues/books.md#proving-a-payment](../../docs/venues/books.md#proving-a-payment) |
 | U171 | In a co-signed net you can pay more than your net position. | [venues/trading.md#before-you-co-sign](../../docs/venues/trading.md#before-you-co-sign) |
 | U172 | A capped mandate limits only the net debit. | [venues/trading.md#a-standing-limit](../../docs/venues/trading.md#a-standing-limit) |
@@ -431,9 +431,9 @@ was 17,000. What is left is nearly all promises and steps, so the list was put b
 | U316 | A killed, paused or cut-off validator catches up by itself. | [operators/recovering.md#recovering](../../docs/operators/recovering.md#recovering) |
 | U317 | After a lost disk a validator signs only in rounds that it cannot have signed. `setup` refuses a contradictory flag. | [operators/recovering.md#a-lost-disk](../../docs/operators/recovering.md#a-lost-disk) |
 | U318 | An archive with gaps fails `/health` but votes. What `history restore` does and refuses. | [operators/recovering.md#an-archives-history](../../docs/operators/recovering.md#an-archives-history) |
-| U319 | Copies and Btrfs snapshots are noticed, and exact images are not. Validators sign nothing until they hold a receipt that they were shown. | [operators/recovering.md#an-old-backup](../../docs/operators/recovering.md#an-old-backup) |
+| U319 | Copies and Btrfs snapshots are noticed, and exact images are not. Validators sign nothing until they hold a receipt that they were shown. | [operators/recovering.md#an-old-backup](../../docs/operators/recovering.md#an-old-backup), [storage-and-links.md#noticing-an-old-copy](../../docs/design/storage-and-links.md#noticing-an-old-copy) |
 | U320 | After a long outage a start waits ten minutes, or until `f + 1` operators send SIGUSR1. | [operators/recovering.md#after-a-long-outage](../../docs/operators/recovering.md#after-a-long-outage) |
-| U321 | A full disk stops a validator safely. Which files may be deleted, and what is always kept. | [operators/recovering.md#a-full-disk](../../docs/operators/recovering.md#a-full-disk) |
+| U321 | A full disk stops a validator safely. Which files may be deleted, and what is always kept. | [operators/recovering.md#a-full-disk](../../docs/operators/recovering.md#a-full-disk), [storage-and-links.md#retention](../../docs/design/storage-and-links.md#retention) |
 | U322 | A frozen disk is named, counts among the `f`, and the validator goes on by itself. | [operators/recovering.md#a-frozen-disk](../../docs/operators/recovering.md#a-frozen-disk) |
 | U323 | A stall loses nothing. Its six causes, and the two settings that end one. | [operators/recovering.md#a-stalled-chain](../../docs/operators/recovering.md#a-stalled-chain) |
 | U324 | `/health` fails after batches wait 10 s. Venues route around that. Paths must carry 390 bytes of UDP. | [operators/troubleshooting.md#batches-that-do-not-commit](../../docs/operators/troubleshooting.md#batches-that-do-not-commit) |
