@@ -8,6 +8,8 @@
 //! 5. Once a quorum has, the council signs: [`Proposal::approve`] again.
 //! 6. Each validator converts its folder: [`StoppedValidator::apply`].
 //!
+//! `stopped_validator/stage.rs` draws the stages through which these steps take a folder.
+//!
 //! The newest heights are in no log, so step 2 makes them again from the reports' graphs, and
 //! step 4 certifies them: see [`Rebuilt`].
 //!

@@ -1,5 +1,8 @@
 //! One validator's part in a hand-over: reporting on its folder, signing, and converting.
 //!
+//! [`stage`] says which of those a folder may do, [`judge`] whether it signs a plan, and [`convert`]
+//! how it enters the new epoch.
+//!
 //! Invariants:
 //! - A signature exists only once the folder is durably sealed for that plan. So a validator signs
 //!   nothing more in the epoch that it ends, and no other plan unless a council picks among them.
@@ -8,24 +11,25 @@
 //! - If it does, its signer holds no payment that it leaves out, beyond a height that the operator
 //!   has named.
 
+mod convert;
 mod judge;
 mod place;
+mod stage;
 
 use std::sync::Arc;
 
 use tidewater_ledger::{Gathering, State};
-use tidewater_store::{AtBase, Choice, Conversion, Disk, Options, Replayed, Stopped, StoreError};
+use tidewater_store::{Disk, Options, Replayed, Stopped, StoreError};
 use tidewater_types::{Chain, Header, Height, HeightRecord, Plan, SecretKey};
 use tidewater_validator::{Execution, UnloggedGraph};
 
-use self::place::{Kept, logged_and_left_out, shown_and_left_out};
+pub use self::convert::{Applied, Consent};
+use self::judge::Verdict;
+use self::place::Kept;
+use self::stage::{Stage, Step};
 use crate::proposal::merge;
 use crate::rebuilt::execute;
 use crate::{FirstHand, Heights, Landmarks, Proposal, Refusal, Report, Room, Snapshot};
-
-/// A validator syncs its log in every round, so it has served reads at about two heights that its
-/// log lacks. This allows for a slow disk.
-const UNLOGGED_HEIGHTS: u64 = 8;
 
 /// A ledger, the heights that it took from a plan, and whether it began as the folder's own.
 type Reached = (Replayed<Execution>, Vec<Arc<HeightRecord>>, bool);
@@ -40,30 +44,6 @@ pub struct StoppedValidator<'a> {
     pub key: SecretKey,
     /// Gives the state at height 0, or says why it cannot.
     pub opening: Box<dyn Fn() -> Result<State, String> + 'a>,
-}
-
-/// What only the operator can allow [`StoppedValidator::apply`] to do.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Consent {
-    /// Go on although the folder holds payments that the plan does not admit to leaving out.
-    pub give_up: bool,
-    /// The validator has never run in the new epoch, from this disk or any other.
-    pub never_ran: bool,
-    /// The validator has had another folder in the new epoch, so this one cannot vouch for that.
-    pub was_replaced: bool,
-    /// If the folder is of a fork's other side, the last height that both sides share.
-    pub shared_to: Option<Height>,
-}
-
-/// What [`StoppedValidator::apply`] did.
-#[derive(Clone, Copy, Debug)]
-pub struct Applied {
-    /// Whether the folder has the base. If not, its validator fetches that from its peers.
-    pub has_base: bool,
-    /// Whether the validator starts as one that has forgotten what it signed.
-    pub has_forgotten: bool,
-    /// The highest certificate that it has given up, if any of those heights may have paid something.
-    pub gave_up: Option<Height>,
 }
 
 /// How far a folder has come with some plan.
@@ -107,10 +87,9 @@ impl StoppedValidator<'_> {
         random: [u8; 32],
     ) -> Result<Report, Refusal> {
         let (folder, chain) = (self.open_for_a_plan()?, self.chain());
-        if let Some(plan) = folder.bound_to().filter(|_| folder.was_keeping().is_some()) {
-            return Err(Refusal::Sealed(plan));
-        }
-        let kept_token = folder.token()?.filter(|_| folder.has_ended_the_epoch());
+        let stage = Stage::of(&folder).after(Step::Report)?;
+        let is_sealed = matches!(stage, Stage::Candidate | Stage::Bound(_));
+        let kept_token = folder.token()?.filter(|_| is_sealed);
         let end = folder.epoch().and_then(|epoch| chain.end_of(epoch));
         let end = end.map_or(Height(u64::MAX), |end| end.height);
         let (mut at, ..) = self.replay(&folder, end, &Heights::default(), None)?;
@@ -239,7 +218,7 @@ impl StoppedValidator<'_> {
         shared_to: Option<Height>,
         leads_to_base: impl FnMut(&Header) -> Option<bool>,
     ) -> Result<(), Refusal> {
-        let (folder, ..) = self.judge(proposal, discard_to, None)?;
+        let folder = self.judge(proposal, discard_to, None)?.folder;
         let (ending, plan) = (&self.chain(), proposal.plan());
         let landmarks = &proposal.vouched_landmarks(ending);
         let kept = Kept { ending, plan, heights: &proposal.heights, landmarks };
@@ -294,22 +273,24 @@ impl StoppedValidator<'_> {
 
     fn seal_and_sign(
         &self,
-        (mut folder, gives_up, is_own): (Stopped, Option<Height>, bool),
+        Verdict { mut folder, choice, sealed, gives_up, is_own_ledger }: Verdict,
         proposal: &mut Proposal,
     ) -> Result<Option<Height>, Refusal> {
-        let (chain, digest) = (self.chain(), proposal.plan().digest());
+        let digest = proposal.plan().digest();
+        // A seal stops the validator for good, so it waits until the council wants the plan.
         if !folder.is_sealed_for(digest) {
-            proposal.count_calls(&chain)?;
+            proposal.count_calls(&self.chain())?;
         }
-        let has_council = !chain.charter().councillors.is_empty();
-        folder.seal(digest, if has_council { Choice::CouncilPicks } else { Choice::OnePlan })?;
+        folder.seal(digest, choice)?;
+        assert_eq!(Stage::of(&folder), sealed, "the seal takes the folder to its next stage");
+        assert!(folder.is_sealed_for(digest), "a signature exists only once the seal does");
         let signature = proposal.plan().sign(&self.chain(), &self.key);
         let seat = self.options.chain.seat_of(self.options.validator).expect("it is a validator");
         merge(&mut proposal.hand_over.validators, &[(seat, signature)]);
         if let Some(rebuilt) = &mut proposal.rebuilt {
             let last = proposal.heights.all().last().expect("the proposal has been checked");
             // The plan's own state may hide slices, so what follows from it must not outlive the plan.
-            let own = is_own.then_some(&**last);
+            let own = is_own_ledger.then_some(&**last);
             rebuilt.sign((&self.chain(), &proposal.hand_over.plan), own, seat, &self.key);
         }
         Ok(gives_up)
@@ -324,120 +305,6 @@ impl StoppedValidator<'_> {
             let ending = chain.in_epoch(it.plan.epoch() - 1).expect("earlier epochs are known");
             Proposal::count_absent(&it.plan, &ending, it.validators.len())
         })
-    }
-
-    /// Converts the folder for the latest epoch, unless that has been done. The chain has followed
-    /// that epoch's hand-over, and `proposal` is its signed proposal, if that is at hand.
-    ///
-    /// A folder that was converted without the base takes it now, if `proposal` leads there.
-    ///
-    /// If that epoch may have forked, and no heights of a proposal reach down to the folder's own,
-    /// `leads_to_base` is asked about its last. Without an answer the folder is refused.
-    ///
-    /// `before_changing` is called once nothing more can be refused. The caller keeps the hand-over
-    /// there, since a converted folder cannot be opened without it. It is told whether the folder
-    /// is about to become one that has forgotten what it signed.
-    pub fn apply<E: From<Refusal>>(
-        &self,
-        proposal: Option<&Proposal>,
-        consent: Consent,
-        random: [u8; 32],
-        mut leads_to_base: impl FnMut(&Header) -> Option<bool>,
-        before_changing: impl FnOnce(bool) -> Result<(), E>,
-    ) -> Result<Option<Applied>, E> {
-        let folder = self.open()?;
-        let lacks_base = folder.highest().is_none_or(|it| it.height() < self.chain().base_height());
-        // Converting it again would drop a seal or a witness of the new epoch.
-        let may_gain_base = lacks_base
-            && proposal.is_some()
-            && !folder.is_sealed()
-            && folder.witness().map_err(Refusal::from)?.is_none();
-        if !folder.needs_converting() && !may_gain_base {
-            return before_changing(false).map(|()| None);
-        }
-        // A converted folder has been placed already.
-        let ask = |last: &Header| {
-            if folder.needs_converting() { leads_to_base(last) } else { Some(true) }
-        };
-        let (mut conversion, applied) = self.prepare(&folder, proposal, consent, random, ask)?;
-        if !folder.needs_converting() {
-            conversion.is_unsigned = folder.has_never_signed();
-        }
-        before_changing(!conversion.is_unsigned && folder.was_keeping().is_none())?;
-        if !folder.needs_converting() && !applied.has_base {
-            return Ok(None);
-        }
-        folder.convert(conversion).map_err(Refusal::from)?;
-        Ok(Some(Applied { has_forgotten: self.open()?.has_forgotten(), ..applied }))
-    }
-
-    fn prepare(
-        &self,
-        folder: &Stopped,
-        proposal: Option<&Proposal>,
-        consent: Consent,
-        random: [u8; 32],
-        leads_to_base: impl FnMut(&Header) -> Option<bool>,
-    ) -> Result<(Conversion, Applied), Refusal> {
-        let (chain, hand_overs) = (self.chain(), self.chain().hand_overs());
-        let latest = &hand_overs.last().expect("the chain has followed a hand-over").plan;
-        // A validator may have slept through several. The lowest base decides which heights stay.
-        let epoch = folder.epoch().unwrap_or(chain.epoch()).min(chain.epoch() - 1);
-        let ending = chain.in_epoch(epoch).expect("every earlier epoch is known");
-        let first = &chain.ending_of(epoch).expect("it is not the latest").plan;
-        let signing = chain.in_epoch(chain.epoch() - 1).expect("every earlier epoch is known");
-        let heights = &proposal.map(|it| it.certified_heights(&signing)).unwrap_or_default();
-
-        let landmarks = &proposal.map(|it| it.vouched_landmarks(&signing)).unwrap_or_default();
-        let kept = Kept { ending: &ending, plan: first, heights, landmarks };
-        let state = proposal.and_then(|it| it.state.as_ref());
-        let is_true = |it: &Snapshot| it.advance(&chain, heights).is_some();
-        let has_state = kept.unplaced(folder).is_some() && state.is_some_and(is_true);
-        let keeps =
-            self.last_to_keep(folder, &kept, has_state, consent.shared_to, leads_to_base)?;
-        let logged = logged_and_left_out(folder, &first.base, keeps);
-        let gave_up = logged.max(shown_and_left_out(folder, &first.base)?);
-        // Its signers gave up what the reports showed, and not what this validator has paid since.
-        let token = folder.token()?.map(|token| (self.options.validator, token));
-        let has_run_on = logged.is_some()
-            && token.is_none()
-            && !folder.is_sealed()
-            && first.tokens.iter().any(|(of, _)| *of == self.options.validator);
-        if let Some(height) = gave_up
-            && !(first.gives_up && !has_run_on || consent.give_up || folder.was_keeping().is_some())
-        {
-            return Err(Refusal::PaidAboveBase(height));
-        }
-
-        let (Replayed { execution, record, .. }, taken, _) =
-            self.replay(folder, keeps, heights, state)?;
-        let at_base = record.filter(|it| *it.header() == latest.base).map(|base| AtBase {
-            state: execution.into_state(),
-            heights: if taken.is_empty() { vec![base] } else { taken },
-        });
-        // A folder that took no part in the hand-over may be an image from any time before it.
-        let is_vouched = consent.never_ran
-            || folder.is_sealed_for(latest.digest())
-            || folder.was_awaiting_the_pick();
-        let is_current = (is_vouched && !folder.has_forgotten())
-            || token.is_some_and(|token| latest.tokens.contains(&token));
-        let last_signed = hand_overs[epoch.0 as usize..].iter().rfind(|it| {
-            let ended = self.options.chain.in_epoch(it.plan.epoch() - 1);
-            let seat = ended.and_then(|ended| ended.seat_of(self.options.validator));
-            it.validators.iter().any(|(signer, _)| Some(*signer) == seat)
-        });
-        let is_current = is_current && (consent.never_ran || !consent.was_replaced);
-        // An image of a whole disk looks intact. It is an old one if it lacks that plan's seal.
-        let is_old_image = last_signed.is_some_and(|it| !folder.is_sealed_for(it.plan.digest()));
-        let is_unsigned = is_current && !is_old_image;
-        // The header at which it halted as forked is of another history than its own.
-        let has_forked = folder.witness()?.is_some_and(|it| it.ours.is_some());
-        let gave_up = if has_forked { logged } else { gave_up };
-        let applied = Applied { has_base: at_base.is_some(), has_forgotten: !is_unsigned, gave_up };
-        // After a loss reads go back in any case, and the wait could be as long as the fork was.
-        let reads_from = folder.highest().filter(|_| logged.is_none());
-        let reads_from = reads_from.map(|it| it.height() + UNLOGGED_HEIGHTS);
-        Ok((Conversion { keeps, is_unsigned, reads_from, random, at_base }, applied))
     }
 
     fn chain(&self) -> Chain {
