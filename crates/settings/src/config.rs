@@ -84,7 +84,7 @@ pub struct NodeConfig {
     /// Read `docs/operators/recovering.md` before setting it.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub hurry_after_start: bool,
-    /// The timers that differ from their defaults.
+    /// The longest round trip, and any timers that do not follow from it.
     #[serde(skip_serializing_if = "Timers::is_empty")]
     pub timers: Timers,
     /// An imitation of a wide-area network, allowed on a test chain only.

@@ -1,8 +1,11 @@
 //! The `[timers]` table of the config file: the timeouts that an operator may set.
 //!
-//! Its keys are listed nowhere in the code. Each `Duration` in [`Tuning`] or [`NodeTimers`], however
-//! deeply nested, is a key, under the field's name followed by `_ms`. So a new field can be set at
-//! once, and a test then asks for its entry in `deploy/config.toml`.
+//! Most operators set at most `round_trip_ms`, from which every timer that waits on the network
+//! follows. A timer's own key overrides that.
+//!
+//! Each `Duration` in [`Tuning`] or [`NodeTimers`], however deeply nested, has a key: the field's
+//! name followed by `_ms`. So a new field can be set at once, and a test then asks for its entry in
+//! `deploy/config.toml`.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -14,6 +17,37 @@ use tidewater_types::Flaw;
 use toml::{Table, Value};
 
 use crate::Tuning;
+
+/// The key of the longest round trip between two validators.
+const ROUND_TRIP: &str = "round_trip_ms";
+/// The round trip that the defaults suit.
+const USUAL_ROUND_TRIP_MS: u32 = 300;
+const LONGEST_ROUND_TRIP_MS: u64 = 3000;
+
+/// The timers that grow in proportion to a longer round trip. They do not shrink for a shorter one,
+/// since they also cover a peer's disk and CPU, which are no quicker for being near.
+const WAIT_ON_THE_NETWORK: &[&str] = &[
+    "round_ms",
+    "grace_ms",
+    "slow_round_ms",
+    "stall_ms",
+    "hear_all_within_ms",
+    "widen_after_ms",
+    "parcel_within_ms",
+    "answer_within_ms",
+    "uplink_burst_ms",
+    "acks_within_ms",
+    "standby_round_ms",
+    "backlogged_after_ms",
+    "late_copy_ms",
+    "accuse_after_ms",
+    "handshake_ms",
+    "link_silence_ms",
+    "piggyback_ms",
+    "api_read_ms",
+    "warn_after_ms",
+    "unhealthy_after_ms",
+];
 
 /// The timers of a node outside its validator, whose own are in [`Tuning`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,7 +113,7 @@ impl Timers {
         self.0.is_empty()
     }
 
-    /// `usual`, with the validator's timers that are set here.
+    /// `usual`, with the validator's timers as they follow from here.
     pub fn tuning(&self, usual: Tuning) -> Tuning {
         self.applied_to(usual)
     }
@@ -90,10 +124,14 @@ impl Timers {
     }
 
     fn applied_to<T: Serialize + DeserializeOwned>(&self, timers: T) -> T {
+        let round_trip_ms = self.0.get(ROUND_TRIP).map_or(0, |&ms| ms.min(LONGEST_ROUND_TRIP_MS));
+        let round_trip_ms = USUAL_ROUND_TRIP_MS.max(round_trip_ms as u32);
         let mut fields = fields(timers);
         for_each_timer(&mut fields, &mut |key, time| {
             if let Some(&ms) = self.0.get(&key) {
                 *time = Duration::from_millis(ms);
+            } else if WAIT_ON_THE_NETWORK.contains(&key.as_str()) {
+                *time = *time * round_trip_ms / USUAL_ROUND_TRIP_MS;
             }
         });
         fields.try_into().expect("only the values of durations have changed")
@@ -101,7 +139,7 @@ impl Timers {
 
     /// Says what is wrong with the keys or their numbers, if anything.
     pub(crate) fn check(&self) -> Result<(), Flaw> {
-        let known = defaults().into_keys().collect::<Vec<_>>();
+        let known = Vec::from_iter(defaults().into_keys().chain([ROUND_TRIP.into()]));
         for (key, &ms) in &self.0 {
             let problem = format_args!("is not a timer; these are: {}", known.join(", "));
             Flaw::unless(known.contains(key), key, problem)?;
@@ -119,16 +157,21 @@ impl Timers {
 /// Most timers repeat something, so 0 would have a thread spin.
 fn allowed_ms(key: &str) -> RangeInclusive<u64> {
     match key {
+        ROUND_TRIP => 1..=LONGEST_ROUND_TRIP_MS,
         "min_round_ms" => 0..=10_000,
         "max_bulk_ms" => 0..=100,
         _ => 1..=600_000,
     }
 }
 
-/// Every key, with its default.
+/// Every timer's key, with its default.
 fn defaults() -> BTreeMap<String, Duration> {
+    by_key(Tuning::default(), NodeTimers::default())
+}
+
+fn by_key(tuning: Tuning, node: NodeTimers) -> BTreeMap<String, Duration> {
     let mut all = BTreeMap::new();
-    for mut fields in [fields(Tuning::default()), fields(NodeTimers::default())] {
+    for mut fields in [fields(tuning), fields(node)] {
         for_each_timer(&mut fields, &mut |key, time| {
             assert!(all.insert(key, *time).is_none(), "two timers have one name");
         });
@@ -155,6 +198,39 @@ fn for_each_timer(fields: &mut Table, visit: &mut impl FnMut(String, &mut Durati
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn derived<const N: usize>(set: [(&str, u64); N]) -> BTreeMap<String, Duration> {
+        let timers = Timers::from(set);
+        timers.check().unwrap();
+        by_key(timers.tuning(Tuning::default()), timers.node())
+    }
+
+    #[test]
+    fn no_round_trip_up_to_the_usual_one_changes_a_timer() {
+        assert_eq!(derived([]), defaults());
+        for ms in 1..=USUAL_ROUND_TRIP_MS {
+            assert_eq!(derived([(ROUND_TRIP, ms.into())]), defaults(), "at {ms} ms");
+        }
+    }
+
+    #[test]
+    fn a_longer_round_trip_lengthens_the_waits_on_the_network_in_proportion() {
+        for times in 2..=LONGEST_ROUND_TRIP_MS as u32 / USUAL_ROUND_TRIP_MS {
+            let timers = derived([(ROUND_TRIP, (times * USUAL_ROUND_TRIP_MS).into())]);
+            for (key, usual) in defaults() {
+                let factor = if WAIT_ON_THE_NETWORK.contains(&key.as_str()) { times } else { 1 };
+                assert_eq!(timers[&key], usual * factor, "`{key}`");
+                assert!(allowed_ms(&key).contains(&(timers[&key].as_millis() as u64)), "`{key}`");
+            }
+        }
+    }
+
+    #[test]
+    fn a_timers_own_key_overrides_the_round_trip() {
+        let mut expected = derived([(ROUND_TRIP, 900)]);
+        expected.insert("round_ms".into(), Duration::from_millis(700));
+        assert_eq!(derived([(ROUND_TRIP, 900), ("round_ms", 700)]), expected);
+    }
 
     #[test]
     fn a_key_changes_its_field_and_no_other() {
@@ -184,6 +260,8 @@ mod tests {
         for (line, problem) in [
             ("rond_ms = 400", "`timers.rond_ms` is not a timer; these are: accuse_after_ms, "),
             ("queue_bytes_ms = 400", "`timers.queue_bytes_ms` is not a timer"),
+            ("round_trip_ms = 0", "`timers.round_trip_ms` is 0, and must be 1 to 3000"),
+            ("round_trip_ms = 3001", "`timers.round_trip_ms` is 3001, and must be 1 to 3000"),
             ("tick_ms = 0", "`timers.tick_ms` is 0, and must be 1 to 600000"),
             ("max_bulk_ms = 101", "`timers.max_bulk_ms` is 101, and must be 0 to 100"),
             ("link_silence_ms = 2000", "at least three times `keep_alive_ms`"),
@@ -201,12 +279,14 @@ mod tests {
         let example = include_str!("../../../deploy/config.toml");
         let mut listed = BTreeMap::from_iter(example.lines().filter_map(|line| {
             let (name, rest) = line.strip_prefix("#   ")?.split_once("_ms: ")?;
-            Some((format!("{name}_ms"), rest.trim_end_matches(" (RTT)").to_owned()))
+            Some((format!("{name}_ms"), rest.to_owned()))
         }));
         for (key, time) in defaults() {
-            let default = time.as_millis().to_string();
+            let mark = if WAIT_ON_THE_NETWORK.contains(&key.as_str()) { " (RTT)" } else { "" };
+            let default = format!("{}{mark}", time.as_millis());
             assert_eq!(listed.remove(&key), Some(default), "`{key}` in deploy/config.toml");
         }
+        assert!(WAIT_ON_THE_NETWORK.iter().all(|key| defaults().contains_key(*key)));
         assert!(listed.is_empty(), "deploy/config.toml has timers that are gone: {listed:?}");
     }
 }
