@@ -27,6 +27,12 @@ const CALLS_IN_FLIGHT: usize = 64;
 #[error("the validator is stopping; use another")]
 pub struct Stopped;
 
+impl From<Stopped> for Refusal {
+    fn from(stopped: Stopped) -> Self {
+        Self::new(Code::NotReady, stopped)
+    }
+}
+
 /// Where a thread puts its answer to a call. The call's permit is held until then.
 pub struct Reply<T> {
     sender: oneshot::Sender<T>,

@@ -9,7 +9,9 @@ mod admit;
 mod allowance;
 mod answers;
 mod checkpoints;
+mod clock;
 mod containment;
+mod context;
 mod copied;
 mod epochs;
 mod extract;
@@ -38,18 +40,17 @@ mod waiting;
 mod witness;
 
 use std::net::Ipv4Addr;
-use std::time::SystemTime;
 
 use axum::middleware::{from_fn, map_request, map_request_with_state};
 use axum::routing::{MethodRouter, get, post};
 use axum::{Extension, Router};
-use tidewater_settings::{NodeConfig, NodeTimers};
-use tidewater_types::Timestamp;
+use tidewater_settings::NodeConfig;
 use tidewater_types::api::Code;
 
 use self::access::Access::{Anyone, Auditors, BySight, Heights, OwnVenue, Readers, Submitters};
 use self::access::Routes;
-use self::admit::Caller;
+use self::clock::wall_clock;
+use self::context::{Api, Shared};
 pub use self::handle::{Backend, Handle, Reply, Stopped, Vitals};
 pub use self::headers::{charset_of, check_headers};
 pub use self::ledger_news::LedgerNews;
@@ -57,29 +58,11 @@ pub use self::lingering::Lingering;
 pub use self::openapi::{Document, Operation};
 pub use self::operator::{Attended, Peers, retention};
 use self::party::{Party, Policy};
-use self::quota::{Class, Quota};
+use self::quota::Class;
 pub use self::recent::{Certified, Recent};
 use self::refusal::Refusal;
+use self::server::Caller;
 pub use self::server::{Interface, Server, TlsError, authority_pem};
-
-/// What all requests share.
-type Shared = (Handle, Policy, NodeTimers);
-
-/// What every request has at hand.
-#[derive(Clone)]
-struct Api {
-    node: Handle,
-    policy: Policy,
-    timers: NodeTimers,
-    /// Its caller's.
-    quota: Quota,
-    /// See [`Caller`].
-    credential: Option<server::Credential>,
-}
-
-fn wall_clock() -> Timestamp {
-    SystemTime::now().into()
-}
 
 /// The routes that a validator serves at one of its addresses.
 pub fn routes(node: Handle, config: &NodeConfig, interface: Interface) -> Router {

@@ -14,10 +14,11 @@ use tidewater_types::{
 };
 
 use crate::balances::{Balances, last_brought_forward};
-use crate::books::Summary;
-use crate::database::{Access, Database, Value, row};
+use crate::database::{Access, CHUNK_ROWS, Database, Value, row};
 use crate::notes::Notes;
-use crate::rows::{CHUNK_ROWS, Rows};
+use crate::rows::Rows;
+use crate::summary::Summary;
+use crate::upgrade::upgrade;
 use crate::{Books, Error, Leap, Location, Moment, Time, hand_overs, schema, wholeness};
 
 /// Balances are brought forward once there have been this many rows for each account. That bounds
@@ -79,16 +80,16 @@ impl Bookkeeper {
         settings: Settings,
         opening: impl FnOnce() -> io::Result<Accounts>,
     ) -> Result<Self, Error> {
-        let mut database = location.connect(Access::Write)?;
+        let mut database = schema::connect(location, Access::Write)?;
         database.begin()?;
         if !database.has_table("books")? {
             start(&mut *database, chain, settings, opening().map_err(Error::Opening)?)?;
         }
         let found = Summary::read(&mut *database)?;
         found.check(chain, settings.venue)?;
-        wholeness::count_open_period(&mut *database, &found)?;
+        count_open_period(&mut *database, &found)?;
         if found.version < schema::VERSION {
-            schema::upgrade(&mut *database, found.version, chain)?;
+            upgrade(&mut *database, found.version, chain)?;
         }
         database.run("COMMIT")?;
         let chain = hand_overs::cross_all(&mut *database, chain)?;
@@ -125,10 +126,10 @@ impl Bookkeeper {
             Err(failed @ Error::Database(_)) => return Err(failed),
             Err(_) => return Ok(()),
         }
-        let mut database = location.connect(Access::Write)?;
+        let mut database = schema::connect(location, Access::Write)?;
         database.begin()?;
         if let version @ ..schema::VERSION = Summary::read(&mut *database)?.version {
-            schema::upgrade(&mut *database, version, chain)?;
+            upgrade(&mut *database, version, chain)?;
         }
         let mut notes = Notes::read(&mut *database)?;
         notes.has_met_fork = true;
@@ -302,6 +303,26 @@ pub fn numbered(
     accounts: impl Iterator<Item = io::Result<(Profile, u64)>>,
 ) -> impl Iterator<Item = io::Result<Numbered>> {
     accounts.zip(0..=u32::MAX).map(|(account, number)| Ok((AccountId(number), account?)))
+}
+
+/// Fails unless the open period has every row that was entered in it. That reads them all.
+fn count_open_period(database: &mut dyn Database, books: &Summary) -> Result<(), Error> {
+    const COUNT: &str = "SELECT (SELECT COUNT(*) FROM heights WHERE height > $1 AND height <= $2)
+        + (SELECT COUNT(*) FROM transactions WHERE position >= $3 AND position < $4)
+        + (SELECT COUNT(*) FROM entries WHERE period = $5 AND position < $4)";
+    const TRADES: &str = "+ (SELECT COUNT(*) FROM trades WHERE position >= $3 AND position < $4)";
+    let Summary { period, height, filled_rows, has_trades, .. } = *books;
+    let first =
+        database.one("SELECT first_height FROM periods WHERE period = $1", &row![period])?;
+    let first = first.ok_or_else(|| Error::Damaged(format!("period {period} is missing")))?;
+    let from = books.after(database, Height(first[0].unsigned().saturating_sub(1)))?;
+    let to = books.after(database, height)?;
+    let span = row![from.height.0, to.height.0, from.position.0, to.position.0, period];
+    let sql = format!("{COUNT} {}", if has_trades { TRADES } else { "" });
+    match database.one(&sql, &span)?.map_or(0, |row| row[0].unsigned()) {
+        found if found == filled_rows => Ok(()),
+        found => Err(Error::Damaged(format!("period {period} has {found} rows of {filled_rows}"))),
+    }
 }
 
 /// Makes the tables of the oldest version and enters the genesis, within the caller's transaction.

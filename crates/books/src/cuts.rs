@@ -8,10 +8,10 @@ use std::sync::Arc;
 use tidewater_client::MOST_DROPPED;
 use tidewater_types::{Epoch, HandOver, Height, Position, Timestamp};
 
-use crate::books::Summary;
 use crate::database::{Database, row};
 use crate::notes::Dropped;
-use crate::{Cut, Error, Moment, Time, hand_overs};
+use crate::summary::Summary;
+use crate::{Cut, Error, Moment, Time, crossed};
 
 impl Summary {
     pub fn cut(&self, database: &mut dyn Database, moment: Moment) -> Result<Cut, Error> {
@@ -79,7 +79,7 @@ impl Summary {
 
     /// The protocol of an epoch that the books have. The first release's books kept no header.
     pub fn protocol_in(&self, database: &mut dyn Database, epoch: Epoch) -> Result<u32, Error> {
-        let recorded = hand_overs::recorded(database)?;
+        let recorded = crossed::recorded(database)?;
         let last = self.notes.certified.as_ref().map(|last| last.header);
         let of_first =
             recorded.first().map(|it| it.plan.base).or(last).map_or(9, |it| it.version());
@@ -90,7 +90,7 @@ impl Summary {
     /// Refuses to go on from a bare height that other books may have answered for before a hand-over,
     /// as those that these were restored from. Books that dropped heights there know better.
     pub fn check_start(&self, database: &mut dyn Database, from: Cut) -> Result<(), Error> {
-        for HandOver { plan, .. } in hand_overs::recorded(database)?.iter().map(Arc::as_ref) {
+        for HandOver { plan, .. } in crossed::recorded(database)?.iter().map(Arc::as_ref) {
             let (ended, above) = (plan.epoch() - 1, from.height.since(plan.base.height));
             let may_have_dropped = plan.gives_up || plan.online.is_none() && above <= MOST_DROPPED;
             if may_have_dropped
@@ -115,7 +115,7 @@ impl Summary {
         mut height: Height,
         epoch: Epoch,
     ) -> Result<Option<Height>, Error> {
-        let recorded = hand_overs::recorded(database)?;
+        let recorded = crossed::recorded(database)?;
         let Some(later) = recorded.get(epoch.0 as usize..) else { return Ok(None) };
         for plan in later.iter().map(|hand_over| &hand_over.plan) {
             let was_empty = |old: &Dropped| old.epoch + 1 == plan.epoch() && height <= old.height;

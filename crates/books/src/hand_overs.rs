@@ -4,37 +4,17 @@
 //! for later epochs'. Empty heights are dropped to keep that so. A transaction is never dropped,
 //! since other systems have acted on it: books that hold a given-up one are closed as they are.
 
-use std::sync::Arc;
-
 use tidewater_client::MOST_DROPPED;
 use tidewater_types::{Chain, Digest, Epoch, Fate, HandOver, Header, Height, Timestamp};
 
-use crate::books::Summary;
-use crate::database::{Database, Value, row};
+use crate::crossed::recorded;
+use crate::database::{Database, row};
 use crate::notes::{Dropped, Notes};
+use crate::summary::Summary;
 use crate::{Cut, Error, wholeness};
 
 /// How many of the last headers' digests are kept. That is two hours of an idle chain.
 const RECENT_HEADERS: u64 = 1 << 16;
-
-/// The hand-overs that the books have crossed, unverified.
-pub(crate) fn recorded(database: &mut dyn Database) -> Result<Vec<Arc<HandOver>>, Error> {
-    let texts = column(database, "hand_over")?;
-    let recorded: Result<_, _> = texts.iter().map(|it| serde_json::from_str(it.text())).collect();
-    recorded.map_err(|why| Error::Damaged(format!("in a hand-over, {why}")))
-}
-
-/// The heights of their bases.
-pub(crate) fn bases(database: &mut dyn Database) -> Result<Vec<Height>, Error> {
-    Ok(column(database, "base")?.iter().map(|base| Height(base.unsigned())).collect())
-}
-
-fn column(database: &mut dyn Database, name: &str) -> Result<Vec<Value>, Error> {
-    if !database.has_table("hand_overs")? {
-        return Ok(Vec::new());
-    }
-    Ok(database.all(&format!("SELECT {name} FROM hand_overs ORDER BY epoch"), &[])?.concat())
-}
 
 /// Has `chain` follow the hand-overs in the books, and the books cross those that they lack.
 pub(crate) fn cross_all(database: &mut dyn Database, chain: &Chain) -> Result<Chain, Error> {
@@ -168,16 +148,6 @@ fn close(database: &mut dyn Database, base: &Header) -> Error {
         database.run("COMMIT")
     };
     mark().err().unwrap_or(Error::GivenUp(base.height))
-}
-
-/// Refuses books that have been [closed](close).
-pub(crate) fn check_open(database: &mut dyn Database) -> Result<(), Error> {
-    if database.has_table("given_up")?
-        && let Some(row) = database.one("SELECT base FROM given_up", &[])?
-    {
-        return Err(Error::GivenUp(Height(row[0].unsigned())));
-    }
-    Ok(())
 }
 
 /// Adds the digests of consecutive headers that end at `last`, within the caller's transaction.

@@ -12,11 +12,8 @@ use tidewater_types::{
 
 use crate::Error;
 use crate::balances::Balances;
-use crate::database::{Database, Value, row};
+use crate::database::{CHUNK_ROWS, Database, Value, row};
 use crate::failures::{Failures, NONE};
-
-/// How many rows are turned into values at a time, so that a large table is never held twice.
-pub(crate) const CHUNK_ROWS: usize = 1 << 16;
 
 /// Rows that have not been written. They are all of one period.
 #[derive(Default)]

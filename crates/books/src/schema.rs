@@ -1,13 +1,10 @@
-//! Which tables the books have, under which names, and bringing earlier versions up to this one.
+//! Which tables the books have, and under which names.
 //!
 //! Users may add tables. So a table that came after the first release is known by its first columns,
 //! and takes the prefix `tidewater_` if its name is the user's.
 
-use tidewater_types::Chain;
-
-use crate::database::{Database, Renamed, row};
-use crate::notes::Notes;
-use crate::{Error, failures, wholeness};
+use crate::database::{Access, Database, Renamed};
+use crate::{Error, Location};
 
 pub(crate) const VERSION: u64 = 4;
 /// The first two releases wrote this version. Only the second's books have any [`LATER_TABLES`].
@@ -29,8 +26,9 @@ pub(crate) fn is_later_table(name: &str) -> bool {
     LATER_TABLES.iter().any(|(later, _)| *later == name)
 }
 
-/// The same connection, on which each table's usual name means the books' own.
-pub(crate) fn with_own_names(mut database: Box<dyn Database>) -> Result<Box<dyn Database>, Error> {
+/// A connection on which each table's usual name means the books' own.
+pub(crate) fn connect(location: &Location, access: Access) -> Result<Box<dyn Database>, Error> {
+    let mut database = location.connect_bare(access)?;
     let names = LATER_TABLES.map(|(name, _)| [name.to_owned(), Renamed::prefixed(name)]);
     let found = database.columns(names.as_flattened())?;
     let is_taken = |&(name, ours): &(&str, &str)| {
@@ -40,41 +38,6 @@ pub(crate) fn with_own_names(mut database: Box<dyn Database>) -> Result<Box<dyn 
     };
     let taken = Vec::from_iter(LATER_TABLES.into_iter().filter(is_taken).map(|(name, _)| name));
     Ok(if taken.is_empty() { database } else { Box::new(Renamed::new(database, &taken)) })
-}
-
-/// Adds whatever books of this earlier version lack, within the caller's transaction.
-pub(crate) fn upgrade(
-    database: &mut dyn Database,
-    version: u64,
-    chain: &Chain,
-) -> Result<(), Error> {
-    if version == OLDEST_VERSION {
-        upgrade_to_3(database, chain)?;
-    }
-    database.create_tables(include_str!("version_4.sql"))?;
-    failures::fill(database)?;
-    wholeness::note_last_rows(database)
-}
-
-fn upgrade_to_3(database: &mut dyn Database, chain: &Chain) -> Result<(), Error> {
-    wholeness::check_empty_tables(database, i64::MAX)?;
-    for (table, schema) in [
-        ("trades", include_str!("trades.sql")),
-        ("hand_overs", include_str!("hand_overs.sql")),
-        ("last_certified", "CREATE TABLE last_certified (certified TEXT NOT NULL)"),
-    ] {
-        if !database.has_table(table)? {
-            database.create_tables(schema)?;
-        }
-    }
-    wholeness::check_first_kinds(database, chain)?;
-    if !counts_venues(database)? {
-        database.create_tables("ALTER TABLE books ADD COLUMN venues BIGINT")?;
-        let venues = chain.latest().charter().venues.len() as u64;
-        database.all("UPDATE books SET venues = $1", &row![venues])?;
-    }
-    database.create_tables(include_str!("version_3.sql"))?;
-    Notes::read(database)?.write(database)
 }
 
 /// The first books of version 2 lack `books.venues`.

@@ -7,7 +7,6 @@ use tidewater_types::{
 
 use crate::balances::balance_at;
 use crate::books::read_assets;
-use crate::camt::Names;
 use crate::database::{Value, row};
 use crate::{Bookmark, Books, Cut, Error, Moment, Paging, Time, Zone};
 
@@ -40,6 +39,22 @@ pub struct Statement {
     pub names: Option<Names>,
     /// What tells its span from any other.
     pub(crate) span: String,
+}
+
+/// What a venue calls one account.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Names {
+    /// An IBAN, or any other id.
+    pub id: String,
+    /// Its asset, such as an ISIN.
+    pub asset: Option<String>,
+    /// Its owner.
+    pub owner: Option<String>,
+}
+
+impl Names {
+    /// The longest id that the standard allows.
+    pub const MAX_ID_CHARACTERS: usize = 34;
 }
 
 /// One change to the account's balance.

@@ -6,11 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_client::for_each_movement;
-use tidewater_types::{CertifiedHeader, Chain, Epoch, Height, Order, Outcome, Transaction};
+use tidewater_types::{CertifiedHeader, Chain, Epoch, Order, Outcome, Transaction};
 
-use crate::books::Summary;
 use crate::database::{Database, row};
-use crate::{Books, Error, schema};
+use crate::{Error, Referenced, schema};
 
 /// Each table that answers rest on, with its key.
 const KEYS: [(&str, &[&str]); 14] = [
@@ -58,26 +57,6 @@ pub(crate) fn check_last_rows(database: &mut dyn Database, version: u64) -> Resu
             "the table `{}` does not end where the last commit left it",
             KEYS[at].0
         ))),
-    }
-}
-
-/// Fails unless the open period has every row that was entered in it. That reads them all.
-pub(crate) fn count_open_period(database: &mut dyn Database, books: &Summary) -> Result<(), Error> {
-    const COUNT: &str = "SELECT (SELECT COUNT(*) FROM heights WHERE height > $1 AND height <= $2)
-        + (SELECT COUNT(*) FROM transactions WHERE position >= $3 AND position < $4)
-        + (SELECT COUNT(*) FROM entries WHERE period = $5 AND position < $4)";
-    const TRADES: &str = "+ (SELECT COUNT(*) FROM trades WHERE position >= $3 AND position < $4)";
-    let Summary { period, height, filled_rows, has_trades, .. } = *books;
-    let first =
-        database.one("SELECT first_height FROM periods WHERE period = $1", &row![period])?;
-    let first = first.ok_or_else(|| Error::Damaged(format!("period {period} is missing")))?;
-    let from = books.after(database, Height(first[0].unsigned().saturating_sub(1)))?;
-    let to = books.after(database, height)?;
-    let span = row![from.height.0, to.height.0, from.position.0, to.position.0, period];
-    let sql = format!("{COUNT} {}", if has_trades { TRADES } else { "" });
-    match database.one(&sql, &span)?.map_or(0, |row| row[0].unsigned()) {
-        found if found == filled_rows => Ok(()),
-        found => Err(Error::Damaged(format!("period {period} has {found} rows of {filled_rows}"))),
     }
 }
 
@@ -134,7 +113,7 @@ fn has_decreed_kinds(database: &mut dyn Database, latest: i64) -> Result<bool, E
         WHERE body LIKE '{"decree"%'"#;
     let sets_a_kind = |order: &Order| matches!(order, Order::Asset { .. } | Order::List { .. });
     for row in database.all(DECREES, &row![latest])? {
-        let found = Books::decode(&row)?;
+        let found = Referenced::decode(&row)?;
         if !matches!(found.outcome, Outcome::Failed(_))
             && let Some(Transaction::Decree(decree)) = found.transaction
             && decree.orders.iter().any(sets_a_kind)
@@ -166,7 +145,7 @@ fn has_movements(database: &mut dyn Database) -> Result<bool, Error> {
         FROM transactions ORDER BY position LIMIT 100000";
     let (mut moved, mut is_kept) = (BTreeSet::new(), false);
     database.each(ALL, &[], &mut |row| {
-        let found = Books::decode(row)?;
+        let found = Referenced::decode(row)?;
         if let Some(transaction) = &found.transaction {
             for_each_movement(transaction, &found.outcome, |account, _, _| {
                 moved.insert(u64::from(account.0));

@@ -11,10 +11,9 @@ use tidewater_client::{Client, Error};
 use tidewater_types::api::Identity;
 use tidewater_types::{Chain, Header, Height, Timestamp};
 
-use crate::epochs::client_of;
-use crate::operator::history::Reader;
+use crate::chain::{block_on, client_of};
+use crate::history_folder::Reader;
 use crate::output::Failure;
-use crate::venue::block_on;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const LOOKS_FOR_EACH_WARNING: u64 = 10;

@@ -1,153 +1,20 @@
-//! `tidewater epochs`, and what every command that verifies may be told of hand-overs.
+//! `tidewater epochs`: the chain's hand-overs, for people and for `--epochs`.
 
-use std::path::{Path, PathBuf};
+use std::fmt;
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::time::Duration;
-use std::{fmt, thread};
 
 use serde::Serialize;
 use tidewater_books::Time;
-use tidewater_client::{Client, Error};
-use tidewater_settings::{KeyFile, load_epochs};
-use tidewater_types::api::Identity;
+use tidewater_client::Error;
 use tidewater_types::state::Pending;
-use tidewater_types::{
-    Ancestry, Chain, Digest, Epoch, HandOver, Header, Height, ProofError, ValidatorId, VenueId,
-};
+use tidewater_types::{Ancestry, Digest, Epoch, HandOver, Height, ValidatorId};
 
+use crate::chain::{Caller, Genesis, block_on, client_of, read_timeout};
 use crate::output::{Failure, Format};
-use crate::venue::{Caller, Genesis, block_on, known_venue};
 
 /// How many heights below the last base are proved unasked. Their digests take 2 MB as JSON.
 const USUAL_ANCESTRY: u64 = 1 << 15;
-
-/// What is known of hand-overs before any validator is asked.
-#[derive(clap::Args)]
-pub struct Known {
-    /// The chain's hand-overs, as `tidewater epochs --json` prints them. They are verified. Only a
-    /// command that reaches no validator needs this.
-    #[arg(long, value_name = "FILE")]
-    epochs: Option<PathBuf>,
-    /// Believes only the history that has the hand-over with this digest.
-    #[arg(long, value_name = "DIGEST", value_parser = parse_digest)]
-    trust: Option<Digest>,
-}
-
-fn parse_digest(text: &str) -> Result<Digest, &'static str> {
-    serde_json::from_value(text.trim().into()).or(Err("a digest is 64 hexadecimal digits"))
-}
-
-impl Known {
-    /// Tells a chain that has only its genesis.
-    pub fn tell(&self, chain: Chain) -> Result<Arc<Chain>, Failure> {
-        self.trust.into_iter().for_each(|digest| chain.trust(digest));
-        self.epochs.iter().try_for_each(|path| load_epochs(path, &chain))?;
-        Ok(Arc::new(chain))
-    }
-}
-
-/// Has `chain` follow the hand-overs of whichever validators can be reached.
-pub fn follow(chain: &Arc<Chain>, identity: Option<Identity>) -> Result<(), Failure> {
-    block_on(async { Ok(client_of(chain, identity)?.follow_epochs().await?) })
-}
-
-/// Reads a venue's key or a read key. If `chain` does not have it, a later epoch may.
-pub fn load_identity(path: &Path, chain: &Chain) -> Result<Identity, Failure> {
-    follow_for_key(path, chain, read_timeout())?;
-    Ok(KeyFile::load_identity(path, chain)?)
-}
-
-/// Asks for hand-overs, unless the key in this file is known already. In an outage it goes on asking
-/// for `patience`.
-pub fn follow_for_key(path: &Path, chain: &Chain, patience: Duration) -> Result<(), Failure> {
-    let file = KeyFile::load(path)?;
-    let identity = Identity::unplaced(file.key.clone(), file.delegation.clone());
-    let is_known = || !file.suits(chain) || file.clone().identity(chain).is_some();
-    follow_until(is_known, &path.display().to_string(), chain, Some(identity), patience)
-}
-
-/// The venue with this number. If `chain` does not have it, a later epoch may.
-pub fn find_venue(
-    chain: &Chain,
-    identity: Option<Identity>,
-    venue: u16,
-) -> Result<VenueId, Failure> {
-    let is_known = || known_venue(chain, venue).is_ok();
-    follow_until(is_known, &format!("venue {venue}"), chain, identity, read_timeout())?;
-    known_venue(chain, venue)
-}
-
-/// How long a command that has no `--timeout` waits for validators.
-pub fn read_timeout() -> Duration {
-    tidewater_client::Options::default().read_timeout
-}
-
-/// Asks for hand-overs until `what` is known, or a quorum has shown that none brings it in.
-fn follow_until(
-    is_known: impl Fn() -> bool + Sync,
-    what: &str,
-    chain: &Chain,
-    identity: Option<Identity>,
-    patience: Duration,
-) -> Result<(), Failure> {
-    if is_known() {
-        return Ok(());
-    }
-    let latest = chain.latest().into();
-    let ask = async {
-        match client_of(&latest, identity)?.follow_until(&is_known, patience).await {
-            Err(why @ (Error::Unanswered { .. } | Error::NoQuorum(_))) => {
-                let message = format!(
-                    "{what} is not in the genesis, and the validators could not say whether a \
-                     hand-over has brought it in ({why}). Try again, or pass --epochs"
-                );
-                Err(Failure::new(why.code(), message))
-            }
-            // If it is still unknown, the caller says so.
-            asked => Ok(asked?),
-        }
-    };
-    // Some commands read their key inside a runtime, and one thread cannot run two.
-    thread::scope(|scope| scope.spawn(|| block_on(ask)).join()).expect("asking does not panic")
-}
-
-/// Asks the validators whether a verified header is of the chain's history.
-pub fn upholds(
-    chain: &Arc<Chain>,
-    identity: Option<Identity>,
-    header: &Header,
-) -> Result<bool, Failure> {
-    block_on(async {
-        let client = client_of(chain, identity)?;
-        // With no network this fails at once, where a read would go on trying.
-        client.ask_for_hand_overs().await?;
-        Ok(client.upholds(header).await?)
-    })
-}
-
-/// [`Chain::leads_on`], or else what the validators can show.
-pub fn leads_on(chain: &Arc<Chain>, identity: Option<Identity>, header: &Header) -> Option<bool> {
-    chain.leads_on(header.into()).or_else(|| upholds(chain, identity, header).ok())
-}
-
-/// A client that dials only the validators that it asks.
-pub fn client_of(chain: &Arc<Chain>, identity: Option<Identity>) -> Result<Client, Error> {
-    Client::unsurveyed(chain.clone(), tidewater_client::Options { identity, ..Default::default() })
-}
-
-/// The failure for a proof in a file, if hand-overs are why it does not count.
-pub fn explain(file: impl fmt::Display, why: ProofError) -> Option<Failure> {
-    let code = why.hand_over_code()?;
-    let advice = match why {
-        ProofError::GivenUp { .. } => "Nothing that it shows is of the chain's history",
-        ProofError::Unanchored(_) => "Make it again",
-        ProofError::RivalHandOver(_) => "Ask its operators which to pass as --trust",
-        ProofError::Refutes(_) => "Keep it, and show it to the chain's operators",
-        _ => "Pass --epochs, with what `tidewater epochs --json` prints",
-    };
-    Some(Failure::new(code, format!("{file} does not count, since {why}. {advice}")))
-}
 
 #[derive(clap::Args)]
 pub struct Options {

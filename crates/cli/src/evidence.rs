@@ -8,9 +8,10 @@ use serde::Serialize;
 use tidewater_node::Evidence;
 use tidewater_types::{Epoch, Member, Order, Round, ValidatorId};
 
+use crate::chain::Genesis;
 use crate::council::member;
+use crate::files::unreadable;
 use crate::output::{Failure, Format};
-use crate::venue::{Genesis, unreadable};
 
 #[derive(clap::Args)]
 pub struct Options {

@@ -17,13 +17,13 @@ use tidewater_types::{CertifiedHeader, Chain, Epoch, Height, Seen, Timestamp, Ve
 
 use crate::anchored::Anchored;
 use crate::booking::Booking;
-use crate::epochs;
+use crate::chain::{block_on, client_of, follow, with_client};
 use crate::following;
-use crate::operator::history::Reader;
+use crate::history_folder::Reader;
 use crate::output::Failure;
 use crate::progress;
 use crate::signals::signalled;
-use crate::venue::{block_on, with_client};
+use crate::sink::Sink;
 use crate::when::When;
 
 const HEIGHTS_AHEAD: usize = 64;
@@ -40,24 +40,6 @@ enum Source {
     Validators,
     /// With any [unconfirmed leap](Sink::leap_unconfirmed) to the height.
     History(Option<Range<Timestamp>>),
-}
-
-/// Where heights go.
-pub trait Sink {
-    /// Takes the next height.
-    fn take(&mut self, record: &Seen, booked: Timestamp) -> Result<(), Failure>;
-
-    /// Hears that the next booking time leaps over these, and that no validator could confirm it.
-    fn leap_unconfirmed(&mut self, _times: Range<Timestamp>) {}
-
-    /// Hears that the next height comes from the validators.
-    fn continued(&mut self) {}
-
-    /// The header of the last height that it had from earlier runs, for validators to be shown.
-    fn witness(&self) -> Option<Arc<CertifiedHeader>>;
-
-    /// Makes all that it has taken durable.
-    fn commit(&mut self) -> Result<(), Failure>;
 }
 
 /// Which heights are wanted.
@@ -84,7 +66,7 @@ pub fn across_hand_overs<T>(
     identity: &Option<Identity>,
     mut job: impl FnMut() -> Result<T, Failure>,
 ) -> Result<T, Failure> {
-    epochs::follow(chain, identity.clone())?;
+    follow(chain, identity.clone())?;
     loop {
         match job() {
             Err(Failure { code: HANDED_OVER, message, .. }) => tracing::info!("{message}"),
@@ -126,7 +108,7 @@ impl Feed {
     /// Asks whether a hand-over beyond `epoch` can be hidden, where no height had to be asked for.
     pub fn confirm(&self, epoch: Epoch) -> Result<Anchored, Failure> {
         block_on(async {
-            let client = epochs::client_of(&self.chain, self.identity.clone())?;
+            let client = client_of(&self.chain, self.identity.clone())?;
             client.follow_epochs().await?;
             check_epoch(&self.chain, epoch).map(|()| Anchored(client.knows_newest_epoch()))
         })

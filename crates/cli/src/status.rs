@@ -16,8 +16,8 @@ use tidewater_node::Evidence;
 use tidewater_types::{Chain, Committee, Digest, Height, MAX_VALIDATORS, ProofError, ValidatorId};
 use tokio::time::timeout;
 
+use crate::chain::{Caller, Genesis, block_on};
 use crate::output::{Failure, Format};
-use crate::venue::{Caller, Genesis, block_on};
 
 /// A validator that proposes for less of the time than this is not healthy.
 const LEAST_ATTENDANCE_PERCENT: u8 = 50;

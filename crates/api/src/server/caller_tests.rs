@@ -15,7 +15,7 @@ use tokio_rustls::TlsConnector;
 
 use super::tests::{LOCAL, as_venue, ask, call_router, server};
 use super::*;
-use crate::admit::{Caller, admit};
+use crate::admit::admit;
 use crate::fixture::{chain, key};
 
 const READ_KEY: u8 = 50;

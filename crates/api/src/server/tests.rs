@@ -11,7 +11,6 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::{JoinSet, unconstrained};
 
 use super::*;
-use crate::admit::Caller;
 use crate::fixture::{chain, key};
 use crate::limits::THREAD_BURST;
 use crate::quota::time_of;

@@ -18,7 +18,10 @@ use std::str::FromStr;
 use std::time::Duration;
 
 pub(crate) use self::renamed::Renamed;
-use crate::{Error, schema};
+use crate::Error;
+
+/// How many rows are turned into values at a time, so that a large table is never held twice.
+pub(crate) const CHUNK_ROWS: usize = 1 << 16;
 
 /// How long a writer waits for the lock. One that was just killed may hold it for a moment yet.
 const LOCK_PATIENCE: Duration = Duration::from_secs(10);
@@ -54,8 +57,9 @@ pub(crate) enum Access {
 }
 
 impl Location {
-    pub(crate) fn connect(&self, access: Access) -> Result<Box<dyn Database>, Error> {
-        schema::with_own_names(match self {
+    /// A table of the user's may have the name of one of ours, so use [`crate::schema::connect`].
+    pub(crate) fn connect_bare(&self, access: Access) -> Result<Box<dyn Database>, Error> {
+        Ok(match self {
             Self::Sqlite(path) => Box::new(sqlite::Sqlite::open(path, access)?),
             Self::Postgresql(url) => Box::new(postgresql::Postgresql::connect(url, access)?),
         })

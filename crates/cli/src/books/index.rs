@@ -16,13 +16,13 @@ use tidewater_types::{CertifiedHeader, Chain, HandOver, Height, Seen, Timestamp}
 
 use super::Where;
 use crate::booking::Booking;
-use crate::epochs::leads_on;
-use crate::feed::{Feed, Sink, across_hand_overs};
+use crate::chain::{Caller, Genesis, leads_on};
+use crate::feed::{Feed, across_hand_overs};
 use crate::following::Metrics;
-use crate::operator::history::{Reader, follow_epochs};
+use crate::history_folder::{Reader, follow_epochs};
 use crate::output::{Failure, Format};
 use crate::progress::{self, start_logging};
-use crate::venue::{Caller, Genesis};
+use crate::sink::Sink;
 use crate::when::When;
 
 /// Each commit rewrites most pages of the open period's entries, so they should not be many.
@@ -118,7 +118,7 @@ fn index_known_epochs(
 ) -> Result<Ending, Failure> {
     let venue = options
         .venue
-        .map(|venue| crate::epochs::find_venue(&chain, identity.clone(), venue))
+        .map(|venue| crate::chain::find_venue(&chain, identity.clone(), venue))
         .transpose()?;
     let reader = identity.as_ref().and_then(|identity| identity.signer().venue());
     let venue = venue.or(reader.filter(|_| chain.is_private()));

@@ -16,8 +16,8 @@ use tidewater_types::{AccountId, Chain, Height, Position, VenueId, amount};
 
 use super::Where;
 use crate::anchored::Anchored;
+use crate::chain::{Caller, Genesis, with_client};
 use crate::output::{Failure, Format};
-use crate::venue::{Caller, Genesis, with_client};
 
 #[derive(clap::Args)]
 pub struct Options {

@@ -11,9 +11,10 @@ use tidewater_types::{Contribution, Decree, Flaw, Order, Suspension, Time};
 use super::file::Proposal;
 use super::review::Review;
 use super::show::present;
-use crate::operator::contribution;
+use crate::chain::{Caller, Genesis};
+use crate::contribution;
+use crate::files::unreadable;
 use crate::output::{Failure, Format};
-use crate::venue::{Caller, Genesis, unreadable};
 
 const WEEK_S: u64 = 7 * 24 * 60 * 60;
 const EXAMPLES: &str = r#"{"suspend": {"venue": 7, "pledgees": "keep"}}, {"resume": 7}, {"asset": {"asset": 1, "kind": "security", "issuer": 0}} or {"list": {"name": "EUR", "decimals": 2, "venue": 0, "supply": 1000}}"#;

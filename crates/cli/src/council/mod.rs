@@ -26,8 +26,8 @@ use self::file::Proposal;
 pub use self::notes::with_notes;
 use self::review::Review;
 pub use self::words::{member, pledgees_in_words, venue_changes};
+use crate::chain::Genesis;
 use crate::output::{Failure, Format};
-use crate::venue::Genesis;
 
 #[derive(clap::Subcommand)]
 pub enum Step {

@@ -11,8 +11,8 @@ use tidewater_hand_over::Notes;
 use tidewater_settings::{create_private, publish};
 use tidewater_types::{Chain, Digest};
 
+use crate::files::unreadable;
 use crate::output::Failure;
-use crate::venue::unreadable;
 
 /// Has `sign` read and change the notes on `chain` of the councillor with this `key` file.
 ///

@@ -10,8 +10,8 @@ use tidewater_types::{Chain, Committee, Height, Lister};
 
 use super::words;
 use crate::anchored::Anchored;
+use crate::chain::{Caller, Genesis, with_client};
 use crate::output::{Failure, Format};
-use crate::venue::{Caller, Genesis, with_client};
 
 #[derive(clap::Args)]
 pub struct Options {

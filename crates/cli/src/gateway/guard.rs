@@ -15,8 +15,8 @@ use subtle::ConstantTimeEq;
 use tidewater_settings::{check_secret_mode, create_private, sync_name};
 
 use super::Shared;
+use crate::files::{unreadable, unwritable};
 use crate::output::Failure;
-use crate::venue::{unreadable, unwritable};
 
 /// The only paths that need no token.
 pub const OPEN_PATHS: [&str; 2] = ["/health", "/openapi.json"];

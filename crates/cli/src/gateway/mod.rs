@@ -39,8 +39,8 @@ use tokio::runtime::Handle;
 
 use self::guard::Token;
 use self::reply::Parameters;
+use crate::chain::Genesis;
 use crate::output::{Failure, Format};
-use crate::venue::Genesis;
 use crate::venue::cycle_file::CycleFile;
 use crate::venue::desk::load_venue_key;
 use crate::venue::directory::Translator;
@@ -176,7 +176,7 @@ async fn serve(options: &Options) -> Result<(), Failure> {
 /// A key that can pay is refused, so that it is never left on a machine that needs only to read.
 fn load_read_key(path: &Path, chain: &Chain) -> Result<(VenueId, Identity), Failure> {
     let is_delegated = tidewater_node::KeyFile::load(path)?.delegation.is_some();
-    let identity = crate::epochs::load_identity(path, chain)?;
+    let identity = crate::chain::load_identity(path, chain)?;
     let message = format!(
         "{} is no read key. Pass --journal to pay with a venue's key, or make a read key with \
          `tidewater delegate`",

@@ -22,8 +22,8 @@ use super::files::{PLAN, try_creating};
 use super::home::{Expected, Home};
 use super::review::Review;
 use super::sign::{approve, outwait_leases};
+use crate::files::unwritable;
 use crate::output::{Failure, Format};
-use crate::venue::unwritable;
 
 #[derive(clap::Args)]
 pub struct Options {

@@ -11,9 +11,8 @@ use tidewater_types::{Digest, Epoch, Header, Height, ValidatorId};
 
 use super::files::{PLAN, merge_copy};
 use super::home::{Expected, Home};
-use crate::epochs::upholds;
+use crate::chain::{Caller, upholds};
 use crate::output::{Failure, Format};
-use crate::venue::Caller;
 
 #[derive(clap::Args)]
 pub struct Options {

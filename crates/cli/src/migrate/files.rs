@@ -13,8 +13,8 @@ use tidewater_hand_over::Proposal;
 use tidewater_settings::{create_private, publish};
 use tidewater_types::Chain;
 
+use crate::files::{replace_only, unreadable, unwritable};
 use crate::output::Failure;
-use crate::venue::{replace_only, unreadable, unwritable};
 
 /// A kind of file.
 pub struct Kind {

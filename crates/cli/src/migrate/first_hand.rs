@@ -10,8 +10,8 @@ use tidewater_hand_over::{Attempt, FirstHand};
 use tidewater_types::{Chain, Plan, ValidatorId};
 
 use super::files::REPORT;
+use crate::files::unreadable;
 use crate::output::Failure;
-use crate::venue::unreadable;
 
 /// An older file may be left from a hand-over that was abandoned, so the operator must name it.
 const RECENT: Duration = Duration::from_secs(3600);

@@ -10,8 +10,9 @@ use tidewater_settings::{TokenKey, create_folder};
 use tidewater_types::contribution::check_name;
 use tidewater_types::{Contribution, PublicKey, Role as Offer, SecretKey};
 
-use super::contribution::{self, Addresses};
-use super::{cannot_write, refuse_to_replace, ticket};
+use super::ticket;
+use crate::contribution::{self, Addresses};
+use crate::files::{cannot_write, refuse_to_replace};
 use crate::output::{Failure, Format};
 
 #[derive(clap::Subcommand)]

@@ -26,7 +26,7 @@ use tidewater_settings::create_folder;
 use tidewater_store::StoreError;
 use tidewater_types::{Domain, PublicKey};
 
-use super::{cannot_write, is_there, write_new};
+use crate::files::{cannot_write, is_there, write_new};
 use crate::output::Failure;
 
 const REQUEST: Domain = Domain::new("tidewater/ticket-request");

@@ -17,7 +17,7 @@ use tidewater_settings::FileKind;
 use tidewater_types::api::{Delegation, Identity, Signer};
 use tidewater_types::{Chain, Timestamp, ValidatorId, VenueId};
 
-use super::Genesis;
+use crate::chain::Genesis;
 use crate::output::{Failure, Format};
 
 const CLIENT_CERTIFICATE: FileKind = FileKind::new("client certificate", "bad_certificate");
@@ -100,7 +100,7 @@ pub fn certificate(options: &ValidatorOptions) -> ExitCode {
 fn write_client_certificate(options: &ClientCertificateOptions) -> Result<Certified, Failure> {
     let chain = options.genesis.load()?;
     KeyFile::load_in_memory(&options.key, &chain)?;
-    let pem = expose_pem(&chain, &crate::epochs::load_identity(&options.key, &chain)?);
+    let pem = expose_pem(&chain, &crate::chain::load_identity(&options.key, &chain)?);
     (File::options().write(true).create_new(true).mode(0o600).open(&options.file))
         .and_then(|mut file| file.write_all(pem.as_bytes()))
         .map_err(|error| CLIENT_CERTIFICATE.error(&options.file, error))?;
@@ -110,15 +110,15 @@ fn write_client_certificate(options: &ClientCertificateOptions) -> Result<Certif
 fn make_read_key(options: &DelegateOptions) -> Result<Delegated, Failure> {
     let chain = options.genesis.load()?;
     let key = KeyFile::load_for(&options.key, &chain)?;
-    crate::epochs::follow_for_key(&options.key, &chain, crate::epochs::read_timeout())?;
+    crate::chain::follow_for_key(&options.key, &chain, crate::chain::read_timeout())?;
     let identity = Identity::venue(&chain, key.clone());
     let Some(&Signer::Venue(venue)) = identity.as_ref().map(Identity::signer) else {
         let message = format!("{} is not the key of a venue in the genesis", options.key.display());
         return Err(Failure::new("unknown_venue", message));
     };
     // A give-up ends the read keys that do not name it.
-    let current = super::block_on(async {
-        let client = crate::epochs::client_of(&chain, identity)?;
+    let current = crate::chain::block_on(async {
+        let client = crate::chain::client_of(&chain, identity)?;
         client.follow_epochs().await?;
         Ok(client.knows_newest_epoch())
     })?;

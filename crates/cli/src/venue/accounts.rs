@@ -13,8 +13,8 @@ use tidewater_types::state::Capped;
 use tidewater_types::state::PagesProof;
 use tidewater_types::{Account, AccountId, Asset, Height};
 
-use super::{Caller, Genesis, with_client};
 use crate::anchored::Anchored;
+use crate::chain::{Caller, Genesis, with_client};
 use crate::output::{Failure, Format};
 
 #[derive(clap::Args)]

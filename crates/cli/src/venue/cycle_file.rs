@@ -17,7 +17,7 @@ use tidewater_types::{
 
 use super::desk::Signer;
 use super::directory::Translator;
-use super::unreadable;
+use crate::files::unreadable;
 use crate::output::Failure;
 
 /// What a field of a transaction holds.

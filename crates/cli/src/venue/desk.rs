@@ -14,7 +14,7 @@ use tidewater_types::api::Identity;
 use tidewater_types::{Chain, Height, Nonce, SecretKey, VenueId};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{Genesis, with_client};
+use crate::chain::{Genesis, with_client};
 use crate::output::Failure;
 
 /// How often a journal that another program has open is tried again.
@@ -88,7 +88,7 @@ pub fn load_venue_key(
     patience: Duration,
 ) -> Result<(VenueId, SecretKey), Failure> {
     let key = KeyFile::load_for(path, chain)?;
-    crate::epochs::follow_for_key(path, chain, patience)?;
+    crate::chain::follow_for_key(path, chain, patience)?;
     let Some(venue) = chain.latest().charter().venue_of(&key.public()) else {
         let message = format!(
             "{} is not the key of a venue of this chain; a read key cannot sign",

@@ -9,8 +9,8 @@ use tidewater_client::Client;
 use tidewater_types::state::LAST_CEILING;
 use tidewater_types::{Height, VenueId};
 
-use super::{Caller, Genesis, with_client};
 use crate::anchored::Anchored;
+use crate::chain::{Caller, Genesis, with_client};
 use crate::output::{Failure, Format};
 
 #[derive(clap::Args)]
@@ -50,7 +50,7 @@ pub fn run(options: &Options) -> ExitCode {
 fn read(options: &Options) -> Result<Report, Failure> {
     let chain = options.genesis.load()?;
     let identity = options.caller.identity(&chain)?;
-    let venue = crate::epochs::find_venue(&chain, identity.clone(), options.venue)?;
+    let venue = crate::chain::find_venue(&chain, identity.clone(), options.venue)?;
     with_client(chain, identity, async |client| report(&client, venue).await)
 }
 

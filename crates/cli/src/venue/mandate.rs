@@ -9,8 +9,9 @@ use tidewater_types::{AccountId, Asset, VenueId, amount};
 
 use super::assets::Assets;
 use super::desk::Desk;
-use super::{known_venue, words};
+use super::words;
 use crate::anchored::Anchored;
+use crate::chain::known_venue;
 use crate::output::{Failure, Format};
 
 #[derive(clap::Args)]

@@ -65,7 +65,7 @@ struct Proxy {
 }
 
 pub fn run(options: &Options) -> ExitCode {
-    match super::block_on(serve(options)) {
+    match crate::chain::block_on(serve(options)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(failure) => options.validator.format.finish(Err::<Listening, _>(failure)),
     }
@@ -73,7 +73,7 @@ pub fn run(options: &Options) -> ExitCode {
 
 async fn serve(options: &Options) -> Result<(), Failure> {
     let (chain, id) = options.validator.load()?;
-    let identity = crate::epochs::load_identity(&options.key, &chain)?;
+    let identity = crate::chain::load_identity(&options.key, &chain)?;
     let secret = format!("{:032x}", rand::random::<u128>());
     let proxy =
         Proxy { relay: Relay::new(chain, id, identity)?, secret: SECRET.hash(secret.as_bytes()) };

@@ -17,8 +17,9 @@ use tidewater_types::{
 };
 
 use super::assets::Assets;
-use super::{replace_only, unwritable, words};
+use super::words;
 use crate::anchored::Anchored;
+use crate::files::{replace_only, unwritable};
 use crate::output::Failure;
 
 /// How many successes with something to say are spelled out for a person. Every failure is.
@@ -66,7 +67,7 @@ pub fn save(path: &Path, file: &ReceiptFile) -> Result<(), Failure> {
     }
     // A full disk must not spoil the receipt that is there.
     let target = path.canonicalize().map_err(|why| unwritable(path, why))?;
-    super::write_whole(&target, &json, |fresh, old| {
+    crate::files::write_whole(&target, &json, |fresh, old| {
         fs::set_permissions(fresh, old.metadata()?.permissions())?;
         tidewater_settings::publish(fresh, old)
     })

@@ -15,8 +15,10 @@ use tidewater_client::{Client, Cursor, Error, Movement, Page};
 use tidewater_settings::publish;
 use tidewater_types::{Asset, CycleLine, Epoch, Height, Timestamp, VenueId};
 
-use super::{Caller, Genesis, present, unreadable, unwritable, with_client, words};
+use super::words;
 use crate::anchored::Anchored;
+use crate::chain::{Caller, Genesis, present, with_client};
+use crate::files::{unreadable, unwritable};
 use crate::output::{Failure, Format};
 
 /// The cursor is saved after every height with a movement, and after this many without.
@@ -91,7 +93,7 @@ pub fn run(options: &Options) -> ExitCode {
     let ending = options.genesis.load().and_then(|chain| {
         // A later venue's key brings the hand-over that admitted it.
         let identity = options.caller.identity(&chain)?;
-        let venue = crate::epochs::find_venue(&chain, identity.clone(), options.venue)?;
+        let venue = crate::chain::find_venue(&chain, identity.clone(), options.venue)?;
         with_client(chain, identity, async |client| print_all(options, client, venue).await)
     });
     options.format.finish(ending)

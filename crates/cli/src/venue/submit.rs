@@ -23,8 +23,8 @@ use tokio::time::timeout;
 use super::cycle_file::CycleFile;
 use super::desk::{Desk, Open};
 use super::receipt::{Placed, ReceiptFile, Summary};
-use super::{unwritable, write_whole};
 use crate::anchored::Anchored;
+use crate::files::{unwritable, write_whole};
 use crate::output::{Failure, Format};
 use crate::progress;
 

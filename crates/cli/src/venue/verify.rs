@@ -23,8 +23,9 @@ use tidewater_types::{
 
 use super::assets::Assets;
 use super::receipt::{ReceiptFile, Summary, place_in_net};
-use super::{Genesis, cosign, unreadable, words};
-use crate::epochs;
+use super::{cosign, words};
+use crate::chain::{self, Genesis};
+use crate::files::unreadable;
 use crate::output::{Failure, Format};
 
 #[derive(clap::Args)]
@@ -81,7 +82,7 @@ fn verify(options: &Options) -> Result<Report, Failure> {
         let message = format!("{} proves nothing on this chain: {why}", path.display());
         Failure::new("false_receipt", message)
     };
-    let refuse = |why| match (epochs::explain(path.display(), why), why) {
+    let refuse = |why| match (chain::explain(path.display(), why), why) {
         // Anyone can name an epoch, so that must not make a forgery seem less false.
         (Some(failure), ProofError::UnknownEpoch(_)) => {
             Failure { code: "false_receipt", ..failure }

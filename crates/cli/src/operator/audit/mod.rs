@@ -26,14 +26,13 @@ use tidewater_types::api::Code;
 use tidewater_types::{AccountsFile, Chain, Digest, Epoch, Height, Timestamp, ValidatorId};
 
 use self::auditor::{Auditor, Difference};
-use super::contribution::api_url;
-use super::history::Reader;
-use super::refuse_to_replace;
+use crate::chain::{Caller, Known, present};
+use crate::contribution::api_url;
 use crate::council::{Decided, to_carry_over};
-use crate::epochs::Known;
+use crate::files::refuse_to_replace;
+use crate::history_folder::Reader;
 use crate::output::{Failure, Format};
 use crate::progress;
-use crate::venue::{Caller, present};
 
 /// How many requests in a row may bring no height before the audit gives up.
 const ATTEMPTS: usize = 3;

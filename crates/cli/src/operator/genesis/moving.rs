@@ -8,7 +8,7 @@ use tidewater_node::{KeyFile, load_chain, save_genesis, wall_clock};
 use tidewater_types::{Chain, Contribution, PublicKey, Role, ValidatorEntry, ValidatorId};
 
 use super::checked;
-use crate::operator::contribution::{self, Addresses, refuse};
+use crate::contribution::{self, Addresses, refuse};
 use crate::operator::setup::validator_of;
 use crate::output::{Failure, Format};
 

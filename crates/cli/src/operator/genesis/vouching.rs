@@ -7,7 +7,8 @@ use serde::Serialize;
 use tidewater_node::NodeConfig;
 use tidewater_store::Folder;
 
-use crate::operator::{contribution, ticket};
+use crate::contribution;
+use crate::operator::ticket;
 use crate::output::{Failure, Format};
 
 #[derive(clap::Args)]

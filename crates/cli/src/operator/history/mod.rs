@@ -3,8 +3,6 @@
 //! They hold nothing that a validator has signed for itself, so unlike a data folder they are safe
 //! to copy and to restore.
 
-mod files;
-
 use std::fmt;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -18,16 +16,15 @@ use tidewater_store::{Folder, Import};
 use tidewater_types::api::Identity;
 use tidewater_types::{Chain, Height};
 
-use self::files::Writer;
-pub use self::files::{Reader, follow_epochs};
 use super::setup::validator_of;
 use crate::anchored::Anchored;
-use crate::epochs::leads_on;
-use crate::feed::{Feed, Sink, across_hand_overs};
+use crate::chain::{Caller, Genesis, leads_on};
+use crate::feed::{Feed, across_hand_overs};
 use crate::following::Metrics;
+use crate::history_folder::{EPOCHS, Reader, Writer};
 use crate::output::{Failure, Format};
 use crate::progress::{self, start_logging};
-use crate::venue::{Caller, Genesis};
+use crate::sink::Sink;
 use crate::when::When;
 
 #[derive(clap::Subcommand)]
@@ -177,7 +174,7 @@ fn restore(options: &Restore) -> Result<Restored, Failure> {
         let message = format!(
             "the history has a hand-over that this validator has not applied, and nothing was \
              added; run `tidewater migrate apply {} --config {}` first",
-            options.folder.join(files::EPOCHS).display(),
+            options.folder.join(EPOCHS).display(),
             options.config.display(),
         );
         return Err(Failure::new("epoch_ended", message));

@@ -20,8 +20,9 @@ use self::review::{Deadline, Review};
 use super::cycle_file::CycleFile;
 use super::desk::{Desk, Open, Signer};
 use super::submit::Fate;
-use super::{Genesis, known_venue, replace_only, unreadable, unwritable, with_client, write_whole};
 use crate::anchored::Anchored;
+use crate::chain::{Genesis, known_venue, with_client};
+use crate::files::{replace_only, unreadable, unwritable, write_whole};
 use crate::output::{Failure, Format};
 
 /// How many accounts a review asks about at a time.
@@ -226,7 +227,7 @@ fn review(options: &ReviewOptions) -> Result<Review, Failure> {
         review.describe(review.undescribed().into_iter().filter_map(own));
     }
     if let Some(key) = &options.key {
-        let identity = crate::epochs::load_identity(key, &chain)?;
+        let identity = crate::chain::load_identity(key, &chain)?;
         with_client(chain, Some(identity), async |client| {
             // An account's keeper never changes, so this machine's clock need not vouch for the height.
             let now = client.at_least(client.header_of_an_honest_validator().await?.header.height);

@@ -12,7 +12,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-use tidewater_books::camt::Names;
+use tidewater_books::Names;
 use tidewater_types::{AccountId, Asset};
 
 use self::labels::check_label;

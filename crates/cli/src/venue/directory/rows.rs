@@ -6,7 +6,7 @@
 use std::io::{Cursor, SeekFrom};
 
 use csv::{Position, StringRecord};
-use tidewater_books::camt::Names;
+use tidewater_books::Names;
 
 pub struct Row {
     pub account: String,

@@ -21,10 +21,10 @@ use tidewater_types::{
     View,
 };
 
-use crate::epochs::explain;
-use crate::feed::Sink;
-use crate::operator::cannot_write;
+use crate::chain::explain;
+use crate::files::cannot_write;
 use crate::output::Failure;
+use crate::sink::Sink;
 
 const EXTENSION: &str = ".log.zst";
 pub const EPOCHS: &str = "epochs.json";

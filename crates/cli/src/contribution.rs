@@ -7,6 +7,7 @@ use tidewater_node::FileKind;
 use tidewater_types::contribution::{api_host_and_port, can_be_dialled, host_and_port};
 use tidewater_types::{Contribution, Flaw, KeyUse, PublicKey, Role, Signature};
 
+use crate::files::write_new;
 use crate::output::Failure;
 
 const CONTRIBUTION: FileKind = FileKind::new("contribution", "bad_contribution");
@@ -68,7 +69,7 @@ pub fn load(path: &Path) -> Result<Contribution, Failure> {
 pub fn save(path: &Path, contribution: &Contribution) -> Result<(), Failure> {
     let text = toml::to_string(contribution).expect("a few strings are valid TOML");
     let heading = "# A contribution to a genesis. It is public, and signed, so do not edit it.";
-    super::write_new(path, &format!("{heading}\n{text}"))
+    write_new(path, &format!("{heading}\n{text}"))
 }
 
 pub fn refuse(path: &Path, problem: &str) -> Failure {
