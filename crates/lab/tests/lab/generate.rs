@@ -249,7 +249,7 @@ fn the_liars_of_each_workload_are_those_that_its_name_says() {
     };
     let behaviours = |name| Vec::from_iter(scenario(name).liars.iter().map(|l| l.behaviour));
     for &behaviour in Behaviour::value_variants() {
-        let name = Name::from_str(&behaviour.to_string(), false).unwrap();
+        let name = Name::named(&behaviour.to_string()).unwrap();
         assert_eq!(behaviours(name), [behaviour]);
         assert_eq!(scenario(name).liars[0].validators, scenario(Name::Crash).faults[0].validators);
     }
@@ -293,7 +293,7 @@ fn in_netting_members_hold_just_their_net_and_one_in_fifty_has_no_cash() {
 
 #[test]
 fn every_workload_can_be_as_small_as_its_venues_allow() {
-    for &name in Name::value_variants() {
+    for name in Name::all() {
         let dir = tempfile::tempdir().unwrap();
         let tiny = Options {
             validators: 1,
