@@ -53,11 +53,6 @@ impl Role {
         self.never_leads.store(true, Relaxed);
     }
 
-    /// Lies in this way from the next step on, together with every accomplice.
-    pub fn assume(&self, behaviour: Behaviour) {
-        self.cast(Part { behaviour, crew: None, sits_on_batches: false });
-    }
-
     /// Plays this part from the next step on.
     pub fn cast(&self, part: Part) {
         *lock(&self.part) = Some(part);

@@ -31,11 +31,6 @@ impl Acknowledgements {
         self.authors.get(parcel).map(|(authors, _)| *authors).unwrap_or_default()
     }
 
-    /// The parcels above round `floor` that an honest validator acknowledges.
-    pub(crate) fn attested_above(&self, floor: Round) -> impl Iterator<Item = ParcelId> {
-        self.attested.range(ParcelId::after(floor)..).copied()
-    }
-
     /// No vertex below this round acknowledges `parcel`.
     pub(crate) fn first_round(&self, parcel: &ParcelId) -> Round {
         self.authors.get(parcel).map_or(parcel.slot.round, |(_, first)| *first)

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidewater_types::{Chain, DecodeError, Header, Height, Round, ValidatorSet, wire_struct};
 
-use super::{Acknowledgements, Readiness, RoundRobin};
+use super::{Readiness, RoundRobin};
 use crate::{Orderer, ParcelId, Slot};
 
 /// The weight of the parcels that have been ordered, which is at least the bytes of their batches.
@@ -60,13 +60,6 @@ impl Resume {
     /// that slot been ordered.
     pub fn is_open(&self, slot: Slot) -> bool {
         self.round_robin.is_open(slot, self.collected)
-    }
-
-    /// The parcels that the next heights would order if they counted all of `acks`. They are the
-    /// ones worth fetching early.
-    pub fn expected(&self, acks: &Acknowledgements) -> Vec<ParcelId> {
-        let open = acks.attested_above(self.collected).filter(|id| self.is_open(id.slot));
-        self.readiness.select(open.map(|id| (id, acks.of(&id))))
     }
 
     /// Whether this height could have ordered `parcel`, with these `holders`, if it had no other.

@@ -55,11 +55,6 @@ impl Replay {
         }
     }
 
-    /// The chain.
-    pub fn chain(&self) -> &Chain {
-        &self.chain
-    }
-
     /// Checks and executes the next height.
     pub fn add(&mut self, record: &HeightRecord) {
         self.check_link(record);
