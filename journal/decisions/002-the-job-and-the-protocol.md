@@ -32,7 +32,7 @@ Certifying each vertex triples the messages, and at 150 validators messages are 
 graph is uncertified, with Mysticeti's rule and Starfish's pacemaker. We did not build Bullshark to
 check: the gap is a factor of ten.
 
-What delay alone costs is our own run of `scripts/latency_model.py`, p50 / p99 in ms:
+What delay alone costs is our own run of `journal/measurements/scripts/latency_model.py`, p50 / p99 in ms:
 
 | | 150 up | 49 crashed |
 | --- | --- | --- |

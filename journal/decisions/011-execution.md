@@ -146,7 +146,7 @@ beats the loop: it runs second, probably when fewer of the other copies are stil
 
 ```
 cargo build --release
-scripts/exec_figures.py prepare && scripts/exec_figures.py measure && scripts/exec_figures.py plot
+journal/measurements/scripts/exec_figures.py prepare && journal/measurements/scripts/exec_figures.py measure && journal/measurements/scripts/exec_figures.py plot
 TIDEWATER_BLOCKS=100000 cargo test --release -p tidewater-executor --test differential
 ```
 

@@ -14,7 +14,7 @@ vote for and others do not holds everything up for three rounds.
 ## The options
 All figures are our own: `standard`, 150 validators on 19 machines of 8 cores, 25 s, seed 1, one run
 each, set with `--protocol-set anchors_per_round=K --protocol-set anchor_pool_percent=P`. The model is
-`scripts/latency_model.py` with 4 ms of work a hop.
+`journal/measurements/scripts/latency_model.py` with 4 ms of work a hop.
 
 | Anchors a round | From the best | p50 / p99 ms | Rounds a second | Model's p99 |
 | --- | --- | --- | --- | --- |

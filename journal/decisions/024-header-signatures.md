@@ -19,7 +19,7 @@ of making that trip. All figures are our own.
 
 ## Carried, or on their own
 
-With no work at each hop, `scripts/latency_model.py` sees almost no difference: p99 is 747 ms carried
+With no work at each hop, `journal/measurements/scripts/latency_model.py` sees almost no difference: p99 is 747 ms carried
 and 739 on their own. But the quorum that commits a height also opens the next round. Add 10 ms of work
 and the signature misses that vertex and waits for another, and carried becomes 918.
 

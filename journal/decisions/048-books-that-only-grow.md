@@ -32,7 +32,7 @@ entries. The four indexers, PostgreSQL 15 with its default settings, the validat
 machine of 32 cores and one disk, at a load of 14 to 38.
 
 ```sh
-scripts/measure_index.sh 180 run '--books run/all.db' '--books run/venue.db --venue 0' \
+journal/measurements/scripts/measure_index.sh 180 run '--books run/all.db' '--books run/venue.db --venue 0' \
   '--books postgresql://...' '--books run/flat.db --period-rows 4000000000'
 ```
 
@@ -71,7 +71,7 @@ of crash safety, and why readers need no transaction. The rows do not depend on 
 that were killed 40 times, in a PostgreSQL that was crashed as well, must equal row for row books that were never interrupted.
 
 ### Bringing 20 million balances forward
-An independent check ran `scripts/measure_index.sh 1140 run '--books run/all.db'` once, at `dfe03fc`: 45.6 million transactions at 40,000 a second, on a machine whose cores were all busy.
+An independent check ran `journal/measurements/scripts/measure_index.sh 1140 run '--books run/all.db'` once, at `dfe03fc`: 45.6 million transactions at 40,000 a second, on a machine whose cores were all busy.
 After 16.5 minutes the indexer wrote 19.8 million balances, and entered no height for about 7 s. It was 6.5 s behind, and had caught up by its next report, 10 s later. No other report was over 0.7 s behind.
 
 `books statement --to now` went on answering, with `"current": false`. The balances came to each asset's supply, and 2,000 drawn at random each equalled the opening balance and the entries since.

@@ -34,7 +34,7 @@ A palette in each page would take four bytes a run. We did not build it: with 1,
 page's 1,024 would still differ.
 
 ## Measured
-Our own figures, one run each, of `scripts/measure_opening.sh SHAPE`: one validator and 20 million distinct balances. The program was an
+Our own figures, one run each, of `journal/measurements/scripts/measure_opening.sh SHAPE`: one validator and 20 million distinct balances. The program was an
 optimised build with assertions on, on a machine of 32 cores at a load of 25 to 50, with the file in the page cache.
 
 | Shape | `genesis assemble` | Healthy from the file | From a checkpoint | Peak memory, the larger | Checkpoint |

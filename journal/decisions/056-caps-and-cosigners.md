@@ -47,7 +47,7 @@ Its price is what a hostile venue can make of a long page, which is hashed whole
 | The same in the 16 pages that its quota can fill with meters | 16 | | 16 ms |
 
 ```sh
-scripts/costly_amendments.py meters w && tidewater-lab exec w --threads 1 --block 1024   # less `meters-setup`
+journal/measurements/scripts/costly_amendments.py meters w && tidewater-lab exec w --threads 1 --block 1024   # less `meters-setup`
 ```
 
 **So an amendment can cost far more than it weighs, and did before:** 21 µs, and now 1 ms, for a weight that stands for

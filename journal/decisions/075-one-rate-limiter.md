@@ -71,7 +71,7 @@ before it, to routing and to bounded history, so small differences are not the l
 
 At four times the knee, two thirds of the thirty smallest venues themselves offer more than an equal share.
 
-On real processes, on a machine that others kept busy, with `scripts/measure_limiter.sh`. "Before" is 56ff682.
+On real processes, on a machine that others kept busy, with `journal/measurements/scripts/measure_limiter.sh`. "Before" is 56ff682.
 
 | | Before | Now |
 | --- | --- | --- |

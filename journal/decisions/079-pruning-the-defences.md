@@ -11,7 +11,7 @@ reach 30 and 90, and to name for each mechanism something that fails without it.
 
 | | `4b490fc` | `68054f5` | Before this work | After it | Target |
 | --- | --- | --- | --- | --- | --- |
-| Numbers, by `scripts/count_numbers.py COMMIT` | 90 | 140 | 121 | **107** | 90 |
+| Numbers, by `journal/measurements/scripts/count_numbers.py COMMIT` | 90 | 140 | 121 | **107** | 90 |
 | Numbers, by the review | 90 | 137 | | | |
 | Mechanisms | about 21 | 44 | 41 | **40** | 30 |
 
@@ -19,7 +19,7 @@ The review listed neither what it counted nor which of the protocol's constants,
 its own. Ours has a row for each piece of code that can be switched off alone. [The table](../../docs/design/protocol.md) had 29 rows before, but only because some joined two or three mechanisms and five had none.
 
 ## How we judged
-`scripts/switch_off_defences.py` adds a switch to each mechanism. Unless it says otherwise, a figure here is a cycle's p99 in ms, in the simulator, as the mean of its seeds:
+`journal/measurements/scripts/switch_off_defences.py` adds a switch to each mechanism. Unless it says otherwise, a figure here is a cycle's p99 in ms, in the simulator, as the mean of its seeds:
 ```sh
 OFF=spread tidewater-lab measure withhold --validators 31 --scaled --rate 1000 --fault-at-s 4 --seconds 14 --seeds 0..4
 tidewater-lab sim --validators 4..=16 --seeds 0..1000

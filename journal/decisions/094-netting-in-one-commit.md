@@ -17,7 +17,7 @@ In the design, every account with a need on an overdrawn funder is short, and th
 every member numbered below it. I saw this on paper, judged it rare, and built the rule as written. It then broke a five-trade test of the books that I had
 written for another purpose.
 
-`scripts/net_funders_model.py` gives the percentage settled, over three seeds. 5,000 members hold half their net, their funders hold 110% of the rest, and 100 of
+`journal/measurements/scripts/net_funders_model.py` gives the percentage settled, over three seeds. 5,000 members hold half their net, their funders hold 110% of the rest, and 100 of
 them add one payment that nobody could cover.
 
 | Trades | Funders | Gross | Lowest is short | **Neediest is short** | All but the 100 |

@@ -61,7 +61,7 @@ The first row is mostly the simulator's own 2 ms for each job of execution, over
 With one reply, catching up among four was 2.8 to 3.3 times as quick as the chain, which missed the target of three. Three peers gave 2 MiB each for a round trip or two. So a request for heights may now get two replies, which makes it **3.8 to 4.1 times**.
 The limit is then execution, at 4.5 times. The other rows are from before that change. It first cost an archive with one source its gain on the chain, since a peer charged for 4 MiB however little was asked. A request's room now follows what it lists, which came after the last row was measured.
 
-On real processes the same case is `scripts/measure_catching_up.sh`. **These runs settle nothing,** since the machine's load was 45 to 207 on 32 cores, and the builds had assertions on.
+On real processes the same case is `journal/measurements/scripts/measure_catching_up.sh`. **These runs settle nothing,** since the machine's load was 45 to 207 on 32 cores, and the builds had assertions on.
 
 | | Seconds to be current | The load at each run's end |
 | --- | --- | --- |

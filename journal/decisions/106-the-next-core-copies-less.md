@@ -10,7 +10,7 @@ On 150 real processes the next core had [twice the traffic of the released one, 
 The simulator gave 1.2 s for the same liars. It gives each validator a core, and the real machine gives each a fifth of one.
 
 ## The profile
-`scripts/profile_run.py target/release NAME SEED --seconds 30 --preview core`, on 32 idle cores. Seconds of CPU on all the ordering threads, the liars' included.
+`journal/measurements/scripts/profile_run.py target/release NAME SEED --seconds 30 --preview core`, on 32 idle cores. Seconds of CPU on all the ordering threads, the liars' included.
 
 | | In all | Kernel | Cipher | Signatures | Decoding batches | Batches copied | Sent, kB/s |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |

@@ -19,7 +19,7 @@ Ten million such accounts took 499 MB and 3.8 s to start from a checkpoint, and 
 | **In all** | **161** | **350** |
 
 ## What each change gains
-`scripts/measure_opening.sh mixed 10000000 2000 private`. The steps were timed in the profile `checked` on a busy machine, so these are CPU seconds. Where changes came together, the split is by a profile's samples or by counting bytes.
+`journal/measurements/scripts/measure_opening.sh mixed 10000000 2000 private`. The steps were timed in the profile `checked` on a busy machine, so these are CPU seconds. Where changes came together, the split is by a profile's samples or by counting bytes.
 
 | Change | Gains |
 | --- | --- |

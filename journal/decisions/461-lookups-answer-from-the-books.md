@@ -25,7 +25,7 @@ A name goes in the query, and not in `/accounts/{name}/statement`. A directory's
 customer's account as a number. A reference may be `..`, which no path can carry.
 
 ## Speed
-`scripts/measure_lookups.py target/checked`: a private chain, SQLite, 5M netted trades among 20,000 accounts, 807 MiB of books.
+`journal/measurements/scripts/measure_lookups.py target/checked`: a private chain, SQLite, 5M netted trades among 20,000 accounts, 807 MiB of books.
 Medians of five, with the worst in brackets, on a machine whose 32 cores had a load of about 100. The files were in the page cache.
 
 | Lookup up to a past height | Items | With `failed_trades` alone | With `withheld_accounts` too | 10M trades in 100 periods |

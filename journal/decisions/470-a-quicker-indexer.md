@@ -9,7 +9,7 @@
 `index` entered about 100,000 transactions a second, so books of every venue would fall behind a national market for good. Two fifths of its time was the kernel's.
 
 ## Measured
-`scripts/time_index.sh` has 3.6 million trades over a million accounts. Each has a random reference, which is the worst case for their index.
+`journal/measurements/scripts/time_index.sh` has 3.6 million trades over a million accounts. Each has a random reference, which is the worst case for their index.
 These are three alternating runs on a quiet AMD EPYC, which waited under 0.1 s for its host.
 
 | | Seconds | Of CPU: its own, and the kernel's | A second |

@@ -353,7 +353,7 @@ Idle peers do not count. Liars and a few slow honest validators [can keep this u
 | A total for ordered parcels | `finality/logged`, `parcels` | Ordering waits while 64 MiB are not yet certified and synced, and certified ones stay only within 32 MiB | `flooding::` |
 
 The last column is part of a test's name, for `cargo test -p tidewater-validator -p tidewater-consensus -p tidewater-sim`.
-[A script](../../scripts/switch_off_defences.py) adds a switch for each row but the last seven, in this order, and each test has been seen to fail without its defence.
+[A script](../measurements/scripts/switch_off_defences.py) adds a switch for each row but the last seven, in this order, and each test has been seen to fail without its defence.
 Some of these tests show only that the mechanism works. [The journal](../decisions/079-pruning-the-defences.md) says which mechanisms no scenario has been found to need.
 
 What liars can still do is in [the known issues](../../docs/known-issues.md). They can also have honest validators accused, if their own

@@ -168,7 +168,7 @@ unanswered.
 
 ## Where the time goes
 
-`standard` on the 19 machines, against `scripts/latency_model.py` with four well-placed anchors.
+`standard` on the 19 machines, against `journal/measurements/scripts/latency_model.py` with four well-placed anchors.
 
 | Stage | Measured | Model |
 | --- | ---: | ---: |

@@ -125,7 +125,7 @@ more than it has cores.
 ## Amendments that cost more than they weigh
 One changed profile has [its whole page hashed again](../decisions/056-caps-and-cosigners.md#where-a-meter-is-listed). Most of that was
 encoding the other profiles, so each shared profile now keeps its encoding (ebd5f60). The root's time for each block, in one run
-of `scripts/costly_amendments.py` each, less its setup:
+of `journal/measurements/scripts/costly_amendments.py` each, less its setup:
 
 | One venue, in every block | 68054f5 | 83dadd7 |
 | --- | ---: | ---: |

@@ -4,7 +4,7 @@ These are release builds on a virtual EPYC of 32 cores that ran nothing else, on
 a rate's gain is not one change's. They took turns three times. The cores waited for their host for 2, 1 and 26 s in the runs before, and for 4, 6 and 7 s after. Every finished run passed the lab's checks.
 
 ## Size
-`scripts/measure_opening.sh mixed 10000000 2000 private`, on two cores, while the rates below ran on the others. The third run before was stopped by our time limit.
+`journal/measurements/scripts/measure_opening.sh mixed 10000000 2000 private`, on two cores, while the rates below ran on the others. The third run before was stopped by our time limit.
 
 | | Before | After | Target |
 | --- | --- | --- | --- |

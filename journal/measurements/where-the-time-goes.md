@@ -51,7 +51,7 @@ The first five runs passed the lab's checks. In `national` we stopped the checke
 The auction's largest cycle, of a million, took 13.7 s. A second run of `crash`, of 26 s with seed 7302, took 1,351 and 1,973.
 
 **The limit** is the speed of light over [these round trips](../../crates/settings/profiles/world.csv), for a median cycle, with free CPUs and disks: the batch goes to a leader in Virginia, and then two rounds of votes reach the venue's region.
-That is 124 + 270 ms, or 141 + 365 when all 101 survivors are needed. [With no leader at all](../../scripts/latency_model.py) it would be 334.
+That is 124 + 270 ms, or 141 + 365 when all 101 survivors are needed. [With no leader at all](scripts/latency_model.py) it would be 334.
 An auction adds 0.6 µs to sign and upload each of the largest cycle's million, and at least as much to execute.
 
 ## What it shows

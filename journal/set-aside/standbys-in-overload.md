@@ -12,7 +12,7 @@ tidewater-lab generate standard w --validators 7 --accounts 1000000 --seconds 16
 tidewater-lab run w --out o --node-program PINNED --node-set execution_threads=1 --patience-s 15
 ```
 
-`PINNED` puts all seven on one processor, as `scripts/measure_limiter.sh overload` does. The knee is then a little over 200,000 transactions a second.
+`PINNED` puts all seven on one processor, as `journal/measurements/scripts/measure_limiter.sh overload` does. The knee is then a little over 200,000 transactions a second.
 
 ## A collapse below the knee
 

@@ -21,7 +21,7 @@ Yes in most of it, and not in `validator`.
 One `HeightRecord` serves the disk, catching up, venues and audits. The simulator's judge, the Go check, the vectors and the documents whose commands CI runs are better than most projects have. Little code is copied.
 
 **What is wrong.** Each attack got its own patch, in the place where it showed. Since `34ef07c`, `validator` grew by 32% (9,729 to 12,837 lines) with no new feature.
-`scripts/count_numbers.py HEAD` now counts **163 tuning numbers, against the project's own target of 90**. Files are small, but they share state through `pub(crate)` fields and `impl` blocks in other files, so no file can be understood alone.
+`journal/measurements/scripts/count_numbers.py HEAD` now counts **163 tuning numbers, against the project's own target of 90**. Files are small, but they share state through `pub(crate)` fields and `impl` blocks in other files, so no file can be understood alone.
 
 ### Lines
 Product lines include comments. Inline tests, fixtures and examples are left out.

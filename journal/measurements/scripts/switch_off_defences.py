@@ -3,7 +3,7 @@
 
 It edits the working tree, so run it on a clean one and never commit the result:
 
-    scripts/switch_off_defences.py
+    journal/measurements/scripts/switch_off_defences.py
     OFF=suspects cargo test --profile checked -p tidewater-validator --lib --test validator
     OFF=suspects,spread cargo run --profile checked -p tidewater-lab -- measure withhold --validators 31 --scaled
     git checkout crates
@@ -68,7 +68,7 @@ pub fn off(name: &str) -> bool {
 }
 """
 
-crates = Path(__file__).resolve().parent.parent / "crates"
+crates = Path(__file__).resolve().parents[3] / "crates"
 edited = {}
 for name, file, before, after in SWITCHES:
     path = (crates / "validator/src" / file).resolve()

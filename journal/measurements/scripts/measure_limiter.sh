@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
 # Measures the rate limiter on real processes, for journal/decisions/075-one-rate-limiter.md.
 #
-#   scripts/measure_limiter.sh pests VALIDATORS [OPTION...]   `standard`, and then `pests`
-#   scripts/measure_limiter.sh bell                           400,000 tx/s, timed from the first cycle on an idle chain
-#   scripts/measure_limiter.sh overload                       seven validators on one processor, at four rates
-#   scripts/measure_limiter.sh wipe VALIDATORS                how soon wiped validators are current again
+#   journal/measurements/scripts/measure_limiter.sh pests VALIDATORS [OPTION...]   `standard`, and then `pests`
+#   journal/measurements/scripts/measure_limiter.sh bell                           400,000 tx/s, timed from the first cycle on an idle chain
+#   journal/measurements/scripts/measure_limiter.sh overload                       seven validators on one processor, at four rates
+#   journal/measurements/scripts/measure_limiter.sh wipe VALIDATORS                how soon wiped validators are current again
 #
 # Run it in a checkout with a release build, on a quiet machine of 16 cores or more. OPTIONs go to `tidewater-lab run`.
 set -euo pipefail

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times the command, the gateway and the Python package on the same work, and then the other commands.
 
-    scripts/time_clients.py PROGRAMS [TRANSACTIONS [ACCOUNTS]]
+    journal/measurements/scripts/time_clients.py PROGRAMS [TRANSACTIONS [ACCOUNTS]]
 
 Run it with a Python that has the package. It starts four validators on loopback. The three take turns, every
 answer is checked, and each line has the least, median and most seconds.

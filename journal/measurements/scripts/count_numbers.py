@@ -5,7 +5,7 @@ A number is a numeric constant of the crates `consensus` and `validator`, a fiel
 constant of `types/src/protocol.rs` that concerns vertices, parcels or leaders. Unnamed factors, such as halves,
 are not counted, and an `Allowance` counts once.
 
-Usage: scripts/count_numbers.py [COMMIT]
+Usage: journal/measurements/scripts/count_numbers.py [COMMIT]
 """
 
 import re

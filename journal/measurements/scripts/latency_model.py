@@ -10,7 +10,7 @@ from pathlib import Path
 
 import numpy as np
 
-WORLD = Path(__file__).parent.parent / "crates/settings/profiles/world.csv"
+WORLD = Path(__file__).resolve().parents[3] / "crates/settings/profiles/world.csv"
 N, F = 150, 49
 QUORUM, ONE_HONEST = N - F, F + 1
 ROUNDS = 240

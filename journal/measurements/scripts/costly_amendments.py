@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Writes the workloads on which a hostile venue makes each byte of its batches cost the most.
 
-    scripts/costly_amendments.py KIND DIR && tidewater-lab exec DIR --threads 1 --block 1024
+    journal/measurements/scripts/costly_amendments.py KIND DIR && tidewater-lab exec DIR --threads 1 --block 1024
 
 A change to one profile has its whole page hashed again. So the venue first makes its pages as long as
 its quota allows, and then changes one profile in each, in every block. With `-setup` after the kind, the

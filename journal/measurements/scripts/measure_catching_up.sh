@@ -3,7 +3,7 @@
 # 400,000 transactions a second. It is down for 30 s, and no checkpoint falls due. The time counts
 # from its restart until it proposes and serves reads. It needs 1 GB for the workload, and 3 for logs.
 #
-# Usage: [PROGRAMS=target/release] [NETWORK=world] scripts/measure_catching_up.sh [RUNS]
+# Usage: [PROGRAMS=target/release] [NETWORK=world] journal/measurements/scripts/measure_catching_up.sh [RUNS]
 set -euo pipefail
 lab=${PROGRAMS:-target/release}/tidewater-lab
 folder=$(mktemp -d)

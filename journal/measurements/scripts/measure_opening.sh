@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Starts a validator on distinct balances, from their file and then from a checkpoint.
 #
-#   scripts/measure_opening.sh grouped|mixed|funded [ACCOUNTS [VENUES [open|private]]]
+#   journal/measurements/scripts/measure_opening.sh grouped|mixed|funded [ACCOUNTS [VENUES [open|private]]]
 #
 # `grouped` has each venue's accounts of each asset together. `mixed` gives every account a venue
 # and one of 20 assets at random. `funded` also gives every fourth a funder of its own.

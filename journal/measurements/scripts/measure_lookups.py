@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times a read-only gateway's lookups on a long history of a private chain.
 
-    scripts/measure_lookups.py PROGRAMS [--cycles N] [--period-rows ROWS]
+    journal/measurements/scripts/measure_lookups.py PROGRAMS [--cycles N] [--period-rows ROWS]
 
 Each cycle nets 100,000 trades among 20,000 accounts. One trade in a hundred fails, and one in
 twenty credits account 0. After each, another venue pays in under the reference `rent`.

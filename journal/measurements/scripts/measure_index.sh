@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs `standard` on four validators, with a `tidewater index` following for each further argument.
 #
-#   scripts/measure_index.sh SECONDS FOLDER '--books FOLDER/all.db' '--books postgresql://...' ...
+#   journal/measurements/scripts/measure_index.sh SECONDS FOLDER '--books FOLDER/all.db' '--books postgresql://...' ...
 #
 # Each indexer starts with the chain, and so must first enter the accounts and then catch up. Its
 # log, with how far behind it is every ten seconds, is left in FOLDER/index-N.log. A workload

@@ -2,9 +2,9 @@
 """Measures the executor with `tidewater-lab exec`, and draws the figures of journal/decisions/011-execution.md.
 
     cargo build --release
-    scripts/exec_figures.py prepare [DIR]           # writes the workloads: about 1 GB
-    scripts/exec_figures.py measure [DIR [GROUP...]]  # wants an idle machine
-    scripts/exec_figures.py plot                    # needs matplotlib
+    journal/measurements/scripts/exec_figures.py prepare [DIR]           # writes the workloads: about 1 GB
+    journal/measurements/scripts/exec_figures.py measure [DIR [GROUP...]]  # wants an idle machine
+    journal/measurements/scripts/exec_figures.py plot                    # needs matplotlib
 """
 
 import argparse
@@ -18,7 +18,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from statistics import median
 
-ROOT = Path(__file__).resolve().parent.parent
+ROOT = Path(__file__).resolve().parents[3]
 LAB = ROOT / "target/release/tidewater-lab"
 FIGURES = ROOT / "journal/measurements/figures"
 RESULTS = FIGURES / "exec.jsonl"

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Times `index` of 3,600,000 trades over a million accounts, each with a random reference.
-# usage: scripts/time_index.sh PROGRAM [OTHER PROGRAMS, to index the same chain]
+# usage: journal/measurements/scripts/time_index.sh PROGRAM [OTHER PROGRAMS, to index the same chain]
 set -euo pipefail
 programs=$(realpath "$@") first=$(realpath "$1") folder=$(mktemp -d -p "$PWD")
 trap 'jobs -p | xargs -r kill; wait; rm -rf "$folder"' EXIT
