@@ -26,6 +26,9 @@ const LONGEST_ROUND_TRIP_MS: u64 = 3000;
 
 /// The timers that grow in proportion to a longer round trip. They do not shrink for a shorter one,
 /// since they also cover a peer's disk and CPU, which are no quicker for being near.
+///
+/// A standby's two timers are not among them. Its clock already slows with the rounds, and a longer
+/// `standby_round` would undo that: see `journal/decisions/531-one-round-trip.md`.
 const WAIT_ON_THE_NETWORK: &[&str] = &[
     "round_ms",
     "grace_ms",
@@ -36,8 +39,6 @@ const WAIT_ON_THE_NETWORK: &[&str] = &[
     "parcel_within_ms",
     "answer_within_ms",
     "uplink_burst_ms",
-    "acks_within_ms",
-    "standby_round_ms",
     "backlogged_after_ms",
     "late_copy_ms",
     "accuse_after_ms",
