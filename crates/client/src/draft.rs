@@ -80,6 +80,12 @@ pub enum DraftError {
          under the same ids"
     )]
     Protocol9,
+    /// A hand-over has set the chain's time back since it was drafted, which ended it.
+    #[error(
+        "it was drafted before a hand-over, and can no longer commit; it must be drafted again, \
+         under the same ids"
+    )]
+    BeforeHandOver,
     /// The certified time that it has is not proved.
     #[error("what it says of the chain's time is false: {0}")]
     FalseTime(ProofError),
@@ -134,6 +140,9 @@ impl Consent {
         let proved = draft.nonces.as_ref().map(|read| read.certified.header.time().setbacks);
         if Some(draft.batch.terms().expires_after().setbacks) < proved {
             return Err(DraftError::OtherSetbacks);
+        }
+        if draft.batch.terms().expires_after().setbacks < chain.latest().first_setbacks() {
+            return Err(DraftError::BeforeHandOver);
         }
         if life > longest {
             return Err(DraftError::TooLong { life, longest });

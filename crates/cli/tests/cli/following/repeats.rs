@@ -1,7 +1,7 @@
 //! A repeat of a given-up id pays nothing but what its lost receipts show as paid.
 
 use serde_json::{Value, json};
-use tidewater_client::{Consent, Cycle, Draft, Error, Sender, Settled, Venue};
+use tidewater_client::{Consent, Cycle, Draft, DraftError, Error, Sender, Settled, Venue};
 use tidewater_types::api::Answer;
 use tidewater_types::{AccountId, Epoch, Instruction, Nonce, Plan, Transaction, VenueId};
 
@@ -267,6 +267,20 @@ async fn a_lost_revocation_stays_listed_after_its_repeat_and_a_second_restart() 
         assert!(!rights.on_hold && !rights.hold_lifted);
         assert_eq!(json!(rights.undone), json!([{"id": "2", "line": mandate(false)[0]}]));
     }
+}
+
+#[tokio::test]
+async fn a_draft_that_a_hand_over_has_ended_is_not_signed() {
+    let (stage, branch) = Stage::start().await;
+    let (drafter, cosigners) = (stage.venue().await, [(VenueId(1), 1)]);
+    let draft = drafter.draft(1, vec![payment().into()], &cosigners, Draft::USUAL_LIFE);
+    let draft = in_time(draft).await.unwrap();
+    branch.hand_over(false);
+    let journal = stage.path("cosigner");
+    let cosigner = Venue::open(stage.client().await, VenueId(1), other_key(), &journal).unwrap();
+    cosigner.client().ask_for_hand_overs().await.unwrap();
+    let refusal = in_time(cosigner.cosign(1, &draft, Consent::default())).await.unwrap_err();
+    assert!(matches!(refusal, Error::BadDraft(DraftError::BeforeHandOver)), "{refusal}");
 }
 
 #[tokio::test]
