@@ -37,6 +37,13 @@ None of these was seen to fail on a commit that was kept.
 
 None of those 300 runs under collection broke a promise. So when a change of schedule made that test fail, it lacked a case, and nothing suggests a bug. Those three are deterministic for any one commit.
 
+Two tests of the lab have failed on a loaded machine, and their output was not kept. Neither failed in 20 runs at a load of 150, so these causes come from reading.
+
+| Test | What it left to chance | Now |
+| --- | --- | --- |
+| `a_validator_that_stops_unbidden…` | It had about 6 s to search `/proc` twice and for the validator to die, or the run ended first. | The lab is held still until the validator's last thread has ended. |
+| `a_network_that_misses_its_start…` | It took a validator for gone once its command line was. A thread that waits for the disk still holds the ports, which the next network needs. | It also waits for the ports. |
+
 Two tests of the API failed in one run of CI at `e43b389`, beside other work that took the load to 400 on 32 cores.
 
 | Test | Why | Now |

@@ -1,11 +1,12 @@
 //! Every fault, under load, with every promise checked.
 
+use std::fs;
 use std::path::Path;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use super::{Bench, count, list, processes_in, report};
+use super::{Bench, count, eventually, list, processes_in, report};
 
 #[track_caller]
 fn assert_all_caught_up(report: &Value, returns: usize) {
@@ -132,9 +133,16 @@ fn a_run_that_ends_without_a_quorum_fails_but_breaks_no_promise() {
 fn a_validator_that_stops_unbidden_is_a_violation() {
     let bench = Bench::generated("standard", 4);
     let (run, _progress) = bench.playing(&["--patience-s", "2"]);
+    // The run would be over in seconds, so it is held until it has a death to notice.
+    kill_process(Pid::from_child(&run), Signal::STOP).unwrap();
     let validator = processes_in(Path::new("validator-3/config.toml"));
     let ours = processes_in(&bench.out()).into_iter().find(|pid| validator.contains(pid));
     kill_process(Pid::from_raw(ours.unwrap()).unwrap(), Signal::KILL).unwrap();
+    eventually("its last thread has ended", || {
+        let status = fs::read_to_string(format!("/proc/{}/status", ours.unwrap())).unwrap();
+        status.contains("State:\tZ") && status.contains("Threads:\t1\n")
+    });
+    kill_process(Pid::from_child(&run), Signal::CONT).unwrap();
 
     let output = run.wait_with_output().unwrap();
     assert!(!output.status.success());

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{self, BufRead, BufReader, Read, Write};
-use std::net::{Ipv4Addr, TcpStream};
+use std::net::{Ipv4Addr, TcpListener, TcpStream, UdpSocket};
 use std::process::{Child, Stdio};
 use std::thread::{self, sleep};
 use std::time::{Duration, SystemTime};
@@ -79,9 +79,19 @@ fn ready_in_time(bench: &Bench, ports: &Ports, starts_in_s: &[u64]) -> (u64, [Ho
         eventually("the late network commits", || serving() >= 5);
         drop((validators, venues));
         eventually("the late network has gone", || processes_in(&bench.out()).is_empty());
+        // A killed process loses its command line at once, but keeps its ports and its files until
+        // its last thread is back from the disk.
+        eventually("its ports are free", || are_free(ports));
         fs::remove_dir_all(bench.out()).unwrap();
     }
     panic!("the network was never ready in time");
+}
+
+fn are_free(ports: &Ports) -> bool {
+    ports.endpoints().iter().all(|it| {
+        UdpSocket::bind((Ipv4Addr::LOCALHOST, it.port)).is_ok()
+            && TcpListener::bind((Ipv4Addr::LOCALHOST, it.port + 1)).is_ok()
+    })
 }
 
 fn serves_a_header(ports: &Ports, id: u16) -> bool {
