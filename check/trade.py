@@ -67,8 +67,7 @@ class Run:
         try:
             ended = subprocess.run([self.program, *words, "--json"], capture_output=True, timeout=limit)
             answer = json.loads(ended.stdout)
-            if ended.returncode:  # A batch that never commits is a result, and not an error.
-                answer.setdefault("error", {"code": "not committed"})
+            assert bool(ended.returncode) == ("error" in answer), (words, answer)
         except subprocess.TimeoutExpired:
             answer = None
         end = "killed" if answer is None else answer.get("error", {}).get("code", "ok")

@@ -102,7 +102,7 @@ class Desk:
     async def command(self, line: str, journal: str) -> str | None:
         """The code of its error, or what became of a batch that has not committed, if either."""
         report = await self.report(line, journal)
-        if "error" in report:
+        if report.keys() == {"error"}:  # Beside a report, it only sums that up.
             return report["error"]["code"]
         return next(
             (one["answer"] for one in report.get("batches", ()) if one["answer"] != "committed"), None
@@ -136,7 +136,7 @@ class Desk:
         """What it is told of a trade."""
         if self.number == 0:
             report = await self.report(f"cosign settle --id {number}", journal)
-            return report["error"]["code"] if "error" in report else report["answer"]
+            return report.get("answer") or report["error"]["code"]
         try:
             with self.open(journal) as venue:
                 answer = await venue.conclude(number)

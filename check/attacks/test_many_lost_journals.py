@@ -119,7 +119,7 @@ class Desk:
             with suppress(ProcessLookupError):
                 child.kill()
             await child.wait()
-        if "error" in report:
+        if report.keys() == {"error"}:  # Beside a report, it only sums that up.
             raise RefusedError(report["error"]["code"], report["error"]["message"])
         return report
 

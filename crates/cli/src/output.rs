@@ -15,7 +15,8 @@ use tidewater_types::SigningError;
 /// The choice between text and JSON.
 #[derive(Clone, Copy, clap::Args)]
 pub struct Format {
-    /// Print one JSON object: the result, or {"error": {"code", "class", "message"}}.
+    /// Print one JSON object: the result. If the command fails it has "error": {"code", "class",
+    /// "message"}.
     #[arg(long)]
     pub json: bool,
 }
@@ -86,20 +87,44 @@ impl From<StoreError> for Failure {
     }
 }
 
+/// A report of a job that was not done, as JSON shows it.
+#[derive(Serialize)]
+struct Shortfall<'a, R> {
+    error: &'a Failure,
+    #[serde(flatten)]
+    report: &'a R,
+}
+
 impl Format {
     /// Prints the report or the failure. In text, only a report goes to standard output.
     pub fn finish(self, ending: Result<impl Serialize + Display, Failure>) -> ExitCode {
+        self.finish_unless(ending, |_| None)
+    }
+
+    /// The same, for a report that may itself be bad news, which `shortfall` then names.
+    ///
+    /// A pipe hides the exit status, so JSON has an `error` just when the command fails.
+    pub fn finish_unless<R: Serialize + Display>(
+        self,
+        ending: Result<R, Failure>,
+        shortfall: impl FnOnce(&R) -> Option<Failure>,
+    ) -> ExitCode {
         let mut out = io::stdout();
+        let shortfall = ending.as_ref().ok().and_then(shortfall);
         let printed = match (&ending, self.json) {
             (Ok(report), false) => writeln!(out, "{report}"),
-            (Ok(report), true) => writeln!(out, "{}", json(report)),
+            (Ok(report), true) => match &shortfall {
+                Some(error) => writeln!(out, "{}", json(&Shortfall { error, report })),
+                None => writeln!(out, "{}", json(report)),
+            },
             (Err(Failure { code, message, .. }), false) => {
                 let lines = Vec::from_iter(message.split('\n').map(printable));
                 io::stderr().write_all(last_line(code, &lines.join("\n")).as_bytes())
             }
             (Err(failure), true) => writeln!(out, r#"{{"error":{}}}"#, json(failure)),
         };
-        if ending.is_ok() && printed.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+        let has_succeeded = ending.is_ok() && shortfall.is_none() && printed.is_ok();
+        if has_succeeded { ExitCode::SUCCESS } else { ExitCode::FAILURE }
     }
 }
 

@@ -70,10 +70,10 @@ struct Shown {
 }
 
 pub fn run(options: &Options) -> ExitCode {
-    let status = block_on(gather(options));
-    let has_quorum = status.as_ref().is_ok_and(|status| status.healthy >= status.quorum);
-    let printed = options.format.finish(status);
-    if has_quorum { printed } else { ExitCode::FAILURE }
+    options.format.finish_unless(block_on(gather(options)), |Status { healthy, quorum, .. }| {
+        let message = format!("{healthy} validators are healthy, and the chain needs {quorum}");
+        (healthy < quorum).then(|| Failure::new("too_few_healthy", message))
+    })
 }
 
 async fn gather(options: &Options) -> Result<Status, Failure> {

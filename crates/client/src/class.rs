@@ -30,6 +30,7 @@ impl Class {
             "unanswered",
         ];
         const FINAL: &[&str] = &[
+            "already_committed",
             "bad_cursor",
             "bad_cycle",
             "bad_draft",

@@ -56,10 +56,10 @@ struct Difference {
 
 /// Fails if any balance differs.
 pub fn run(options: &Options) -> ExitCode {
-    let report = verify(options);
-    let differs = report.as_ref().is_ok_and(|report| !report.differences.is_empty());
-    let code = options.format.finish(report);
-    if differs { ExitCode::FAILURE } else { code }
+    options.format.finish_unless(verify(options), |report| {
+        let message = "the books differ from the chain in the accounts that `differences` lists";
+        report.differences.first().map(|_| Failure::new("books_differ", message))
+    })
 }
 
 fn verify(options: &Options) -> Result<Report, Failure> {

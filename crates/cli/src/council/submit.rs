@@ -49,10 +49,10 @@ struct Listed {
 
 /// Fails unless the decree passed.
 pub fn run(options: &Options) -> ExitCode {
-    let report = submit(options);
-    let passed = report.as_ref().is_ok_and(|report| report.outcome == Outcome::Ok.code());
-    let code = options.format.finish(report);
-    if passed { code } else { ExitCode::FAILURE }
+    options.format.finish_unless(submit(options), |report| {
+        let has_failed = report.outcome != Outcome::Ok.code();
+        has_failed.then(|| Failure::new("decree_failed", &report.message))
+    })
 }
 
 fn submit(options: &Options) -> Result<Report, Failure> {

@@ -47,7 +47,7 @@ pub async fn settle(
     let telling = Telling { receipts: None, format: Format { json: true }, is_netted };
     to_the_end(async move {
         let report = submit::settle(&telling, &open, cycle, lines).await?;
-        Ok(unless_lost(&report, report.first_lost()))
+        Ok(unless_lost(&report, report.loss()))
     })
     .await
 }

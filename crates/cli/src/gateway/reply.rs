@@ -22,7 +22,6 @@ use tokio::task::block_in_place;
 use super::{Gateway, MAX_BODY_BYTES, system};
 use crate::output::Failure;
 use crate::venue::desk::Open;
-use crate::venue::submit::Fate;
 
 /// The body of every error. With `superseded` or `expired` it also has the report that a 200 would.
 #[derive(Clone, Serialize, JsonSchema)]
@@ -73,6 +72,7 @@ fn status_of(code: &str) -> StatusCode {
         | "bad_credential"
         | "credential_required"
         | "not_permitted"
+        | "suspended"
         | "wrong_key" => StatusCode::FORBIDDEN,
         "unknown_path" | "unknown_id" | "unknown_account" | "unknown_name" => StatusCode::NOT_FOUND,
         "method_not_allowed" => StatusCode::METHOD_NOT_ALLOWED,
@@ -89,12 +89,8 @@ fn status_of(code: &str) -> StatusCode {
 }
 
 /// A report, which is an error too if one of its batches did not commit.
-pub fn unless_lost(report: impl Serialize, lost: Option<&Fate>) -> Response {
-    let error = match lost {
-        None | Some(Fate::Committed(_)) => return Json(report).into_response(),
-        Some(fate @ Fate::Superseded { .. }) => Failure::new("superseded", fate),
-        Some(fate @ Fate::Expired { .. }) => Failure::new("expired", fate),
-    };
+pub fn unless_lost(report: impl Serialize, loss: Option<Failure>) -> Response {
+    let Some(error) = loss else { return Json(report).into_response() };
     (status_of(error.code), Json(Refusal { error, report: Some(report) })).into_response()
 }
 

@@ -95,7 +95,7 @@ pub async fn settle(open: Open, input: Input<Ending>) -> Result<Response, Failur
     to_the_end(async move {
         let settled = open.conclude(draft.as_slice(), ending.allow_renewal).await?;
         let fate = Fate::keep(open.venue.client(), &settled, None)?;
-        Ok(unless_lost(&fate, Some(&fate)))
+        Ok(unless_lost(&fate, fate.loss()))
     })
     .await
 }

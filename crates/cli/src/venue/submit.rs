@@ -73,13 +73,19 @@ pub struct Options {
 #[schemars(rename = "CycleReport")]
 pub struct Report {
     venue: VenueId,
+    /// The cycle's id.
     id: String,
     run: Run,
+    /// How many the cycle has, with a `net` as one.
     transactions: usize,
+    /// How long this run waited for its answers.
     wait_ms: u128,
     batches: Vec<Fate>,
-    /// Every transaction or trade that committed and failed.
-    failures: Vec<Placed>,
+    /// Every transaction or trade that committed and failed. It is empty only if all were paid:
+    /// beside an error it is left out if there are none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "Vec<Placed>", !skip_serializing_if)]
+    failures: Option<Vec<Placed>>,
     /// Every trade of each `net` that committed.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     trades: Vec<Placed>,
@@ -125,10 +131,7 @@ pub enum Fate {
 
 /// Fails unless every batch committed. A committed transaction may still have a failed outcome.
 pub fn run(options: &Options) -> ExitCode {
-    let report = submit(options);
-    let any_lost = report.as_ref().is_ok_and(|report| report.first_lost().is_some());
-    let code = options.format.finish(report);
-    if any_lost { ExitCode::FAILURE } else { code }
+    options.format.finish_unless(submit(options), Report::loss)
 }
 
 fn submit(options: &Options) -> Result<Report, Failure> {
@@ -219,6 +222,8 @@ pub async fn settle(
         });
         join_all(summaries).await;
     }
+    let is_whole = batches.iter().all(|fate| matches!(fate, Fate::Committed(_)));
+    let failures = (is_whole || !failures.is_empty()).then_some(failures);
     Ok(Report {
         venue: venue.id(),
         id: id.to_string(),
@@ -244,13 +249,22 @@ fn were_joined(one: &Settled, next: &Settled) -> bool {
 }
 
 impl Report {
-    /// The first batch that did not commit.
-    pub fn first_lost(&self) -> Option<&Fate> {
-        self.batches.iter().find(|fate| !matches!(fate, Fate::Committed(_)))
+    /// The error of the first batch that did not commit.
+    pub fn loss(&self) -> Option<Failure> {
+        self.batches.iter().find_map(Fate::loss)
     }
 }
 
 impl Fate {
+    /// Its error, unless it committed.
+    pub fn loss(&self) -> Option<Failure> {
+        match self {
+            Self::Committed(_) => None,
+            Self::Superseded { .. } => Some(Failure::new("superseded", self)),
+            Self::Expired { .. } => Some(Failure::new("expired", self)),
+        }
+    }
+
     /// Saves a batch's receipt, if there is a folder for that, and sums it up.
     pub fn keep(
         client: &Client,
@@ -323,7 +337,7 @@ impl fmt::Display for Report {
             Run::Resumed if self.batches.iter().any(|it| matches!(it, Fate::Expired { .. })) => {
                 writeln!(f, "cycle {id} had been interrupted, and is still not finished")?;
             }
-            Run::Resumed | Run::Repeated if self.first_lost().is_some() => {
+            Run::Resumed | Run::Repeated if self.loss().is_some() => {
                 writeln!(f, "the id {id} has ended, and the cycle is NOT paid in full")?;
             }
             Run::Resumed => writeln!(f, "cycle {id} had been interrupted, and is now finished")?,
@@ -341,7 +355,8 @@ impl fmt::Display for Report {
             Fate::Committed(summary) => summary.result.outcomes.items().len(),
             _ => 0,
         });
-        let (all, committed, failed) = (self.items, committed.sum::<usize>(), self.failures.len());
+        let failures = self.failures.as_deref().unwrap_or_default();
+        let (all, committed, failed) = (self.items, committed.sum::<usize>(), failures.len());
         let parts = self.nettings;
         if self.is_netted && parts > 1 {
             writeln!(
@@ -351,7 +366,7 @@ impl fmt::Display for Report {
         }
         let kind = if self.is_netted { "trades" } else { "transactions" };
         write!(f, "{all} {kind} answered in {} ms: {} ok", self.wait_ms, committed - failed)?;
-        if let Some(first) = self.failures.first() {
+        if let Some(first) = failures.first() {
             write!(f, ", {failed} FAILED, first {}", first.place)?;
         }
         if committed < all {

@@ -42,10 +42,14 @@ struct Report {
 
 /// Fails if something had been paid under the id.
 pub fn run(options: &Options) -> ExitCode {
-    let report = withdraw(options);
-    let was_paid = report.as_ref().is_ok_and(|it| it.paid.iter().flatten().next().is_some());
-    let code = options.format.finish(report);
-    if was_paid { ExitCode::FAILURE } else { code }
+    options.format.finish_unless(withdraw(options), |report| {
+        report.paid.iter().flatten().next().map(|_| already_committed())
+    })
+}
+
+pub fn already_committed() -> Failure {
+    let message = "a batch had already committed under this id, and the withdrawal undoes nothing";
+    Failure::new("already_committed", message)
 }
 
 fn withdraw(options: &Options) -> Result<Report, Failure> {

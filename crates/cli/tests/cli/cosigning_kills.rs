@@ -41,7 +41,8 @@ impl Side<'_> {
     fn report(&self, arguments: &str) -> Value {
         let output = self.command(arguments).output().unwrap();
         let report: Value = serde_json::from_slice(&output.stdout).unwrap();
-        assert!(report["error"].is_null(), "{arguments}: {report}");
+        assert!(report["error"].is_null() || report["answer"].is_string(), "{arguments}: {report}");
+        assert_eq!(output.status.success(), report["error"].is_null(), "{arguments}: {report}");
         report
     }
 

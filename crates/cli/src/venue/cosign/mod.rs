@@ -300,9 +300,11 @@ impl EndOptions {
 
     /// Reports the trade's answer, and fails unless it committed just if it was `meant_to`.
     fn finish(&self, fate: Result<Fate, Failure>, meant_to: bool) -> ExitCode {
-        let as_meant = fate.as_ref().is_ok_and(|it| matches!(it, Fate::Committed(_)) == meant_to);
-        let code = self.format.finish(fate.map(Ending));
-        if as_meant { code } else { ExitCode::FAILURE }
+        self.format.finish_unless(fate.map(Ending), |ending| match (ending.0.loss(), meant_to) {
+            (Some(loss), true) => Some(Failure::new(loss.code, ending)),
+            (None, false) => Some(super::withdraw::already_committed()),
+            _ => None,
+        })
     }
 }
 

@@ -322,17 +322,19 @@ async fn an_id_is_a_number_and_its_nonces_are_text_in_json() {
 async fn a_withdrawal_says_what_was_paid_and_a_range_closes_only_its_own_ids() {
     let desk = Desk::open().await;
     let withdraw = |ids: &str| {
-        let signer = "--key venues/venue-0.key --journal other --json";
-        let (succeeded, report) = desk.run(&format!("withdraw {signer} --id {ids}"));
-        (succeeded, report.parse::<Value>().unwrap()["paid"].take())
+        let signer = "--key venues/venue-0.key --journal other";
+        let mut report = desk.json(&format!("withdraw {signer} --id {ids}"));
+        (report["error"].is_null(), report["paid"].take())
     };
     let paid = desk.submit("1")["batches"].take();
     assert_eq!([withdraw("1"), withdraw("2")], [(false, paid.clone()), (true, json!([]))]);
     assert_eq!(withdraw("0 --through 270104_00016"), (false, Value::Null), "it is too many");
     assert_eq!(withdraw("0 --through 50_000_000"), (true, Value::Null));
     for id in ["2", "50_000_000"] {
-        let (succeeded, report) = desk.run(&format!("{SUBMIT} --id {id} --json"));
-        assert!(!succeeded && report.contains(r#""answer":"superseded""#), "{report}");
+        let report = desk.submit(id);
+        assert_eq!(report["batches"][0]["answer"], "superseded");
+        assert_eq!(report["error"]["code"], "superseded");
+        assert_eq!(report.get("failures"), None, "an empty list would pass for paid");
     }
     assert_eq!(desk.submit("1")["batches"], paid);
     assert_eq!(desk.submit("50_000_001")["run"], "new");
