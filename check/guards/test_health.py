@@ -174,11 +174,14 @@ def test_a_gateway_that_cannot_pay_fails_its_health_check_and_recovers_unasked(n
     gateway.ok("PUT", "/cycles/1", {"noop": {}})
 
     chain.kill([2, 3])
-    gateway.await_health("not_current", "unanswered")
+    gateway.await_health("not_current")
+    # It does not wait for the client, which goes on asking for 20 s.
+    assert "within 5s" in gateway.call("GET", "/health")[1]["error"]["message"]
     chain.start([2, 3])
     gateway.await_health()
     chain.decree([{"suspend": {"venue": 1, "pledgees": "block"}}])
     gateway.await_health("suspended", "not_permitted", "bad_credential")
+    assert gateway.refusal("PUT", "/cycles/2", {"noop": {}}) == (403, "suspended")
     chain.decree([{"resume": 1}])
     gateway.await_health()
     chain.run("keygen", "venue", "new")

@@ -12,7 +12,7 @@ use futures_util::TryFutureExt;
 use schemars::JsonSchema;
 use serde::Serialize;
 use tidewater_client::Error;
-use tidewater_types::{Height, SigningError};
+use tidewater_types::{Header, Height, SigningError};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
 
@@ -27,6 +27,8 @@ const VERDICT_LASTS: Duration = Duration::from_secs(1);
 const JUDGE_EVERY: Duration = Duration::from_secs(10);
 /// A disk or an HSM that takes longer than this has hung.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// A validator fails its own check after as long with no commit.
+const CHAIN_PATIENCE: Duration = Duration::from_secs(5);
 
 pub type Verdict = Result<Present, Failure>;
 
@@ -92,7 +94,7 @@ fn trouble(verdict: &Verdict) -> Option<&Failure> {
 async fn judge(gateway: &Gateway) -> Verdict {
     let Some(venue) = &gateway.venue else { return judge_reader(gateway).await };
     let chain = async {
-        let height = venue.client().latest_header().await?.header.height;
+        let height = present(gateway).await?.height;
         match venue.check_standing().await {
             Err(hold @ Error::OnHold(_)) => Ok(Present { height, warning: Some(hold.into()) }),
             standing => Ok(standing.map(|()| Present { height, warning: None })?),
@@ -105,13 +107,21 @@ async fn judge(gateway: &Gateway) -> Verdict {
 
 /// One that only reads needs the chain to take its key, and its books to keep up.
 async fn judge_reader(gateway: &Gateway) -> Verdict {
-    let present = gateway.client.latest_header().await?.header;
+    let present = present(gateway).await?;
     let hung = |_| Failure::new("database_failed", "the books have not answered in time");
     if !timeout(2 * PATIENCE, gateway.shelf.reach(&present)).await.map_err(hung)?? {
         let message = "the books do not keep up with the chain; is `tidewater index` running?";
         return Err(Failure::new("books_behind", message));
     }
     Ok(Present { height: present.height, warning: None })
+}
+
+async fn present(gateway: &Gateway) -> Result<Header, Failure> {
+    let stalled = |_| {
+        let why = "the chain is stalled or out of reach, or this machine's clock is ahead";
+        Failure::new("not_current", format!("no commit was seen within {CHAIN_PATIENCE:?}: {why}"))
+    };
+    Ok(timeout(CHAIN_PATIENCE, gateway.client.latest_header()).await.map_err(stalled)??.header)
 }
 
 async fn unless_hung(
