@@ -164,6 +164,16 @@ def test_a_bad_request_is_named_and_uses_no_id(
     assert north.call("GET", "/cycles/10").refusal == (404, "unknown_id")
 
 
+def test_every_field_is_described_or_has_a_named_type_or_lists_its_words(north: Gateway) -> None:
+    bare = [
+        f"{name}.{key}"
+        for name, schema in north.description["components"]["schemas"].items()
+        for key, field in schema.get("properties", {}).items()
+        if not (field.keys() & {"description", "enum"} or "$ref" in str(field))
+    ]
+    assert bare == []
+
+
 def test_no_route_serves_a_stranger_or_a_web_page(north: Gateway, south: Gateway) -> None:
     for route, methods in north.description["paths"].items():
         for method in map(str.upper, methods):

@@ -167,7 +167,15 @@ impl Rewriter<'_> {
         let mut choice = Choice::default();
         // An enum that is flattened into a struct has these beside the struct's own fields.
         for one in ["oneOf", "anyOf"].iter().filter_map(|it| schema[it].as_array()).flatten() {
-            choice.or(self.choice(one));
+            let mut variant = self.choice(one);
+            // A variant that is written as one field lends it its comment.
+            if let Some(Object { fields, .. }) = &mut variant.object
+                && let [field] = &mut Vec::from_iter(fields.values_mut())[..]
+                && field["type"] == "array"
+            {
+                **field = described(field.take(), one);
+            }
+            choice.or(variant);
         }
         let flattened = schema["allOf"].as_array().into_iter().flatten();
         let base = target_of(schema).map(|it| &self.derived[it]);

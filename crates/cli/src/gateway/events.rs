@@ -82,6 +82,7 @@ pub struct Wanted {
 #[derive(Serialize, JsonSchema)]
 pub struct Events {
     events: Vec<Event>,
+    /// The next request's `after`. Store it with the events.
     cursor: String,
     /// Whether the chain is known to have heights beyond the cursor.
     more: bool,

@@ -73,6 +73,7 @@ pub struct AsOf {
 struct Point {
     /// The last height before it.
     height: Height,
+    /// The time that was asked for, or else that of the height.
     time: String,
     /// What to pass as `from`, `to` or `at` to mean exactly this point.
     moment: String,
@@ -101,11 +102,13 @@ pub struct Payments {
 /// Where a transaction or a trade is in the log, and whose it is.
 #[derive(Serialize, JsonSchema)]
 struct Origin {
+    /// The time of its height.
     time: String,
     height: Height,
     position: Position,
     /// The venue that sent it. Any venue can use any reference.
     signer: VenueId,
+    /// What the chain calls the signer.
     signer_name: String,
     /// The id of the signer's cycle, unless a private chain withholds it.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -113,6 +116,7 @@ struct Origin {
     /// Its line in that cycle, from 1.
     #[serde(skip_serializing_if = "Option::is_none")]
     cycle_line: Option<u64>,
+    /// The reference that its signer gave it.
     #[serde(rename = "ref", skip_serializing_if = "Option::is_none")]
     reference: Option<String>,
 }

@@ -32,8 +32,11 @@ pub struct Report {
     height: Height,
     /// The first and the last of each range of ids that are wholly or partly used.
     used: Vec<[u64; 2]>,
+    /// The ids of which only some batches have committed.
     partly_paid: Vec<u64>,
+    /// The first id above all that are used.
     first_fresh_id: u64,
+    /// Every id must be below this.
     ceiling: u64,
     /// How many accounts and meters it has opened, of its quota.
     opened: u64,

@@ -39,7 +39,9 @@ pub struct Options {
 #[derive(Serialize, JsonSchema)]
 pub struct Standing {
     venue: VenueId,
+    /// The id that was looked up.
     id: String,
+    /// Whether more can commit under it.
     state: State,
     #[serde(skip_serializing_if = "Anchored::holds")]
     anchored: Anchored,

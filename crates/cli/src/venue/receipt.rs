@@ -36,6 +36,7 @@ pub struct ReceiptFile {
     path: MerklePath,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     batch: Option<BatchJson>,
+    /// What leads from the genesis to the receipt's epoch, for verifying it offline.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     hand_overs: Vec<Arc<HandOver>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -90,6 +91,7 @@ pub fn sync(path: &Path) -> Result<(), Failure> {
 pub struct Summary {
     height: Height,
     pub timestamp: Timestamp,
+    /// How many validators signed its header.
     signatures: usize,
     /// Only a client can find this false.
     #[serde(skip_serializing_if = "Anchored::holds")]

@@ -28,6 +28,7 @@ pub struct Review {
     /// The reader's id that the batch uses up.
     id: Option<String>,
     batch: BatchJson,
+    /// The venues that have yet to sign.
     unsigned: Vec<VenueId>,
     #[serde(flatten)]
     deadline: Deadline,
@@ -62,6 +63,7 @@ struct Described {
 /// When a batch can no longer commit. Nothing in it comes from this machine's clock.
 #[derive(Serialize, JsonSchema)]
 pub struct Deadline {
+    /// Its deadline, by the chain's clock.
     #[schemars(with = "String")]
     expires_at: Time,
     /// The most time that can be left until then, if the draft proves that.
