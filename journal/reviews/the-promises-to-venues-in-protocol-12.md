@@ -21,6 +21,8 @@ None of these moves money.
 | C34 | With `--json`, a bad flag prints no JSON, and a damaged statement prints invalid JSON. |
 | Z20 | The help of `localnet --no-strangers` is false of a private chain. |
 
+**All six have since been mended,** each but Z20 with a test. [N1 has its own page](../bugs/clients/an-unpaid-cycle-had-no-failures.md). In C26, a field that lists its words, such as `answer`, still has no text. In C34, a statement that fails midway stays unclosed on purpose, and the error now has the last line to itself.
+
 ## How it was tried
 
 Chains were real ones of four validators on one busy machine, open and private. The example venue, Z20 and the Python tests used test chains, and the proxy one validator.

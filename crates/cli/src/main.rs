@@ -133,17 +133,26 @@ enum Command {
 }
 
 fn parse() -> Result<Command, output::Failure> {
-    let matches = client_config::apply(Command::command())?.get_matches();
-    Ok(Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit()))
+    let matches = client_config::apply(Command::command())?.try_get_matches();
+    let command = matches.and_then(|matches| Command::from_arg_matches(&matches));
+    Ok(command.unwrap_or_else(|error| {
+        if error.use_stderr() && asked_format().json {
+            let failure = output::Failure::new("bad_request", error.to_string().trim_end());
+            asked_format().finish(Err::<&str, _>(failure));
+        }
+        error.exit()
+    }))
+}
+
+/// The format for an error that comes before the command line has been understood.
+fn asked_format() -> output::Format {
+    output::Format { json: std::env::args_os().any(|word| word == "--json") }
 }
 
 fn main() -> ExitCode {
     let command = match parse() {
         Ok(command) => command,
-        Err(failure) => {
-            let json = std::env::args_os().any(|word| word == "--json");
-            return output::Format { json }.finish(Err::<&str, _>(failure));
-        }
+        Err(failure) => return asked_format().finish(Err::<&str, _>(failure)),
     };
     // These have validators to stop, and listen from their first moment.
     if !matches!(command, Command::Demo(_) | Command::Localnet(_) | Command::Node(_)) {

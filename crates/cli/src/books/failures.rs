@@ -39,12 +39,12 @@ impl Options {
         (heading["from"], heading["to"]) = (json!(span[0]), json!(span[1]));
         let (heading, mut separator) = (heading.to_string(), "");
         write!(out, r#"{},"failures":["#, &heading[..heading.len() - 1]).map_err(Error::from)?;
-        self.each(books, span, |failed| {
+        let listed = self.each(books, span, |failed| {
             let mut shown = json!(failed);
             shown["ref"] = json!(failed.reference);
             write!(out, "{}{shown}", std::mem::replace(&mut separator, ","))
-        })?;
-        Ok(writeln!(out, "]}}").map_err(Error::from)?)
+        });
+        Ok(super::end_json_list(out, listed)?)
     }
 
     fn write_sheet(

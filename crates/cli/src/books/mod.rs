@@ -159,6 +159,13 @@ fn write_json(out: &mut dyn Write, value: &impl Serialize) -> Result<(), Error> 
     Ok(writeln!(out)?)
 }
 
+/// Ends an object whose last field is a list that was streamed. After a failure it is left open, so
+/// that no parser takes a part for the whole, and the error gets the next line to itself.
+fn end_json_list(out: &mut dyn Write, listed: Result<(), Error>) -> Result<(), Error> {
+    let ended = writeln!(out, "{}", if listed.is_ok() { "]}" } else { "" });
+    listed.and(ended.map_err(Error::from))
+}
+
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         Self::new(error.code(), error)

@@ -11,7 +11,7 @@ use tidewater_types::AccountId;
 
 use super::sheet::Column::{LastInCsv, Number, OnlyInCsv, Text};
 use super::sheet::{Sheet, place};
-use super::{Asking, Freshness};
+use super::{Asking, Freshness, end_json_list};
 use crate::output::Failure;
 use crate::venue::directory::Directory;
 use crate::when::When;
@@ -132,11 +132,11 @@ fn write_json(
     let heading = heading.to_string();
     write!(out, r#"{},"lines":["#, &heading[..heading.len() - 1])?;
     let mut separator = "";
-    books.lines(statement, |line| {
+    let listed = books.lines(statement, |line| {
         out.write_all(mem::replace(&mut separator, ",").as_bytes())?;
         Ok(serde_json::to_writer(&mut *out, &line).map_err(io::Error::from)?)
-    })?;
-    Ok(writeln!(out, "]}}")?)
+    });
+    end_json_list(out, listed)
 }
 
 /// The first and the last row give the balances, as on a bank's statement.

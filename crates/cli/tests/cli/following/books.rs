@@ -199,6 +199,18 @@ async fn books_of_version_2_that_lack_their_hand_overs_are_damaged() {
     stage.fails("index --until 3", "books_damaged").await;
 }
 
+#[tokio::test]
+async fn the_last_line_of_json_is_the_error_after_a_bad_flag_or_half_a_statement() {
+    let (stage, branch) = Stage::start().await;
+    stage.fails("books statement 0 --bogus", "bad_request").await;
+    branch.commit(1, &vec![super::stage::payment(); 3]);
+    stage.succeeds("index --until 3").await;
+    let books = rusqlite::Connection::open(stage.path("books.db")).unwrap();
+    let middle = "DELETE FROM entries WHERE position = (SELECT max(position) - 1 FROM entries)";
+    assert!(books.execute(middle, []).unwrap() > 0);
+    stage.fails("books statement 0", "books_damaged").await;
+}
+
 /// They are then just what a backup from before the hand-over is.
 #[tokio::test]
 async fn books_of_version_2_that_lack_their_closing_are_closed_again() {
