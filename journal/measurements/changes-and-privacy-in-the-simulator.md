@@ -41,7 +41,7 @@ They made 8,786 changes, with 5,809 seatings, 25,969 power cuts and 5,756 harmed
 | --- | --- | --- |
 | 7201452, 7201518 | `progress` | [A setback stranded a decree.](../bugs/time/a-setback-strands-a-decree.md) |
 | 7201246, 7201886, 7202285, 7202329 | `no_halt` | The simulator restored a data folder without its file of hand-overs, which a validator rightly refuses. Only the first was traced. |
-| 7201175 | `bounded_wait`, by 2.5 s against 2.42 s | Not found. Heights came every 90 ms, a second after a change, beside two `false-parcels` liars. It passes on the later program, whose timing differs. |
+| 7201175 | `bounded_wait`, by 2.5 s against 2.42 s | Not found. Heights came every 90 ms, a second after a change, beside two `false-parcels` liars. It passes on the later program, whose timing differs. It also passes at `0df050ca`, under `full`, `returns` and `stalls`, each with and without nets and privacy. That does not show the cause to be gone. |
 
 With the mends, those seeds pass, and so did 400 more from 7203000.
 

@@ -24,6 +24,8 @@ The 13 rows have six causes.
 
 Two sentences about callers with no key on a private chain were false as well, and each promised more access than is given. The privacy page is corrected. One is also in the help of `localnet --no-strangers`.
 
+**Since then** that help is corrected, and the operators' page points to the limits of clocks (Z11). The five known causes stand, and each is in the known issues.
+
 ## How it was tried
 
 Everything ran on one shared machine of 32 cores, at load averages of 35 to 440. So every wait here is noisy.
