@@ -364,8 +364,14 @@ impl fmt::Display for Report {
                 "The trades did not all commit together. Each of {parts} parts was netted by itself."
             )?;
         }
-        let kind = if self.is_netted { "trades" } else { "transactions" };
-        write!(f, "{all} {kind} answered in {} ms: {} ok", self.wait_ms, committed - failed)?;
+        let kind = if self.is_netted { "trade" } else { "transaction" };
+        let plural = if all == 1 { "" } else { "s" };
+        write!(
+            f,
+            "{all} {kind}{plural} answered in {} ms: {} ok",
+            self.wait_ms,
+            committed - failed
+        )?;
         if let Some(first) = failures.first() {
             write!(f, ", {failed} FAILED, first {}", first.place)?;
         }
