@@ -1,7 +1,8 @@
 //! The highest certificate that a validator knows of, for which a start may wait.
 //!
-//! A claim to be further on may be a lie. A certificate cannot be one, and a venue may hold a receipt
-//! of its height. It is asked for apart from all history, so no liar's turn and no slow disk delays it.
+//! A peer's claim to be ahead may be a lie. A certificate cannot be one, and a venue may hold a
+//! receipt of its height. The certificate has a message of its own, apart from the requests for
+//! history, so that neither a liar's turn in a download nor a slow disk delays it.
 
 use std::sync::Arc;
 

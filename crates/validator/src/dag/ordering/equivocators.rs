@@ -18,7 +18,7 @@ impl Ordering {
     /// How much of the convicts' history, beyond what is public, the next proposal may rest on.
     pub(super) fn bytes_for_convicts(&self, cx: &Context) -> Option<usize> {
         let (committee, convicted) = (self.config.chain.committee(), cx.peers.convicted());
-        let mut lost = self.lost_disks & cx.peers.connected();
+        let mut lost = self.challenges.lost_disks & cx.peers.connected();
         if self.rejoin.has_forgotten() {
             lost.insert(self.config.id);
         }

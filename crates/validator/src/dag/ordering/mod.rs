@@ -17,7 +17,6 @@ mod step;
 mod succession;
 mod unlogged;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -27,6 +26,7 @@ use tidewater_consensus::{
 use tidewater_store::{CoreKind, CoreRecord};
 use tidewater_types::{Header, Height, Note, Round, ValidatorId, ValidatorSet, Wire};
 
+use self::challenge::Challenges;
 use self::far_holders::FarHolders;
 use self::start::StartWaits;
 use self::status::Tallies;
@@ -51,18 +51,8 @@ pub(crate) struct Ordering {
     /// The last peer to which our recent words were repeated in a stall, and the same for the older ones.
     repeated_to: [ValidatorId; 2],
     rejoin: Rejoin,
-    /// Those whose last challenge has had no answer, or only that they may have forgotten, and when they are next challenged.
-    challenged: ValidatorSet,
-    challenge_at: Duration,
-    /// Until when the rest are waited for, once enough peers have answered this start's challenge.
-    hear_all_until: Option<Duration>,
+    challenges: Challenges,
     start: StartWaits,
-    /// The round of each peer's latest vertex when it first answered, if it had not forgotten.
-    answered_in: BTreeMap<ValidatorId, Round>,
-    /// Each peer's latest challenge, which is the salt of the vertices that it has signed since it started.
-    salts: BTreeMap<ValidatorId, [u8; 8]>,
-    /// The peers whose last answer on this link said that they have forgotten, and lacked a vertex that we hold from before their start.
-    lost_disks: ValidatorSet,
     far_holders: FarHolders,
     proposer: Proposer,
     orderer: Orderer,
@@ -117,7 +107,7 @@ impl Ordering {
         said.into_iter().for_each(|words| slow_path.recall(&intake.graph, words));
         let rejoin = Rejoin::new(chain.committee(), last_round);
         if rejoin.has_forgotten() {
-            challenge::mark_forgotten(cx);
+            start::mark_forgotten(cx);
         }
         Self {
             config: config.clone(),
@@ -128,13 +118,8 @@ impl Ordering {
             slow_path,
             repeated_to: [config.id; 2],
             rejoin,
-            challenged: ValidatorSet::default(),
-            challenge_at: cx.now,
-            hear_all_until: None,
+            challenges: Challenges::default(),
             start: StartWaits::new(cx.now),
-            answered_in: BTreeMap::new(),
-            salts: BTreeMap::new(),
-            lost_disks: ValidatorSet::EMPTY,
             far_holders: FarHolders::new(chain.protocol().collection_depth),
             proposer: Proposer::new(config.clone(), last_sent),
             resume: orderer.summary(),
@@ -416,7 +401,7 @@ impl Ordering {
             cx.peers.heard_since(silent_since.unwrap_or_default()) - self.intake.idle();
         let bytes_for_convicts = self.bytes_for_convicts(cx);
         if bytes_for_convicts.is_some() {
-            active = active - self.lost_disks;
+            active = active - self.challenges.lost_disks;
         }
         active.insert(self.config.id);
         let (graph, visibility, orderer) =

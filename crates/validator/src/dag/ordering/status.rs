@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 
 use tidewater_consensus::{Commit, Decision, Reputation, Slot, Verdict, Vertex};
-use tidewater_types::{Round, ValidatorId, ValidatorSet};
+use tidewater_types::{Round, ValidatorId};
 
 use super::Ordering;
+use crate::dag::proposer::rejoin::State;
 use crate::peers::Peers;
 use crate::{PeerStatus, Phase, RoundStatus, Status};
 
@@ -41,7 +42,7 @@ impl Ordering {
         let shown = (top - ROUNDS_SHOWN).0 + 1..=top.0 + 1;
         *status = Status {
             phase: self.phase(),
-            awaited_peers: if self.may_clear() { self.start.awaited } else { ValidatorSet::EMPTY },
+            awaited_peers: self.awaited_peers(),
             round: top,
             proposed_round: self.proposer.last_round,
             ordered_height: self.orderer.height(),
@@ -60,12 +61,10 @@ impl Ordering {
     }
 
     fn phase(&self) -> Phase {
-        if self.rejoin.has_forgotten() {
-            Phase::Forgotten
-        } else if self.rejoin.is_cleared() {
-            Phase::Running
-        } else {
-            Phase::Starting
+        match self.rejoin.state() {
+            State::Starting(_) => Phase::Starting,
+            State::Running(_) => Phase::Running,
+            State::Forgotten(_) | State::Returning(_) => Phase::Forgotten,
         }
     }
 

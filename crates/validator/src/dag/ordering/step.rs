@@ -74,11 +74,7 @@ impl Ordering {
         if self.is_closed {
             return;
         }
-        self.rejoin.read_answers_in(&self.intake.graph, self.config.id);
-        if self.may_clear() {
-            let doubt = finality.doubt(cx);
-            self.try_clear(doubt, finality.witness_ahead(), stamp.unwrap_or(now.timestamp), cx);
-        }
+        self.try_clear(finality, stamp.unwrap_or(now.timestamp), cx);
         let latest_at = |moment| clock.latest_at(moment, now);
         let now = stamp.map(|timestamp| Now { timestamp, ..now });
         let awaited = finality.tip().and_then(|tip| notes.awaited(tip.timestamp));
@@ -182,11 +178,6 @@ impl Ordering {
     /// Whether the vertices of `round` draw lots for its anchor.
     pub(crate) fn is_by_lot(&self, round: Round) -> bool {
         self.orderer.is_by_lot(round)
-    }
-
-    /// The operator has ended the wait for silent peers after an outage.
-    pub(crate) fn stop_waiting(&mut self) {
-        self.start.is_excused = true;
     }
 
     pub(crate) fn read_index(&self) -> ReadIndex {

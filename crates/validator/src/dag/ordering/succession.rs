@@ -9,6 +9,7 @@ use tidewater_consensus::Orderer;
 use tidewater_types::{Note, Round, ValidatorSet};
 
 use super::Ordering;
+use crate::dag::proposer::rejoin::State;
 use crate::epochs::{CarryOver, Standing};
 
 /// What the operator's counters had reached, so that they do not fall at a change of epoch.
@@ -40,10 +41,10 @@ impl Ordering {
     }
 
     pub(crate) fn carry_over(&self) -> CarryOver {
-        let standing = match (self.rejoin.has_forgotten(), self.rejoin.is_cleared()) {
-            (true, _) => Standing::Forgotten,
-            (false, false) => Standing::Starting,
-            (false, true) => Standing::Cleared,
+        let standing = match self.rejoin.state() {
+            State::Starting(_) => Standing::Starting,
+            State::Running(_) => Standing::Cleared,
+            State::Forgotten(_) | State::Returning(_) => Standing::Forgotten,
         };
         let at_the_tip = self.last_certified.iter().map(|state| {
             Orderer::resume(&self.config.chain, state).expect("an honest validator encoded it")

@@ -1,61 +1,154 @@
-//! Crash recovery without equivocation: deciding, at every start, from which round it is safe to sign.
+//! Crash recovery without equivocation: deciding, at every start, from which round it is safe to
+//! sign.
 //!
-//! A validator cannot tell a restored old disk from a current one, so it asks its peers. If nobody in a
-//! quorum has seen a later vertex of its own than its disk has, it goes on from its disk. Otherwise it
-//! has **forgotten** what it signed, and must find a round above all of that.
+//! A validator cannot tell a restored old disk from a current one, so it challenges its peers. If
+//! nobody in a quorum has seen a later vertex of its own than its disk has, it goes on from its
+//! disk. Otherwise it has **forgotten** what it signed, and must find a round above all of that.
 //!
-//! Suppose that it last signed in round `r`. It then held vertices of a quorum in `r - 1`, and any
-//! `2f + 1` other validators include an honest member of that quorum: at most `f` are outside it, and at
-//! most `f` lie. So the latest vertex among that many answers is in round `r - 1` or later, and two
-//! rounds above that is above `r`.
+//! ```text
+//!  the disk says                        Cleared, or CarriedOn
+//!  what it last signed ───▶ Starting ───────────────────────────▶ Running ◀─┐ Signed,
+//!                              │                                   │ ▲ └────┘ Sent
+//!                       SawOwn │   ┌───────────── SawOwn ──────────┘ │ Sent
+//!                              ▼   ▼            Cleared              │
+//!  the disk is empty, ────▶ Forgotten ──────────────────────────▶ Returning ◀─┐ Signed
+//!  or says "forgotten"        ▲   │   ◀──────────────────────────     └───────┘
+//!                             └───┘ SawOwn       SawOwn
+//! ```
 //!
-//! A vertex that was signed after this start says as much as an answer. So liars that do not answer can keep
-//! this validator out only by signing nothing, and then the others are too few to go on without it.
+//! | [`State`]   | Signs | Answers "forgotten" | Is cleared by                                    |
+//! | ----------- | ----- | ------------------- | ------------------------------------------------ |
+//! | `Starting`  | no    | yes                 | any answers from the rest of a quorum            |
+//! | `Running`   | yes   | no                  |                                                  |
+//! | `Forgotten` | no    | yes                 | as many, and `2f + 1`, from peers that are sure  |
+//! | `Returning` | yes   | yes                 |                                                  |
+//!
+//! [`State::next`] is the only way from one to another. Enough answers are necessary for `Cleared`,
+//! and `dag/ordering/start.rs` has what else it waits for.
+//!
+//! Invariant: the round that is accounted for never falls, and each vertex is signed above it.
+//!
+//! Why `2f + 1` answers give a safe round: suppose that the validator last signed in round `r`. It
+//! then held vertices of a quorum in `r - 1`, and any `2f + 1` other validators include an honest
+//! member of that quorum: at most `f` are outside it, and at most `f` lie. So the latest vertex
+//! among that many answers is in round `r - 1` or later, and two rounds above that is above `r`.
+//!
+//! A vertex that was signed after this start says as much as an answer. So liars that do not answer
+//! can keep this validator out only by signing nothing, and then the others are too few to go on
+//! without it.
 
 use std::collections::BTreeMap;
 
 use tidewater_consensus::{Citation, Graph, Slot};
 use tidewater_types::{Committee, Round, ValidatorId, ValidatorSet};
 
+/// What a validator knows of its own vertices in this epoch.
+///
+/// Each state has the round that is **accounted for**: the highest in which the validator is known
+/// to have signed, or must be assumed to have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum State {
+    /// The disk gives the round of the last vertex, but may be an old image.
+    Starting(Round),
+    /// The validator signs, and knows its last vertex.
+    Running(Round),
+    /// The disk is empty or old. The validator may have signed in any round that the chain has
+    /// reached, and the round is only that of the latest such vertex that it has seen.
+    Forgotten(Round),
+    /// The validator signs above all that it may have forgotten, but has sent no such vertex yet.
+    /// Its last vertex on disk is still too low, so no peer may count its answer.
+    Returning(Round),
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Event {
+    /// Enough answers count, and `highest` is the round of the latest vertex in them.
+    Cleared { highest: Round },
+    /// The validator was `Running` in the epoch before, so it cannot have been in this one.
+    CarriedOn,
+    /// It has signed a vertex in this round.
+    Signed(Round),
+    /// That vertex is on disk, and has been sent.
+    Sent(Round),
+    /// A peer has shown a vertex of its own in this round, which is not accounted for.
+    SawOwn(Round),
+}
+
+impl State {
+    /// The state after `event`.
+    ///
+    /// Panics on an event that the state does not allow. No peer can cause one, and to go on could be
+    /// to sign twice in a round.
+    fn next(self, event: Event) -> Self {
+        use Event::{CarriedOn, Cleared, SawOwn, Sent, Signed};
+        use State::{Forgotten, Returning, Running, Starting};
+
+        let next = match (self, event) {
+            (Starting(last), Cleared { .. }) => Running(last),
+            (Starting(Round(0)), CarriedOn) => Running(Round(0)),
+            // The forgotten vertex may be one round above the latest in the answers.
+            (Forgotten(seen), Cleared { highest }) => Returning(seen.max(highest + 1)),
+            (Running(last), Signed(round)) if round > last => Running(round),
+            (Returning(last), Signed(round)) if round > last => Returning(round),
+            (Running(last) | Returning(last), Sent(round)) if round == last => Running(last),
+            // A vertex from before `SawOwn` says nothing of what was forgotten.
+            (Forgotten(last) | Returning(last), Sent(round)) if round < last => self,
+            // Even `Running` is not final: the quorum that cleared an old image may have been old
+            // images too, and a slower peer shows the proof afterwards.
+            (_, SawOwn(round)) if round > self.accounted_for() => Forgotten(round),
+            _ => panic!("{event:?} cannot happen to a validator that is {self:?}"),
+        };
+        debug_assert!(next.accounted_for() >= self.accounted_for());
+        next
+    }
+
+    fn accounted_for(self) -> Round {
+        let (Self::Starting(round)
+        | Self::Running(round)
+        | Self::Forgotten(round)
+        | Self::Returning(round)) = self;
+        round
+    }
+}
+
 /// One peer's answer to this start's challenge.
 #[derive(Clone, Copy)]
 pub(crate) struct Answer {
-    /// Or may have: it is still starting.
+    /// True if the peer has lost its record of what it signed, or is still checking: it is in any
+    /// state but [`State::Running`].
     pub(crate) forgotten: bool,
+    /// The last vertex that the peer has sent.
     pub(crate) latest: Option<Citation>,
 }
 
+/// A validator's [`State`], and the answers that can clear it to sign.
 pub(crate) struct Rejoin {
     committee: Committee,
-    /// True from finding out until a new vertex is sent.
-    forgotten: bool,
-    /// The highest round in which we know that we have signed, or must assume that we have.
-    accounted_for: Round,
+    state: State,
     answers: BTreeMap<ValidatorId, Answer>,
-    /// Those whose answer is a vertex in the graph, which nothing that they say takes back.
+    /// The peers whose answer was read from the graph. Nothing that they say later replaces it.
     shown: ValidatorSet,
-    cleared: bool,
 }
 
 impl Rejoin {
     /// `last_signed` is what the disk says, or `None` if it has forgotten.
     pub(crate) fn new(committee: Committee, last_signed: Option<Round>) -> Self {
-        Self {
-            committee,
-            forgotten: last_signed.is_none(),
-            accounted_for: last_signed.unwrap_or_default(),
-            answers: BTreeMap::new(),
-            shown: ValidatorSet::default(),
-            cleared: false,
-        }
+        let state = last_signed.map_or(State::Forgotten(Round(0)), State::Starting);
+        Self { committee, state, answers: BTreeMap::new(), shown: ValidatorSet::EMPTY }
     }
 
+    pub(crate) fn state(&self) -> State {
+        self.state
+    }
+
+    /// Whether the validator knows from which round it is safe to sign.
     pub(crate) fn is_cleared(&self) -> bool {
-        self.cleared
+        matches!(self.state, State::Running(_) | State::Returning(_))
     }
 
+    /// True from when the disk is found to be empty or old, until a new vertex is sent.
     pub(crate) fn has_forgotten(&self) -> bool {
-        self.forgotten
+        matches!(self.state, State::Forgotten(_) | State::Returning(_))
     }
 
     /// The peers whose answers count so far. The rest are challenged again.
@@ -69,10 +162,11 @@ impl Rejoin {
         }
     }
 
-    /// Takes a peer's latest vertex for its answer, if it has given none that counts and the vertex was signed after
-    /// this start. That is so if it cites `f + 1` vertices that their authors had not yet sent when they answered.
+    /// Takes a peer's latest vertex for its answer, if the peer has given none that counts and the
+    /// vertex was signed after this start. That is so if it cites `f + 1` vertices that their
+    /// authors had not yet sent when they answered, since one of those authors is honest.
     pub(crate) fn read_answers_in(&mut self, graph: &Graph, me: ValidatorId) {
-        if self.cleared || !self.forgotten {
+        if !matches!(self.state, State::Forgotten(_)) {
             return;
         }
         let counted = self.counted(graph);
@@ -93,53 +187,48 @@ impl Rejoin {
 
     /// Whether a vertex of our own in `round` would show that we have forgotten some.
     pub(crate) fn is_news(&self, round: Round) -> bool {
-        round > self.accounted_for
+        round > self.state.accounted_for()
     }
 
-    /// Takes such a vertex. Nothing more may be signed until the validator is cleared again.
+    /// Takes a vertex that [is news](Self::is_news). Nothing more may be signed until the validator
+    /// is cleared again.
     pub(crate) fn forget(&mut self, round: Round) {
-        self.accounted_for = round;
-        self.forgotten = true;
-        self.cleared = false;
+        self.state = self.state.next(Event::SawOwn(round));
     }
 
     pub(crate) fn signed(&mut self, round: Round) {
-        self.accounted_for = self.accounted_for.max(round);
+        self.state = self.state.next(Event::Signed(round));
     }
 
-    /// Only once its new vertex is sent can a validator that forgot give a true answer again.
     pub(crate) fn sent(&mut self, round: Round) {
-        self.forgotten &= round < self.accounted_for;
+        self.state = self.state.next(Event::Sent(round));
     }
 
-    /// The lowest round that may be signed, at the moment that this becomes known.
+    /// Clears the validator if it [may be](Self::may_clear), and returns the lowest round in which
+    /// it may then sign.
     pub(crate) fn try_clear(&mut self, graph: &Graph) -> Option<Round> {
         if !self.may_clear(graph) {
             return None;
         }
-        if self.forgotten {
-            let latest = self.countable(graph).filter_map(|(_, answer)| answer.latest);
-            let highest = latest.map(|vertex| vertex.slot.round).max().unwrap_or_default();
-            self.accounted_for = self.accounted_for.max(highest + 1);
-        }
-        self.cleared = true;
-        Some(self.accounted_for + 1)
+        let latest = self.countable(graph).filter_map(|(_, answer)| answer.latest);
+        let highest = latest.map(|vertex| vertex.slot.round).max().unwrap_or_default();
+        self.state = self.state.next(Event::Cleared { highest });
+        Some(self.state.accounted_for() + 1)
     }
 
-    /// Does without answers. Only for one that was cleared in an earlier epoch until just now.
+    /// Clears the validator without answers, as it enters an epoch from one in which it was running.
     pub(crate) fn carry_on(&mut self) {
-        assert!(!self.forgotten && self.accounted_for == Round(0), "it has signed nothing");
-        self.cleared = true;
+        self.state = self.state.next(Event::CarriedOn);
     }
 
-    /// Whether it is not yet cleared, and has the answers that it cannot do without.
+    /// Whether the validator is not yet cleared, and enough answers count.
     pub(crate) fn may_clear(&self, graph: &Graph) -> bool {
-        !self.cleared && self.countable(graph).count() >= self.answers_needed()
+        !self.is_cleared() && self.countable(graph).count() >= self.answers_needed()
     }
 
     fn answers_needed(&self) -> usize {
         let rest_of_a_quorum = self.committee.quorum() - 1;
-        if self.forgotten {
+        if self.has_forgotten() {
             // When `n = 3f + 1` the rest of a quorum may be `f` liars and `f` who have seen nothing.
             rest_of_a_quorum.max(2 * self.committee.max_faulty() + 1)
         } else {
@@ -156,7 +245,10 @@ impl Rejoin {
         };
         let counts = move |answer: &Answer| {
             let is_believed = !answer.forgotten && answer.latest.is_none_or(is_real);
-            is_believed || !self.forgotten
+            // While `Starting`, an answer need only show that the peer knows no later vertex of
+            // ours. One from a peer that is starting too must count, or a restart of all would
+            // never end.
+            is_believed || !self.has_forgotten()
         };
         self.answers
             .iter()
@@ -186,6 +278,22 @@ mod tests {
 
     fn starting(last_signed: Option<u64>) -> Rejoin {
         Rejoin::new(Committee::of(7), last_signed.map(Round))
+    }
+
+    #[test]
+    fn no_state_lets_a_round_be_signed_twice_or_before_it_is_cleared() {
+        let signs = |state: State, round| {
+            std::panic::catch_unwind(|| state.next(Event::Signed(Round(round)))).is_ok()
+        };
+        for (state, is_cleared) in [
+            (State::Starting(Round(10)), false),
+            (State::Running(Round(10)), true),
+            (State::Forgotten(Round(10)), false),
+            (State::Returning(Round(10)), true),
+        ] {
+            assert_eq!([9, 10, 11].map(|round| signs(state, round)), [false, false, is_cleared]);
+            assert_eq!(state.next(Event::SawOwn(Round(11))), State::Forgotten(Round(11)));
+        }
     }
 
     #[test]
