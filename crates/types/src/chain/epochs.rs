@@ -59,6 +59,7 @@ impl Terms {
 /// Proof that a header is an ancestor of a later one. It rests on hashes alone, and on no key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
+#[schemars(rename = "Anchor")] // Clients that are generated from the API have a type of this name.
 pub enum AncestryProof {
     /// The path from the header's digest to the later header's `history`.
     Path(MerklePath),
