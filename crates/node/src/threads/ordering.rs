@@ -277,7 +277,9 @@ impl Outlets {
         match effect {
             Effect::Send(peer, message) => {
                 let lane = Message::lane(&message);
-                if Message::may_be_lost(&message) {
+                if Message::is_routine(&message) {
+                    self.mesh.offer_routine(peer, message, now);
+                } else if Message::may_be_lost(&message) {
                     self.mesh.offer(peer, message, lane, now);
                 } else {
                     self.mesh.send(peer, message, lane, now);

@@ -97,6 +97,33 @@ fn a_thread_that_wakes_late_sees_to_every_timer_at_once() {
 }
 
 #[test]
+fn a_routine_message_among_vertices_costs_no_acknowledgement_of_its_own() {
+    let mut pair = Pair::warm();
+    for _ in 0..10 {
+        pair.ends[0].push_routine(Bytes::from(vec![0; 17]));
+        pair.run(100);
+        pair.send(1, VERTEX, Lane::Round);
+        pair.run(100);
+    }
+    assert_eq!(pair.sent, [10, 10]);
+}
+
+#[test]
+fn a_lost_routine_message_is_sent_again_and_holds_a_request_back_by_one_round_trip() {
+    for (is_followed, within_ms) in [(false, 600), (true, 200)] {
+        let mut pair = Pair::warm();
+        pair.lose(|count| count == 0);
+        pair.ends[0].push_routine(Bytes::from(vec![0; 17]));
+        pair.run(1);
+        if is_followed {
+            pair.send(0, 100, Lane::Control);
+        }
+        pair.run(within_ms);
+        assert_eq!(pair.arrivals().len(), 1 + usize::from(is_followed));
+    }
+}
+
+#[test]
 fn vertices_that_flow_both_ways_cost_no_other_packets() {
     let mut pair = Pair::warm();
     for from in [0, 1].repeat(100) {
