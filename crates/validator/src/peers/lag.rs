@@ -19,6 +19,8 @@ use tidewater_types::{Committee, Timestamp, ValidatorId};
 pub(crate) const USUAL_LAG: Duration = Duration::from_millis(10);
 /// What is late has passed through about this many queues.
 const QUEUES: u32 = 8;
+/// Beyond this excess, messages wait for processors far more than for lost packets.
+const HEAVY_EXCESS: Duration = Duration::from_millis(30);
 const MOST_ALLOWED: Duration = Duration::from_secs(2);
 /// The lag is worked out this often, from the vertices that came no longer ago than it can allow for.
 const REVIEWED_EVERY: Duration = Duration::from_millis(50);
@@ -67,6 +69,12 @@ impl Lag {
     /// By how much it exceeds the usual.
     pub(crate) fn excess(&self) -> Duration {
         self.excess
+    }
+
+    /// Whether sending a message in several copies would lose more time than it saves.
+    /// See `journal/decisions/520-fewer-packets.md`.
+    pub(crate) fn is_heavy(&self) -> bool {
+        self.excess > HEAVY_EXCESS
     }
 
     /// How much longer than usual something that is late is given to come by itself.

@@ -55,11 +55,17 @@ pub fn weight(committee: Committee, vertex: &Vertex) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_consensus::{Slot, UnsignedVertex};
-    use tidewater_types::{Round, ValidatorId};
+    use std::time::Duration;
+
+    use tidewater_consensus::{Citation, Slot, UnsignedVertex};
+    use tidewater_types::{Round, Timestamp, ValidatorId};
 
     use super::*;
+    use crate::context::Context;
     use crate::fixture::{config, key};
+    use crate::outbox::Outbox;
+    use crate::peers::Peers;
+    use crate::{Effect, Urgency};
 
     #[test]
     fn two_full_vertices_fit_a_share_and_liars_cannot_take_all_of_ones_places() {
@@ -87,5 +93,28 @@ mod tests {
             let full = weight(committee, &Vertex::sign(&chain, &key(0), draft)) + 400;
             assert!(2 * full <= share(committee), "{full} bytes at {size}");
         }
+    }
+
+    /// How a word is sent once every peer's vertices have begun to come so much later.
+    fn urgency_after(later_ms: u64) -> Urgency {
+        let (config, now) = (config(7), Duration::from_millis(100 + later_ms));
+        let mut peers = Peers::new(config.chain.committee(), config.tuning);
+        for peer in (1..7).map(ValidatorId) {
+            peers.lag.hear_stamp(peer, Timestamp(0), Duration::ZERO);
+            peers.lag.hear_stamp(peer, Timestamp(100), now);
+        }
+        peers.lag.review(now);
+        let mut cx = Context { now, peers, outbox: Outbox::default() };
+        let words = Words { echoes: vec![Citation::before(Round(1))], vouches: Vec::new() };
+        SlowPath::new(config.id, Duration::ZERO).synced(words, &mut cx);
+        match cx.outbox.take()[..] {
+            [Effect::Broadcast(_, urgency)] => urgency,
+            _ => panic!("one message holds them"),
+        }
+    }
+
+    #[test]
+    fn words_are_sent_in_copies_unless_the_committee_lags() {
+        assert_eq!([15, 200].map(urgency_after), [Urgency::Critical, Urgency::Now]);
     }
 }

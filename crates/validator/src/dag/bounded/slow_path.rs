@@ -266,8 +266,9 @@ impl SlowPath {
 
     /// Sends the words that a sync was for.
     pub(crate) fn synced(&mut self, words: Words, cx: &mut Context) {
+        let urgency = if cx.peers.lag_heavily() { Urgency::Now } else { Urgency::Critical };
         for part in words.in_parts() {
-            cx.outbox.broadcast(&Message::Words(part), Urgency::Critical);
+            cx.outbox.broadcast(&Message::Words(part), urgency);
         }
         self.remember(words);
     }

@@ -381,7 +381,7 @@ impl Ordering {
         let (round, slots) = (self.orderer.round(), &commit.decisions);
         tracing::debug!(height = %commit.height, %round, ?slots, "ordered");
         self.tallies.count(&commit);
-        self.proposer.committed(&commit, &self.intake.graph, self.suspects(peers));
+        self.proposer.committed(&commit, &self.intake.graph, self.suspects(peers), &peers.lag);
         Some((commit, opens_reads))
     }
 

@@ -26,6 +26,7 @@ pub(crate) use self::pacemaker::{Outlook, Pacemaker, ROUNDS_TO_ACKNOWLEDGE, long
 use crate::dag::bounded::Visibility;
 use crate::disk::Withheld;
 use crate::outbox::Outbox;
+use crate::peers::lag::Lag;
 use crate::{Config, Effect, Hinted, Message, Now, Record, Unsent, Urgency};
 
 /// After an anchor has had barely a quorum of votes, our vertices are sent as [`Urgency::Critical`] for
@@ -118,13 +119,23 @@ impl Proposer {
     /// Tells the pacemaker how a height's leader slots were decided, and checks how many votes the
     /// previous anchor had to spare. Votes are a better measure than links, since a validator that is
     /// up and abstains helps no more than one that has crashed.
-    pub(crate) fn committed(&mut self, commit: &Commit, graph: &Graph, suspects: ValidatorSet) {
+    ///
+    /// A heavy `lag` makes votes few by itself, and copies would only add to it.
+    pub(crate) fn committed(
+        &mut self,
+        commit: &Commit,
+        graph: &Graph,
+        suspects: ValidatorSet,
+        lag: &Lag,
+    ) {
         self.pacemaker.iter_mut().for_each(|pacemaker| pacemaker.decided(&commit.decisions));
         // Votes for this height's own anchor may still be on their way.
         let slot = commit.decisions.last().map(|anchor| anchor.slot);
         if let Some(slot) = std::mem::replace(&mut self.last_anchor, slot) {
             let votes = graph.voters(slot) - suspects;
-            if graph.committee().is_quorum(votes) && self.is_narrow(votes) {
+            if lag.is_heavy() {
+                self.critical_until = Round(0);
+            } else if graph.committee().is_quorum(votes) && self.is_narrow(votes) {
                 self.critical_until = slot.round + CRITICAL_ROUNDS;
             }
         }

@@ -106,6 +106,11 @@ pub mod context {
         pub fn convicted(&self) -> ValidatorSet {
             self.0
         }
+
+        /// The model has no time.
+        pub fn lag_heavily(&self) -> bool {
+            false
+        }
     }
 
     #[derive(Default)]
@@ -160,6 +165,8 @@ impl Unsent {
     }
 }
 
+#[derive(Clone, Copy)]
 pub enum Urgency {
     Critical,
+    Now,
 }
