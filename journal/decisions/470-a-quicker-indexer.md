@@ -34,4 +34,4 @@ A comment said that `OR FAIL` spares SQLite its journal for undoing a statement.
 
 ## What stands in the way
 One thread adds five rows to B-trees for each trade. SQLite has about two thirds of that thread's time, which alone would allow 300,000 a second, and making the rows has most of the rest.
-So the next step is to make rows on a thread of their own. Beyond that, books must be split by venue, which `--venue` already does.
+So the next step seemed to be to make rows on a thread of their own, but [a profile says otherwise](../measurements/what-stands-in-the-way.md#the-indexer). Beyond that, books must be split by venue, which `--venue` already does.

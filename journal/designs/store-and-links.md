@@ -158,6 +158,7 @@ A lane waits for no lane below it, unless both have more than their own room ope
 | 3, history | Large answers | Kept | The same |
 
 - A **critical** vertex, which a round cannot do without, is sent again 4 ms later, and 8 after that.
+  So is a word of the slow path. While the committee lags by over 40 ms, words go once, and so do vertices that only few votes had made critical.
 - An **enclosed** signature shares the next vertex's packet, or leaves after 250 ms.
 - The first two lanes are **express** for up to 256 KiB a second each, after a burst of 64 KiB. What
   is over waits like a parcel, so no peer can draw more than that past the uplink's queue.
@@ -175,7 +176,7 @@ is and 9/8 of a round trip has passed. If nothing is acknowledged, the newest pi
 a probe, 15 ms after the answer was due. So any lost packet costs about one round trip.
 
 Every packet carries an acknowledgement. That of a vertex waits up to 250 ms for a packet that is
-leaving anyway, unless the vertex shows that one before it is missing.
+leaving anyway, unless the vertex shows that one before it is missing. So does that of a clock's answer.
 
 A link's window starts at 128 KiB, and **is kept while the link is quiet**. It doubles each round
 trip in which it is used. A stray loss leaves it alone. It shrinks by 30%, and for 10 s grows by
