@@ -25,7 +25,11 @@ pub struct Genesis {
 
 impl Genesis {
     pub fn load(&self) -> Result<Arc<Chain>, Failure> {
-        self.known.tell(load_chain(&self.genesis)?)
+        let chain = load_chain(&self.genesis).map_err(|error| match self.genesis.try_exists() {
+            Ok(false) => Failure::new(error.code(), format!("{error}; name it with `--genesis`")),
+            _ => error.into(),
+        })?;
+        self.known.tell(chain)
     }
 }
 

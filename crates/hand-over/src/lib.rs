@@ -1,5 +1,6 @@
 //! The offline hand-over: stopped validators agree on one header, the **base**, from which a new
-//! epoch goes on with an empty graph. `docs/operators/recovering.md` is the operator's guide.
+//! epoch goes on with an empty graph. The operator's guides are `upgrading.md` and `restarting.md`,
+//! in `docs/operators`.
 //!
 //! 1. Each validator makes a [`Report`] of its folder: [`StoppedValidator::report`].
 //! 2. Anyone makes a [`Proposal`] from a quorum of those: [`Planner`].

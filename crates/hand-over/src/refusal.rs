@@ -11,13 +11,13 @@ pub enum Refusal {
         "validator {validator}'s folder is not drained: {problem}. A venue may hold a receipt for \
          a height that no folder has. Keep the venues stopped, start the validators with the \
          program that they last ran, wait ten seconds once they commit, stop them, and begin again \
-         with `report`. If they cannot commit, see `--give-up` in docs/operators/recovering.md"
+         with `report`. If they cannot commit, see `--give-up` in docs/operators/restarting.md"
     )]
     NotDrained { validator: ValidatorId, problem: String },
     #[error(
         "validator {validator} holds a certificate for height {height}, which this plan leaves \
          out. Draft again from new reports, with that validator's among them. To go on without \
-         that height, see `--give-up` in docs/operators/recovering.md"
+         that height, see `--give-up` in docs/operators/restarting.md"
     )]
     WouldGiveUp { validator: ValidatorId, height: Height },
     #[error(
@@ -34,7 +34,7 @@ pub enum Refusal {
     #[error(
         "a receipt or a report shows payments up to height {0}, which these folders do not lead to. \
          They may be old images. Draft again with the report of a folder that has that height. If \
-         none has, see `--give-up` in docs/operators/recovering.md"
+         none has, see `--give-up` in docs/operators/restarting.md"
     )]
     Refuted(Height),
     #[error(

@@ -44,6 +44,9 @@ pub struct Summary {
     token: Digest,
     drained: bool,
     problem: Option<String>,
+    /// Only a restart names its attempt.
+    #[serde(skip)]
+    is_for_a_restart: bool,
 }
 
 pub fn run(options: &Options) -> Result<Summary, Failure> {
@@ -80,23 +83,29 @@ pub fn run(options: &Options) -> Result<Summary, Failure> {
             Ok(named.signed(home.chain(), &home.stopped.key))
         })?;
     let height = heights.last().map(|last| last.height).unwrap_or_default();
-    Ok(Summary { validator, height, token, drained, problem })
+    let is_for_a_restart = options.attempt.is_some();
+    Ok(Summary { validator, height, token, drained, problem, is_for_a_restart })
 }
 
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Validator {}'s folder is at height {}, ", self.validator, self.height)?;
         match &self.problem {
-            None => write!(
-                f,
-                "and is drained. Send the report to whoever drafts the plan, and for a \
-                 `--give-up` to every operator."
-            ),
-            Some(problem) => write!(
-                f,
-                "and is NOT drained: {problem}.\nLet the chain run for ten seconds with no venue, \
-                 stop it, and report again. If it cannot run, see `--give-up` in docs/operators/recovering.md."
-            ),
+            None => writeln!(f, "and is drained.")?,
+            Some(problem) => writeln!(f, "and is NOT drained: {problem}.")?,
         }
+        f.write_str(match (self.is_for_a_restart, &self.problem) {
+            (true, _) => {
+                "A restart needs no drained folder. Keep this validator stopped, and send the \
+                 report directly to every other operator."
+            }
+            (false, None) => {
+                "Send the report to whoever drafts the plan, and for a `--give-up` to every operator."
+            }
+            (false, Some(_)) => {
+                "Let the chain run for ten seconds with no venue, stop it, and report again. If it \
+                 cannot run, see docs/operators/restarting.md."
+            }
+        })
     }
 }

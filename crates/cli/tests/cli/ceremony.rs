@@ -42,6 +42,14 @@ impl Ceremony {
         printed
     }
 
+    /// What a command that succeeds prints for a person.
+    fn says(&self, arguments: &str) -> String {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+        let output = command.current_dir(&self.0).args(arguments.split(' ')).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
     fn code(&self, arguments: &str) -> Value {
         self.run(arguments)["error"]["code"].take()
     }
@@ -94,10 +102,7 @@ fn the_summary_says_what_a_council_can_do_and_what_having_none_costs() {
         ),
         ("bare.toml", &["NO COUNCIL", "STOLEN"]),
     ] {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
-        let output =
-            command.current_dir(&ceremony.0).args(["genesis", "confirm", genesis]).output();
-        let summary = String::from_utf8(output.unwrap().stdout).unwrap();
+        let summary = ceremony.says(&format!("genesis confirm {genesis}"));
         assert!(warnings.iter().all(|warning| summary.contains(warning)), "{summary}");
     }
 }
@@ -445,4 +450,35 @@ fn a_real_chain_has_an_archive_unless_its_operators_say_no() {
     fs::remove_dir_all(ceremony.path("alder/data")).unwrap();
     fs::remove_file(ceremony.path("alder/config.toml")).unwrap();
     assert!(!is_archive(&ceremony, &setup, "alder"));
+}
+
+/// In a restart the chain cannot run, and a validator that is started again spoils the attempt.
+#[test]
+fn a_report_for_a_restart_does_not_advise_running_the_chain() {
+    let ceremony = Ceremony::new();
+    ceremony.run(&ceremony.assemble());
+    fs::remove_dir_all(ceremony.path("alder/data")).unwrap();
+    let report = "migrate report --config alder/config.toml --out report";
+
+    let for_an_upgrade = ceremony.says(report);
+    assert!(for_an_upgrade.contains("Let the chain run"), "{for_an_upgrade}");
+    assert!(for_an_upgrade.contains("docs/operators/restarting.md"), "{for_an_upgrade}");
+
+    let for_a_restart = ceremony.says(&format!("{report} --attempt monday"));
+    assert!(for_a_restart.contains("forgotten what it signed"), "{for_a_restart}");
+    assert!(for_a_restart.contains("Keep this validator stopped"), "{for_a_restart}");
+    assert!(!for_a_restart.contains("Let the chain run"), "{for_a_restart}");
+}
+
+#[test]
+fn a_command_that_finds_no_genesis_names_the_flag() {
+    let ceremony = Ceremony::new();
+    let names_the_flag = || {
+        let error = ceremony.run("account 0")["error"].take();
+        assert_eq!(error["code"], "bad_genesis");
+        error["message"].as_str().unwrap().contains("`--genesis`")
+    };
+    assert!(names_the_flag());
+    ceremony.write("genesis.toml", "damaged");
+    assert!(!names_the_flag(), "this file was found");
 }
