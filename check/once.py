@@ -19,6 +19,7 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
 from tidewater import Client, Genesis, Key, Settle, Venue, nonces_of
@@ -174,18 +175,29 @@ async def judge(genesis, desks):
     return broken
 
 
-def main(programs, folder, seed):
-    program, folder = Path(programs, "tidewater").resolve(), Path(folder).resolve()
+@contextmanager
+def localnet(program, folder, seed, kind=Validators):
+    """Starts the chain in a new folder, and ends every validator afterwards."""
     folder.mkdir()
     ranges = ", ".join(f"{{ count = {ACCOUNTS}, asset = 0, venue = {v}, balance = {BALANCE} }}" for v in range(VENUES))
     (folder / "ledger.toml").write_text(f"venues = {VENUES}\nassets = ['USD']\naccounts = [{ranges}]")
     options = ["--validators", str(VALIDATORS), "--dir", folder / "net", "--ledger", folder / "ledger.toml"]
-    localnet, validators = subprocess.Popen([program, "localnet", *options, "--network", "internet"]), None
+    launcher, validators = subprocess.Popen([program, "localnet", *options, "--network", "internet"]), None
     try:
         while not (folder / "net/localnet.json").exists():
-            assert localnet.poll() is None, "the network did not start"
+            assert launcher.poll() is None, "the network did not start"
             time.sleep(0.1)
-        validators, over = Validators(folder / "net", random.Random(seed)), threading.Event()
+        yield (validators := kind(folder / "net", random.Random(seed)))
+    finally:
+        for process in [launcher, *(validators.started if validators else [])]:
+            process.terminate()
+            process.wait()
+
+
+def main(programs, folder, seed):
+    program, folder = Path(programs, "tidewater").resolve(), Path(folder).resolve()
+    with localnet(program, folder, seed) as validators:
+        over = threading.Event()
         desks = [Desk(program, folder, venue, seed) for venue in range(VENUES)]
         with ThreadPoolExecutor(VENUES) as threads:
             trading = [threads.submit(desk.trade, over) for desk in desks]
@@ -206,10 +218,6 @@ def main(programs, folder, seed):
             broken.append("a liar never started, or none told a lie")
         print("\n".join(broken) or "every cycle was paid exactly once, and no receipt moved")
         return bool(broken)
-    finally:
-        for process in [localnet, *(validators.started if validators else [])]:
-            process.terminate()
-            process.wait()
 
 
 if __name__ == "__main__":
