@@ -1,7 +1,7 @@
 # What is left to delete
 
 **State:** in force
-**Area:** testing
+**Area:** tools
 **Decision:** The second list of liars, four dead functions and three crates' import circles go, and 14 scripts are filed. The third ledger, the private simulators and the long checks stay, since nothing as strict replaces them.
 **Cost:** `crates/*/src` has 147,000 lines, so the target of 120,000 is missed. What ships, without its tests, has 111,000.
 
