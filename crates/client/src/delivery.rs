@@ -138,8 +138,8 @@ pub(crate) async fn deliver(
 ) -> Result<Option<Vec<Settled>>, Error> {
     assert_eq!(batches.len(), pass.count);
     let escape = pass.escape(client.options().escape, &batches);
-    let watched_after = pass.watched_after;
-    if let Some(after) = watched_after {
+    let standbys = pass.standbys;
+    if let Some(after) = pass.watched_after() {
         client.ranking().health.uplink_is_full_until(Instant::now() + after);
     }
     let delivery = Delivery {
@@ -149,7 +149,7 @@ pub(crate) async fn deliver(
             part,
             request_sizes(&batches).sum(),
             escape,
-            watched_after,
+            standbys,
             &client.order(),
             Instant::now(),
         ),
@@ -282,8 +282,10 @@ impl Delivery<'_> {
             (0..self.batches.len()).filter(|&place| self.settled[place].is_none()).collect();
         let batches: Vec<_> = places.iter().map(|&place| self.batches[place].clone()).collect();
         let (is_sliced, bytes) = (self.is_sliced(), request_sizes(&batches).sum());
-        let only_asks = match self.pass.watched_after {
+        let only_asks = match self.pass.watched_after() {
             Some(_) => watches,
+            // A first standby needs the bytes, even if it follows a carrier that has read them.
+            None if self.requests < self.recipients.first().len() => false,
             None => is_sliced && self.is_handed_in && self.slices.are_on_their_way(),
         };
         let is_thin_copy = is_sliced && self.unsent_slices == 0 && self.pass.goes_alone;

@@ -8,7 +8,8 @@
 //! | uploading | what the uplink lately carried in [`SPAN`], counting every copy | parts on a thin uplink do not all time out together |
 //! | out | raised by prompt answers, lowered by late ones, and halved when a part finds no room at any validator | a large cycle waits here, where a small one can pass it, and overload does not feed itself |
 //!
-//! A large cycle is uploaded once, and its standbys only [watch](crate::routing::Recipients).
+//! A large cycle is uploaded once, and its standbys only [watch](crate::routing::Recipients). A
+//! middling one goes to its carriers first, and [then](Standbys::Following) to its standbys.
 //!
 //! After a quiet time the largest cycle may all be out at once, on an **allowance for bursts**.
 //!
@@ -22,6 +23,7 @@ use tokio::time::Instant;
 
 use crate::Escape;
 use crate::delivery::WAIT;
+use crate::routing::Standbys;
 
 /// How long what is uploading should take. It is longer than any round trip on Earth.
 pub(crate) const SPAN: Duration = Duration::from_millis(500);
@@ -108,8 +110,8 @@ pub struct Lease {
     pub count: usize,
     /// Whether they go without standbys, because the cycle's copies would crowd a thin uplink.
     pub goes_alone: bool,
-    /// Present if their standbys are watchers: the time in which they should have left the uplink.
-    pub watched_after: Option<Duration>,
+    /// When their standbys are sent them.
+    pub standbys: Standbys,
     bytes: usize,
     cycle_bytes: usize,
     /// Its bytes in all their copies.
@@ -168,7 +170,15 @@ impl Limits {
             return None;
         }
         let ahead = (self.uploading_bytes[lane] + offer.cycle_bytes).min(limit);
-        let watched_after = is_watched.then(|| WATCHED_SPAN.mul_f64(ahead as f64 / limit as f64));
+        let standbys = if is_watched {
+            Standbys::Watching(WATCHED_SPAN.mul_f64(ahead as f64 / limit as f64))
+        } else if lane == LARGE && offer.copies > 1 && limit >= FIRST_UPLOAD_BYTES {
+            // The measured limit counts copies that have yet to leave, so it would be too hopeful.
+            let once = offer.cycle_bytes.min(WATCHED_CYCLE_BYTES);
+            Standbys::Following(SPAN.mul_f64(once as f64 / FIRST_UPLOAD_BYTES as f64))
+        } else {
+            Standbys::AtOnce
+        };
         let goes_alone =
             !is_watched && limit < FIRST_UPLOAD_BYTES && offer.cycle_bytes * offer.copies > limit;
         let copies = if is_watched || goes_alone { 1 } else { offer.copies };
@@ -189,7 +199,7 @@ impl Limits {
             lane,
             count,
             goes_alone,
-            watched_after,
+            standbys,
             bytes,
             cycle_bytes,
             all_bytes,
@@ -234,12 +244,12 @@ impl Limits {
         let in_a_span = (carried * SPAN.div_duration_f64(took)) as usize;
         // A quick upload shows only the least that the uplink carries.
         let uploading = self.uploading_bytes[lease.lane];
-        let was_full = match lease.watched_after {
+        let was_full = match lease.watched_after() {
             // The last parts of a cycle go furthest, and have the uplink to themselves.
             Some(_) => took > WATCHED_SPAN && uploading > self.limit_on_uploading(true) / 2,
             None => took > SPAN && uploading > LEAST_UPLOAD_BYTES,
         };
-        if lease.watched_after.is_some() {
+        if lease.watched_after().is_some() {
             self.watched_limit = self.watched_limit.max(in_a_span);
         }
         if was_full || in_a_span > self.upload_limit {
@@ -301,7 +311,7 @@ impl Limits {
     /// read it, so it is the uplink that is stuck only if that has carried little else.
     pub(crate) fn stuck_at(&self, lease: &Lease) -> Option<Instant> {
         let carried = (self.uploaded_bytes - lease.admitted.uploaded_bytes) as usize;
-        let may_stick = match lease.watched_after {
+        let may_stick = match lease.watched_after() {
             Some(_) => carried < LEAST_WATCHED_UPLOAD_BYTES / 2,
             None => lease.can_shrink(),
         };
@@ -338,6 +348,14 @@ impl Limits {
 }
 
 impl Lease {
+    /// If its standbys are watchers, the time in which the part should have left the uplink.
+    pub fn watched_after(&self) -> Option<Duration> {
+        match self.standbys {
+            Standbys::Watching(after) => Some(after),
+            Standbys::AtOnce | Standbys::Following(_) => None,
+        }
+    }
+
     /// How the part, which is these `batches`, gets past a bad carrier.
     pub fn escape(&self, usual: Escape, batches: &[Batch]) -> Escape {
         let overdue = usual.overdue + TO_CARRY_A_BYTE * self.cycle_bytes.min(BURST_BYTES) as u32;

@@ -14,7 +14,7 @@ mod route;
 
 pub use health::{CHECK_TIMEOUT, Health, flights};
 pub use ranking::{Order, Ranking};
-pub use recipients::{Escape, Recipient, Recipients, Setback};
+pub use recipients::{Escape, Recipient, Recipients, Setback, Standbys};
 pub use route::{Part, Route};
 
 #[cfg(test)]

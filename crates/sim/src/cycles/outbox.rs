@@ -79,15 +79,9 @@ impl Cycles {
         self.uncarried.extend(batches.iter().map(|batch| (end_of(batch.bytes()), part)));
         let (escape, order) =
             (lease.escape(self.escape, &batches), venue.ranking.order(self.origin + now));
-        let recipients = Recipients::sized(
-            load.part,
-            bytes,
-            escape,
-            lease.watched_after,
-            &order,
-            self.origin + now,
-        );
-        if let Some(after) = lease.watched_after {
+        let recipients =
+            Recipients::sized(load.part, bytes, escape, lease.standbys, &order, self.origin + now);
+        if let Some(after) = lease.watched_after() {
             venue.ranking.health.uplink_is_full_until(self.origin + now + after);
         }
         let first = recipients.first().to_vec();

@@ -165,7 +165,8 @@ fn a_long_part_is_left_to_its_carrier_until_that_is_down() {
     let mut ranking = virginia(150, now);
     let order = &ranking.order(now);
     let part = Route { order, via: &[] }.parts(&[25 * FULL_BATCH]).remove(0);
-    let mut recipients = Recipients::sized(part, 25 * FULL_BATCH, ESCAPE, None, order, now);
+    let mut recipients =
+        Recipients::sized(part, 25 * FULL_BATCH, ESCAPE, Standbys::AtOnce, order, now);
     let [carrier, next, ..] = *recipients.first() else { panic!("it has standbys") };
     let at_1_gbit = ms(25 * FULL_BATCH as u64 * 149 * 8 / 1_000_000);
     assert!(recipients.first()[1..].iter().all(|standby| standby.hold > at_1_gbit));
@@ -176,13 +177,32 @@ fn a_long_part_is_left_to_its_carrier_until_that_is_down() {
     assert_eq!(recipients.poll(&ranking, now), []);
 }
 
+#[test]
+fn standbys_that_follow_get_the_bytes_once_the_carrier_has_read_them_or_should_have() {
+    for is_read in [true, false] {
+        let (ranking, together, now) = one_part(150);
+        let (order, standbys) = (&ranking.order(now), Standbys::Following(ms(25)));
+        let part = Route { order, via: &[] }.parts(&[FULL_BATCH]).remove(0);
+        let mut recipients = Recipients::sized(part, FULL_BATCH, ESCAPE, standbys, order, now);
+        assert_eq!(recipients.first(), &together.first()[..1]);
+        assert_eq!(recipients.poll(&ranking, now), []);
+        if is_read {
+            recipients.read(now + ms(3));
+        }
+        let at = recipients.deadline(&ranking);
+        assert_eq!(at - now, ms(if is_read { 3 } else { 25 }));
+        assert_eq!(recipients.poll(&ranking, at), together.first()[1..]);
+    }
+}
+
 /// A part of a large cycle, which should have left the venue within 200 ms.
 fn watched_part() -> (Ranking, Recipients, Instant) {
     let now = Instant::now();
     let ranking = virginia(150, now);
     let order = &ranking.order(now);
     let part = Route { order, via: &[] }.parts(&[FULL_BATCH]).remove(0);
-    let recipients = Recipients::sized(part, FULL_BATCH, ESCAPE, Some(ms(200)), order, now);
+    let recipients =
+        Recipients::sized(part, FULL_BATCH, ESCAPE, Standbys::Watching(ms(200)), order, now);
     (ranking, recipients, now)
 }
 
