@@ -32,7 +32,7 @@ impl Acknowledgements {
     }
 
     /// No vertex below this round acknowledges `parcel`.
-    pub(crate) fn first_round(&self, parcel: &ParcelId) -> Round {
+    pub fn first_round(&self, parcel: &ParcelId) -> Round {
         self.authors.get(parcel).map_or(parcel.slot.round, |(_, first)| *first)
     }
 

@@ -72,4 +72,9 @@ impl Resume {
     pub fn is_common(&self, holders: ValidatorSet) -> bool {
         self.readiness.is_common(holders)
     }
+
+    /// Whether it will be common at a height at which none but `signers` are still present.
+    pub fn is_common_among(&self, holders: ValidatorSet, signers: ValidatorSet) -> bool {
+        self.readiness.among(signers).is_common(holders)
+    }
 }

@@ -59,6 +59,42 @@ fn standbys_make_no_copy_of_a_batch_that_is_carried() {
     assert_eq!(network.batches_ordered(0), 1);
 }
 
+/// The last height still counts the dead as present, so no parcel is common without validator 8.
+#[test]
+fn standbys_make_no_copy_just_after_a_crash_because_one_survivor_lacks_the_parcel() {
+    let mut network = Network::of(13);
+    network.world = true;
+    (0..13).for_each(|id| network.start(id));
+    network.run_ms(3000);
+    (9..13).for_each(|id| network.link(id, false));
+    network.without_parcels.insert(8);
+    let batch = network.batch(0, u64::MAX, &NOOPS);
+    for (id, hold_ms) in [(0, 0), (1, 200), (2, 300)] {
+        network.submit(id, &batch, hold_ms);
+    }
+    network.run_ms(5000);
+    assert_eq!(network.batches_ordered(0), 1);
+}
+
+/// Six hold the parcel, which makes it common only if the liars are absent.
+#[test]
+fn liars_that_fall_silent_and_come_back_do_not_keep_a_standby_waiting() {
+    for silent_ms in [0, 100, 150, 200, 300] {
+        let (mut network, mut liars) = (Network::of(13), Liars::new(9..13));
+        (0..9).for_each(|id| network.start(id));
+        liars.run_ms(&mut network, 1000, 0..9, &[]);
+        let (batch, started_ms) = (network.batch(0, u64::MAX, &NOOPS), network.now_ms());
+        network.submit(0, &batch, 200);
+        let orphan = network.parcel(liars.round, 9, &[batch.bytes().clone()]);
+        network.tell(9, 0..6, Message::Parcel(orphan));
+        while network.batches_ordered(0) == 0 {
+            assert!(network.now_ms() < started_ms + 1200, "silent for {silent_ms} ms at a time");
+            network.run_ms(silent_ms);
+            liars.run_ms(&mut network, 50, 0..9, &[]);
+        }
+    }
+}
+
 /// The liars keep showing the standbys new parcels of the batch, too few see each for it to be
 /// ordered, and its first carrier is one of them.
 #[test]

@@ -154,6 +154,7 @@ impl Ordering {
         Progress {
             resume: &self.resume,
             acks: self.acks(),
+            latest: self.intake.graph.latest_of_all(),
             cited_acks: self.cited_acks(),
             top: self.top(),
             proposed: self.proposed(),

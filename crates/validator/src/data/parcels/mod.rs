@@ -64,6 +64,8 @@ type Carried = (ValidatorId, usize);
 pub(crate) struct Progress<'a> {
     pub(crate) resume: &'a Resume,
     pub(crate) acks: &'a Acknowledgements,
+    /// The round of each validator's latest vertex.
+    pub(crate) latest: &'a [Round],
     /// The acknowledgements in the history of our own last vertex. Any others are in vertices that may
     /// never be cited, and so may never count.
     pub(crate) cited_acks: Option<&'a Acknowledgements>,
@@ -538,7 +540,7 @@ impl Parcels {
             self.queue.limiter.unchecked = WEIGHT_FOR_A_BYTE * self.inbox.clean_bytes();
             let Self { config, queue, store, window, uplink, .. } = self;
             let elsewhere =
-                |it: &Batch| elsewhere(it.terms().venue, it.digest(), store, config, at);
+                |it: &Batch| elsewhere(it.terms().venue, it.digest(), store, config, at, clock);
             let (weight, takes_any) = window.capacity();
             let (bytes, by_kind) = (uplink.capacity(cx.now), window.capacity_by_kind());
             let capacity = Capacity { weight, takes_any, bytes, by_kind };
@@ -600,26 +602,39 @@ fn elsewhere(
     store: &ParcelStore,
     config: &Config,
     at: Progress<'_>,
+    clock: Duration,
 ) -> Elsewhere {
     // A venue that names a digest learns nothing of another's batch.
     let Some(seen) = store.sighting(batch).filter(|seen| seen.venue == venue) else {
         return Elsewhere::Unseen;
     };
-    let has_acks_in = |acks: &Acknowledgements| {
-        let ids = store.holders_of(batch).map(|held| &held.opened.id);
-        // Wrong clocks can keep out a parcel into which a liar has put another batch's deadline.
-        let mut ids = ids.filter(|id| id.has_deadline == seen.has_deadline);
-        ids.any(|id| at.resume.is_open(id.slot) && at.resume.is_common(acks.of(id)))
-    };
-    if store.holders_of(batch).any(|held| held.ordered) || at.cited_acks.is_some_and(has_acks_in) {
+    let open = store.holders_of(batch).map(|held| &held.opened.id);
+    let open = Vec::from_iter(open.filter(|id| at.resume.is_open(id.slot)));
+    // Wrong clocks can keep out a parcel into which a liar has put another batch's deadline.
+    let sound = open.iter().filter(|id| id.has_deadline == seen.has_deadline);
+    let mut cited = sound.filter_map(|id| Some((id, at.cited_acks?.of(id))));
+    if store.holders_of(batch).any(|held| held.ordered)
+        || cited.clone().any(|(_, holders)| at.resume.is_common(holders))
+    {
         return Elsewhere::Safe;
     }
-    let open = store.holders_of(batch).map(|held| &held.opened.id);
-    let open = open.filter(|id| at.resume.is_open(id.slot));
-    let rounds = open.map(|id| rounds_to_order(id, config, at)).max().unwrap_or(0);
+    let rounds = open.iter().map(|id| rounds_to_order(id, config, at)).max().unwrap_or(0);
     let to_cite = config.tuning.standby_round * rounds;
     let to_send = slower_upload(seen.bytes as usize, config);
-    Elsewhere::InFlight(seen.seen_at + to_send + config.tuning.acks_within + to_cite)
+    let given_until = seen.seen_at + to_send + config.tuning.acks_within + to_cite;
+    // After a crash, and in a new epoch, heights take some rounds to show who is absent. Until then
+    // a parcel is common only if every survivor has it, so one lost packet would have it copied.
+    let awaits_absences =
+        cited.any(|(id, holders)| at.resume.is_common_among(holders, signers_since(id, at)));
+    let next_look = awaits_absences.then_some(clock + config.tuning.standby_round / 2);
+    Elsewhere::InFlight(given_until.max(next_look.unwrap_or_default()))
+}
+
+/// Those who have signed in a later round than the first that acknowledges a parcel. Liars cannot
+/// stay out of this set and go on being present, so they cannot keep a standby waiting with it.
+fn signers_since(id: &ParcelId, at: Progress<'_>) -> ValidatorSet {
+    let first = at.acks.first_round(id);
+    (0..).map(ValidatorId).zip(at.latest).filter(|it| *it.1 > first).map(|it| it.0).collect()
 }
 
 /// How many more rounds a standby gives a parcel for the acknowledgements that it has seen.

@@ -310,6 +310,7 @@ fn after_a_start_no_slot_that_has_a_logged_parcel_of_ours_is_used_again() {
     let at = |round| Progress {
         resume: &genesis,
         acks: &acks,
+        latest: &[],
         cited_acks: None,
         top: Round(round),
         proposed: Round(round),

@@ -56,7 +56,7 @@ impl Parcels {
         let began = *watch.began.get_or_insert((self.clock.round, clock));
         let unspent = batches.iter().filter(|it| !self.spent.is_used(it.venue, it.first_nonce));
         let dues = unspent.filter_map(|it| {
-            let seen = elsewhere(it.venue, it.digest, &self.store, &self.config, at);
+            let seen = elsewhere(it.venue, it.digest, &self.store, &self.config, at, clock);
             Some((
                 self.queue.watch_due(it.venue, began.1, watch.hold, seen)?,
                 it.venue,
