@@ -2,7 +2,7 @@
 
 **State:** in force
 **Area:** mempool
-**Decision:** A standby goes on waiting while the parcel would be common among those who have signed since its first acknowledgement.
+**Decision:** A standby goes on waiting while the parcel in which it first saw a batch would be common among those who have signed since its first acknowledgement.
 **Cost:** Liars that all stop signing can keep a standby waiting until they sign again, or a height shows them absent and orders the parcel.
 
 ## The problem
@@ -23,6 +23,9 @@ In that run copies were 0.57 of all that committed, and they went on for 1.8 s a
 | **Count those who have signed in a later round than its first acknowledgement** | Chosen. That round is fixed, so a liar that stays out of the count soon stops being present. |
 
 The standby looks again in every round, and a watcher as often, since the liars may come back.
+
+**A hole in the first version,** which an independent test found by reading: it excused any parcel of the batch. Liars that sign three rounds late could then have sent a fresh one in each round, and held the batch for ever.
+The figures below are of that version, which also excused a standby's copy.
 
 ## What it gains
 It removes load, and **shortens a wait only where that load matters.** Each figure is the mean over the seeds. A run has under 150 cycles, so the p99 is about its longest.

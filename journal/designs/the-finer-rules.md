@@ -20,7 +20,7 @@ Bullshark is from CCS 2022. Parents are encoded, for each round, as a bitmap of 
 
 ## Rules that the manual shortens
 
-- Rule 2. **On a batch for which you are a standby,** wait. Carry it yourself if no parcel of it appears, or too few acknowledge that parcel. A venue names a few standbys, to get past a dead or lying carrier. Wait up to eight times as long while the committee *lags*: two fifths of the peers' vertices take longer than usual to arrive after their timestamps, or parcels queue to be checked. Carriers are then late for want of CPU, and copies would make them later. Go on waiting while the parcel would be common among those who have signed since its first acknowledgement, since heights take some rounds to show who is absent. A standby of a large cycle is a *watcher*: it has only the batch's name, and asks the venue for the bytes when it would have carried them.
+- Rule 2. **On a batch for which you are a standby,** wait. Carry it yourself if no parcel of it appears, or too few acknowledge that parcel. A venue names a few standbys, to get past a dead or lying carrier. Wait up to eight times as long while the committee *lags*: two fifths of the peers' vertices take longer than usual to arrive after their timestamps, or parcels queue to be checked. Carriers are then late for want of CPU, and copies would make them later. Go on waiting while the first parcel that you saw would be common among those who have signed since its first acknowledgement, since heights take some rounds to show who is absent. A standby of a large cycle is a *watcher*: it has only the batch's name, and asks the venue for the bytes when it would have carried them.
 - Rule 5. **On holding a quorum of round `r − 1`,** wait for that round's anchor, and for a quorum of votes on the anchor of `r − 2`. Then sign your vertex for `r`, at least 50 ms after your last. Stop waiting if those cannot come, if `f + 1` others have signed for `r`, or on a timeout of 340 ms, which backs off on a slow network. While a slot is undecided the timeout grows by as much each round, up to 3 s.
 - Rule 12. **On a parcel that is still unordered 32 rounds behind the last anchor,** drop it. Its carrier packs the batches again, and names a later round, searching further ahead after each lapse. It sends no more copies of the old parcel, and peers keep the new one until its round. Vertices that old are garbage collected, once the height is certified.
 - Rule 13. **On a leader whose anchor you waited for and that did not commit directly,** complain in your vertices, and stop waiting for it. If rounds average over 210 ms, complain of both primaries. **On a slot that the graph shows spoilt,** refuse its leader for 48 rounds, so that its next slots are skipped directly. A slot is spoilt if over `f` pass it over, or if five rounds bring no direct commit. Refuse the latest `f` at most, and nobody after 15 rounds of lockstep.
