@@ -109,6 +109,14 @@ fn seeds_that_once_waited_too_long_keep_their_bound() {
     }
 }
 
+/// The only leader left one slot undecided, and was refused its next seven. The wait grew by
+/// those too, and the next liar to lead used it up.
+#[test]
+fn refused_slots_behind_an_undecided_one_do_not_lengthen_a_liars_turn() {
+    let plan = Plan::draw(13, 9_520_059, Rigour::Stalls).with_changing_epochs();
+    assert_eq!(simulate(&plan).violation, None);
+}
+
 /// An honest validator had become a suspect, and the traitor acknowledged none of its parcels.
 #[test]
 fn a_parcel_does_not_wait_for_suspicion_to_expire() {

@@ -33,7 +33,7 @@ use tidewater_consensus::{
 const ROUNDS_TO_DECIDE: u64 = 4;
 
 /// A round's waits grow by at most this many more while a height is overdue. A lying leader can use them all up.
-const MOST_OVERTIME: u64 = 8;
+const MOST_OVERTIME: usize = 8;
 
 /// A parcel's acknowledgements are usually all cited within half as many rounds of the first.
 pub(crate) const ROUNDS_TO_ACKNOWLEDGE: u64 = 6;
@@ -332,16 +332,15 @@ impl Pacemaker {
 /// One more wait for each round by which an undecided slot has made the next height overdue. That ends the
 /// stalls of `seesaw` and `spoil` seconds sooner than lockstep would.
 ///
-/// Skipped rounds do not count, or silent leaders would make the wait grow, and then use it up.
+/// Skipped rounds do not count, or silent and refused leaders would make the wait grow, and then use it up.
 fn overtime(graph: &Graph, orderer: &Orderer, round: Round, waits: Waits) -> Duration {
     let is_open = |at: &Round| {
         let is_skipped =
             |author| directly(graph, Slot { round: *at, author }) == Some(Verdict::Skip);
         !orderer.leaders_of(*at).into_iter().all(is_skipped)
     };
-    let mut overdue = (orderer.round().0 + 1..=(round - ROUNDS_TO_DECIDE).0).map(Round);
-    let Some(open) = overdue.find(is_open) else { return Duration::ZERO };
-    waits.round * (round + 1).since(open + ROUNDS_TO_DECIDE).min(MOST_OVERTIME) as u32
+    let overdue = (orderer.round().0 + 1..=(round - ROUNDS_TO_DECIDE).0).map(Round);
+    waits.round * overdue.filter(is_open).take(MOST_OVERTIME).count() as u32
 }
 
 /// The longest that a validator with no backoff waits in `round` after its last vertex, unless that
