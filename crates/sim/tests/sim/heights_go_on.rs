@@ -113,7 +113,7 @@ fn seeds_that_once_waited_too_long_keep_their_bound() {
 /// those too, and the next liar to lead used it up.
 #[test]
 fn refused_slots_behind_an_undecided_one_do_not_lengthen_a_liars_turn() {
-    let plan = Plan::draw(13, 9_520_059, Rigour::Stalls).with_changing_epochs();
+    let plan = Plan::draw(13, 9_520_059, Rigour::Stalls).with_drawn_changes();
     assert_eq!(simulate(&plan).violation, None);
 }
 

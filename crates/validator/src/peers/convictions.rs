@@ -13,6 +13,10 @@ use tidewater_types::{Committee, Round, ValidatorId, ValidatorSet};
 /// and the next, which is two to four minutes across the world.
 pub const CONVICTION_PERIOD_ROUNDS: u64 = 1024;
 
+/// A conviction is **fresh** until the graph has grown by more than this many rounds. A proof takes
+/// about one to reach everyone, and we cite what a peer has signed meanwhile in the next.
+const FRESH_ROUNDS: u64 = 2;
+
 fn period(round: Round) -> u64 {
     round.0 / CONVICTION_PERIOD_ROUNDS
 }
@@ -23,6 +27,9 @@ pub(crate) struct Convictions {
     /// The period that the graph has reached.
     period: u64,
     convicted: ValidatorSet,
+    /// The highest round that the graph has reached, and what that was at each fresh conviction.
+    top: Round,
+    fresh: Vec<(ValidatorId, Round)>,
     /// Those whose proofs have yet to be passed on.
     unsent: ValidatorSet,
     /// Those whose proofs have yet to be put in evidence.
@@ -31,8 +38,14 @@ pub(crate) struct Convictions {
 
 impl Convictions {
     pub(super) fn new(committee: Committee) -> Self {
-        let (convicted, unsent, unfiled) = Default::default();
-        Self { proofs: vec![None; committee.size()], period: 0, convicted, unsent, unfiled }
+        let (convicted, top, fresh, unsent, unfiled) = Default::default();
+        let proofs = vec![None; committee.size()];
+        Self { proofs, period: 0, convicted, top, fresh, unsent, unfiled }
+    }
+
+    /// The convicts whom a peer may have cited in good faith, in a vertex that we have yet to cite.
+    pub(crate) fn fresh(&self) -> ValidatorSet {
+        self.fresh.iter().map(|(id, _)| *id).collect()
     }
 
     pub(super) fn convicted(&self) -> ValidatorSet {
@@ -58,7 +71,9 @@ impl Convictions {
         let slot = proof.slot();
         assert!(self.is_news(slot.author, slot.round), "an old proof convicts nobody");
         tracing::warn!(peer = %slot.author, round = %slot.round, "convicted: a validator signed twins");
-        self.convicted.insert(slot.author);
+        if self.convicted.insert(slot.author) {
+            self.fresh.push((slot.author, self.top));
+        }
         self.unsent.insert(slot.author);
         self.unfiled.insert(slot.author);
         self.proofs[slot.author.index()] = Some(proof);
@@ -67,6 +82,8 @@ impl Convictions {
     /// Ends the convictions that have run their time when the graph has reached `top`. The rest are
     /// passed on again, since a peer that held one proof of a later period may have passed over another.
     pub(crate) fn advance(&mut self, top: Round) {
+        self.top = top;
+        self.fresh.retain(|(_, since)| top <= *since + FRESH_ROUNDS);
         if period(top) > self.period {
             self.period = period(top);
             let counts = |proof: &&Equivocation| period(proof.slot().round) + 1 >= self.period;

@@ -184,24 +184,39 @@ fn a_peer_can_make_a_stalled_validator_hold_only_its_stock_of_twins() {
     assert!((stock..stock + 1000).contains(&held), "{held} bytes");
 }
 
-/// Each honest validator cites another twin just before the proof comes, and the liar leaves. None may now
-/// cite another's vertex, and a quorum needs all three.
-#[test]
-fn the_slow_path_makes_citable_what_the_honest_signed_before_a_conviction() {
+/// Each honest validator cites another `chain` of twins just before the proof comes, and the liar
+/// leaves. A quorum needs all three. Returns whether the rounds went on by the slow path.
+fn goes_on_after_citing_twins(chain: u64) -> bool {
     let (mut network, honest, mut liars) = honest_of(4);
-    while liars.round < 10 {
+    while liars.round < 11 - chain {
         liars.run_ms(&mut network, 10, honest.clone(), &[]);
     }
-    run_to_round(&mut network, 10);
-    let parents = network.proposals(10);
-    let twins = Vec::from_iter(honest.clone().map(|id| network.vertex(11, 3, id.into(), &parents)));
-    honest
-        .clone()
-        .for_each(|id| network.say(3, id, Message::Proposal(plain(&twins[usize::from(id)]))));
+    run_to_round(&mut network, 11);
+    for id in honest.clone() {
+        let mut below = None;
+        for round in 12 - chain..=11 {
+            let mut parents = network.proposals(round - 1);
+            parents.extend(below);
+            let twin = network.vertex(round, 3, id.into(), &parents);
+            network.say(3, id, Message::Proposal(plain(&twin)));
+            below = Some(twin);
+        }
+    }
     network.run_ms(1000);
     assert!(network.proposals(12).iter().all(|own| own.previous_round().contains(ValidatorId(3))));
-    assert!(network.overhear().iter().any(|(.., it)| matches!(it, Message::Words(_))));
     assert!(honest.into_iter().all(|id| network.status(id).round.0 > 15));
+    network.overhear().iter().any(|(.., it)| matches!(it, Message::Words(_)))
+}
+
+/// The three chains weigh more than a share, so none may cite both the others' vertices.
+#[test]
+fn the_slow_path_makes_citable_what_the_honest_signed_before_a_conviction() {
+    assert!(goes_on_after_citing_twins(3));
+}
+
+#[test]
+fn what_they_signed_before_a_conviction_needs_no_slow_path_if_it_is_light() {
+    assert!(!goes_on_after_citing_twins(1));
 }
 
 fn echoes(network: &mut Network) -> Vec<Citation> {

@@ -416,6 +416,7 @@ impl Ordering {
             outlook: Outlook {
                 active,
                 convicted,
+                fresh_convicts: cx.peers.convictions.fresh(),
                 is_bound_lifted,
                 bytes_for_convicts,
                 has_laggards,

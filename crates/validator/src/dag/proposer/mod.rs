@@ -167,7 +167,9 @@ impl Proposer {
         tracing::trace!(leaders = ?orderer.leaders_of(round), ?accusations, ?suspects, backoff, "outlook");
         let Config { chain, id, key, salt, .. } = &self.config;
         let (slot, timestamp) = (Slot { round, author: *id }, now.timestamp);
-        let (convicts, (acks, notes)) = (outlook.convicted, contents(round));
+        // Once enough vertices list a convict, peers excuse nothing more that rests on it.
+        let convicts = outlook.convicted - outlook.fresh_convicts;
+        let (acks, notes) = contents(round);
         // What we have ordered may be our secret, so the others may need a ticket though we do not.
         let pause = lockstep::pause(view.graph, orderer, round, self.config.tuning.waits);
         let ticket = pause.is_some().then(|| Box::new(Ticket::draw(key, lot_input(chain, round))));

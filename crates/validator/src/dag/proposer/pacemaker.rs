@@ -50,6 +50,8 @@ pub(crate) struct Outlook {
     pub(crate) active: ValidatorSet,
     /// Those that are proved to have lied.
     pub(crate) convicted: ValidatorSet,
+    /// Those of them whom an honest peer may just have cited, before it had the proof.
+    pub(crate) fresh_convicts: ValidatorSet,
     /// See [`crate::Config::lift_history_bound`].
     pub(crate) is_bound_lifted: bool,
     /// How much of the convicts' history may be cited though it is not public, if more than `f` are proved to have failed.

@@ -9,6 +9,10 @@
 //! however long they take. If it were cited, everyone would have to fetch it. That would make honest
 //! vertices late for the next round too, and the suspect would be needed again. If those others never
 //! come and the suspect is honest, the slow path makes its vertex public.
+//!
+//! A liar can have its vertex cited by one honest validator, and then have itself convicted (`spoil`).
+//! So while a conviction is fresh, another's vertex that rests on the convict is still cited if it is
+//! needed. To peers that looks as if the proof had reached us two rounds later.
 
 use tidewater_consensus::commit::{abstainers, candidates};
 use tidewater_consensus::dag::Selection;
@@ -29,6 +33,8 @@ pub(super) struct Parents<'a> {
     /// adds the suspects, whose vertices are cited only to vote or to meet a goal.
     barred: ValidatorSet,
     avoided: ValidatorSet,
+    /// The barred authors on whom a needed vertex of another may rest all the same.
+    tolerated: ValidatorSet,
     /// For each goal, the authors in the previous round that count towards it.
     goals: Vec<ValidatorSet>,
     /// The authors whose vertex of the previous round may yet come, and who are neither barred nor
@@ -50,7 +56,9 @@ impl<'a> Parents<'a> {
     ) -> Self {
         let View { graph, visibility, orderer, outlook } = *view;
         let (previous, lifted) = (slot.round - 1, outlook.is_bound_lifted);
-        let barred = LightHistory::barred(graph, slot.round, outlook.convicted);
+        let listed = outlook.convicted - outlook.fresh_convicts;
+        let known = LightHistory::barred(graph, slot.round, listed);
+        let barred = known | outlook.convicted;
         let mut parents = Self {
             graph,
             visibility,
@@ -58,6 +66,7 @@ impl<'a> Parents<'a> {
             history: LightHistory::of_proposal(graph, visibility, slot.author, lifted),
             barred: if lifted { ValidatorSet::default() } else { barred },
             avoided: barred | suspects,
+            tolerated: barred - known,
             goals: goals(graph, orderer, slot.round),
             hoped: coming - barred - suspects,
             cited: ValidatorSet::default(),
@@ -68,7 +77,7 @@ impl<'a> Parents<'a> {
         }
         let held = graph.authors(previous);
         let owed = held & vote.into_iter().chain([slot.author]).collect();
-        parents.cited = parents.cite(previous, owed, parents.barred);
+        owed.iter().for_each(|author| parents.cite_needed(author));
         let willingly = parents.cite(previous, held - parents.cited, parents.avoided);
         parents.cited |= willingly;
         parents.preferred = parents.cited;
@@ -80,8 +89,7 @@ impl<'a> Parents<'a> {
                 let hoped =
                     if suspects.contains(author) { parents.hoped } else { ValidatorSet::EMPTY };
                 if !is_quorum(goal & parents.cited | hoped) {
-                    let cited = parents.cite(previous, only(author), parents.barred);
-                    parents.cited |= cited;
+                    parents.cite_needed(author);
                 }
             }
         }
@@ -151,6 +159,13 @@ impl<'a> Parents<'a> {
         let uncited = uncited
             .filter(|at| (self.graph.authors(*at) - self.history.firsts(*at)).contains(author));
         uncited.take(VERTICES_IN_A_SHARE).take_while(fits).last().unwrap_or(latest)
+    }
+
+    /// Cites a vertex of the previous round that a vote or a goal needs, if the limit allows.
+    fn cite_needed(&mut self, author: ValidatorId) {
+        let barred = self.barred - (self.tolerated - only(author));
+        let cited = self.cite(self.slot.round - 1, only(author), barred);
+        self.cited |= cited;
     }
 
     /// Adds to the history as many of `authors` in `round` as keep it light, and returns those.

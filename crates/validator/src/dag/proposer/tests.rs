@@ -624,6 +624,36 @@ fn nor_is_one_that_cites_a_suspects_later_twin() {
     assert_eq!(cited[0], (2, set("abcde")));
 }
 
+/// Only e has cited g, and every quorum needs e unless f has signed.
+#[test]
+fn a_vertex_that_rests_on_a_fresh_convict_is_cited_only_if_it_is_needed() {
+    for (by_f, fresh, expected) in
+        [("", "g", Some("abcde")), ("; f cites a b c d e", "g", Some("abcdf")), ("", "", None)]
+    {
+        let figure = Figure::run(&format!(
+            "validators a b c d e f g
+             round 1: all cite all
+             round 2: a b c d cite a b c d e; e g cite all{by_f}"
+        ));
+        let outlook = Outlook { fresh_convicts: set(fresh), ..outlook("abcde", "g") };
+        let mut pacemaker = pacemaker(&figure, 3);
+        let cited = [NOW, LATER].into_iter().find_map(|now| {
+            match poll(&mut pacemaker, &figure, outlook, now) {
+                Advice::Propose(proposal) => Some(proposal.layers[0].authors),
+                _ => None,
+            }
+        });
+        assert_eq!(cited, expected.map(set), "{by_f} {fresh}");
+    }
+}
+
+#[test]
+fn a_fresh_convicts_own_vertex_is_not_cited_even_for_a_quorum() {
+    let figure = Figure::run("round 1: a b d cite all");
+    let outlook = Outlook { fresh_convicts: set("d"), ..outlook("abd", "d") };
+    assert_eq!(wait(&figure, 2, outlook), None);
+}
+
 /// Liars halted two earlier designs, each of which cited whatever a quorum needed.
 #[test]
 fn neither_a_hoard_nor_a_convict_is_cited_even_for_a_quorum() {

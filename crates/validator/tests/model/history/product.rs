@@ -56,6 +56,7 @@ pub mod proposer {
     #[derive(Clone, Copy)]
     struct Outlook {
         convicted: ValidatorSet,
+        fresh_convicts: ValidatorSet,
         is_bound_lifted: bool,
         bytes_for_convicts: Option<usize>,
     }
@@ -77,7 +78,10 @@ pub mod proposer {
         let vote = orderer.leaders_of(slot.round - 1).into_iter().find(|id| eligible.contains(*id));
         let others = graph.committee().members().filter(|id| *id != slot.author);
         let coming = ValidatorSet::from_iter(others) - graph.authors(slot.round - 1) - convicted;
-        let outlook = Outlook { convicted, is_bound_lifted: false, bytes_for_convicts: None };
+        // A fresh convict gets no more cited than a suspect whose proof is late, and scenes have those.
+        let fresh_convicts = ValidatorSet::EMPTY;
+        let outlook =
+            Outlook { convicted, fresh_convicts, is_bound_lifted: false, bytes_for_convicts: None };
         let view = View { graph, visibility, orderer, outlook };
         let parents = parents::Parents::choose(&view, slot, vote, (suspects | convicted, coming));
         let cited = parents.cited;
