@@ -108,6 +108,14 @@ occasion: the generated workloads draw their liars at random, and the simulator'
 | `cordon` | Leave every third slot undecided | Needs both primaries in round 48, and then every third leader of the rotation. Signs only in those rounds, and sends each anchor to two honest validators. |
 | `wedge` | Leave two honest validators one parent short for ever | Spends seven convictions, so that two mules need a convict's public vertex while other liars may yet come. |
 
+These three were written for [fresh convictions](../decisions/500-a-fresh-conviction.md) and refusals. No rigour of `sim` draws them, since that would change the plan of every seed.
+
+| `behaviour` | Its intent | What it does |
+| --- | --- | --- |
+| `bait` | Make one honest vote too slow to cite, in every round | As `spoil`, but the hidden vertex is a vote, an accomplice cites it too, and the proof goes early to those furthest from the mule. |
+| `bait-heirs` | Have a convict's vertex cited in the last round that allows it | Two liars strike at once. An unconvicted one offers three more mules a vote that rests on the second's vertex. |
+| `veto` | Have votes miscounted | Cites the leaders, refuses them by its own dice, shows half of the honest its vertices late, and now and then signs twins that differ in their refusals. |
+
 Each is a short [`Plot`](../../crates/adversary/src/toolkit/mod.rs), and the simulator runs the same
 code. The validators of one `[[liars]]` entry act together, and all liars spare each other. A
 validator in several entries follows the latest.

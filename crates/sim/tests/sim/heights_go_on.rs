@@ -51,6 +51,33 @@ fn such_convictions_keep_the_target_whichever_leaders_are_drawn() {
     });
 }
 
+/// Before such votes were cited, each strike left a slot undecided, and a cycle took over 3 s.
+#[test]
+fn a_vote_that_rests_on_a_fresh_convict_keeps_no_cycle_waiting_for_a_judge() {
+    [Spoil, Bait].into_par_iter().for_each(|behaviour| {
+        let plan = Plan { liars_never_lead: true, ..among(behaviour, 31, 5) };
+        let figures = Figures::of(&plan, ONSET, TARGET);
+        assert!(figures.are_within(Bounds { wait: TARGET / 2, ..Bounds::of(&plan) }), "{figures}");
+        assert!(figures.tally.of(Count::Convictions) >= 5, "{figures:?}");
+    });
+}
+
+#[test]
+fn liars_that_are_aimed_at_fresh_convictions_keep_the_target() {
+    assert!(keeps_the_target(BaitHeirs, 31, 5).of(Count::Convictions) >= 5);
+}
+
+#[test]
+fn liars_that_choose_their_own_refusals_break_no_promise() {
+    (0..6).into_par_iter().for_each(|seed| {
+        let mut plan = Plan::draw(4 + 3 * (seed as usize % 3), seed, Rigour::Stalls);
+        plan.traitors.values_mut().for_each(|it| *it = Traitor::Liar(Veto, Duration::ZERO));
+        let outcome = simulate(&plan);
+        assert_eq!(outcome.violation, None, "seed {seed}");
+        assert!(outcome.tally.of(Count::Lies) > 0, "seed {seed}");
+    });
+}
+
 /// With fewer validators two full vertices fit one share.
 #[test]
 fn a_vote_that_is_too_heavy_to_cite_is_waited_for() {
