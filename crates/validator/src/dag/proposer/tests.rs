@@ -342,6 +342,17 @@ fn neither_uncertified_heights_nor_silent_peers_shorten_the_pause() {
     assert_eq!(wait(&figure, 70, outlook("a", "")), Some(8 * Waits::default().round));
 }
 
+/// No round is collected yet, so the graph does not show how far certification has come.
+#[test]
+#[should_panic(expected = "known issue C5")]
+fn uncertified_heights_do_not_shorten_the_pause_in_the_first_rounds_of_an_epoch() {
+    let mut figure = Figure::run("rounds 1-29: all cite all");
+    let before = wait(&figure, 30, outlook("abcd", ""));
+    assert_eq!(before, Some(8 * Waits::default().round));
+    while figure.orderer.next(&figure.graph).is_some() {}
+    assert_eq!(wait(&figure, 30, outlook("abcd", "")), before, "known issue C5");
+}
+
 /// Echoes would add to the load of a network that cannot keep up.
 #[test]
 fn nothing_is_echoed_while_only_certification_lags() {
