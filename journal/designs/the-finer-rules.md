@@ -29,6 +29,7 @@ Bullshark is from CCS 2022. Parents are encoded, for each round, as a bitmap of 
 - Rule 16. **On a round more than 12 past the last certified height,** enter **lockstep**. Replace rule 5's waits with a fixed pause after the quorum, cut short only when `f + 1` others have signed. The pause grows each round, to 2.7 s, and later doubles. Unless only execution lags, reliably broadcast every vertex, as in rule 18.
 - Rule 17. **On choosing parents,** keep the non-public part of your history within 12.5 kB and eight vertices for each other author, even if that leaves you without a quorum. So that two of your own vertices fit, put no more acknowledgements in one than half of that holds: 93 at 150 validators.
 - Rule 18. **On needing a vertex that rule 17 forbids,** start Bracha's reliable broadcast of its digest. Others that are held up echo it, if an honest validator could have signed it. A quorum of echoes, or `f + 1` READY messages, makes a validator send READY. A quorum of those makes the vertex public.
+- Rule 19. A conviction is [fresh](../decisions/500-a-fresh-conviction.md) for two rounds, and vertices list it only after that. So the excuse for twins lasts four rounds, and [the bound](default-core.md#bounded-history) of 15 MB on them is 30 MB.
 - Rule 25. **On being shown a certified header** by a peer or a venue, sign no header that could contradict it. At a start, sign no vertex until your graph leads to it. At a start or in a stall, if it is of the next height, commit its anchor on one certificate. If you already hold a different one, halt as forked.
 
 At `n = 3f + 1` the honest validators that are near may be only `f + 1`. If a present carrier's parcel is 20 rounds old and lacks only an

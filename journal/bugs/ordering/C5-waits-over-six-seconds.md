@@ -68,5 +68,6 @@ An independent review called this honest but less strict, since those two were k
 With refusals both runs keep their bounds, and must pass. Neither was traced again, so that of `seesaw` may only have drawn other leaders.
 
 ## Seen with refusals
-- `sim --validators 13 --seeds 9520059 --rigour stalls --epochs` waits 7.2 s. It has four `usurp` liars and a leader set of one. The wait seems to grow behind an undecided slot, and the next liar uses it up.
-- By reading, the pause of lockstep depends on a validator's own height in an epoch's first 44 rounds or so, which can lengthen a stall there. [Heads](../../set-aside/heads.md) has a mend.
+- `sim --validators 13 --seeds 9520059 --rigour stalls --epochs` waited 7.2 s, since [refused slots lengthened the wait](../../decisions/500-a-fresh-conviction.md#skipped-rounds-lengthened-the-wait). That is mended, and `refused_slots_behind_an_undecided_one…` holds it.
+- The pause of lockstep [depends on a validator's own height](../../decisions/500-a-fresh-conviction.md#lockstep-early-in-an-epoch) early in an epoch, which can lengthen a stall there. `uncertified_heights_do_not_shorten_the_pause_in_the_first_rounds…` is expected to fail.
+- [Fresh convictions](../../decisions/500-a-fresh-conviction.md) halve the wait under `spoil` in the simulator, and leave `seesaw` as it was.
