@@ -131,6 +131,34 @@ long C_GetFunctionList(void ***list) {
     return result;
 }
 """
+# A thread that has loaded this one takes its lock again as it ends, as with OpenSSL, but for longer.
+LINGERING_MODULE = """
+#include <dlfcn.h>
+#include <pthread.h>
+#include <unistd.h>
+static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+static void linger(void *unused) { pthread_mutex_lock(&lock); sleep(1); pthread_mutex_unlock(&lock); }
+long C_GetFunctionList(void ***list) {
+    pthread_key_t key;
+    pthread_mutex_lock(&lock);
+    pthread_key_create(&key, linger);
+    pthread_setspecific(key, &lock);
+    pthread_mutex_unlock(&lock);
+    dlopen("./hanging.so", RTLD_NOW | RTLD_NODELETE);
+    void *module = dlopen("/usr/lib/softhsm/libsofthsm2.so", RTLD_NOW);
+    return ((long (*)(void ***))dlsym(module, "C_GetFunctionList"))(list);
+}
+"""
+LOADS_AND_FORKS = """
+import os, sys, time
+from tidewater import Key
+
+key = Key.load("w0/venue.key")
+time.sleep(0.2)
+if os.fork():
+    sys.exit(os.wait()[1] != 0)
+Key.load("w0/venue.key")
+"""
 
 
 @pytest.fixture(autouse=True)
@@ -165,6 +193,13 @@ def found_with_module(empty: Harbour, source: str) -> None:
     subprocess.run(compiler, input=source, text=True, check=True)
     empty.run("keygen", "venue", "w0", "--pkcs11", module, "--token", "desk")
     empty.found_from()
+
+
+def test_a_fork_waits_for_a_thread_that_is_leaving_the_module(empty: Harbour) -> None:
+    found_with_module(empty, LINGERING_MODULE)
+    assert (
+        subprocess.run([sys.executable, "-c", LOADS_AND_FORKS], cwd=empty.home, timeout=120).returncode == 0
+    )
 
 
 def test_a_token_that_hangs_fails_the_call_and_holds_up_no_fork_or_exit(empty: Harbour) -> None:

@@ -76,6 +76,12 @@ impl Pass {
         Self(())
     }
 
+    /// Keeps this thread counted as inside until the result is dropped, which any thread may do.
+    pub fn until_thread_ends(self) -> Leaving {
+        THREADS_INSIDE.fetch_add(1, SeqCst);
+        Leaving(())
+    }
+
     /// Hooks run in the reverse of their order, so call this once a module has set its own.
     pub fn close_at_exit(&self) {
         // SAFETY: as above.
@@ -88,6 +94,16 @@ impl Drop for Pass {
         if OWN_PASSES.replace(OWN_PASSES.get() - 1) == 1 {
             THREADS_INSIDE.fetch_sub(1, SeqCst);
         }
+    }
+}
+
+/// Stands for a thread that has called a module and is ending. It still runs the module's
+/// destructors of thread-local data, and OpenSSL's take a global lock.
+pub struct Leaving(());
+
+impl Drop for Leaving {
+    fn drop(&mut self) {
+        THREADS_INSIDE.fetch_sub(1, SeqCst);
     }
 }
 

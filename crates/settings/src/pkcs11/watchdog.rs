@@ -38,14 +38,16 @@ impl Watchdog {
         let ((sender, answer), mark) = (mpsc::channel(), Arc::new(OnceLock::new()));
         let kept_until_it_returns = mark.clone();
         let work = move || {
-            let (_pass, _mark) = (Pass::take(), kept_until_it_returns);
-            _ = sender.send(job());
+            let (pass, _mark) = (Pass::take(), kept_until_it_returns);
+            _ = sender.send((job(), pass.until_thread_ends()));
         };
-        thread::Builder::new().name("pkcs11".into()).spawn(work)?;
-        answer.recv_timeout(PATIENCE).unwrap_or_else(|_| {
+        let worker = thread::Builder::new().name("pkcs11".into()).spawn(work)?;
+        let Ok((result, _leaving)) = answer.recv_timeout(PATIENCE) else {
             self.rests_until_s.store((self.started.elapsed() + PATIENCE).as_secs(), SeqCst);
             _ = mark.set(Abandoned::count());
-            Err(TokenError::Hung)
-        })
+            return Err(TokenError::Hung);
+        };
+        _ = worker.join();
+        result
     }
 }
