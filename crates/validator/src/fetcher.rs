@@ -16,6 +16,10 @@
 //! Links may drop a request or a reply. So a peer that is slow to answer is sent a **probe**, which
 //! asks for nothing. Replies come in order, so if the probe's comes first, the other was lost.
 //!
+//! Vertices and parcels have fetchers of their own. Any peer may hold a chunk, but a vertex is
+//! asked only of those who sent something that rests on it, and a parcel of those who acknowledged
+//! it.
+//!
 //! Invariant: a request stays open until its reply has been checked. So whoever uses this holds at
 //! most one unchecked reply of each peer.
 
@@ -47,7 +51,7 @@ pub(crate) enum Worth {
     False,
 }
 
-/// Whom [`Fetcher::assign`] may ask, and for how much.
+/// Whom [`ChunkFetcher::assign`] may ask, and for how much.
 #[derive(Clone, Copy)]
 pub(crate) struct Terms {
     pub(crate) among: ValidatorSet,
@@ -77,7 +81,7 @@ struct Sought {
     is_wanted: bool,
 }
 
-pub(crate) struct Fetcher<K> {
+pub(crate) struct ChunkFetcher<K> {
     committee: Committee,
     /// Also how long a peer rests after an empty reply, so that asking it is no busy loop.
     hedge_after: Duration,
@@ -93,7 +97,7 @@ pub(crate) struct Fetcher<K> {
     last_id: u64,
 }
 
-impl<K: Copy + Ord> Fetcher<K> {
+impl<K: Copy + Ord> ChunkFetcher<K> {
     /// `salt` should differ between starts, so that no old reply fits a new request.
     pub(crate) fn new(committee: Committee, tuning: &Tuning, salt: u64) -> Self {
         let idle = |_| Source::Idle { rests_until: Duration::ZERO };

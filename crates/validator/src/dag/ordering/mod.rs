@@ -36,7 +36,7 @@ use crate::context::Context;
 use crate::dag::bounded::SlowPath;
 use crate::dag::proposer::rejoin::Rejoin;
 use crate::dag::proposer::{Outlook, Pacemaker, Proposer, ROUNDS_TO_ACKNOWLEDGE, View};
-use crate::dag::sync::{Fetcher, HORIZON_ROUNDS, Intake, Server, Via};
+use crate::dag::sync::{HORIZON_ROUNDS, Intake, Server, VertexFetcher, Via};
 use crate::peers::Peers;
 use crate::{
     Config, Effect, EquivocationCharge, Fetch, Hinted, Memory, Message, Now, Urgency, Words,
@@ -45,7 +45,7 @@ use crate::{
 pub(crate) struct Ordering {
     config: Config,
     intake: Intake,
-    fetcher: Fetcher,
+    fetcher: VertexFetcher,
     server: Server,
     slow_path: SlowPath,
     /// The last peer to which our recent words were repeated in a stall, and the same for the older ones.
@@ -113,7 +113,7 @@ impl Ordering {
             config: config.clone(),
             top: (intake.graph.top(), cx.now),
             intake,
-            fetcher: Fetcher::new(chain.committee(), config.tuning),
+            fetcher: VertexFetcher::new(chain.committee(), config.tuning),
             server: Server::new(config.id),
             slow_path,
             repeated_to: [config.id; 2],

@@ -41,7 +41,7 @@ struct Source {
     failures: u32,
 }
 
-pub(crate) struct Fetcher {
+pub(crate) struct VertexFetcher {
     tuning: Tuning,
     sources: Vec<Source>,
     /// The empty slots that have been asked for: since when, and of how many peers.
@@ -59,7 +59,7 @@ pub(crate) struct Fetcher {
     deadline: Option<Duration>,
 }
 
-impl Fetcher {
+impl VertexFetcher {
     pub(crate) fn new(committee: Committee, tuning: Tuning) -> Self {
         let sources = vec![Source::default(); committee.size()];
         Self {

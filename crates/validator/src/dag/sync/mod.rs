@@ -12,7 +12,7 @@ mod tests;
 
 pub use equivocations::{EquivocationCharge, cost_of_twin, twin_stock};
 pub(crate) use equivocations::{EquivocationStocks, TWIN_QUESTIONS_PER_S};
-pub(crate) use fetch::Fetcher;
+pub(crate) use fetch::VertexFetcher;
 pub use holdings::Holdings;
 pub(crate) use intake::{HORIZON_ROUNDS, Intake, Via, is_in_reach};
 pub(crate) use parking::{Parked, Parking};

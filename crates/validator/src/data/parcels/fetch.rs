@@ -38,7 +38,7 @@ struct Want {
     was_found: bool,
 }
 
-pub(super) struct Fetcher {
+pub(super) struct ParcelFetcher {
     tuning: Tuning,
     wanted: BTreeMap<ParcelId, Want>,
     /// The requests that each peer has not answered, and when they were made.
@@ -49,7 +49,7 @@ pub(super) struct Fetcher {
     me: ValidatorId,
 }
 
-impl Fetcher {
+impl ParcelFetcher {
     pub(super) fn new(committee: Committee, me: ValidatorId, tuning: Tuning) -> Self {
         let outstanding = vec![BTreeMap::new(); committee.size()];
         let response = vec![tuning.parcel_within / 2; committee.size()];
@@ -238,7 +238,7 @@ mod tests {
     #[test]
     fn a_true_answer_excuses_only_silence_about_parcels_that_are_no_longer_wanted() {
         let (committee, ms) = (Committee::of(4), Duration::from_millis);
-        let mut fetcher = Fetcher::new(committee, ValidatorId(0), Tuning::default());
+        let mut fetcher = ParcelFetcher::new(committee, ValidatorId(0), Tuning::default());
         let [collected, withheld, served] = [1, 2, 3]
             .map(|round| ParcelId::before(Slot { round: Round(round), author: ValidatorId(1) }));
         fetcher.want(withheld, ms(0));
@@ -252,7 +252,7 @@ mod tests {
 
     #[test]
     fn a_request_that_was_given_up_on_has_one_answer_read_and_only_from_that_peer() {
-        let mut fetcher = Fetcher::new(Committee::of(4), ValidatorId(0), Tuning::default());
+        let mut fetcher = ParcelFetcher::new(Committee::of(4), ValidatorId(0), Tuning::default());
         let (asked, now) = (ValidatorId(2), Duration::from_secs(5));
         let parcel = ParcelId::before(Slot { round: Round(1), author: ValidatorId(1) });
         fetcher.want(parcel, Duration::ZERO);
@@ -265,7 +265,7 @@ mod tests {
     #[test]
     fn a_holder_that_was_once_down_for_long_is_asked_before_one_that_is_silent_now() {
         let (committee, ms) = (Committee::of(4), Duration::from_millis);
-        let mut fetcher = Fetcher::new(committee, ValidatorId(0), Tuning::default());
+        let mut fetcher = ParcelFetcher::new(committee, ValidatorId(0), Tuning::default());
         let parcel = ParcelId::before(Slot { round: Round(1), author: ValidatorId(1) });
         fetcher.outstanding[2].insert(parcel, ms(0));
         fetcher.reconnected(ValidatorId(2), ms(5000));

@@ -29,7 +29,7 @@ use tidewater_types::{
 };
 
 use self::confirming::Unconfirmed;
-use self::fetch::{Fetcher, Requests};
+use self::fetch::{ParcelFetcher, Requests};
 use self::inbox::Inbox;
 use self::standby_clock::StandbyClock;
 use self::store::Held;
@@ -87,7 +87,7 @@ pub(crate) struct Parcels {
     /// The memory in which batches wait for execution decoded.
     unpacked: UnpackedAllowance,
     spent: Spent,
-    fetcher: Fetcher,
+    fetcher: ParcelFetcher,
     requests: Requests,
     clock: StandbyClock,
     /// The lowest round that our next parcel may name. It is above any round that we named before this
@@ -120,7 +120,7 @@ impl Parcels {
             unconfirmed,
             unpacked: UnpackedAllowance::new(config.tuning.unpacked_bytes),
             spent: Spent::default(),
-            fetcher: Fetcher::new(committee, config.id, config.tuning),
+            fetcher: ParcelFetcher::new(committee, config.id, config.tuning),
             requests: Requests::default(),
             clock: StandbyClock::new(config, now),
             next_round: None,
