@@ -50,6 +50,8 @@ impl Acknowledgements {
         if unseen.is_empty() {
             self.attested.range(above).filter(|id| self.of(id).len() >= least).copied().collect()
         } else {
+            // A parcel that only a later twin pushes over the line may have under `f + 1` recorded
+            // acknowledgements, so `attested` could miss it.
             let could =
                 |(_, (authors, _)): &(_, &(ValidatorSet, _))| (*authors | unseen).len() >= least;
             self.authors.range(above).filter(could).map(|(id, _)| *id).collect()

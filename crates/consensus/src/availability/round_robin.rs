@@ -46,6 +46,8 @@ impl RoundRobin {
         floor: Round,
         cap: u64,
     ) -> Vec<ParcelId> {
+        // A lying carrier may have two parcels of one slot ready at once. The first stands for the
+        // slot.
         ready.dedup_by_key(|parcel| parcel.slot);
         let mut queues: BTreeMap<ValidatorId, VecDeque<ParcelId>> = BTreeMap::new();
         ready
@@ -70,9 +72,12 @@ impl RoundRobin {
             self.mark(parcel.slot, floor);
             taken.push(parcel);
         }
+        // Leads are carried over only while some parcel waits. So a carrier is not held back later
+        // for room that nobody else wanted, and an idle one saves up no credit.
         let least = waiting.first().map_or(u64::MAX, |(lead, _)| *lead);
         let ahead = leads.into_iter().filter(|(_, lead)| *lead > least);
         self.leads = ahead.map(|(carrier, lead)| (carrier, lead - least)).collect();
+        debug_assert!(taken.iter().map(|parcel| u64::from(parcel.weight)).sum::<u64>() <= cap);
         taken.sort_by_key(|parcel| !parcel.has_deadline);
         taken
     }

@@ -54,6 +54,9 @@ pub(crate) fn by_lot(graph: &Graph, round: Round) -> impl Iterator<Item = Valida
         Some((lot, node.vertex().author(), entry))
     }));
     entries.sort_by_key(|&(lot, author, _)| (lot, author));
+    // A liar's twins may show the same ticket twice, or a false one. An author has only one true
+    // lot, so its repeats are neighbours here. The proof is checked last, since that is slow and
+    // most callers stop at the first winner.
     let mut last = None;
     let is_new = move |&(_, author, entry): &(_, ValidatorId, &Entry)| {
         let counts = last != Some(author) && entry.is_true();

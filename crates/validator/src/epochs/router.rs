@@ -84,6 +84,7 @@ impl EpochRouter {
     /// A link has come up. Gives the peer's seat, if it can be taken to be in this epoch.
     pub(crate) fn link(&mut self, peer: ValidatorId, height: Height) -> Option<ValidatorId> {
         self.linked.insert(peer);
+        // The peer may have restarted on an old disk, in an earlier epoch than on its last link.
         self.admitted.remove(peer);
         // Nothing else shows that an offline hand-over has been made. These come first, since a peer
         // that has missed one would take our vertices for forgeries.
@@ -95,7 +96,8 @@ impl EpochRouter {
         let seat = self.chain.seat_of(peer).filter(|_| self.tag().is_none());
         match seat {
             Some(_) => drop(self.admitted.insert(peer)),
-            // One who has left would ask in vain for any height that it heard of.
+            // A peer with a seat is told our height. One without is told 0: if it has left, it
+            // would ask in vain for any height that it heard of.
             None => self.hail(peer, self.chain.seat_of(peer).map_or(Height(0), |_| height)),
         }
         seat
@@ -111,10 +113,14 @@ impl EpochRouter {
     }
 
     pub(crate) fn hear(&mut self, from: ValidatorId, bytes: &Bytes, now: Duration) -> Heard {
+        debug_assert!((self.admitted - self.linked).is_empty(), "an admitted peer is linked");
         let (tag, message) = Message::open(bytes);
+        // These pass between epochs, since they are how a peer in an earlier one learns of ours.
         if Message::is_about_hand_overs(&message) {
             return self.hear_of_hand_overs(from, &message, now);
         }
+        // History is served on another thread, whose replies do not pass through here and get no
+        // tag.
         let is_reply = tag.is_none() && Message::is_reply(&message) && self.admitted.contains(from);
         if tag != self.tag() && !is_reply {
             if tag > Some(self.chain.epoch()) {
@@ -150,6 +156,7 @@ impl EpochRouter {
         if self.ask_at.take_if(|due| *due <= now || cannot_gather && is_first).is_none() {
             return;
         }
+        // Taking turns keeps liars with low numbers from being the only ones who are ever asked.
         let (earlier, later): (Vec<_>, Vec<_>) =
             self.ahead.iter().partition(|peer| Some(*peer) <= self.last_asked);
         for peer in later.into_iter().chain(earlier).take(ASKED_AT_ONCE) {
@@ -183,6 +190,7 @@ impl EpochRouter {
         let (kept, bytes) = self.early.entry(peer).or_default();
         let after = *bytes + message.len().max(LEAST_BYTES);
         if after <= EARLY_BYTES {
+            // A slice would keep the link's whole buffer in memory, beyond what is counted here.
             kept.push(Bytes::copy_from_slice(message));
             *bytes = after;
         }
@@ -213,6 +221,8 @@ impl EpochRouter {
                 self.out.extend(self.chain.is_forked_by(&it).then_some(Effect::Rival(it)));
                 Heard::Nothing
             }
+            // A true hand-over costs no budget, so a validator that missed many can take them all
+            // at once.
             Ok(Message::HandOver(it)) if self.follow(from, it.clone(), now) => {
                 return Heard::Nothing;
             }

@@ -39,9 +39,13 @@ impl Finality {
     pub(crate) fn enter(&mut self, config: &Config, is_seated: bool, cx: &mut Context) {
         let ended = std::mem::replace(&mut self.config, config.clone()).chain;
         let last = ended.end_of(ended.epoch()).expect("a later epoch is known").height;
+        // Execution skips what it was given beyond the last height, so the new epoch uses those
+        // numbers again.
         self.handed_over = self.handed_over.min(last).max(self.height());
         self.last = None;
         self.carriers.clear();
+        // A validator without a seat may be arbitrarily far behind, so its reads could go
+        // backwards.
         self.serves_reads &= is_seated;
         self.reads_from = self.reads_from.filter(|_| is_seated);
         self.certifier.enter(config.clone());
@@ -51,6 +55,7 @@ impl Finality {
         self.doubts = Doubts::new(self.height());
         self.catch_up = CatchUp::new(config);
         self.certified_at = cx.now;
+        // The download went with the old `catch_up`, but execution may still report on its pieces.
         self.entering += 1;
         cx.outbox.execute(Task::Abandon);
         cx.outbox.execute(Task::Enter { chain: config.chain.clone(), is_seated });
@@ -58,6 +63,7 @@ impl Finality {
 
     /// Those of the batches of a skipped height that this validator carried.
     pub(super) fn carried_here(&mut self, batches: Vec<Batch>) -> Vec<Verified<Batch>> {
+        // Execution reports in order, so the skipped height is the lowest beyond the last.
         let skipped = self.last.and_then(|last| self.carriers.range(last + 1..).next());
         let skipped = skipped.map(|(height, _)| *height);
         let carriers = skipped.and_then(|height| self.carriers.remove(&height)).unwrap_or_default();

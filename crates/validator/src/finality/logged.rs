@@ -75,6 +75,7 @@ impl Logged {
     }
 
     pub(super) fn certified(&mut self, extent: Extent) {
+        debug_assert!(extent.height > self.unsynced.back().unwrap_or(&self.synced).height);
         self.unsynced.push_back(extent);
     }
 
@@ -84,6 +85,7 @@ impl Logged {
         for effect in effects {
             match effect {
                 Effect::Append(Record::Height { record, .. }) => {
+                    // A height that is logged again, to mend the disk, is an old one.
                     self.appended = self.appended.max(record.height());
                 }
                 Effect::Sync(unsent) => (unsent.covers, unsent.epoch) = (self.appended, epoch),
@@ -93,6 +95,7 @@ impl Logged {
     }
 
     pub(super) fn synced(&mut self, covers: Height) {
+        debug_assert!(covers <= self.appended, "a sync covers only what was appended before it");
         while let Some(extent) = self.unsynced.pop_front_if(|extent| extent.height <= covers) {
             self.synced = extent;
         }

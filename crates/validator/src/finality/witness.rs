@@ -11,8 +11,8 @@
 //!                      does nothing but show both headers to its peers, also after a restart
 //! ```
 //!
-//! Invariant: no header is signed that could contradict a witness. After a loss of power the way
-//! back to one may take new rounds, so a start signs vertices below it once its graph leads there.
+//! Invariant: no header is signed that could contradict a witness. Vertices are still signed below
+//! one, once the graph leads to it: after a loss of power, it may take new rounds to get there.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -126,6 +126,8 @@ impl Witnesses {
             checks: BTreeMap::new(),
             forked: None,
         };
+        // A witness that refutes a hand-over fails to verify for that very reason, and must still
+        // halt the validator after a restart.
         let is_true = |it: &KeptWitness| {
             matches!(it.shown.verify(&config.chain), Ok(()) | Err(ProofError::Refutes(_)))
         };
@@ -187,6 +189,7 @@ impl Witnesses {
         {
             return None;
         }
+        // A check costs `f + 1` signatures or a read of the disk, so each peer gets only a few.
         let checks = self.checks.entry(from).or_insert(Budget::new(CHECKS_PER_S, 2 * CHECKS_PER_S));
         if !checks.allows(cx.now) {
             return None;
@@ -195,7 +198,9 @@ impl Witnesses {
         if header.epoch() != self.config.chain.epoch() {
             return Witness::refuting(&shown, &self.config.chain);
         }
-        // One that is too long to be true is refused below, and waits in no queue.
+        // An old height must be read from the log, on another thread. A certificate with more
+        // signatures than there are validators is refused below instead, so that it takes no room
+        // in that queue.
         let fits = shown.certificate.signatures.len() <= self.config.chain.committee().size();
         if held.is_none() && header.height <= self.height() && fits {
             cx.outbox.push(Effect::Compare(from, as_signed(&shown)));
@@ -226,6 +231,8 @@ impl Witnesses {
             self.below_since = cx.now;
         }
         self.ahead.insert(height, shown.clone());
+        // When there are too many, the lowest stay, which will be reached first, and the highest,
+        // which is the one to pass on.
         if self.ahead.len() as u64 > MAX_UNCERTIFIED
             && let Some(&second_highest) = self.ahead.keys().nth_back(1)
         {
@@ -263,8 +270,10 @@ impl Witnesses {
         synced: Height,
         cx: &mut Context,
     ) {
+        debug_assert!(tip.header.height > self.height(), "`recent` is searched by height");
         self.has_certified = true;
-        // A checkpoint has passed it, so only peers that hold its height can still compare it.
+        // We have jumped over this witness with a checkpoint, and will never have a header of its
+        // height. Only peers that hold that height can still compare it.
         if let Some((_, passed)) = self.ahead.range(..tip.header.height).next_back() {
             cx.outbox.broadcast(&Message::Witness(passed.clone()), Urgency::Now);
         }
@@ -278,6 +287,7 @@ impl Witnesses {
     /// Gives the disk and the peers the highest witness, if it is not soon reached. On a running
     /// chain most are a height or two ahead, and each would cost a sync and `n` messages.
     pub(super) fn spread(&mut self, cx: &mut Context) {
+        debug_assert!(self.ahead.keys().next().is_none_or(|lowest| *lowest > self.height()));
         let tuning = &self.config.tuning;
         if cx.now < self.spread_at {
             return;
@@ -314,8 +324,9 @@ impl Witnesses {
         recent.map(|at| &self.recent[at]).ok().or_else(|| self.ahead.get(&height))
     }
 
-    /// Another epoch's header is no witness. Otherwise given-up receipts would halt the chain for
-    /// ever, and so could retired keys. But one that may refute its epoch's hand-over is checked.
+    /// Whether a header is of another epoch, and so is no witness. Otherwise given-up receipts
+    /// would halt the chain for ever, and so could retired keys. But a header that may refute its
+    /// epoch's hand-over is checked.
     fn is_of_another_epoch(&self, header: &Header) -> bool {
         let chain = &self.config.chain;
         header.epoch() != chain.epoch() && chain.fate(header.into()) != Fate::Forked
@@ -330,12 +341,15 @@ impl Witnesses {
         if ours.header == shown.header || self.forked.is_some() {
             return;
         }
+        // A header that we only computed proves nothing to a peer.
         let is_certified = !ours.certificate.signatures.is_empty();
         let for_peers = [shown.clone(), if is_certified { ours.clone() } else { shown.clone() }];
         let height = shown.header.height;
         let fork = Fork { height, ours: ours.header.digest(), shown: shown.header.digest() };
         self.forked = Some((fork, for_peers));
         self.spread_at = cx.now;
+        // With both headers on disk, a restart halts again instead of signing on one side of the
+        // fork.
         store(Some(KeptWitness { shown, ours: Some(ours) }), cx);
         cx.outbox.push(Effect::Forked(fork));
     }

@@ -110,6 +110,8 @@ impl Download {
         peers: &Peers,
         now: Duration,
     ) -> Option<Self> {
+        // A newer checkpoint is no reason to leave this one. Otherwise a download that takes longer
+        // than the gap between checkpoints would never end.
         if self.is_complete() || !self.is_lacked(peers) {
             return None;
         }
@@ -193,6 +195,8 @@ impl Download {
 
     /// Execution has found a manifest true.
     pub(super) fn add_manifest(&mut self, ticket: Ticket, pieces: u32, now: Duration) {
+        // The verdict comes from another thread, and may be about a download that has been
+        // replaced.
         if let Stage::Manifest(record) = &self.stage
             && ticket.download == self.began_at
         {

@@ -50,6 +50,8 @@ impl Oversize {
         length: u64,
         chain: &Chain,
     ) -> Result<(), Falsehood> {
+        // A header is short, and a later record has an outline, so any such claim of those is
+        // false.
         let longest = match item {
             Item::Record(height) if height > chain.restarted_at() => 0,
             Item::Header(_) => 0,
@@ -86,6 +88,7 @@ impl Oversize {
             let ends_at = now + self.first_turn * 2u32.saturating_pow(failures(&peer));
             self.turn = Some(Turn { peer, item, slices: Assembly::new(length), ends_at });
         }
+        debug_assert!(self.turn.is_none() || self.finished.is_none(), "there is room for one item");
         let Turn { peer, item, slices, .. } = self.turn.as_ref()?;
         Some((*peer, slices.missing().map(|(at, len)| (Chunk::Slice(*item, at), len)).collect()))
     }

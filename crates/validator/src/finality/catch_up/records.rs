@@ -96,6 +96,8 @@ impl Records {
             (Chunk::Item(Item::Header(_)), ..) => {
                 return self.lineage.receive(height, answer, chain);
             }
+            // The record may be true, but a retired key could have certified it. It is asked for
+            // again once its digest is known.
             (_, _, None) if proof == Proof::Awaited => return Ok(()),
             (Chunk::Item(_), Answer::Outlined { certified, outline, first }, None) => {
                 ensure(is_proved(&certified.header))?;
@@ -105,6 +107,7 @@ impl Records {
                 let record = HeightRecord::decode(bytes).map_err(|_| Falsehood)?;
                 ensure(is_proved(record.header()))?;
                 ensure(record.height() == height && record.verify_unanchored(chain).is_ok())?;
+                // A slice would keep the whole reply in memory, beyond what the window counts.
                 Held::Whole(Bytes::copy_from_slice(bytes))
             }
             (

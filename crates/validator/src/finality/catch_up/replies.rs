@@ -24,6 +24,8 @@ impl CatchUp {
         if reply.has_more {
             return self.take_first_of_two(peer, reply, tip, cx);
         }
+        // A reply that nobody awaits is dropped unread, so a liar cannot make us check more than we
+        // ask.
         let Some(chunks) = self.fetcher.answered(peer, reply.id) else { return };
         self.turned_to_heights.remove(peer);
         let is_mending = chunks.iter().all(|chunk| self.mending.needs(chunk.item()));
@@ -120,6 +122,8 @@ impl CatchUp {
         tip: Height,
         cx: &mut Context,
     ) -> Result<(), Falsehood> {
+        // The download, the mending and the window of heights may all want one record, so each is
+        // offered it.
         let item = chunk.item();
         if let State::Checkpoint(download) = &mut self.state
             && download.needs(item)
