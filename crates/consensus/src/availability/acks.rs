@@ -1,8 +1,8 @@
 //! Acknowledgements: how batches reach the order without travelling in vertices.
 //!
-//! A validator acknowledges a parcel once it has checked it and has it on disk. Vertices hold only the
-//! ids of parcels, so no vertex is ever held up by a parcel. Any `f + 1` acknowledgements include an
-//! honest one, and so *attest* that the parcel is valid and can be fetched.
+//! A validator acknowledges a parcel once it has checked it and has it on disk. Vertices hold only
+//! the ids of parcels, so no vertex is ever held up by a parcel. Any `f + 1` acknowledgements
+//! include an honest one, and so *attest* that the parcel is valid and can be fetched.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -37,8 +37,8 @@ impl Acknowledgements {
     }
 
     /// The parcels above round `floor`, oldest first, that may have `least` acknowledgements. The
-    /// `unseen` authors have twins whose acknowledgements are not recorded here, so they are assumed to
-    /// acknowledge everything. `least` is more than `f`.
+    /// `unseen` authors have twins whose acknowledgements are not recorded here, so they are
+    /// assumed to acknowledge everything. `least` is more than `f`.
     pub(crate) fn within_reach_of(
         &self,
         least: usize,

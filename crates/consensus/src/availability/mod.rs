@@ -1,7 +1,7 @@
 //! Data availability: which parcels of transactions a height orders.
 //!
-//! Parcels travel apart from the graph, and vertices only acknowledge them. A parcel is ordered once
-//! enough validators have acknowledged it that an honest one is sure to have it on disk.
+//! Parcels travel apart from the graph, and vertices only acknowledge them. A parcel is ordered
+//! once enough validators have acknowledged it that an honest one is sure to have it on disk.
 
 mod acks;
 mod readiness;

@@ -1,5 +1,5 @@
-//! Deficit round robin over the carriers: which of the ready parcels a height takes, when they weigh
-//! more than its cap.
+//! Deficit round robin over the carriers: which of the ready parcels a height takes, when they
+//! weigh more than its cap.
 //!
 //! Invariants: a slot has at most one parcel ordered, ever; a height weighs no more than its cap;
 //! and while the cap binds, carriers get equal weight, counted across heights.
@@ -15,11 +15,11 @@ use crate::{ParcelId, Slot};
 /// What the committed prefix remembers of parcels. It does not grow with what liars acknowledge.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct RoundRobin {
-    /// For each round above the collection round, lowest first, the carriers whose parcel of that round
-    /// has been ordered.
+    /// For each round above the collection round, lowest first, the carriers whose parcel of that
+    /// round has been ordered.
     ordered: Vec<ValidatorSet>,
-    /// The deficit counters: how much more weight each carrier has had ordered than the least served of
-    /// those whose parcels had to wait. It is empty unless the last height was full.
+    /// The deficit counters: how much more weight each carrier has had ordered than the least
+    /// served of those whose parcels had to wait. It is empty unless the last height was full.
     leads: Vec<(ValidatorId, u64)>,
 }
 wire_struct!(RoundRobin { ordered[Protocol::MAX_COLLECTION_DEPTH as usize], leads[MAX_VALIDATORS] });

@@ -5,8 +5,8 @@ use tidewater_types::{Chain, Claim, Digest, Kind, Signature, wire_struct};
 use super::vertex::digest_of;
 use crate::{Slot, Vertex};
 
-/// Two signatures of one author on different contents for one slot. It takes about 200 bytes, however
-/// large the two vertices are.
+/// Two signatures of one author on different contents for one slot. It takes about 200 bytes,
+/// however large the two vertices are.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Equivocation {
     slot: Slot,

@@ -1,8 +1,8 @@
 //! Sets of vertices within one round.
 //!
-//! The first vertex accepted in a slot is known by its author, so a set is nearly always just a bitmap.
-//! Twins that came later are numbered. Both depend on the order of arrival at this validator, so they
-//! are never sent or logged.
+//! The first vertex accepted in a slot is known by its author, so a set is nearly always just a
+//! bitmap. Twins that came later are numbered. Both depend on the order of arrival at this
+//! validator, so they are never sent or logged.
 
 use std::collections::BTreeSet;
 

@@ -1,5 +1,5 @@
-//! A count of the vertices that walks of the graph visit, by which the cost of making heights can be
-//! judged without a clock.
+//! A count of the vertices that walks of the graph visit, by which the cost of making heights can
+//! be judged without a clock.
 
 use std::cell::Cell;
 

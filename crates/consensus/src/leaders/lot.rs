@@ -14,7 +14,8 @@ use tidewater_types::{Chain, Digest, Domain, Lot, PublicKey, Round, Ticket, Vali
 
 use crate::{Graph, Vertex};
 
-/// What the tickets of `round` are drawn for. The epoch's id covers the keys, so no key can suit it.
+/// What the tickets of `round` are drawn for. The epoch's id covers the keys, so no key can suit
+/// it.
 pub fn lot_input(chain: &Chain, round: Round) -> Digest {
     Domain::new("tidewater/leader-lot").hash_value(&(chain.epoch_id(), round))
 }

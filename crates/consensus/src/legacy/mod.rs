@@ -111,7 +111,8 @@ impl AnyOrderer {
         Some(Opened { id, parcel, batches })
     }
 
-    /// A `logged` vertex and its hints in today's layout, which has one more field than protocol 9's.
+    /// A `logged` vertex and its hints in today's layout, which has one more field than protocol
+    /// 9's.
     pub fn in_todays_layout(&self, logged: &Bytes) -> Option<Bytes> {
         let Protocol::Nine(_) = self.0 else { return Some(logged.clone()) };
         let mut reader = Reader::new(logged);

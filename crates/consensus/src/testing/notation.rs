@@ -19,10 +19,10 @@
 //! ```
 //!
 //! `a'` is a twin of `a`. A parent is in the previous round unless it has a number, and `all` is
-//! the first vertex of each author there. A parcel is named like a vertex, by its carrier and round.
-//! For `expect`, one anchor rotates: a1, b2, c3 and so on.
-//! For heights, the real schedule runs with every validator in the leader set. Of four, d and b lead at
-//! first, in even and in odd rounds, and c and a are the backups.
+//! the first vertex of each author there. A parcel is named like a vertex, by its carrier and
+//! round. For `expect`, one anchor rotates: a1, b2, c3 and so on. For heights, the real schedule
+//! runs with every validator in the leader set. Of four, d and b lead at first, in even and in odd
+//! rounds, and c and a are the backups.
 
 use std::collections::BTreeMap;
 

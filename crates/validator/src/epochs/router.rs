@@ -86,8 +86,8 @@ impl EpochRouter {
         self.linked.insert(peer);
         // The peer may have restarted on an old disk, in an earlier epoch than on its last link.
         self.admitted.remove(peer);
-        // Nothing else shows that an offline hand-over has been made. These come first, since a peer
-        // that has missed one would take our vertices for forgeries.
+        // Nothing else shows that an offline hand-over has been made. These come first, since a
+        // peer that has missed one would take our vertices for forgeries.
         for hand_over in self.chain.hand_overs().into_iter().rev().take(MOST_SHOWN).rev() {
             if hand_over.plan.online.is_none() {
                 self.send(peer, &Message::HandOver(hand_over));

@@ -68,8 +68,8 @@ impl Waste {
         self.dropped_by_carrier.resize(committee.size(), 0);
     }
 
-    /// Takes one height. Gives those who carried what it orders or commits, and how much more weight
-    /// it has run than it has ordered.
+    /// Takes one height. Gives those who carried what it orders or commits, and how much more
+    /// weight it has run than it has ordered.
     pub(super) fn count(
         &mut self,
         carriers: &Carriers,

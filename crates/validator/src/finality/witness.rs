@@ -92,7 +92,8 @@ pub struct Fork {
 
 pub(super) struct Witnesses {
     config: Config,
-    /// The last certified headers, oldest first. It has all that the log may not be able to read yet.
+    /// The last certified headers, oldest first. It has all that the log may not be able to read
+    /// yet.
     recent: VecDeque<Arc<CertifiedHeader>>,
     /// The witnesses that are neither certified nor computed here. The lower ones are kept too, or
     /// liars could silence a slow validator by always showing a higher one before it gets there.

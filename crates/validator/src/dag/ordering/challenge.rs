@@ -95,8 +95,8 @@ impl Ordering {
         }
     }
 
-    /// Takes a peer's answer. `mine` is the peer's last vertex, and `yours` the last of ours that it
-    /// holds.
+    /// Takes a peer's answer. `mine` is the peer's last vertex, and `yours` the last of ours that
+    /// it holds.
     pub(crate) fn hear_answer(
         &mut self,
         from: ValidatorId,

@@ -30,7 +30,8 @@ pub const LONG_OUTAGE: Duration = Duration::from_secs(60);
 /// Why a validator that has enough answers is not yet cleared to sign.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Wait {
-    /// A peer has proved that it is far ahead. This ends when its heights have come, or stop coming.
+    /// A peer has proved that it is far ahead. This ends when its heights have come, or stop
+    /// coming.
     Heights,
     /// Nearly all were down for long, and a silent peer may have gone on without this disk. This
     /// ends after `hear_all_after_outage`, or when the operator says so.

@@ -1,9 +1,10 @@
 //! The end of an epoch's ordering, and what it leaves to the next epoch's.
 //!
 //! Invariant: a validator that has signed the hand-over answers no challenge and signs no vertex,
-//! since [a fresh vertex counts as an answer](crate::dag::proposer::rejoin). At most `f` others have not
-//! signed a complete hand-over, and `f` more may lie. So one that lost its disk in the next epoch
-//! cannot get the `2f + 1` answers that would let it rejoin this one, and enter the next afresh.
+//! since [a fresh vertex counts as an answer](crate::dag::proposer::rejoin). At most `f` others
+//! have not signed a complete hand-over, and `f` more may lie. So one that lost its disk in the
+//! next epoch cannot get the `2f + 1` answers that would let it rejoin this one, and enter the next
+//! afresh.
 
 use tidewater_consensus::Orderer;
 use tidewater_types::{Note, Round, ValidatorSet};

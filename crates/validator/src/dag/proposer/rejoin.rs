@@ -77,8 +77,8 @@ enum Event {
 impl State {
     /// The state after `event`.
     ///
-    /// Panics on an event that the state does not allow. No peer can cause one, and to go on could be
-    /// to sign twice in a round.
+    /// Panics on an event that the state does not allow. No peer can cause one, and to go on could
+    /// be to sign twice in a round.
     fn next(self, event: Event) -> Self {
         use Event::{CarriedOn, Cleared, SawOwn, Sent, Signed};
         use State::{Forgotten, Returning, Running, Starting};
@@ -216,7 +216,8 @@ impl Rejoin {
         Some(self.state.accounted_for() + 1)
     }
 
-    /// Clears the validator without answers, as it enters an epoch from one in which it was running.
+    /// Clears the validator without answers, as it enters an epoch from one in which it was
+    /// running.
     pub(crate) fn carry_on(&mut self) {
         self.state = self.state.next(Event::CarriedOn);
     }
@@ -229,7 +230,8 @@ impl Rejoin {
     fn answers_needed(&self) -> usize {
         let rest_of_a_quorum = self.committee.quorum() - 1;
         if self.has_forgotten() {
-            // When `n = 3f + 1` the rest of a quorum may be `f` liars and `f` who have seen nothing.
+            // When `n = 3f + 1` the rest of a quorum may be `f` liars and `f` who have seen
+            // nothing.
             rest_of_a_quorum.max(2 * self.committee.max_faulty() + 1)
         } else {
             rest_of_a_quorum
@@ -237,8 +239,8 @@ impl Rejoin {
     }
 
     /// The answers that count. If we have forgotten, an answer counts only once the vertex in it is
-    /// accepted or its round is collected, which shows that the chain has reached that round. Otherwise
-    /// one liar could name a far round and keep this validator from ever signing.
+    /// accepted or its round is collected, which shows that the chain has reached that round.
+    /// Otherwise one liar could name a far round and keep this validator from ever signing.
     fn countable(&self, graph: &Graph) -> impl Iterator<Item = (ValidatorId, Answer)> {
         let is_real = |vertex: Citation| {
             vertex.slot.round <= graph.collected() || graph.get(vertex).is_some()

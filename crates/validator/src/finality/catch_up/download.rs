@@ -1,11 +1,12 @@
 //! Fetching one checkpoint: its record, then its manifest, then its pieces. Execution checks the
 //! manifest against the record's state root, and each piece against the manifest.
 //!
-//! Headers say which checkpoint to fetch, so no peer can offer one of its own. But a validator skips
-//! a checkpoint that falls due while it is stopped or still writing the last, so all may lack the
-//! one that is named. The search then goes back through the earlier ones.
+//! Headers say which checkpoint to fetch, so no peer can offer one of its own. But a validator
+//! skips a checkpoint that falls due while it is stopped or still writing the last, so all may lack
+//! the one that is named. The search then goes back through the earlier ones.
 //!
-//! Invariant: a download is left only if an honest peer lacks its checkpoint, or all that are linked.
+//! Invariant: a download is left only if an honest peer lacks its checkpoint, or all that are
+//! linked.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

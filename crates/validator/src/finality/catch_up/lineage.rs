@@ -1,8 +1,8 @@
 //! The true digests of heights whose certificates no longer prove them.
 //!
-//! A validator that has left may lose its key, and that key with `f` liars can certify any header of
-//! its epochs. So such a height is believed only if hashes join it to its epoch's last header, which
-//! the hand-over names. Headers are fetched downwards from there, and each names its parent.
+//! A validator that has left may lose its key, and that key with `f` liars can certify any header
+//! of its epochs. So such a height is believed only if hashes join it to its epoch's last header,
+//! which the hand-over names. Headers are fetched downwards from there, and each names its parent.
 //!
 //! Invariant: every digest here is of the chain's history. Far above the wanted height only one in
 //! [`RUN`] is kept, and the run below it is fetched again when its turn comes.
@@ -52,7 +52,8 @@ impl Lineage {
         (lowest..=top.0).rev().map(chunk).collect()
     }
 
-    /// Takes the header of `height`. One whose child has not come cannot be checked, and is dropped.
+    /// Takes the header of `height`. One whose child has not come cannot be checked, and is
+    /// dropped.
     pub(super) fn receive(
         &mut self,
         height: Height,

@@ -1,8 +1,9 @@
-//! Repair (*mending*) of the log: fetching again the certified heights that this validator's own disk
-//! has lost.
+//! Repair (*mending*) of the log: fetching again the certified heights that this validator's own
+//! disk has lost.
 //!
-//! The store names a run of them each second, for as long as any is lacking. One run is fetched at a
-//! time. Perhaps no peer holds it, so it makes way for the next once nothing has come for a while.
+//! The store names a run of them each second, for as long as any is lacking. One run is fetched at
+//! a time. Perhaps no peer holds it, so it makes way for the next once nothing has come for a
+//! while.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
