@@ -25,10 +25,10 @@ In that run copies were 0.57 of all that committed, and they went on for 1.8 s a
 The standby looks again in every round, and a watcher as often, since the liars may come back.
 
 **A hole in the first version,** which an independent test found by reading: it excused any parcel of the batch. Liars that sign three rounds late could then have sent a fresh one in each round, and held the batch for ever.
-The figures below are of that version, which also excused a standby's copy.
+Among 31 validators they held one for 6.8 s and more, where it had taken 0.9 to 1.1. The figures below are of that version. The two in bold were run again after the mend, and came out the same.
 
 ## What it gains
-It removes load, and **shortens a wait only where that load matters.** Each figure is the mean over the seeds. A run has under 150 cycles, so the p99 is about its longest.
+It removes load, and **shortens a wait only where that load matters.** Each figure is the mean over the seeds. These runs are short, so the p99 is about the longest cycle.
 The first two rows have this change alone. The rest are fresh seeds, and also have [510](510-carriers-first.md). Those marked † also had [a change that was then dropped](../measurements/what-policy-can-cut.md#the-onset).
 
 | Scenario, validators, seeds | Copies for each commit | Sent, Mbit/s | p99, ms |
@@ -60,4 +60,4 @@ The mean p99 at 31 validators, with both decisions †. The command had `--rate 
 | Eight more | 1,605 → 1,645 | | | 3,319 → 3,204 | |
 
 One seed differs from the next by more than any of these. `withhold` is 4% worse over its eleven, which so few cannot tell from nothing. Its copies fell from 0.10 to 0.02 on the eight.
-No liar of the lab aims at this rule. `liars_that_fall_silent_and_come_back_do_not_keep_a_standby_waiting` does.
+No liar of the lab aims at this rule, so these runs could not have shown the hole. Nor did our own test, whose liars sent only one parcel.
