@@ -26,6 +26,7 @@ The standby looks again in every round, and a watcher as often, since the liars 
 
 **A hole in the first version,** which an independent test found by reading: it excused any parcel of the batch. Liars that sign three rounds late could then have sent a fresh one in each round, and held the batch for ever.
 Among 31 validators they held one for 6.8 s and more, where it had taken 0.9 to 1.1. The figures below are of that version. The two in bold were run again after the mend, and came out the same.
+The second version knew the first parcel by its time, which ten parcels in one step share, and waited 1.5 to 2.3 s. Now it is known by its slot.
 
 ## What it gains
 It removes load, and **shortens a wait only where that load matters.** Each figure is the mean over the seeds. These runs are short, so the p99 is about the longest cycle.

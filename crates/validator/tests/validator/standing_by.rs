@@ -95,6 +95,34 @@ fn liars_that_fall_silent_and_come_back_do_not_keep_a_standby_waiting() {
     }
 }
 
+/// Twelve holders of 31 make a parcel common only if the liars are absent, and are too few for a
+/// scarce one. The liars stay present by signing late, and have a new parcel for every round. They
+/// may send those of the first rounds `ahead` together, so that the standby sees them all at once.
+#[test]
+fn liars_that_sign_late_and_keep_sending_new_parcels_do_not_keep_a_standby_waiting() {
+    for (lag_ms, ahead) in [(150, 0), (300, 0), (150, 9), (300, 9)] {
+        let (mut network, mut liars) = (Network::of(31), Liars::new(21..31));
+        (0..21).for_each(|id| network.start(id));
+        liars.run_ms(&mut network, 1000, 0..21, &[]);
+        liars.lag_ms = lag_ms;
+        liars.run_ms(&mut network, 1000, 0..21, &[]);
+        let (batch, started_ms) = (network.batch(0, u64::MAX, &NOOPS), network.now_ms());
+        network.submit(0, &batch, 200);
+        let mut round = network.status(0).round.0;
+        let at_once = round + ahead;
+        while network.batches_ordered(0) == 0 {
+            assert!(network.now_ms() < started_ms + 1200, "{lag_ms} ms late, and {ahead} ahead");
+            while round <= network.status(0).round.0.max(at_once) {
+                let carrier = 21 + (round % 10) as u16;
+                let orphan = network.parcel(round, carrier, &[batch.bytes().clone()]);
+                network.tell(carrier, 0..12, Message::Parcel(orphan));
+                round += 1;
+            }
+            liars.run_ms(&mut network, 10, 0..21, &[]);
+        }
+    }
+}
+
 /// The liars keep showing the standbys new parcels of the batch, too few see each for it to be
 /// ordered, and its first carrier is one of them.
 #[test]

@@ -625,9 +625,8 @@ fn elsewhere(
     // After a crash, and in a new epoch, heights take some rounds to show who is absent. Until then
     // a parcel is common only if every survivor has it, so one lost packet would have it copied.
     // Only the first that was seen is excused, or liars that sign late could renew this for ever.
-    let is_first = |id: &ParcelId| store.get(id).is_some_and(|held| held.seen_at == seen.seen_at);
     let awaits_absences = cited.any(|(id, holders)| {
-        is_first(id) && at.resume.is_common_among(holders, signers_since(id, at))
+        id.slot == seen.first_in && at.resume.is_common_among(holders, signers_since(id, at))
     });
     let next_look = awaits_absences.then_some(clock + config.tuning.standby_round / 2);
     Elsewhere::InFlight(given_until.max(next_look.unwrap_or_default()))

@@ -30,6 +30,8 @@ pub(crate) struct Sighting {
     checked: Option<Box<[u8]>>,
     /// When it first came, by the standbys' clock.
     pub(crate) seen_at: Duration,
+    /// The slot of the parcel in which it first came.
+    pub(crate) first_in: Slot,
     /// The parcels that hold it, earliest first, and only the latest of each carrier.
     pub(crate) parcels: Vec<ParcelId>,
 }
@@ -114,6 +116,7 @@ impl ParcelStore {
                 has_deadline: has_deadline(batch),
                 checked: None,
                 seen_at: clock,
+                first_in: id.slot,
                 parcels: Vec::with_capacity(1),
             };
             let sighting = self.sightings.entry(batch.digest()).or_insert_with(unseen);
