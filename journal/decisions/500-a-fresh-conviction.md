@@ -47,7 +47,22 @@ The median under `spoil` at 64 fell from 2,346 to 1,065. **The one run at 150 wa
 [`bait` and `bait-heirs`](../designs/how-each-liar-works.md) were written against this rule. They gain nothing by it, but they are also weaker than `spoil` against the old rule, so they are no proof.
 By argument the old stall can still be had for two convictions in place of one: a second mule takes in a convict in the last fresh round, and nobody may then cite that mule. `bait-heirs` tries this, and its figures do not show it succeeding.
 
-Without a conviction the rule does nothing, so healthy runs and crashes cannot change by it.
+Without a conviction the rule does nothing, so healthy runs and crashes cannot change by it. These are at 31 validators, on the fresh seeds `12100..12104`, with `--with-leader`. *Before* is `0df050ca`, and *after* also had both changes to the waits that are described below.
+
+| | Before | After |
+| --- | ---: | ---: |
+| `standard` | 739 | 739 |
+| `crash` | 1,099 | 1,099 |
+| `spoil` | 3,697 (5,009) | 2,082 (2,359) |
+| `equivocate` | 1,682 (2,062) | 1,316 (1,496) |
+| `wedge` | 1,936 (2,455) | 1,652 (2,291) |
+| `trickle` | 2,216 (2,418) | 2,120 (**2,753**) |
+| `usurp` | 2,644 (3,484) | 2,644 (3,484) |
+
+### Tests that changed
+- `the_slow_path_makes_citable_what_the_honest_signed…` had each honest validator cite one twin, which no longer needs the slow path. It now has chains of three, which do. The old scene is a test that the rounds go on without it.
+- The expected failure `it_goes_on_if_only_the_one_that_has_forgotten…` began to pass by its timing. It now loses the disk at ten moments, and fails at the third.
+- The expected failure `a_liar_that_follows_a_failed_leader…` now keeps its bound in all 37 draws, and must.
 
 ## What else was tried
 Each figure is a p99 under `spoil`, on the seeds of the table above, but seed 1 at 64. One or two seeds cannot tell 1,300 from 1,900, since one undecided slot makes that difference.
@@ -72,7 +87,7 @@ Each figure is a p99 under `spoil`, on the seeds of the table above, but seed 1 
 An independent reading found no fork and no halt. An honest vertex is still a vote or an abstention and never both, every count of votes leaves refusals out, and a leader set that refusals have emptied is handled, also at an epoch's end.
 The new liar `veto` chooses its own refusals, and signs twins that differ in nothing else.
 
-With assertions on, 22 fresh seeds of `veto` and 19 in which the other liars of `--rigour stalls` refused at random broke no promise. They had 4 to 10 validators, 118 changes of epoch, 191 power cuts and 46 harmed disks.
+With assertions on, 74 fresh seeds of `veto` and 19 in which the other liars of `--rigour stalls` refused at random broke no promise. They had 4 to 10 validators, 289 changes of epoch, 484 power cuts and 98 harmed disks. That is few, and they ran on the rules before this decision.
 
 ### Skipped rounds lengthened the wait
 `sim --validators 13 --seeds 9520059 --rigour stalls --epochs` waited 7.2 s. Its only leader left round 13 undecided, and was refused rounds 14 to 20. Skipped rounds were left out of the growing wait only up to the first undecided one. So rounds 22 and 23 were offered 2.4 and 2.7 s, and the next lying leader used up both.
@@ -86,7 +101,7 @@ This is a bug, and **it is not mended.** The last certified anchor is worked out
 ## What stands in the way of the targets
 **1.5 s beside honest leaders.** Missed under `spoil`, at 1.9 s, and under `seesaw`, at 2.2 to 2.6 s, both at 64. Any honest vote that comes after the wait still leaves a slot undecided.
 
-- Under `spoil` the vote must still be fetched. In a trace at 64 the mule signed at 2.886 s, and sent the hidden parent to all at 2.921. A far validator had signed its own at 2.825, still lacked the vote at 3.027, and went on at 3.034, since `f + 1` had by then. That slot took until 3.551.
+- Under `spoil` the vote must still be fetched. In a trace at 64, with the last push of the table above, the mule signed at 2.886 s, and sent the hidden parent to all at 2.921. A far validator had signed its own at 2.825, still lacked the vote at 3.027, and went on at 3.034, since `f + 1` had by then. That slot took until 3.551.
 - `seesaw` needs no conviction. In a trace at 64 a validator signed at 2.818 s, and found the vote too heavy at 2.964. It vouched at 3.151, and its wait ran out at 3.158, one hop short. The limit on history is what keeps liars from halting the chain, and wherever it lies they can put one honest vote just past it.
 
 **2.5 s beside lying primaries, and 1.5 s for each lying leader.** Missed, and unchanged: `usurp` at 31 took 1.7 to 3.5 s on seeds `12100..12104`. In a trace of seed 9900 both primaries spoil their first slots, of rounds 83 and 84. They are refused from rounds 85 and 87, which is as soon as the graph shows it.

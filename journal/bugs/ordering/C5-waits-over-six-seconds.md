@@ -57,7 +57,7 @@ In the third, `lead-twins` on the next core led to no conviction. None was trace
 
 Those draws are now played too, and [the third was no bug](../../reviews/restoring-the-fault-tests.md). `such_convictions_keep_the_target_whichever…` was expected to fail by 30 ms. It has passed since standbys wait for a busy committee, and 80 draws took 4.8 s at most, which may be chance. `leaders_that_use_up_every_wait…`, in which `usurp` has the first four leaders, was expected to fail until refusals.
 Since the first primaries retire at round 64, the attack on links takes at most 3.7 s in 96 draws, and its test must pass. That mends nothing: liars can be the next primaries too.
-Still expected to fail is `a_liar_that_follows_a_failed_leader…`, which is seed 9800024 again: it passed its bound in 3 draws of 16.
+`a_liar_that_follows_a_failed_leader…` is seed 9800024 again: it passed its bound in 3 draws of 16, and was expected to fail. Since [decision 500](../../decisions/500-a-fresh-conviction.md) all its 37 draws keep the bound, and must. Which of that decision's two changes did it was not traced.
 
 At `a86a79e0` two more tests drew bad leaders. Under `seesaw` at 64 a cycle took 5.6 s where 5 is allowed, and under `trickle` at 31, 4.1 s where 3 is. Four other draws of each took at most 2.9 and 2.3 s.
 In the traces, both stalls came before round 64. Under `seesaw` an honest leader's slot of round 30 stayed undecided, and the heights stood for 4.2 s. Under `trickle` two liars had become the primaries, and left three slots undecided.
@@ -71,3 +71,4 @@ With refusals both runs keep their bounds, and must pass. Neither was traced aga
 - `sim --validators 13 --seeds 9520059 --rigour stalls --epochs` waited 7.2 s, since [refused slots lengthened the wait](../../decisions/500-a-fresh-conviction.md#skipped-rounds-lengthened-the-wait). That is mended, and `refused_slots_behind_an_undecided_one…` holds it.
 - The pause of lockstep [depends on a validator's own height](../../decisions/500-a-fresh-conviction.md#lockstep-early-in-an-epoch) early in an epoch, which can lengthen a stall there. `uncertified_heights_do_not_shorten_the_pause_in_the_first_rounds…` is expected to fail.
 - [Fresh convictions](../../decisions/500-a-fresh-conviction.md) halve the wait under `spoil` in the simulator, and leave `seesaw` as it was.
+- `sim --validators 8 --seeds 12003009 --rigour cargo --epochs` passes its bound of 1.89 s, both at `0df050ca` and since. It was the one failure among 83 fresh seeds with fresh convictions. It is not traced, and has no test of its own.

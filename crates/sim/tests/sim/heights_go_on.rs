@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
-use tidewater_sim::{
-    Bounds, Count, Figures, Plan, Promise, Rigour, Tally, Traitor, Violation, simulate, sweep,
-};
+use tidewater_sim::{Bounds, Count, Figures, Plan, Rigour, Tally, Traitor, simulate, sweep};
 use tidewater_types::{Committee, ValidatorId};
 use tidewater_workload::Behaviour::{self, *};
 
@@ -150,17 +148,12 @@ fn a_parcel_does_not_wait_for_suspicion_to_expire() {
     assert_eq!(simulate(&Plan::draw(4, 310_352, Rigour::Full)).violation, None);
 }
 
-/// Seed 9800024, up to its first incident. It keeps its bound only by its draw of the
-/// leaders, and about one draw in five does not.
+/// Seed 9800024, up to its first incident. About one draw of its leaders in five once waited too long.
 #[test]
-#[should_panic(expected = "known issue C5")]
 fn a_liar_that_follows_a_failed_leader_keeps_no_batch_waiting_beyond_the_bound() {
-    for renamings in 3..40 {
+    (3..40).into_par_iter().for_each(|renamings| {
         let mut plan = Plan { renamings, ..Plan::draw(28, 9_800_024, Rigour::Cargo) };
         (plan.incidents, plan.calm) = (Vec::new(), Duration::from_secs(8));
-        if let Some(Violation { promise, evidence }) = simulate(&plan).violation {
-            assert_eq!(promise, Promise::BoundedWait, "{evidence}");
-            panic!("known issue C5: {renamings}: {evidence}");
-        }
-    }
+        assert_eq!(simulate(&plan).violation, None, "{renamings}");
+    });
 }
