@@ -56,6 +56,18 @@ In that last pair a round took 135 packets before and 101 after.
 The clock's change alone shows among eight idle validators, in three spans of 8 s. Beside its 20 vertices, a link carried 5.0, 5.6 and 5.3 packets a second before, and 4.5, 4.5 and 4.6 after.
 At 150 validators and ten rounds a second, that is about one packet in thirteen, by arithmetic.
 
+## At 150 validators
+Release builds before and after both changes, on one machine of 32 cores. [The measurement](../measurements/protocol-12-on-one-machine.md#fewer-packets) has the commands and every figure.
+
+| Seed | `standard` on 24 cores: p99, ms | `spoil --without-leader`: p99, ms | Sent in `spoil`, kB/s | The cores waited for their host, s |
+| --- | --- | --- | --- | --- |
+| 12100 | 22,937 and 5,138 | 7,495 and 11,768 | 4,316 and 3,493 | 720 and 120 |
+| 12101 | 15,489 and 1,401 | 7,484 and 7,342 | 5,292 and 3,591 | 185 and 99 |
+| 12102 | 1,188 and 1,168 | 4,813 and 5,638 | 4,955 and 4,170 | 1 and 0 |
+
+**This shows fewer bytes under `spoil`, and no gain in the wait.** The host starved the old program more, which may explain all of the gap in `standard`.
+Under `spoil` the new one was slower in two pairs of three, by 17% in the only quiet one. That may be the cost of sending a word once, or chance: three pairs cannot tell.
+
 ## What is left
-**Nothing was run at 150, so whether the slide ends is not known.** Each word still takes a sync, so the slow path doubles a validator's syncs.
+**Whether the slide ends is not known.** The new program still reached 5 s on a busy host. Each word still takes a sync, so the slow path doubles a validator's syncs.
 [The other targets' page](../measurements/what-stands-in-the-way.md) has the profile.

@@ -5,7 +5,7 @@ All five are **missed**. These were measured on 10 January 2027, on a virtual EP
 | Target | Reached | Why |
 | --- | --- | --- |
 | 2.5 µs of CPU for a transaction at 150 | About 4, not measured again | The cost is in each message, and has no large part |
-| No slide when cores are a little too few | [One more loop is cut](../decisions/520-fewer-packets.md), and not tried at 150 | The slow path and the API still grow as rounds slow down |
+| No slide when cores are a little too few | [One more loop is cut](../decisions/520-fewer-packets.md), with no gain shown at 150 | The slow path and the API still grow as rounds slow down |
 | An idle validator writes 0.5 GB a day | 7 among four | Only slower rounds help, and they break a promise of the books |
 | 1.5 million a second on two cores, and 3 on six | [1.4, and at most 1.8](what-one-machine-serves.md#rates) | One parcel of 1 MiB for each carrier in a round of 50 ms. [Quicker rounds](../set-aside/quicker-rounds-for-a-backlog.md) lift that, and stay set aside. |
 | `index` enters 300,000 a second | [195,000](../decisions/470-a-quicker-indexer.md) | The index of references |
