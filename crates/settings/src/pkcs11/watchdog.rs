@@ -2,10 +2,11 @@
 //!
 //! No call into a module can be cancelled, so each runs on a thread that can be left behind.
 
+use std::io;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock, mpsc};
-use std::thread;
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use super::TokenError;
@@ -38,16 +39,27 @@ impl Watchdog {
         let ((sender, answer), mark) = (mpsc::channel(), Arc::new(OnceLock::new()));
         let kept_until_it_returns = mark.clone();
         let work = move || {
-            let (pass, _mark) = (Pass::take(), kept_until_it_returns);
-            _ = sender.send((job(), pass.until_thread_ends()));
+            let pass = Pass::take();
+            (job(), pass.until_thread_ends())
         };
-        let worker = thread::Builder::new().name("pkcs11".into()).spawn(work)?;
-        let Ok((result, _leaving)) = answer.recv_timeout(PATIENCE) else {
+        // A thread can hang in the module as it ends, too, so another one waits for that.
+        let wait = move || {
+            let _mark = kept_until_it_returns;
+            match spawn(work).map(JoinHandle::join) {
+                Ok(Ok((result, _leaving))) => _ = sender.send(result),
+                Ok(Err(_panic)) => {}
+                Err(why) => _ = sender.send(Err(why.into())),
+            }
+        };
+        spawn(wait)?;
+        answer.recv_timeout(PATIENCE).unwrap_or_else(|_| {
             self.rests_until_s.store((self.started.elapsed() + PATIENCE).as_secs(), SeqCst);
             _ = mark.set(Abandoned::count());
-            return Err(TokenError::Hung);
-        };
-        _ = worker.join();
-        result
+            Err(TokenError::Hung)
+        })
     }
+}
+
+fn spawn<T: Send + 'static>(run: impl FnOnce() -> T + Send + 'static) -> io::Result<JoinHandle<T>> {
+    thread::Builder::new().name("pkcs11".into()).spawn(run)
 }
