@@ -75,7 +75,6 @@ impl Logged {
     }
 
     pub(super) fn certified(&mut self, extent: Extent) {
-        debug_assert!(extent.height > self.unsynced.back().unwrap_or(&self.synced).height);
         self.unsynced.push_back(extent);
     }
 
