@@ -70,7 +70,8 @@ impl Server {
         );
         fs::write(self.path().join("pooler.ini"), settings).unwrap();
         self.run("/usr/sbin/pgbouncer".as_ref(), ["-d", "pooler.ini"]);
-        while !self.path().join(".s.PGSQL.1").exists() {
+        // Its socket exists a moment before it listens.
+        while std::os::unix::net::UnixStream::connect(self.path().join(".s.PGSQL.1")).is_err() {
             std::thread::sleep(std::time::Duration::from_millis(20));
         }
         format!("postgresql://books@/postgres?host={path}&port=1")
