@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
-use tidewater_sim::{Bounds, Count, Figures, Plan, Rigour, Tally, Traitor, simulate, sweep};
+use tidewater_sim::{
+    Bounds, Count, Figures, Plan, Promise, Rigour, Tally, Traitor, simulate, sweep,
+};
 use tidewater_types::{Committee, ValidatorId};
 use tidewater_workload::Behaviour::{self, *};
 
@@ -156,4 +158,15 @@ fn a_liar_that_follows_a_failed_leader_keeps_no_batch_waiting_beyond_the_bound()
         (plan.incidents, plan.calm) = (Vec::new(), Duration::from_secs(8));
         assert_eq!(simulate(&plan).violation, None, "{renamings}");
     });
+}
+
+/// The heights go on, but two parcels of one honest carrier are never ordered.
+#[test]
+#[should_panic(expected = "known issue one-batch-waits-while-heights-go-on")]
+fn no_batch_waits_beyond_the_bound_beside_a_validator_that_runs_twice() {
+    let plan = Plan::draw(4, 77_600_154, Rigour::Full).with_drawn_changes();
+    if let Some(violation) = simulate(&plan).violation {
+        assert_eq!(violation.promise, Promise::BoundedWait, "{}", violation.evidence);
+        panic!("known issue one-batch-waits-while-heights-go-on: {}", violation.evidence);
+    }
 }
