@@ -52,6 +52,42 @@ In `liars` and `spoil` they do, and one pair of each differs by under 3%, so the
 | `spoil` | 12202 | old | 3,976 | 7,146 | 9,079 | 5.86 | 505 | 6.5% | 5,107 | 1.0 |
 | `spoil` | 12202 | new | 2,628 | 4,379 | 4,910 | 4.77 | 502 | 1.9% | 4,317 | 1.0 |
 
+## Against the baseline
+Old is `c597a709` and new is `7f0c6161`, on `world`, the only network of the old lab. Every run ended with status 0, no violation and no line unanswered.
+
+| Median of three, old and new | p50, ms | p99, ms | CPU, µs a transaction | Memory, MB | Sent, kB/s |
+| --- | --- | --- | --- | --- | --- |
+| `standard` | 851 and 790 | 1,126 and 987 | 4.49 and 3.74 | 429 and 501 | 1,116 and 1,462 |
+| `crash` | 956 and 942 | 1,652 and 1,373 | 3.84 and 3.82 | 429 and 501 | 929 and 1,730 |
+| `liars` | 1,654 and 1,975 | 3,227 and 3,726 | 4.76 and 4.59 | 453 and 502 | 3,315 and 4,700 |
+
+In `standard` the ranges of p99 and of CPU do not overlap. In `crash` the new p99 is lower in every pair, but the ranges overlap.
+**`liars` is no better than at the baseline:** its p50 is higher in all three pairs, and its p99 in two. Each commit's liars aim at its own protocol, so the attacks differ.
+**The new commit takes more memory and sends more in every run.**
+
+The host was busy in the baseline's first seed, which flatters the new commit there. By `/proc/stat` it took 35 s from `standard`, 21 s from `crash` and 1 s from `liars`.
+
+| Workload | Seed | Commit | p50, ms | p99, ms | Max, ms | CPU, µs a transaction | Memory, MB | Duplicates | Sent, kB/s | Cores waited, s |
+| --- | --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| `standard` | 12300 | old | 877 | 1,126 | 1,220 | 4.54 | 430 | Not reported | 1,116 | 56.6 |
+| `standard` | 12300 | new | 790 | 995 | 1,032 | 3.73 | 504 | 0.0% | 1,462 | 1.3 |
+| `standard` | 12301 | old | 808 | 1,148 | 1,260 | 4.40 | 429 | Not reported | 1,168 | 0.6 |
+| `standard` | 12301 | new | 777 | 943 | 986 | 3.74 | 501 | 0.0% | 1,447 | 1.0 |
+| `standard` | 12302 | old | 851 | 1,074 | 1,128 | 4.49 | 429 | Not reported | 1,114 | 1.2 |
+| `standard` | 12302 | new | 807 | 987 | 1,021 | 3.83 | 500 | 0.0% | 1,475 | 2.9 |
+| `crash` | 12300 | old | 1,000 | 1,795 | 1,945 | 4.06 | 430 | Not reported | 952 | 56.6 |
+| `crash` | 12300 | new | 942 | 1,436 | 1,643 | 3.82 | 502 | 0.0% | 1,709 | 1.3 |
+| `crash` | 12301 | old | 948 | 1,396 | 1,614 | 3.58 | 428 | Not reported | 917 | 0.6 |
+| `crash` | 12301 | new | 929 | 1,373 | 1,500 | 3.57 | 501 | 0.1% | 1,730 | 1.0 |
+| `crash` | 12302 | old | 956 | 1,652 | 1,830 | 3.84 | 429 | Not reported | 929 | 1.2 |
+| `crash` | 12302 | new | 955 | 1,366 | 1,453 | 3.90 | 501 | 0.0% | 1,750 | 2.9 |
+| `liars` | 12300 | old | 1,710 | 3,198 | 3,607 | 4.76 | 462 | Not reported | 3,340 | 56.6 |
+| `liars` | 12300 | new | 1,761 | 3,466 | 3,552 | 4.50 | 502 | 2.6% | 4,699 | 1.3 |
+| `liars` | 12301 | old | 1,654 | 4,536 | 4,686 | 4.78 | 453 | Not reported | 3,315 | 0.6 |
+| `liars` | 12301 | new | 2,111 | 3,726 | 3,850 | 4.79 | 505 | 2.1% | 4,911 | 1.0 |
+| `liars` | 12302 | old | 1,354 | 3,227 | 3,441 | 4.76 | 430 | Not reported | 2,965 | 1.2 |
+| `liars` | 12302 | new | 1,975 | 4,595 | 4,946 | 4.59 | 502 | 1.3% | 4,700 | 2.9 |
+
 ## Fewer packets
 This isolates [decision 520](../decisions/520-fewer-packets.md): old is `9715efdc` and new is `cadeb352`, on `internet`, with `--seconds 24`.
 `standard` ran under `taskset -c 0-23`, to make cores short. `spoil` had all 32, and `--without-leader`. Every run ended with status 0, no violation and no line unanswered.
@@ -78,4 +114,5 @@ In `spoil` the new commit sent 16 to 32% less. Its p99 was 57% higher, 2% lower 
 - **A real network.** Its delays are emulated, and validators compete for cores. For separate machines see [the other page](protocol-12-on-many-machines.md).
 - **Which change gave which gain,** but for the comparison of decision 520. The lab changed between the commits too, and nobody checked that a seed gives both the same workload.
 - **Rare events.** There are three runs of half a minute for each figure, and the old commit always ran first.
+- **A shortage of cores, or a burst, on `7f0c6161`.** It ran neither on 24 cores nor with `auction`.
 - **Later commits.** `5112571f`, which changes how a standby knows a batch's first parcel, came after `7f0c6161`.
