@@ -70,6 +70,29 @@ def test_a_decree_sets_quotas_and_a_restart_allows_for_them(private: Private) ->
     chain.run("audit", "--validator", 0, *AUDITOR, *OPENING)
 
 
+def test_an_indexer_goes_on_when_a_decree_makes_the_chain_private(private: Private) -> None:
+    chain = private
+    chain.set_up(chain.assemble(LEDGER, "--notice-s", 0))
+    chain.start()
+    chain.run("keygen", "auditor", "regulator")
+    reader = ["--key", "w1/venue.key", "--venue", "1"]
+
+    def pays_and_finds(reference: str) -> None:
+        chain.outcomes(0, [{"settle": [[0, -1], [100, 1]], "ref": reference}])
+        until(
+            "it is in the books", lambda: chain.attempt("books", "reference", reference).get("transactions")
+        )
+
+    with subprocess.Popen([chain.program, "index", *reader], cwd=chain.home) as indexer:
+        try:
+            pays_and_finds("before")
+            chain.decree([{"auditors": 1, "files": ["regulator/auditor.toml"]}, {"set": {"private": 1}}])
+            until("it is private", lambda: chain.run("epochs", *reader[:2])["epoch"] == 1)
+            pays_and_finds("after")
+        finally:
+            indexer.terminate()
+
+
 def test_a_council_replaces_itself_and_brings_back_no_retired_key(private: Private) -> None:
     chain = private
     chain.begin()

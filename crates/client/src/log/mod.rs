@@ -168,8 +168,8 @@ impl Log {
             if !matches!(found, Err(Error::NotAdmitted(_))) || asked_for == self.venue {
                 return found;
             }
-            // A hand-over may have made the chain private.
-            if self.client.follow_epochs().await.is_err() || self.viewer().is_none() {
+            // A hand-over may have made the chain private, even since the epoch was last confirmed.
+            if self.client.ask_for_hand_overs().await.is_err() || self.viewer().is_none() {
                 return found;
             }
         }
