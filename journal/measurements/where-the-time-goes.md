@@ -1,5 +1,7 @@
 # Where the time goes
 
+The newest table is with [the figures of protocol 12](protocol-12-on-many-machines.md#where-the-time-goes).
+
 ## The question
 With a machine for each of 150 validators, where does a cycle's time go: healthy, with 49 faulty, in an auction, and at national size?
 One machine cannot say, since 150 validators wait for its cores there, and it cannot hold 150 states of 250 million accounts.

@@ -10,7 +10,7 @@ All ran on one shared machine, at load averages of 70 to 165. The scripts are no
 |-|-|
 | [Decision 511](../decisions/511-standbys-allow-for-the-dead.md) let liars that sign late hold a standby's batch with a new parcel in each round: 6.8 s to over 8 s at 31 validators, against 0.9 to 1.1 s. The first mend left 2.3 s. | Mended, with a test. `7f0c6161` has only the first mend. |
 | [One batch can wait beyond the simulator's bound](../bugs/mempool/one-batch-waits-while-heights-go-on.md). | Open, with an expected failure. Also at `0df050ca`. |
-| A running `index` with a read key exits with `not_permitted` when a decree makes the chain private: three tries of three, and as often at `0df050ca`. An earlier test saw it go on. Started again, it catches up and lacks nothing. | Open. It still needs an expected failure, and with that its page and its row in the known issues. |
+| A running `index` with a read key exits with `not_permitted` when a decree makes the chain private: three tries of three, and as often at `0df050ca`. An earlier test saw it go on. Started again, it catches up and lacks nothing. | [Mended afterwards](../bugs/clients/the-log-stops-when-the-chain-goes-private.md). |
 | A call to an HSM now joins its thread with no time limit. If a module's thread destructor hung, so would the call, forks and the exit. | By reading only. Left as it is. |
 
 ## What was read
