@@ -1,11 +1,12 @@
 //! Access control: who may call each route, and how much of a private chain each caller sees.
 //!
-//! Invariant: a route can be added only with its [`Access`], so none is open by oversight. The
-//! charter is read at each use, so a revoked auditor keeps nothing by keeping its connection.
+//! Invariant: a route can be added only with its [`Access`], so none is open by oversight. That
+//! is checked when a request comes, and again when its answer is ready. The charter is read at each
+//! use, so nobody keeps a right by keeping a connection, or by making its own request wait.
 
 use axum::Router;
-use axum::extract::{RawPathParams, Request};
-use axum::middleware::map_request_with_state;
+use axum::extract::RawPathParams;
+use axum::middleware::{Next, from_fn_with_state};
 use axum::routing::MethodRouter;
 use tidewater_types::api::Code;
 use tidewater_types::{Header, PublicKey, VenueId};
@@ -61,13 +62,15 @@ impl Routes {
     #[expect(clippy::disallowed_methods, reason = "this is the one way to add a route")]
     pub fn add(&mut self, path: &str, access: Access, handlers: MethodRouter<Shared>) {
         assert_eq!(path.contains("{venue}"), access == Access::OwnVenue, "{path}");
-        let guard = move |api: Api, path: Result<RawPathParams, _>, request: Request| async move {
+        let guard = move |api: Api, path: Result<RawPathParams, _>, request, next: Next| async move {
             let path = path.ok();
             let named = path.iter().flatten().find(|(name, _)| *name == "venue");
             let venue = named.and_then(|(_, number)| number.parse().ok()).map(VenueId);
-            api.check(access, venue).map(|()| request)
+            api.check(access, venue)?;
+            let response = next.run(request).await;
+            api.check(access, venue).map(|()| response)
         };
-        let handlers = handlers.route_layer(map_request_with_state(self.shared.clone(), guard));
+        let handlers = handlers.route_layer(from_fn_with_state(self.shared.clone(), guard));
         self.router = std::mem::take(&mut self.router).route(path, handlers);
     }
 
@@ -81,7 +84,7 @@ impl Api {
     pub(super) fn sight(&self) -> Sight {
         let chain = self.node.chain();
         let sees_all = match self.quota.party() {
-            _ if self.lapse().is_some() => false,
+            _ if self.lapse().is_some() || self.lacks_proof() => false,
             Party::Venue(venue) | Party::Reader(venue) => return Sight::Venue(venue),
             Party::Operator => true,
             Party::Auditor(key) => {
@@ -129,7 +132,17 @@ impl Api {
         sees_all.then_some(()).ok_or_else(|| self.forbid("only auditors get proofs from the state"))
     }
 
+    /// Whether the caller has only named a member, on a chain where members see more than strangers.
+    fn lacks_proof(&self) -> bool {
+        self.credential.is_some_and(|it| !it.is_proved())
+            && !self.policy.strangers_see_private
+            && self.node.chain().is_private()
+    }
+
     pub(super) fn forbid(&self, rule: &str) -> Refusal {
+        if self.lacks_proof() {
+            return unproved();
+        }
         let party = self.quota.party();
         Refusal::new(
             Code::NotPermitted,
@@ -138,6 +151,9 @@ impl Api {
     }
 
     fn check(&self, access: Access, venue: Option<VenueId>) -> Result<(), Refusal> {
+        if !matches!(access, Access::Anyone | Access::Readers) && self.lacks_proof() {
+            return Err(unproved());
+        }
         if matches!(access, Access::Anyone | Access::Submitters) {
             return Ok(());
         }
@@ -156,3 +172,11 @@ impl Api {
         }
     }
 }
+
+fn unproved() -> Refusal {
+    let advice = "this chain is private, and a header proves nothing; show your key by mutual TLS";
+    Refusal::new(Code::CredentialRequired, advice)
+}
+
+#[cfg(test)]
+mod tests;

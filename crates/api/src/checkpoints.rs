@@ -15,10 +15,11 @@ pub(super) async fn latest_checkpoint(api: Api) -> Result<Response, Refusal> {
     let read = move || {
         let Some((record, manifest)) = store.checkpoint() else { return (None, SEEK_WEIGHT) };
         let weight = weight_of_height(&record) + manifest.len();
-        (Some((record.certified.clone(), manifest).encode()), weight)
+        (Some((record.height(), (record.certified.clone(), manifest).encode())), weight)
     };
     let found = api.quota.work(usize::MAX, read).await;
-    found.map(binary).ok_or_else(|| Refusal::not_held("a checkpoint"))
+    let (height, bytes) = found.ok_or_else(|| Refusal::not_held("a checkpoint"))?;
+    api.know_keys_at(height).await.map(|()| binary(bytes))
 }
 
 /// `GET /v1/checkpoints/{height}/pieces/{index}`
@@ -34,6 +35,5 @@ pub(super) async fn checkpoint_piece(
     };
     let missing = || Refusal::not_held(format_args!("piece {index} of a checkpoint at {height}"));
     let piece = api.quota.work(usize::MAX, read).await.ok_or_else(missing)?;
-    api.know_keys_at(height).await?;
-    api.check_key(|_| false).map(|()| binary(piece))
+    api.know_keys_at(height).await.map(|()| binary(piece))
 }

@@ -10,7 +10,7 @@ use std::mem;
 use std::sync::Arc;
 
 use tidewater_types::state::{CouncilState, VenueState};
-use tidewater_types::{Digest, Seed};
+use tidewater_types::{Digest, Keepers, Seed};
 
 use crate::State;
 use crate::balances::Delta;
@@ -25,6 +25,7 @@ pub struct Undo {
     venue_count: usize,
     council: Option<Arc<CouncilState>>,
     seed: Option<Seed>,
+    keepers: Arc<Keepers>,
     standing: Standing,
     /// What was added to each balance, in no order.
     deltas: Vec<Vec<Delta>>,
@@ -37,7 +38,7 @@ impl State {
     /// Makes a `change`, and notes what it overwrites.
     pub fn with_undo<T>(&mut self, change: impl FnOnce(&mut Self) -> T) -> (T, Undo) {
         let (accounts, venue_count) = (self.account_count(), self.venues.all().len());
-        let (council, seed) = (self.council().cloned(), self.seed);
+        let (council, seed, keepers) = (self.council().cloned(), self.seed, self.keepers.clone());
         let standing = self.profiles.standing.clone();
         self.balances.begin_undo();
         (self.profiles.undo, self.venues.undo) = (Some(Vec::new()), Some(BTreeMap::new()));
@@ -45,7 +46,20 @@ impl State {
         let deltas = self.balances.end_undo();
         let profiles = self.profiles.undo.take().expect("the change has kept the state");
         let venues = self.venues.undo.take().expect("the change has kept the state");
-        (changed, Undo { accounts, venue_count, council, seed, standing, deltas, profiles, venues })
+        (
+            changed,
+            Undo {
+                accounts,
+                venue_count,
+                council,
+                seed,
+                keepers,
+                standing,
+                deltas,
+                profiles,
+                venues,
+            },
+        )
     }
 
     /// Reads the state as it was before the latest changes, whose `undos` are given oldest first.
@@ -76,7 +90,7 @@ impl State {
             snapshot: None,
             frontier: Default::default(),
             seed: oldest.seed,
-            keepers: self.keepers.clone(),
+            keepers: oldest.keepers.clone(),
         };
         let answer = (past.root(), read(&past));
 

@@ -33,11 +33,13 @@ pub(super) struct Member {
     pub until: Option<Timestamp>,
     /// Of a read key, the id by which its venue revokes it.
     pub revoking_id: Option<u64>,
+    /// False if the caller has only [named](Self::named) it.
+    pub is_proved: bool,
 }
 
 impl From<Party> for Member {
     fn from(party: Party) -> Self {
-        Self { party, until: None, revoking_id: None }
+        Self { party, until: None, revoking_id: None, is_proved: true }
     }
 }
 
@@ -80,7 +82,7 @@ impl Member {
         }
         let delegation = certificate.valid_uri_names().find_map(Delegation::from_uri)?;
         let (party, until) = (Party::Reader(delegation.venue), Some(delegation.valid_until));
-        let reader = Self { party, until, revoking_id: Some(delegation.revoking_id()) };
+        let reader = Self { until, revoking_id: Some(delegation.revoking_id()), ..party.into() };
         let lapsed = "a restart of the chain has ended the read keys that were made without \
                       knowing of it; have the venue delegate another";
         let reader = match delegation.has_lapsed(chain) {
@@ -92,9 +94,10 @@ impl Member {
 
     /// The member that a [share header](tidewater_types::api::SHARE_HEADER) names. It proves nothing.
     pub fn named(chain: &Chain, header: &str) -> Option<Self> {
+        let unproved = |party: Party| Self { is_proved: false, ..party.into() };
         if header == "auditor" {
             let key = chain.latest().charter().auditors.first()?.key.to_bytes();
-            return Some(Party::Auditor(key).into());
+            return Some(unproved(Party::Auditor(key)));
         }
         let (role, number) = header.split_once(' ')?;
         let venue = VenueId(number.parse().ok()?);
@@ -103,7 +106,7 @@ impl Member {
             "reader" => Party::Reader(venue),
             _ => return None,
         };
-        chain.venue_key(venue).map(|_| party.into())
+        chain.venue_key(venue).map(|_| unproved(party))
     }
 
     /// Whether it is no longer an auditor, or its venue's key has changed since it was `known_in`.
@@ -124,9 +127,14 @@ pub(crate) struct Credential {
 }
 
 impl Credential {
+    /// Whether the caller has shown that it holds the key.
+    pub(crate) fn is_proved(&self) -> bool {
+        self.member.is_proved
+    }
+
     /// Why it is good no longer. A request can last 40 s, so this is asked again after each read.
     pub(crate) fn lapse(&self, chain: &Chain, ledger: Option<&LedgerNews>) -> Option<Refusal> {
-        let Member { party, until, revoking_id } = self.member;
+        let Member { party, until, revoking_id, .. } = self.member;
         let read_key = party.venue().zip(revoking_id).zip(ledger);
         let why = if until.is_some_and(|until| until < crate::wall_clock()) {
             "the read key has expired; have its venue delegate another"

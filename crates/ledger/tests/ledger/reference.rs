@@ -223,6 +223,50 @@ fn an_earlier_state_is_read_with_its_root_and_the_present_one_is_left_as_it_was(
     }
 }
 
+/// All that the API can ask of a state about the accounts around its last.
+fn every_read(state: &State) -> impl PartialEq + use<> {
+    let last = state.account_count() - 1;
+    let accounts = [0, last, last + 1, last + 2, last + 1024, u32::MAX].map(AccountId);
+    let venues = Vec::from_iter((0..=state.venues().len() as u16).map(VenueId));
+    let mut told = Vec::new();
+    for kind in [Asked::Account, Asked::Label, Asked::Page, Asked::Onward] {
+        for (&venue, account) in venues.iter().flat_map(|it| accounts.map(|id| (it, id))) {
+            told.push(state.answer(&Question { salt: Salt([0; _]), venue, account, kind }));
+        }
+    }
+    let pages = state.prove_pages(&accounts.map(|id| id.0 / protocol::PAGE_ACCOUNTS as u32));
+    let nonces = Vec::from_iter(venues.iter().map(|&it| state.prove_nonces(it).encode()));
+    let accounts = accounts.map(|id| (state.account(id), state.prove_account(id).encode()));
+    (told, accounts, pages.encode(), nonces, state.prove_council().encode())
+}
+
+#[test]
+fn an_earlier_state_answers_every_question_as_it_did_then() {
+    for seed in 0..30 {
+        let mut world = World::with_nets(seed, [0, 10, 400][seed as usize % 3]);
+        let genesis = Genesis { private: seed % 4 != 0, ..with_council(world.genesis.clone()) };
+        let (mut state, mut politics) = (State::genesis(&genesis), Politics::new(seed));
+        let mut past = Vec::new();
+        for height in 0..12 {
+            let (mut batches, council) = (world.batches(100), state.council().unwrap().clone());
+            politics.meddle(&council, &mut batches);
+            let ((notes, now), answers) = (politics.notes(&council), every_read(&state));
+            let ((), undo) = state.with_undo(|state| {
+                if state.closing_decree().is_some() {
+                    state.begin_epoch(Digest([height; 32]));
+                }
+                reference::execute(state, block(&batches));
+                state.take_notes(&notes, now);
+            });
+            past.push((answers, undo));
+
+            let undone = &past[world.rng.random_range(0..past.len())..];
+            let undos = Vec::from_iter(undone.iter().map(|(_, undo)| undo));
+            assert!(state.before(&undos, every_read).1 == undone[0].0, "seed {seed}");
+        }
+    }
+}
+
 #[test]
 fn bars_follow_the_rules_through_suspensions_and_new_keys_and_a_snapshot_keeps_them() {
     let mut kept_out = 0;

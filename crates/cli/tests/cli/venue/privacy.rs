@@ -256,6 +256,23 @@ async fn a_caller_with_no_key_sees_nothing_of_any_venue_by_default() {
     assert_eq!(log.err().and_then(|it| it.code()), Some(Code::NotPermitted));
 }
 
+#[tokio::test]
+async fn a_caller_that_only_names_a_member_is_asked_for_its_key() {
+    let desk = Desk::of_three_venues(true).await;
+    desk.send(0, 1, json!({"settle": [[0, -1], [2, 1]]}));
+    for share in ["auditor", "venue 0", "reader 0"] {
+        let code = |path: &str| {
+            let accept = format!("json\r\nTidewater-Share: {share}");
+            let body = desk.ask(&format!("GET /v1/{path}"), &accept, "");
+            serde_json::from_slice::<Value>(&body).unwrap()["code"].take()
+        };
+        for path in ["log", "accounts/0", "venues/0/views", "venues/0/nonces", "status"] {
+            assert_eq!(code(path), "credential_required", "{share} at {path}");
+        }
+        assert_eq!(code("epochs"), Value::Null);
+    }
+}
+
 /// A statement would ask who keeps that height's accounts, and miss those that are opened later.
 #[tokio::test]
 async fn a_whole_private_height_is_refused_in_place_of_a_view() {
