@@ -3,7 +3,7 @@
 
     scripts/check_journal.py [--index]
 
-A bug that is not wholly mended must be among the known issues, and have a test that is expected to
+A bug that is not wholly mended must be among the README's known issues, and have a test that is expected to
 fail. One that no program can mend is a limit, and needs the same among the limits. No other bug may
 have either. `--index` first writes INDEX.md in the folders of the bugs and the
 decisions. Git ignores those two, since every branch would change them.
@@ -65,7 +65,7 @@ class Bug(NamedTuple):
 
     @property
     def kind(self) -> str | None:
-        """Which list of docs/known-issues.md has it."""
+        """Which list has it: the README's, or that of docs/known-issues.md."""
         return "issue" if self.is_open else "limit" if self.state == "limit" else None
 
 
@@ -142,10 +142,11 @@ def problems(bugs: list[Bug], decisions: list[Decision]) -> Iterator[str]:
     search = ["git", "grep", "-ohE", EXPECTED_FAILURE, "--", "crates", "check", "sdk", ":!*.md"]
     marks = subprocess.run(search, cwd=ROOT, text=True, stdout=subprocess.PIPE).stdout.splitlines()
     tested = {("limit" if "known limit" in mark else "issue", re.split('[ "]', mark)[-1]) for mark in marks}
-    issues, limits = (ROOT / "docs/known-issues.md").read_text().split("\n## Limits")
+    issues = (ROOT / "README.md").read_text().partition("\n## Known issues")[2]
+    limits = (ROOT / "docs/known-issues.md").read_text().partition("\n## Limits")[2]
     for bug in bugs:
         for kind, listed in [("issue", issues), ("limit", limits)]:
-            if (bug.kind == kind) != (f"(../journal/bugs/{bug.page})" in listed):
+            if (bug.kind == kind) != (f"journal/bugs/{bug.page})" in listed):
                 yield f"{bug.page} says {bug.state!r}, and the known {kind}s disagree"
         if bug.kind and (bug.kind, bug.name) not in tested:
             yield f"{bug.page} says {bug.state!r}, and no test is expected to fail as 'known {bug.kind} {bug.name}'"

@@ -99,10 +99,10 @@ was 17,000. What is left is nearly all promises and steps, so the list was put b
 
 | Id | Promise | Now in |
 | --- | --- | --- |
-| U67 | Among liars a cycle can wait over 6 s, with the sizes. | [known-issues.md#bugs](../../docs/known-issues.md#bugs) |
-| U68 | A transaction can cost far more CPU than its weight. | [known-issues.md#bugs](../../docs/known-issues.md#bugs) |
-| U69 | 49 liars can make a validator hold 1.5 GB. | [known-issues.md#bugs](../../docs/known-issues.md#bugs) |
-| U70 | Reads and payments wait beside hostile venues or floods. | [known-issues.md#bugs](../../docs/known-issues.md#bugs) |
+| U67 | Among liars a cycle can wait over 6 s, with the sizes. | [known-issues.md#bugs](../../README.md#known-issues) |
+| U68 | A transaction can cost far more CPU than its weight. | [known-issues.md#bugs](../../README.md#known-issues) |
+| U69 | 49 liars can make a validator hold 1.5 GB. | [known-issues.md#bugs](../../README.md#known-issues) |
+| U70 | Reads and payments wait beside hostile venues or floods. | [known-issues.md#bugs](../../README.md#known-issues) |
 | U71 | Over `f` exact images can fork the chain, unless warned in their start's wait of ten minutes or 2 s. | [known-issues.md#limits](../../docs/known-issues.md#limits) |
 | U72 | A co-signed trade stays undecided through a stall, and liars can choose. | [known-issues.md#limits](../../docs/known-issues.md#limits) |
 | U73 | A pledge can act after its time among slow clocks. | [known-issues.md#limits](../../docs/known-issues.md#limits) |
