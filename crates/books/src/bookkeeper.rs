@@ -333,6 +333,7 @@ fn start(
     opening: impl Iterator<Item = io::Result<Numbered>>,
 ) -> Result<(), Error> {
     const ZERO: Value = Value::Integer(0);
+    database.require_unicode()?;
     database.create_tables(include_str!("schema.sql"))?;
     database.create_tables(include_str!("trades.sql"))?;
     let (id, keeper) = (chain.id().to_string(), venue.map(|venue| venue.0));

@@ -110,6 +110,13 @@ pub enum Error {
          -shm, and copy the backup again"
     )]
     OtherLog,
+    /// The database's encoding lacks some characters.
+    #[error(
+        "this database cannot hold every name that the chain may have, since its encoding is not \
+         UTF8. Make one with `createdb -E UTF8 -T template0`. If this one has books, stop the \
+         indexer, and copy them over with `pg_dump OLD | psql NEW`"
+    )]
+    NotUnicode,
     /// A span of time ends before it starts.
     #[error("the span would end before it starts")]
     Backwards,
@@ -150,7 +157,7 @@ impl Error {
     pub fn code(&self) -> &'static str {
         match self {
             Self::Database(_) => "database_failed",
-            Self::BadLocation => "bad_books",
+            Self::BadLocation | Self::NotUnicode => "bad_books",
             Self::Locked => "books_locked",
             Self::Missing => "no_books",
             Self::Other(_) | Self::OtherVenue(_) | Self::Outdated => "other_books",
@@ -184,6 +191,9 @@ impl From<rusqlite::Error> for Error {
 
 impl From<tokio_postgres::Error> for Error {
     fn from(error: tokio_postgres::Error) -> Self {
+        if error.code() == Some(&tokio_postgres::error::SqlState::UNTRANSLATABLE_CHARACTER) {
+            return Self::NotUnicode;
+        }
         Self::Database(match error.source() {
             Some(cause) if cause.to_string().contains("UnknownIssuer") => {
                 format!("{error}: {cause}; give the server's authority as `sslrootcert`")

@@ -87,6 +87,11 @@ pub(crate) trait Database {
     /// A row as SQLite's main file has it, without the log, if that file can be read alone.
     fn texts_without_log(&mut self, sql: &str) -> Option<Vec<String>>;
 
+    /// Fails unless it can hold any text, as the chain's names may be.
+    fn require_unicode(&mut self) -> Result<(), Error> {
+        Ok(())
+    }
+
     fn create_tables(&mut self, schema: &str) -> Result<(), Error>;
 
     /// Runs one statement, and hands over its rows as they arrive.

@@ -130,6 +130,12 @@ impl Database for Postgresql {
         None
     }
 
+    /// `SQL_ASCII` keeps any bytes as they come.
+    fn require_unicode(&mut self) -> Result<(), Error> {
+        let sql = "SELECT 1::int8 WHERE getdatabaseencoding() NOT IN ('UTF8', 'SQL_ASCII')";
+        self.each(sql, &[], &mut |_| Err(Error::NotUnicode))
+    }
+
     fn create_tables(&mut self, schema: &str) -> Result<(), Error> {
         self.execute(&schema.replace("/* POSTGRESQL", "").replace("POSTGRESQL */", ""))
     }

@@ -47,6 +47,10 @@ impl Database for Renamed {
         self.database.texts_without_log(&self.rename(sql))
     }
 
+    fn require_unicode(&mut self) -> Result<(), Error> {
+        self.database.require_unicode()
+    }
+
     fn create_tables(&mut self, schema: &str) -> Result<(), Error> {
         self.database.create_tables(&self.rename(schema))
     }

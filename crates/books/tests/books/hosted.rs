@@ -122,3 +122,25 @@ fn a_long_statement_is_whole_and_holds_no_snapshot_of_postgresql_while_it_is_wri
     written.unwrap();
     assert!(lines.len() == all.len() && lines.is_sorted_by(|one, next| one < next));
 }
+
+#[test]
+#[ignore = "needs a PostgreSQL server installed; see CONTRIBUTING.md"]
+fn postgresql_in_latin1_gets_no_new_books_and_old_ones_go_on_or_can_be_moved() {
+    let (server, history) = (Server::start(), history());
+    let [old, latin1, new] = ["old", "latin1", "new"].map(|name| {
+        let encoding = if name == "latin1" { "LATIN1" } else { "UTF8" };
+        let terms = format!("ENCODING '{encoding}' LOCALE 'C' TEMPLATE template0");
+        sql(&server.url(), &format!("CREATE DATABASE \"{name}\" {terms}"));
+        server.url().replace("/postgres?", &format!("/{name}?"))
+    });
+    assert_eq!(history.keeper(&latin1, SETTINGS).err().unwrap().code(), "bad_books");
+
+    // As an earlier release would have begun them.
+    drop(history.keeper(&old, SETTINGS).unwrap());
+    let relabel = "UPDATE pg_database SET encoding = pg_char_to_encoding('LATIN1')";
+    sql(&server.url(), &format!("{relabel} WHERE datname = 'old'"));
+    history.enter_all(&old, SETTINGS);
+    server.run("sh".as_ref(), ["-c", &format!("pg_dump '{old}' | psql '{new}'")]);
+    history.enter_all(&new, SETTINGS);
+    crate::databases::assert_same_rows(&old, &new);
+}
