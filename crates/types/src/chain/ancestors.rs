@@ -5,27 +5,29 @@
 //! Invariant: each digest that is kept is joined to a known base by hashes alone.
 
 use std::collections::BTreeMap;
-use std::sync::RwLock;
+use std::sync::Arc;
 
+use arc_swap::ArcSwap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use super::Chain;
 use crate::api::MAX_ANCESTORS;
 use crate::{Digest, Epoch, Header, Height, HistoryPage, Paging, ProofError, Wire, wire_enum};
 
-pub(super) type Ancestors = RwLock<Proved>;
+/// It has no lock, which a forked child might find held.
+pub(super) type Ancestors = ArcSwap<Proved>;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Proved {
     /// In the order in which they were verified, since one may rest on another.
-    proofs: Vec<Ancestry>,
+    proofs: Vec<Arc<Ancestry>>,
     /// By the digest of the base that they lead to.
     lines: BTreeMap<Digest, Line>,
 }
 
 /// Runs of digests of one history, by their first heights.
-#[derive(Debug, Default)]
-struct Line(BTreeMap<Height, Vec<Digest>>);
+#[derive(Clone, Debug, Default)]
+struct Line(BTreeMap<Height, Arc<[Digest]>>);
 
 impl Line {
     fn at(&self, height: Height) -> Option<Digest> {
@@ -33,8 +35,6 @@ impl Line {
         runs.find_map(|(first, run)| run.get(height.since(*first) as usize)).copied()
     }
 }
-
-const UNPOISONED: &str = "nothing panics while it adds ancestors";
 
 /// Proof of the digests of some consecutive heights below the end of an epoch.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -73,18 +73,22 @@ impl Chain {
             .chain(bases.filter(|base| base.epoch() == epoch))
             .find_map(|base| Some((base, self.shown_by(ancestry, &base)?)))
             .ok_or(ProofError::Mismatch("ancestry"))?;
-        let mut proved = self.ancestors.write().expect(UNPOISONED);
-        let run = proved.lines.entry(base.digest()).or_default().0.entry(first).or_default();
-        if run.len() < digests.len() {
-            *run = digests;
-            proved.proofs.push(ancestry.clone());
-        }
+        let (digests, proof) = (Arc::<[Digest]>::from(digests), Arc::new(ancestry.clone()));
+        self.ancestors.rcu(|proved| {
+            let mut proved = Proved::clone(proved);
+            let run = proved.lines.entry(base.digest()).or_default().0.entry(first).or_default();
+            if run.len() < digests.len() {
+                *run = digests.clone();
+                proved.proofs.push(proof.clone());
+            }
+            proved
+        });
         Ok(())
     }
 
     /// The proofs that it has learnt, in an order in which another verifier can learn them.
     pub fn ancestry(&self) -> Vec<Ancestry> {
-        self.ancestors.read().expect(UNPOISONED).proofs.clone()
+        self.ancestors.load().proofs.iter().map(|it| Ancestry::clone(it)).collect()
     }
 
     /// The first height and the digests that `ancestry` joins to `base`, if it does.
@@ -112,7 +116,7 @@ impl Chain {
             0 => Some(base.digest()),
             1 => Some(base.previous),
             _ => {
-                let (own, proved) = (base.digest(), self.ancestors.read().expect(UNPOISONED));
+                let (own, proved) = (base.digest(), self.ancestors.load());
                 let lines = proved.lines.iter();
                 lines
                     .filter(|&(&top, line)| top == own || line.at(base.height) == Some(own))

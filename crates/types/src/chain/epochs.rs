@@ -4,8 +4,9 @@
 //! verified. Every [`Chain`] that came from one [`Chain::new`] shares it. So once any part of a
 //! program has followed a hand-over, no other part can verify a header that it gave up.
 
-use std::sync::{Arc, RwLock, RwLockReadGuard};
+use std::sync::Arc;
 
+use arc_swap::{ArcSwap, Guard};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -35,8 +36,8 @@ pub(super) struct Terms {
     last_retirement: Epoch,
 }
 
-/// The terms of each known epoch, from 0.
-pub(super) type Known = RwLock<Vec<Arc<Terms>>>;
+/// The terms of each known epoch, from 0. It has no lock, which a forked child might find held.
+pub(super) type Known = ArcSwap<Vec<Arc<Terms>>>;
 
 impl Terms {
     pub(super) fn first(id: Digest, genesis: &Genesis) -> Self {
@@ -142,7 +143,7 @@ impl Chain {
     /// The chain as [`Chain::new`] gave it, which follows hand-overs apart from this one.
     pub fn afresh(&self) -> Self {
         let first = self.known()[0].clone();
-        let epochs = Arc::new(Known::new(vec![first.clone()]));
+        let epochs = Arc::new(Known::from_pointee(vec![first.clone()]));
         Self { epochs, trusted: Arc::default(), ..self.with(first) }
     }
 
@@ -225,14 +226,15 @@ impl Chain {
             last_retirement,
         };
 
-        let mut known = self.epochs.write().expect(UNPOISONED);
-        match known.get(epoch.0 as usize) {
+        let terms = Arc::new(terms);
+        let before = self.epochs.rcu(|known| {
+            let is_next = known.len() as u64 == epoch.0;
+            Vec::from_iter(known.iter().chain(is_next.then_some(&terms)).cloned())
+        });
+        match before.get(epoch.0 as usize) {
             Some(other) if other.id == id => Ok(false),
             Some(_) => Err(ProofError::RivalHandOver(epoch)),
-            None => {
-                known.push(Arc::new(terms));
-                Ok(true)
-            }
+            None => Ok(true),
         }
     }
 
@@ -369,8 +371,8 @@ impl Chain {
         self.known().iter().find(|terms| terms.id == id).map(|terms| terms.charter.epoch)
     }
 
-    pub(super) fn known(&self) -> RwLockReadGuard<'_, Vec<Arc<Terms>>> {
-        self.epochs.read().expect(UNPOISONED)
+    pub(super) fn known(&self) -> Guard<Arc<Vec<Arc<Terms>>>> {
+        self.epochs.load()
     }
 
     fn with(&self, terms: Arc<Terms>) -> Self {
@@ -388,5 +390,3 @@ impl Chain {
         }
     }
 }
-
-const UNPOISONED: &str = "nothing panics while it adds an epoch";

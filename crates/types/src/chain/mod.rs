@@ -100,7 +100,7 @@ impl Chain {
         genesis.check()?;
         let id = genesis.chain_id();
         let terms = Arc::new(Terms::first(id, &genesis));
-        let epochs = Arc::new(Known::new(vec![terms.clone()]));
+        let epochs = Arc::new(Known::from_pointee(vec![terms.clone()]));
         let (accelerator, trusted) = (Arc::default(), Arc::default());
         Ok(Self {
             id,

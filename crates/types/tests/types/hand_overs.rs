@@ -514,3 +514,37 @@ fn the_next_epochs_signatures_count_only_on_the_heights_that_its_hand_over_names
         }
     }
 }
+
+#[test]
+#[allow(unsafe_code, reason = "the standard library cannot fork")]
+fn a_child_that_was_forked_beside_busy_readers_follows_a_hand_over() {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    let chain = chain("forks", 4);
+    let plan = Plan::after(&chain, Branch::default().grow(&chain, 2, 0).at(2));
+    let (hand_over, is_over) = (signed(&chain, plan, &QUORUM, &[]), AtomicBool::new(false));
+    // Whatever is set up on first use must not be half done at a fork.
+    assert_eq!(chain.afresh().follow(hand_over.clone()), Ok(true));
+    let follows_in_a_child = |_| {
+        // SAFETY: the child touches only the chain and the allocator, and never returns.
+        unsafe {
+            let (child, mut status) = (libc::fork(), 0);
+            if child == 0 {
+                libc::alarm(120);
+                libc::_exit((chain.follow(hand_over.clone()) != Ok(true)).into());
+            }
+            libc::waitpid(child, &mut status, 0) == child && status == 0
+        }
+    };
+    let all_follow = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_over.load(Relaxed) {
+                std::hint::black_box(chain.hand_overs());
+            }
+        });
+        let all_follow = (0..40).all(follows_in_a_child);
+        is_over.store(true, Relaxed);
+        all_follow
+    });
+    assert!(all_follow);
+}
