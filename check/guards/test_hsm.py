@@ -1,10 +1,13 @@
 """A key in SoftHSM, in programs that fork or exit while the library's threads use it."""
 
+import os
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from consortium import until
 from gateways import Gateway
 from harbour import Harbour
 
@@ -109,6 +112,11 @@ asyncio.run(main())
 """
 # While `hang` exists, this one answers CKR_DEVICE_ERROR.
 FAILING_MODULE = HANGING_MODULE.replace("{ hang(); return", '{ return access("hang", F_OK) == 0 ? 0x30 :')
+# This one passes a health check's trial, and otherwise makes the file `hung` as it begins to hang.
+TELLING_MODULE = "#include <fcntl.h>\n#include <string.h>\n" + HANGING_MODULE.replace(
+    "{ hang(); return",
+    '{ if (!access("hang", F_OK) && strncmp(b, "a trial", 7)) creat("hung", 0600), hang(); return',
+)
 # Each signature takes two calls.
 SLOW_MODULE = HANGING_MODULE.replace("{ hang(); return", "{ usleep(75000); return")
 # While `hang` exists, this one has forgotten its sessions, and `C_Login`, the 19th, never returns.
@@ -234,3 +242,23 @@ def test_a_gateway_whose_token_does_not_sign_is_unhealthy(empty: Harbour, module
     (empty.home / "hang").unlink()
     if module == FAILING_MODULE:  # The other is given a minute's rest.
         gateway.await_health()
+
+
+@pytest.mark.parametrize("path", ["/cycles/2", "/trades/2/draft?cosigners=1:1"])
+def test_a_token_that_hangs_holds_up_only_the_request_that_needs_it(empty: Harbour, path: str) -> None:
+    found_with_module(empty, TELLING_MODULE)
+    empty.start()
+    flags = ["--key", "w0/venue.key", "--journal", "journal"]
+    gateway = Gateway(empty, "north", *flags, env=os.environ | {"TOKIO_WORKER_THREADS": "1"})
+    pay = {"settle": [[0, -1], [1, 1]]}
+    gateway.ok("PUT", "/cycles/1", pay)
+    (empty.home / "hang").touch()
+    with ThreadPoolExecutor(1) as pool:
+        call = ("PUT", path, pay) if "draft" in path else ("DELETE", path)
+        signing = pool.submit(gateway.call, *call)
+        until("the token hangs", (empty.home / "hung").exists)
+        assert gateway.ok("GET", "/cycles/1")["state"] == "committed"
+        gateway.process.terminate()
+        assert gateway.process.wait() == 0
+        # It was still waiting for the token when the gateway stopped.
+        assert isinstance(signing.exception(), ConnectionError)

@@ -2,6 +2,8 @@
 //!
 //! Builds with assertions say `unknown`, or every commit would have the tests built again.
 
+#![allow(clippy::disallowed_methods, reason = "it has no runtime")]
+
 use std::env::var_os;
 use std::path::Path;
 use std::process::Command;

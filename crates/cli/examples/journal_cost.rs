@@ -2,6 +2,8 @@
 //!
 //! Its argument is the folder of a new, running `tidewater localnet`.
 
+#![allow(clippy::disallowed_methods, reason = "it serves no requests")]
+
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};

@@ -71,7 +71,11 @@ pub async fn present(client: &Client, flag: &str) -> Result<Height, Failure> {
 
 pub fn block_on<T>(job: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    runtime.map_err(|error| Failure::new("system", error))?.block_on(job)
+    let runtime = runtime.map_err(|error| Failure::new("system", error))?;
+    let ending = runtime.block_on(job);
+    // Dropping it would wait for ever for a disk that hangs, and the failure would never be told.
+    runtime.shutdown_timeout(Duration::from_secs(2));
+    ending
 }
 
 pub fn known_venue(chain: &Chain, venue: u16) -> Result<VenueId, Failure> {

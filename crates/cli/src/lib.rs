@@ -1,6 +1,8 @@
 //! The part of the `tidewater` program that the lab shares: being a validator, and starting a
 //! network of them.
 
+#![allow(clippy::disallowed_methods, reason = "it serves no requests")]
+
 pub mod hosting;
 pub mod testnet;
 

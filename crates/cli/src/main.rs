@@ -2,6 +2,7 @@
 
 // Proving that a gateway's settlement is `Send` goes deeper than the default allows.
 #![recursion_limit = "256"]
+#![allow(clippy::disallowed_methods, reason = "a command may block, and its servers deny this")]
 
 mod anchored;
 mod booking;
@@ -16,6 +17,7 @@ mod evidence;
 mod feed;
 mod files;
 mod following;
+#[deny(clippy::disallowed_methods)]
 mod gateway;
 mod history_folder;
 mod localnet;
@@ -24,10 +26,12 @@ mod node;
 mod operator;
 mod output;
 mod progress;
+#[deny(clippy::disallowed_methods)]
 mod serving;
 mod signals;
 mod sink;
 mod status;
+mod threads;
 mod venue;
 mod when;
 

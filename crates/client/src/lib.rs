@@ -29,6 +29,8 @@
 //! A cycle passes through `venue`, `cycle` (cutting), `sender` (signing), `journal`, `routing` (who
 //! gets what), `pacing` (when), `delivery` (until it is answered), `remote` (one validator's API) and `link`.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods))]
+
 mod ancestries;
 mod ancestry;
 mod belief;
@@ -46,6 +48,7 @@ mod draft;
 mod epochs;
 mod error;
 mod id;
+#[allow(clippy::disallowed_methods, reason = "a venue calls it only through `on_disk`")]
 mod journal;
 mod keepers;
 mod labels;

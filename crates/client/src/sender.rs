@@ -5,6 +5,7 @@
 mod by_hand;
 mod course;
 mod obstacle;
+mod signatory;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -15,12 +16,12 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tidewater_types::api::Identity;
 use tidewater_types::{
-    Batch, BatchTerms, Digest, Instruction, Nonce, Part, SecretKey, Signers, Slice, Time,
-    Timestamp, VenueId,
+    Batch, BatchTerms, Digest, Nonce, SecretKey, Signers, Time, Timestamp, VenueId,
 };
 
 pub(crate) use self::course::Course;
 pub(crate) use self::obstacle::{is_due, missing};
+pub(crate) use self::signatory::Signatory;
 use crate::{Client, Cycle, DraftError, Error, Observation, Options, Settled};
 
 /// How many batches one thread signs. A cycle of no more is signed where it is awaited.
@@ -48,7 +49,8 @@ struct Shared {
     key: SecretKey,
     cosigners: Mutex<BTreeMap<VenueId, SecretKey>>,
     next_nonce: Mutex<Nonce>,
-    device: tokio::sync::Mutex<()>,
+    /// Held by the one job that is using the key's device.
+    device: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// A cycle that has its nonces. Await it to send it, and to get each batch's answer in order.
@@ -72,7 +74,8 @@ impl Sender {
         }
         let (cosigners, next_nonce) = (Mutex::default(), Mutex::new(next_nonce));
         let Options { valid_for, trust_chain_time: trusts_chain_time, .. } = *client.options();
-        let shared = Arc::new(Shared { client, id, key, cosigners, next_nonce, device: ().into() });
+        let device = Arc::default();
+        let shared = Arc::new(Shared { client, id, key, cosigners, next_nonce, device });
         Ok(Self { shared, valid_for, trusts_chain_time, signing: 0 })
     }
 
@@ -190,23 +193,6 @@ impl Sender {
         Ok(())
     }
 
-    /// Leave to sign. A key's device blocks its caller's thread, so a burst of calls must wait here,
-    /// or they would take every thread from those that send and listen.
-    async fn turn_to_sign(&self) -> Option<tokio::sync::MutexGuard<'_, ()>> {
-        if self.shared.key.is_in_memory() {
-            return None;
-        }
-        let turn = self.shared.device.lock().await;
-        tokio::task::yield_now().await;
-        Some(turn)
-    }
-
-    /// Runs a job that signs, in its [turn](Self::turn_to_sign).
-    pub(crate) async fn in_turn<T>(&self, job: impl FnOnce() -> T) -> T {
-        let _turn = self.turn_to_sign().await;
-        job()
-    }
-
     /// Signs every cut of a cycle. With a `digest`, they are its parts, and use up its whole id.
     pub(crate) async fn sign_all(
         &self,
@@ -219,72 +205,17 @@ impl Sender {
         let terms = self.terms(first_nonce, self.deadline(cycle.not_after).await?);
         // An id may be signed on several machines, and each must see whether its own signing paid.
         let signing = digest.map_or(0, |_| new_signing());
-        let signer = |cuts: &[Range<usize>]| {
-            let (sender, cycle, cuts) =
-                (Self { signing, ..self.clone() }, cycle.clone(), cuts.to_vec());
-            move || {
-                let sign = |cut| sender.sign(&cycle, terms, digest, cut);
+        let share = |cuts: &[Range<usize>]| {
+            let (cycle, cuts) = (cycle.clone(), cuts.to_vec());
+            move |signatory: &Signatory| {
+                let sign = |cut| signatory.sign(&cycle, terms, digest, cut);
                 cuts.into_iter().map(sign).collect::<Result<Vec<_>, _>>()
             }
         };
-        let _turn = self.turn_to_sign().await;
-        let mut shares = cuts.chunks(SIGNED_TOGETHER).map(signer);
-        // A device would block this thread, and with it every connection of a program that has one.
-        let ours = if self.shared.key.is_in_memory() { shares.next() } else { None };
-        let others: Vec<_> = shares.map(tokio::task::spawn_blocking).collect();
-        let mut batches = ours.map_or(Ok(Vec::new()), |sign| sign())?;
-        for other in others {
-            batches.extend(other.await.map_err(|_| Error::BadCycle("the runtime is stopping"))??);
-        }
+        let shares = cuts.chunks(SIGNED_TOGETHER).map(share).collect();
+        let batches = Self { signing, ..self.clone() }.all_in_turn(shares).await?.concat();
         self.client().observe(Observation::Signed(&batches));
         Ok(batches)
-    }
-
-    /// Signs one cut of a cycle whose first batch has the terms `first`.
-    fn sign(
-        &self,
-        cycle: &Cycle,
-        first: BatchTerms,
-        digest: Option<Digest>,
-        cut: Range<usize>,
-    ) -> Result<Batch, Error> {
-        let first_nonce = first.first_nonce + cut.start as u64;
-        let slice = cycle.slice_at(cut.start);
-        let follows = cycle.ordered && cut.start > 0 || slice.is_some_and(|slice| slice.index > 0);
-        let after = follows.then(|| first_nonce - 1);
-        let terms = BatchTerms { first_nonce, after, ..first };
-        let part = digest.map(|digest| cycle.part(digest, &cut));
-        self.sign_slice(terms, (part, slice), &cycle.cosigners, &cycle.transactions[cut])
-    }
-
-    /// Signs for this venue, and for each cosigner whose key it holds.
-    pub(crate) fn sign_batch(
-        &self,
-        terms: BatchTerms,
-        part: Option<Part>,
-        cosigners: &[VenueId],
-        transactions: &[Instruction],
-    ) -> Result<Batch, Error> {
-        self.sign_slice(terms, (part, None), cosigners, transactions)
-    }
-
-    fn sign_slice(
-        &self,
-        terms: BatchTerms,
-        place: (Option<Part>, Option<Slice>),
-        cosigners: &[VenueId],
-        transactions: &[Instruction],
-    ) -> Result<Batch, Error> {
-        // A draft has a deadline already. Whoever holds every key gives no option, and needs no end.
-        let deadline = terms.deadline.or((!cosigners.is_empty()).then_some(Time::MAX));
-        let (chain, terms) = (self.client().chain(), BatchTerms { deadline, ..terms });
-        let draft = self.shared.key.signing(|key| {
-            Batch::of_slice(self.signing, chain, key, terms, place, cosigners, transactions)
-        })??;
-        cosigners.iter().try_fold(draft, |batch, &id| {
-            let Some(key) = self.cosigners_key(id) else { return Ok(batch) };
-            Ok(key.signing(|key| batch.cosigned(chain, id, key))?.unwrap_or(batch))
-        })
     }
 
     /// The batches of an earlier call, as this call would have signed them.
@@ -295,38 +226,13 @@ impl Sender {
     ) -> Result<Vec<Batch>, Error> {
         let deadline = self.deadline(not_after).await?;
         let sender = Self { signing: new_signing(), ..self.clone() };
-        let _turn = self.turn_to_sign().await;
-        let batches = old.iter().map(|batch| sender.with_deadline(batch, deadline));
-        let batches = batches.collect::<Result<Vec<_>, _>>()?;
+        let old = old.to_vec();
+        let renew = move |signatory: &Signatory| {
+            old.iter().map(|batch| signatory.with_deadline(batch, deadline)).collect()
+        };
+        let batches: Vec<_> = sender.in_turn(renew).await?;
         self.client().observe(Observation::Signed(&batches));
         Ok(batches)
-    }
-
-    /// Its nonces stay, so at most one of the two commits.
-    fn with_deadline(&self, old: &Batch, deadline: Option<Time>) -> Result<Batch, Error> {
-        let chain = self.client().chain().latest().history();
-        let terms = BatchTerms { chain, deadline, ..*old.terms() };
-        let transactions = Vec::from_iter(old.instructions());
-        self.sign_slice(terms, (old.part(), old.slice()), &old.signers().cosigners, &transactions)
-    }
-
-    /// A slice on the same terms, but at another place in a net. With none, it commits by itself.
-    pub(crate) fn with_slice(&self, old: &Batch, slice: Option<Slice>) -> Result<Batch, Error> {
-        let (sender, net) = (Self { signing: new_signing(), ..self.clone() }, old.instructions());
-        sender.sign_slice(*old.terms(), (old.part(), slice), &[], &Vec::from_iter(net))
-    }
-
-    /// One of a cycle's batches with other lines, on the same terms.
-    pub(crate) fn with_lines(&self, old: &Batch, lines: &[Instruction]) -> Result<Batch, Error> {
-        let sender = Self { signing: old.signing(), ..self.clone() };
-        sender.sign_slice(*old.terms(), (old.part(), old.slice()), &[], lines)
-    }
-
-    /// Another venue's batch with our signature, if it names us as a cosigner.
-    pub(crate) fn cosign(&self, batch: &Batch) -> Result<Option<Batch>, Error> {
-        let (chain, id) = (self.client().chain(), self.shared.id);
-        let theirs = Some(batch).filter(|batch| batch.terms().venue != id);
-        Ok(self.shared.key.signing(|key| theirs?.cosigned(chain, id, key))?)
     }
 }
 

@@ -155,6 +155,7 @@ impl rustls::sign::SigningKey for TlsKey {
 }
 
 impl rustls::sign::Signer for TlsKey {
+    #[expect(clippy::disallowed_methods, reason = "a key in a device shakes hands by a deputy")]
     fn sign(&self, message: &[u8]) -> Result<Vec<u8>, rustls::Error> {
         let signed = self.key.sign_for_tls(message);
         signed.map(|it| it.0.into()).map_err(|why| rustls::Error::General(why.to_string()))

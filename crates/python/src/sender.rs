@@ -56,7 +56,8 @@ impl Sender {
     }
 
     fn renew<'py>(&self, py: Python<'py>, expired: Decoded<Batch>) -> Object<'py> {
-        self.library()?.renew(&expired.0).map_err(Problem::from)?.to_python(py)
+        let sender = self.library()?;
+        py.detach(|| sender.renew(&expired.0)).map_err(Problem::from)?.to_python(py)
     }
 
     fn cosign<'py>(&self, py: Python<'py>, batch: Decoded<Batch>) -> Object<'py> {

@@ -10,6 +10,7 @@ use tidewater_client::{Cycle, Paid, Stage};
 use super::Shared;
 use super::reply::{Input, to_the_end, unless_lost};
 use crate::output::{Failure, Format};
+use crate::venue::cycle_file::CycleFile;
 use crate::venue::desk::Open;
 use crate::venue::paid::Standing;
 use crate::venue::receipt::ReceiptFile;
@@ -34,12 +35,12 @@ pub async fn settle(
     open: Open,
     input: Input<Manner>,
 ) -> Result<Response, Failure> {
-    let read = |Manner { net, in_parts, unordered, not_after }, body: Bytes| {
+    let read = |Manner { net, in_parts, unordered, not_after }, body: Bytes| async move {
         let not_after = not_after.as_deref().map(parse_cut_off).transpose();
         let not_after = not_after
             .map_err(|why| Failure::new("bad_request", format!("{why}; write + as %2B")))?;
-        let file = gateway.read_cycle(&body)?;
-        let (lines, cycle) = (file.item_lines(), file.into_cycle(net)?);
+        let finish = move |file: CycleFile| Ok((file.item_lines(), file.into_cycle(net)?));
+        let (lines, cycle) = gateway.read_cycle(body, finish).await?;
         Ok((lines, Cycle { ordered: !unordered, in_parts, not_after, ..cycle }, net))
     };
     let (lines, cycle, is_netted) = input.read(&open, read).await?;
@@ -79,14 +80,14 @@ pub struct Unfinished {
 }
 
 pub async fn unfinished(gateway: Shared) -> Result<Json<Unfinished>, Failure> {
-    let ids = gateway.payer()?.unfinished().await;
+    let ids = gateway.job_without_id()?.unfinished().await?;
     Ok(Json(Unfinished { unfinished: ids.iter().map(u64::to_string).collect() }))
 }
 
 async fn paid(open: &Open) -> Result<Paid, Failure> {
     let paid = open.in_time(open.venue.paid(open.id)).await?;
     let is_unused = paid.batches.is_empty() && !paid.is_withdrawn && !paid.is_barred;
-    if is_unused && open.venue.stage(open.id).await == Stage::New {
+    if is_unused && open.stage().await? == Stage::New {
         let message = format!(
             "nothing has been paid under the id {}, and this gateway has signed nothing for it. \
              What another has signed may yet commit, so repeat that, or withdraw the id",

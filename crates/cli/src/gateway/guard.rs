@@ -26,6 +26,7 @@ const SHORTEST_TOKEN: usize = 8;
 pub struct Token(String);
 
 impl Token {
+    #[expect(clippy::disallowed_methods, reason = "nothing is being served yet")]
     pub fn load_or_make(path: &Path) -> Result<Self, Failure> {
         if !path.exists() {
             make(path).map_err(|why| unwritable(path, why))?;
@@ -53,6 +54,7 @@ impl Token {
 }
 
 /// Whoever can write the file chooses the token. The open file is judged, and not its name.
+#[expect(clippy::disallowed_methods, reason = "nothing is being served yet")]
 fn read_secret(path: &Path) -> io::Result<Vec<u8>> {
     let (mut file, mut bytes) = (fs::File::open(path)?, Vec::new());
     let about = file.metadata()?;
@@ -64,6 +66,7 @@ fn read_secret(path: &Path) -> io::Result<Vec<u8>> {
 }
 
 /// A link never replaces a file, so two gateways that start together end up with the same token.
+#[expect(clippy::disallowed_methods, reason = "nothing is being served yet")]
 fn make(path: &Path) -> io::Result<()> {
     let draft = path.with_added_extension(format!("{:016x}", rand::random::<u64>()));
     let mut file = create_private(&draft)?;

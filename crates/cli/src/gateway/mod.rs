@@ -18,6 +18,7 @@ mod reply;
 mod shelf;
 mod trades;
 
+use std::convert::{Infallible, identity};
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -29,20 +30,21 @@ use axum::extract::{DefaultBodyLimit, State};
 use axum::middleware::{from_extractor, from_fn_with_state};
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
+use bytes::Bytes;
 use tidewater_books::Location;
 use tidewater_client::{Client, Sender, Venue};
 use tidewater_node::start_logging;
 use tidewater_types::api::Identity;
 use tidewater_types::{Chain, Nonce, VenueId};
 use tokio::net::TcpListener;
-use tokio::runtime::Handle;
 
 use self::guard::Token;
 use self::reply::Parameters;
 use crate::chain::Genesis;
 use crate::output::{Failure, Format};
+use crate::threads::compute;
 use crate::venue::cycle_file::CycleFile;
-use crate::venue::desk::load_venue_key;
+use crate::venue::desk::{Open, load_venue_key};
 use crate::venue::directory::Translator;
 
 /// The largest body: 512 bytes for each of the most transactions that a cycle can have.
@@ -92,7 +94,7 @@ struct Gateway {
     venue: Option<Venue>,
     shelf: shelf::Shelf,
     token: Token,
-    directory: Option<Translator>,
+    directory: Option<Arc<Translator>>,
     timeout: Duration,
     statement: events::IdleStatement,
     monitor: monitor::Monitor,
@@ -105,12 +107,21 @@ impl Gateway {
         self.venue.as_ref().ok_or_else(|| Failure::new("read_only", message))
     }
 
-    /// This blocks, so call it within `block_in_place`.
-    fn read_cycle(&self, body: &[u8]) -> Result<CycleFile, Failure> {
+    fn job_without_id(&self) -> Result<Open, Failure> {
+        Ok(Open::new(self.payer()?.clone(), 0, self.timeout))
+    }
+
+    /// Reads a body as a cycle's file, and gives what `finish` makes of that.
+    async fn read_cycle<T: Send + 'static>(
+        &self,
+        mut body: Bytes,
+        finish: impl FnOnce(CycleFile) -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T, Failure> {
         const NAME: &str = "the body";
-        let Some(directory) = &self.directory else { return CycleFile::parse(body, NAME) };
-        let translated = directory.translate(&self.client, body, NAME);
-        CycleFile::parse(&Handle::current().block_on(translated)?, NAME)
+        if let Some(directory) = &self.directory {
+            body = directory.translate(&self.client, (body, NAME), self.timeout).await?.into();
+        }
+        compute(move || finish(CycleFile::parse(&body, NAME)?)).await
     }
 }
 
@@ -119,11 +130,21 @@ type Shared = State<Arc<Gateway>>;
 pub fn run(options: &Options) -> ExitCode {
     start_logging();
     let runtime = tokio::runtime::Runtime::new().map_err(system);
-    let ending = runtime.and_then(|runtime| runtime.block_on(serve(options)));
-    Format { json: false }.finish(ending.map(|()| "stopped"))
+    let failure = runtime.map(|runtime| {
+        let Err(failure) = runtime.block_on(serve(options));
+        runtime.shutdown_background();
+        failure
+    });
+    Format { json: false }.finish(Err::<&str, _>(failure.unwrap_or_else(identity)))
 }
 
-async fn serve(options: &Options) -> Result<(), Failure> {
+/// Ends the process as a kill would. An orderly exit would wait for a disk or an HSM that hangs.
+fn stop() -> ! {
+    _ = writeln!(io::stdout(), "stopped");
+    signal_hook::low_level::exit(0)
+}
+
+async fn serve(options: &Options) -> Result<Infallible, Failure> {
     let chain = options.genesis.load()?;
     let timeout = Duration::from_secs(options.timeout.into());
     let payer = options.journal.as_ref().map(|_| load_venue_key(&options.key, &chain, timeout));
@@ -168,7 +189,7 @@ async fn serve(options: &Options) -> Result<(), Failure> {
     };
     tokio::select! {
         biased;
-        signalled = crate::signals::signalled() => signalled,
+        signalled = crate::signals::signalled() => signalled.map(|()| stop()),
         never = serving => match never {},
     }
 }

@@ -4,7 +4,6 @@ use axum::Json;
 use axum::response::{IntoResponse, Response};
 use schemars::JsonSchema;
 use serde::Serialize;
-use tokio::task::block_in_place;
 
 use super::Shared;
 use super::reply::{Body, to_the_end};
@@ -13,14 +12,14 @@ use crate::venue::desk::Open;
 use crate::venue::reopen::{self, Report};
 
 pub async fn rights(gateway: Shared) -> Result<Json<Report>, Failure> {
-    reopen::show(&Open::new(gateway.payer()?.clone(), 0, gateway.timeout)).await.map(Json)
+    reopen::show(&gateway.job_without_id()?).await.map(Json)
 }
 
 /// Its refusals need not ask about the id, since corrections move no money.
 pub async fn reopen(gateway: Shared, open: Open, Body(body): Body) -> Result<Response, Failure> {
     let corrections = match body.is_empty() {
         true => Vec::new(),
-        false => block_in_place(move || gateway.read_cycle(&body))?.transactions,
+        false => gateway.read_cycle(body, Ok).await?.transactions,
     };
     to_the_end(async move {
         Ok(Json(reopen::reopen(open.restarted(), corrections).await?).into_response())

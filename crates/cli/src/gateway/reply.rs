@@ -17,7 +17,6 @@ use serde::de::DeserializeOwned;
 use tidewater_api::{charset_of, check_headers};
 use tidewater_client::{Class, parse_id};
 use tidewater_types::api::Code;
-use tokio::task::block_in_place;
 
 use super::{Gateway, MAX_BODY_BYTES, system};
 use crate::output::Failure;
@@ -196,13 +195,16 @@ impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequest<S> for Input<T> {
 }
 
 impl<T> Input<T> {
-    /// Makes what `open` will sign. `make` may block.
-    pub async fn read<R>(
+    /// Makes what `open` will sign.
+    pub async fn read<R, F: Future<Output = Result<R, Failure>>>(
         self,
         open: &Open,
-        make: impl FnOnce(T, Bytes) -> Result<R, Failure>,
+        make: impl FnOnce(T, Bytes) -> F,
     ) -> Result<R, Failure> {
-        let made = self.0.and_then(|(parameters, body)| block_in_place(|| make(parameters, body)));
+        let made = match self.0 {
+            Ok((parameters, body)) => make(parameters, body).await,
+            Err(refusal) => Err(refusal),
+        };
         open.prepared(made).await
     }
 }

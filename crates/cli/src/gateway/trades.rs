@@ -50,8 +50,8 @@ pub struct Ending {
 }
 
 pub async fn draft(gateway: Shared, open: Open, input: Input<Offer>) -> Result<Bytes, Failure> {
-    let read = |offer: Offer, body: Bytes| {
-        let transactions = gateway.read_cycle(&body)?.transactions;
+    let read = |offer: Offer, body: Bytes| async move {
+        let transactions = gateway.read_cycle(body, Ok).await?.transactions;
         let cosigners = offer.cosigners.split(',').map(parse_cosigner);
         Ok((transactions, cosigners.collect::<Result<Vec<_>, _>>()?, offer.valid_for))
     };
@@ -69,7 +69,7 @@ pub async fn review(gateway: Shared, Body(body): Body) -> Result<Json<Review>, F
 }
 
 pub async fn sign(open: Open, input: Input<Agreement>) -> Result<Bytes, Failure> {
-    let read = |terms: Agreement, body| {
+    let read = |terms: Agreement, body| async move {
         let draft = decode(&body)?;
         if draft.batch().digest().to_string() != terms.agree {
             let message = "the body is not the draft that you agreed to; review it again";
@@ -88,8 +88,9 @@ pub async fn sign(open: Open, input: Input<Agreement>) -> Result<Bytes, Failure>
 }
 
 pub async fn settle(open: Open, input: Input<Ending>) -> Result<Response, Failure> {
-    let read =
-        |ending, body: Bytes| Ok((ending, (!body.is_empty()).then(|| decode(&body)).transpose()?));
+    let read = |ending, body: Bytes| async move {
+        Ok((ending, (!body.is_empty()).then(|| decode(&body)).transpose()?))
+    };
     let (ending, draft) = input.read(&open, read).await?;
     let open = open.restarted();
     to_the_end(async move {

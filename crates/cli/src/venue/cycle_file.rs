@@ -5,6 +5,7 @@
 
 use std::io::{Read, Write};
 use std::path::Path;
+use std::time::Duration;
 use std::{fmt, fs, io, iter};
 
 use serde::Deserialize;
@@ -80,7 +81,9 @@ impl CycleFile {
         if let Some(path) = directory {
             let translator =
                 Translator::new(path, |why| _ = writeln!(io::stderr(), "warning: {why}"));
-            bytes = signer.connect(async |it| translator.translate(&it, &bytes, &name).await)?;
+            // A command keeps nothing for a repeat, so only each read's own limit may end this.
+            let (file, patience) = ((bytes.into(), &*name), Duration::MAX);
+            bytes = signer.connect(async |it| translator.translate(&it, file, patience).await)?;
         }
         Self::parse(&bytes, &name)
     }

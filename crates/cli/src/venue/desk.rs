@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_client::{
-    Client, Consent, Draft, Error, JournalError, Sender, Settled, Unused, Venue, parse_id,
+    Client, Consent, Draft, Error, JournalError, Sender, Settled, Stage, Unused, Venue, parse_id,
 };
 use tidewater_node::KeyFile;
 use tidewater_types::api::Identity;
 use tidewater_types::{Chain, Height, Nonce, SecretKey, VenueId};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::chain::{Genesis, with_client};
 use crate::output::Failure;
@@ -23,6 +23,9 @@ const BUSY_PAUSE: Duration = Duration::from_millis(50);
 const QUIET_TRIES: u32 = 40;
 /// How long a command that has run out of time waits to learn whether a hold is the cause.
 const HOLDS_WAIT: Duration = Duration::from_secs(2);
+/// The journal is given this long even under a shorter `--timeout`, since it may have much to read.
+const LEAST_DISK_PATIENCE: Duration = Duration::from_secs(20);
+const LOOK_AT_DISK_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Desk {
@@ -233,7 +236,8 @@ impl Open {
     }
 
     async fn refuse(&self, refusal: Failure) -> Failure {
-        match self.venue.check_unused(self.id, &refusal.message).await {
+        let unused = self.unless_disk_hangs(self.venue.check_unused(self.id, &refusal.message));
+        match unused.await.unwrap_or(Ok(Unused::Unproved)) {
             Ok(Unused::Proved) => {
                 let message =
                     format!("{}; nothing was sent, and the id is unused", refusal.message);
@@ -249,10 +253,40 @@ impl Open {
         &self,
         work: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Failure> {
-        if Nonce::is_number(self.id) && self.venue.has_all_receipts(self.id).await? {
-            return Ok(work.await?);
+        if Nonce::is_number(self.id)
+            && self.unless_disk_hangs(self.venue.has_all_receipts(self.id)).await??
+        {
+            return Ok(self.unless_disk_hangs(work).await??);
         }
         self.before_deadline(work).await
+    }
+
+    /// See [`Venue::stage`].
+    pub async fn stage(&self) -> Result<Stage, Failure> {
+        self.unless_disk_hangs(self.venue.stage(self.id)).await
+    }
+
+    /// See [`Venue::unfinished`].
+    pub async fn unfinished(&self) -> Result<Vec<u64>, Failure> {
+        self.unless_disk_hangs(self.venue.unfinished()).await
+    }
+
+    /// Waits for `work` for as long as the journal goes on taking new jobs.
+    async fn unless_disk_hangs<T>(&self, work: impl Future<Output = T>) -> Result<T, Failure> {
+        let patience = self.timeout.max(LEAST_DISK_PATIENCE);
+        let hung = async {
+            while timeout(patience, self.venue.stage(self.id)).await.is_ok() {
+                sleep(LOOK_AT_DISK_EVERY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            done = Box::pin(work) => Ok(done),
+            () = hung => Err(Failure::new("unanswered", format!(
+                "the journal's disk has not answered for {patience:?}. Whatever was sent may still \
+                 commit, so repeat this under the same id"
+            ))),
+        }
     }
 
     /// Names the venues that a cycle may be waiting for.

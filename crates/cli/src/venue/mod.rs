@@ -11,6 +11,7 @@ pub mod ids;
 pub mod mandate;
 pub mod paid;
 pub mod proof;
+#[deny(clippy::disallowed_methods)]
 pub mod proxy;
 pub mod read;
 pub mod receipt;

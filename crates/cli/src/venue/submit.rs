@@ -189,7 +189,7 @@ pub async fn settle(
 ) -> Result<Report, Failure> {
     let (venue, id) = (&open.venue, open.id);
     let started = Instant::now();
-    let stage = venue.stage(id).await;
+    let stage = open.stage().await?;
     let settled = open.signed(open.in_time(venue.settle(id, cycle)).await).await?;
     // A receipt that no validator gave as an answer is the journal's, or another signing's.
     let paid_before = |one: &Settled| one.validator.is_none() && one.receipt().is_some();
@@ -236,7 +236,7 @@ pub async fn settle(
         items: settled.iter().map(|one| one.batch.item_count()).sum(),
         is_netted: telling.is_netted,
         nettings: settled.chunk_by(were_joined).count(),
-        unfinished: venue.unfinished().await.iter().map(u64::to_string).collect(),
+        unfinished: open.unfinished().await?.iter().map(u64::to_string).collect(),
     })
 }
 

@@ -1,5 +1,7 @@
 //! The `tidewater` program, as operators and venues run it.
 
+#![allow(clippy::disallowed_methods, reason = "a test may block")]
+
 mod accounts_file;
 mod books;
 mod ceremony;

@@ -1,12 +1,13 @@
 //! Signing and sending as separate steps, for one who keeps batches in a database of their own.
 //!
-//! Nothing here remembers a batch, or signs one again unless it is asked to.
+//! Nothing here remembers a batch, or signs one again unless it is asked to. Signing waits for
+//! the key's device, if it has one, on the caller's own thread.
 
 use std::time::Duration;
 
 use tidewater_types::{Batch, Nonce, Time, Timestamp};
 
-use super::{Course, Sender};
+use super::{Course, Sender, Signatory};
 use crate::{Client, Cycle, Error, Settled};
 
 impl Sender {
@@ -31,7 +32,8 @@ impl Sender {
         let cycle = Cycle { first_nonce: Some(first_nonce), ..cycle };
         let terms =
             self.terms(self.take_nonces(&cycle)?, self.deadline_by_own_clock(cycle.not_after));
-        cycle.cut()?.into_iter().map(|cut| self.sign(&cycle, terms, None, cut)).collect()
+        let signatory = Signatory(self.clone());
+        cycle.cut()?.into_iter().map(|cut| signatory.sign(&cycle, terms, None, cut)).collect()
     }
 
     /// The same batch as [`Sender::sign_cycle`] would sign it now, for one that has expired or is
@@ -44,7 +46,7 @@ impl Sender {
         if chain.last_restart().is_some() && expired.terms().chain != chain.history() {
             return Err(Error::BeforeRestart(expired.terms().first_nonce.cycle()));
         }
-        self.with_deadline(expired, self.deadline_by_own_clock(None))
+        Signatory(self.clone()).with_deadline(expired, self.deadline_by_own_clock(None))
     }
 
     fn deadline_by_own_clock(&self, not_after: Option<Timestamp>) -> Option<Time> {

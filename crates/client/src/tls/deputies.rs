@@ -35,6 +35,7 @@ impl Deputies {
         self.naming(identity, chain, now()).await.map_err(io::Error::other)
     }
 
+    #[expect(clippy::disallowed_methods, reason = "all dials share one job")]
     fn naming(&self, identity: &Identity, chain: &Arc<Chain>, now: Timestamp) -> Naming {
         let mut last = self.0.lock().expect("no panic under the lock");
         last.take_if(|(named_at, naming)| {

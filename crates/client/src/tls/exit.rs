@@ -9,7 +9,6 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::Once;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::task::Poll;
@@ -23,9 +22,12 @@ static IS_EXITING: AtomicBool = AtomicBool::new(false);
 
 /// Runs a handshake, which never ends if the process begins to exit.
 pub(super) async fn unless_exiting<T>(handshake: impl Future<Output = T>) -> T {
-    static HOOK: Once = Once::new();
-    // SAFETY: the hook touches only atomics and the clock, and never unwinds.
-    HOOK.call_once(|| _ = unsafe { libc::atexit(stop_handshakes) });
+    // A `Once` that a fork found running would never end in the child.
+    static HAS_HOOK: AtomicBool = AtomicBool::new(false);
+    if !HAS_HOOK.swap(true, SeqCst) {
+        // SAFETY: the hook touches only atomics and the clock, and never unwinds.
+        unsafe { libc::atexit(stop_handshakes) };
+    }
     let mut handshake = pin!(handshake);
     poll_fn(|context| {
         POLLING.fetch_add(1, SeqCst);
@@ -37,6 +39,7 @@ pub(super) async fn unless_exiting<T>(handshake: impl Future<Output = T>) -> T {
     .await
 }
 
+#[expect(clippy::disallowed_methods, reason = "the process is exiting")]
 extern "C" fn stop_handshakes() {
     IS_EXITING.store(true, SeqCst);
     let began = Instant::now();

@@ -143,8 +143,8 @@ impl Venue {
         let terms = BatchTerms { after: Some(*Nonce::all_of(first).start()), ..terms };
         let (cuts, digest) = cycle.cut_for_id()?;
         let part = Some(cycle.part(digest, &cuts[0]));
-        let batch =
-            sender.in_turn(|| sender.sign_batch(terms, part, &[], &cycle.transactions)).await?;
+        let lines = cycle.transactions.clone();
+        let batch = sender.in_turn(move |it| it.sign_batch(terms, part, &[], &lines)).await?;
         if recorded.committed_batches.is_empty() {
             self.record_signed(second, vec![batch.clone()]).await?;
         }

@@ -131,9 +131,9 @@ impl Venue {
             sender.check_own_clock(deadline, valid_for)?;
             let terms = sender.terms(*Nonce::all_of(id).start(), Some(deadline));
             let part = Some(Part { numbers, ..trade.part(NO_CYCLE, &cuts[0]) });
-            let batch = sender
-                .in_turn(|| sender.sign_batch(terms, part, &trade.cosigners, &trade.transactions))
-                .await?;
+            let (others, lines) = (trade.cosigners.clone(), trade.transactions.clone());
+            let batch =
+                sender.in_turn(move |it| it.sign_batch(terms, part, &others, &lines)).await?;
             Box::pin(self.check_repeat(id, &batch, &recorded)).await?;
             self.record_signed(id, vec![batch.clone()]).await?;
             Draft::dated(batch, read)
@@ -160,12 +160,9 @@ impl Venue {
         check_id(id)?;
         let chain = self.client().chain();
         draft.verify(chain)?;
-        let batch = self
-            .0
-            .sender
-            .in_turn(|| self.0.sender.cosign(draft.batch()))
-            .await?
-            .ok_or(DraftError::NotAsked(self.id()))?;
+        let theirs = draft.batch().clone();
+        let batch = self.0.sender.in_turn(move |it| it.cosign(&theirs)).await?;
+        let batch = batch.ok_or(DraftError::NotAsked(self.id()))?;
         if draft.id_of(self.id()) != Some(id) {
             return Err(DraftError::OtherId(id).into());
         }

@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use super::Venue;
 use super::cycles::digest_of;
 use crate::cycle::MOST_ENVELOPE_BYTES;
-use crate::sender::missing;
+use crate::sender::{Signatory, missing};
 use crate::{Cycle, Error, Settled};
 
 /// The bytes that a slice's trades may take, whoever signs it. Its tag and their count take five.
@@ -155,7 +155,7 @@ impl Venue {
                     return Err(Error::Stranded(first));
                 }
                 Ok(_) | Err(Error::NotHeld) => {
-                    return self.0.sender.in_turn(|| self.with_rest_of(&net, batches, used)).await;
+                    return self.with_rest_of(&net, batches, used).await;
                 }
                 Err(_) => {}
             }
@@ -163,7 +163,7 @@ impl Venue {
     }
 
     /// Signs the unpaid slices of `net` again: as one net if they are consecutive, or else apart.
-    fn with_rest_of(
+    async fn with_rest_of(
         &self,
         net: &RangeInclusive<Nonce>,
         batches: &[Batch],
@@ -172,14 +172,18 @@ impl Venue {
         let nonces = batches.iter().map(|batch| batch.terms().first_nonce);
         let rest = Vec::from_iter(nonces.filter(|it| net.contains(it) && !used.contains(*it)));
         let is_one = rest.len() > 1 && rest.is_sorted_by(|&below, &above| below + 1 == above);
-        let sign = |batch: &Batch| match rest.binary_search(&batch.terms().first_nonce) {
-            Ok(index) => {
-                let slice = Slice { index: index as u8, count: rest.len() as u8 };
-                self.0.sender.with_slice(batch, is_one.then_some(slice))
-            }
-            Err(_) => Ok(batch.clone()),
+        let batches = batches.to_vec();
+        let sign_all = move |signatory: &Signatory| {
+            let sign = |batch: Batch| match rest.binary_search(&batch.terms().first_nonce) {
+                Ok(index) => {
+                    let slice = Slice { index: index as u8, count: rest.len() as u8 };
+                    signatory.with_slice(&batch, is_one.then_some(slice))
+                }
+                Err(_) => Ok(batch),
+            };
+            batches.into_iter().map(sign).collect()
         };
-        batches.iter().map(sign).collect()
+        self.0.sender.in_turn(sign_all).await
     }
 }
 

@@ -15,6 +15,7 @@ impl Venue {
     }
 
     /// Fails unless the key's device signs.
+    #[expect(clippy::disallowed_methods, reason = "a trial must not wait behind a burst")]
     pub async fn try_key(&self) -> Result<(), Error> {
         let key = self.0.sender.key().clone();
         let signed = tokio::task::spawn_blocking(move || key.sign_for_tls(TRIAL)).await;

@@ -110,10 +110,12 @@ impl Venue {
         let altered = self.strike_out(id, &batches, recorded).await?;
         let alters_a_slice = altered.iter().any(|(place, _)| batches[*place].slice().is_some());
         for (place, lines) in altered {
-            batches[place] = match self.0.sender.with_lines(&batches[place], &lines) {
-                Err(Error::BadBatch(BatchError::Oversized(_))) => Err(Error::BeforeRestart(id)),
-                signed => signed,
-            }?;
+            let old = batches[place].clone();
+            batches[place] =
+                match self.0.sender.in_turn(move |it| it.with_lines(&old, &lines)).await {
+                    Err(Error::BadBatch(BatchError::Oversized(_))) => Err(Error::BeforeRestart(id)),
+                    signed => signed,
+                }?;
         }
         // A line that is struck out may be longer than it was.
         if alters_a_slice {

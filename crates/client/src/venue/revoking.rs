@@ -24,7 +24,7 @@ impl Venue {
             } else if !leaf.barred.would_grow(id..=id) {
                 return Err(Error::TooManyBars);
             }
-            let (batch, course) = (self.revocation(id, &leaf.used)?, Course::default());
+            let (batch, course) = (self.revocation(id, &leaf.used).await?, Course::default());
             tokio::select! {
                 ended = self.client().deliver_all(slice::from_ref(&batch), &course) => match ended {
                     Ok(_) | Err(Error::NotHeld | Error::Suspended(_)) => {}
@@ -61,7 +61,7 @@ impl Venue {
         Ok(())
     }
 
-    fn revocation(&self, id: u64, used: &UsedNonces) -> Result<Batch, Error> {
+    async fn revocation(&self, id: u64, used: &UsedNonces) -> Result<Batch, Error> {
         // No validator carries a batch whose nonce is used.
         let top = used.runs().next_back().filter(|run| run.contains(&Nonce(u64::MAX)));
         let nonce = top.map_or(Some(u64::MAX), |run| run.start().0.checked_sub(1));
@@ -70,6 +70,7 @@ impl Venue {
         cycle.0[..6].copy_from_slice(&id.to_be_bytes()[2..]);
         let terms = BatchTerms { after: Some(nonce), ..self.0.sender.terms(nonce, None) };
         let part = Some(Part { cycle, spare: 0, numbers: Vec::new() });
-        self.0.sender.sign_batch(terms, part, &[], &[Transaction::Noop {}.into()])
+        let noop = [Transaction::Noop {}.into()];
+        self.0.sender.in_turn(move |it| it.sign_batch(terms, part, &[], &noop)).await
     }
 }

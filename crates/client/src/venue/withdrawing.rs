@@ -17,7 +17,7 @@ use super::cycles::digest_of;
 use super::{Paid, Venue};
 use crate::id::check_id;
 use crate::journal::{CommittedBatch, Recorded, Stage};
-use crate::sender::Course;
+use crate::sender::{Course, Signatory};
 use crate::{Error, Settled};
 
 /// The most ids that one call closes: 256 batches' worth.
@@ -220,11 +220,11 @@ impl Venue {
         holes: Vec<Hole>,
     ) -> Result<Vec<Batch>, Error> {
         let (sender, id) = (&self.0.sender, holes[0].0.start().cycle());
-        let sign = |(nonces, cycle): Hole| {
+        let sign = |signatory: &Signatory, (nonces, cycle): Hole| {
             let spare = nonces.end().since(*nonces.start());
-            let (terms, numbers) = (sender.terms(*nonces.start(), None), Vec::new());
+            let (terms, numbers) = (signatory.terms(*nonces.start(), None), Vec::new());
             let part = Some(Part { cycle, spare, numbers });
-            sender.sign_batch(terms, part, &[], &[Transaction::Noop {}.into()])
+            signatory.sign_batch(terms, part, &[], &[Transaction::Noop {}.into()])
         };
         let leaf = &read.proof.leaf;
         // A bar names no cycle, even if one has begun.
@@ -236,8 +236,8 @@ impl Venue {
             )
         };
         let holes = Vec::from_iter(holes.into_iter().filter(fits).take(FILLED_TOGETHER));
-        let sign_all = || holes.into_iter().map(sign).collect::<Result<Vec<_>, _>>();
-        let batches = sender.in_turn(sign_all).await?;
+        let sign_all = move |it: &Signatory| holes.into_iter().map(|hole| sign(it, hole)).collect();
+        let batches: Vec<_> = sender.in_turn(sign_all).await?;
         if batches.is_empty() {
             return Err(Error::TooManyRuns(id));
         }

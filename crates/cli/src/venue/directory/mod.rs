@@ -6,6 +6,8 @@
 mod labels;
 mod rows;
 mod translate;
+#[deny(clippy::disallowed_methods)]
+mod translator;
 
 use std::collections::{BTreeMap, HashMap};
 use std::fs;
@@ -17,7 +19,7 @@ use tidewater_types::{AccountId, Asset};
 
 use self::labels::check_label;
 use self::rows::{Found, Row};
-pub use self::translate::Translator;
+pub use self::translator::Translator;
 use crate::output::Failure;
 
 /// What is wrong with a row, with its line's number.

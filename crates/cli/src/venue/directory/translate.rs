@@ -6,13 +6,10 @@
 //! each is asked for once.
 
 use std::collections::BTreeSet;
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 
 use serde_json::Value;
-use tidewater_client::Client;
-use tidewater_types::{AccountId, Asset, Epoch};
+use tidewater_types::{AccountId, Asset};
 
 use super::labels::{Objections, check_label, is_isin};
 use super::{Directory, Refusal};
@@ -26,36 +23,20 @@ const AMOUNT_KEYS: [&str; 2] = ["amount", "keep"];
 const AMBIGUOUS_KEEP: &str = "\"from\" is a number and \"to\" a name, so \"keep\" could be in smallest \
                               or in whole units; write both accounts as numbers, or \"from\" as a name";
 
-/// How many bad rows are listed each time that the file changes.
-const MOST_WARNINGS: usize = 20;
-
-/// A directory's file, and what the chain has proved of its accounts.
-pub struct Translator {
-    path: PathBuf,
-    warn: fn(&str),
-    last: Mutex<Option<Arc<Known>>>,
-}
-
-/// A file's inode, its length, and when it last changed.
-type Version = (u64, u64, i64, i64);
-
+/// A directory, and what the chain has proved of its accounts.
 pub(super) struct Known {
-    /// Parsing 333,000 rows takes about half a second, so that is done only when this changes.
-    version: Option<Version>,
-    directory: Result<Arc<Directory>, Failure>,
-    /// A hand-over may give up the opening of an account, whose number is then opened again.
-    epoch: Epoch,
-    assets: Arc<Assets>,
+    pub directory: Result<Arc<Directory>, Failure>,
+    pub assets: Arc<Assets>,
     /// Whether the assets of [`Directory::witnesses`] have been asked for.
-    has_witnesses: bool,
+    pub has_witnesses: bool,
     objections: Objections,
 }
 
 /// What a translation needs to have proved.
 #[derive(Default)]
 pub(super) struct Wanted {
-    accounts: BTreeSet<AccountId>,
-    witnesses: bool,
+    pub accounts: BTreeSet<AccountId>,
+    pub witnesses: bool,
 }
 
 /// One pass over a file.
@@ -70,92 +51,13 @@ pub(super) struct Pass<'a> {
 /// A name on a line, and its account.
 type Named = (String, AccountId);
 
-impl Translator {
-    /// `warn` is told of each bad row, once for each version of the file.
-    pub fn new(path: &Path, warn: fn(&str)) -> Self {
-        Self { path: path.into(), warn, last: Mutex::default() }
-    }
-
-    /// Reads the file if it has changed, and fails if none of its names can be used.
-    pub fn refresh(&self, client: &Client) -> Result<Arc<Directory>, Failure> {
-        self.current(client).directory.clone()
-    }
-
-    /// The cycle's file `bytes`, with numbers for its names and smallest units for their amounts.
-    pub async fn translate(
-        &self,
-        client: &Client,
-        bytes: &[u8],
-        name: &str,
-    ) -> Result<Vec<u8>, Failure> {
-        // This asks nobody while the client's lease on its epoch holds.
-        client.follow_epochs().await?;
-        let (text, ..) = encoding_rs::UTF_8.decode(bytes);
-        let (known, is_confined) = (self.current(client), client.confined_to().is_some());
-        let mut first = Pass { known: &known, is_confined, wanted: Some(Wanted::default()) };
-        let translated = first.translate_lines(&text, name)?;
-        let wanted = first.wanted.expect("it was given one");
-        if wanted.accounts.is_empty() && !wanted.witnesses {
-            return Ok(translated);
-        }
-        let mut assets = Assets::clone(&known.assets);
-        let directory = known.directory.clone()?;
-        let witnesses = if wanted.witnesses { directory.witnesses() } else { BTreeSet::new() };
-        assets.learn_all(client, &wanted.accounts, &witnesses).await?;
-        let learnt = Known {
-            version: known.version,
-            epoch: known.epoch,
-            has_witnesses: known.has_witnesses || wanted.witnesses,
-            ..Known::new(Ok(directory), assets.into())
-        };
-        let learnt = self.keep(&mut self.last(), learnt);
-        Pass { known: &learnt, is_confined, wanted: None }.translate_lines(&text, name)
-    }
-
-    fn last(&self) -> MutexGuard<'_, Option<Arc<Known>>> {
-        self.last.lock().expect("no panic under the lock")
-    }
-
-    fn current(&self, client: &Client) -> Arc<Known> {
-        let mut last = self.last();
-        let file = self.path.metadata().ok();
-        let version = file.map(|it| (it.ino(), it.len(), it.ctime(), it.ctime_nsec()));
-        let epoch = client.chain().latest().epoch();
-        let assets = match last.as_ref().filter(|known| known.epoch == epoch) {
-            Some(known) if known.version == version => return known.clone(),
-            Some(known) => known.assets.clone(),
-            None => Assets::new(client.chain()).into(),
-        };
-        let directory = Directory::read(&self.path).map(Arc::new);
-        self.keep(&mut last, Known { version, epoch, ..Known::new(directory, assets) })
-    }
-
-    /// Keeps `known`, and warns of the flaws that are news.
-    fn keep(&self, last: &mut Option<Arc<Known>>, known: Known) -> Arc<Known> {
-        let same_file = last.as_deref().filter(|it| it.version == known.version);
-        let told = BTreeSet::from_iter(same_file.into_iter().flat_map(Known::flaws));
-        let news = Vec::from_iter(known.flaws().filter(|it| !told.contains(it)));
-        let file = self.path.display();
-        for flaw in news.iter().take(MOST_WARNINGS) {
-            (self.warn)(&format!("{file}: {flaw}. A cycle that uses a name of that is refused"));
-        }
-        if news.len() > MOST_WARNINGS {
-            (self.warn)(&format!("{file}: {} more rows are bad", news.len() - MOST_WARNINGS));
-        }
-        if let (Err(failure), None) = (&known.directory, same_file) {
-            (self.warn)(&format!("{}. A cycle that uses any name is refused", failure.message));
-        }
-        last.insert(known.into()).clone()
-    }
-}
-
 impl Known {
     pub(super) fn new(directory: Result<Arc<Directory>, Failure>, assets: Arc<Assets>) -> Self {
         let objections = directory.as_ref().map(|it| it.objections(&assets)).unwrap_or_default();
-        Self { version: None, directory, epoch: Epoch(0), assets, has_witnesses: false, objections }
+        Self { directory, assets, has_witnesses: false, objections }
     }
 
-    fn flaws(&self) -> impl Iterator<Item = &str> {
+    pub(super) fn flaws(&self) -> impl Iterator<Item = &str> {
         let own = self.directory.iter().flat_map(|it| &it.flaws).map(|it| &**it);
         own.chain(self.objections.flaws.iter().map(String::as_str))
     }
