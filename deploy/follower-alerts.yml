@@ -9,7 +9,8 @@ groups:
         annotations: { summary: It has stopped or keeps stopping. Its last log line says why., runbook: deploying.md#alerts }
 
       - alert: FollowerBehind
-        expr: time() - tidewater_follower_height_timestamp_seconds > 600
+        # A range outlasts a restart. A failed scrape would end the bare series, and so the wait.
+        expr: time() - max_over_time(tidewater_follower_height_timestamp_seconds[10m]) > 600
         for: 5m
         labels: { severity: page }
         annotations: { summary: Validators may prune heights before it has them., runbook: deploying.md#alerts }

@@ -16,3 +16,18 @@ tests:
           - { labels: '{alertname="FollowerDown", instance="looping"}', value: 1 }
           - { labels: '{alertname="FollowerBehind", instance="stuck"}', value: 1 }
           - { labels: '{alertname="ReadKeyExpires", instance="old"}', value: 1 }
+
+  # It fails each minute and is back at once, so one scrape in four finds nothing.
+  - interval: 1m
+    input_series:
+      - series: 'up{job="tidewater-follower", instance="timing out"}'
+        values: 1 1 1 0 1 1 1 0 1 1 1 0 1 1 1 0 1 1 1 0 1
+      - series: 'tidewater_follower_height_timestamp_seconds{instance="timing out"}'
+        values: 1 1 1 stale 0 0 0 stale 0 0 0 stale 0 0 0 stale 0 0 0 stale 0
+      - series: 'tidewater_follower_height_timestamp_seconds{instance="just restarted"}'
+        values: 0+60x13 stale 0 0 0 0 0 1200
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 19m
+        exp_samples:
+          - { labels: '{alertname="FollowerBehind", instance="timing out"}', value: 1 }
