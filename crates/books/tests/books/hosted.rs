@@ -141,6 +141,6 @@ fn postgresql_in_latin1_gets_no_new_books_and_old_ones_go_on_or_can_be_moved() {
     sql(&server.url(), &format!("{relabel} WHERE datname = 'old'"));
     history.enter_all(&old, SETTINGS);
     server.run("sh".as_ref(), ["-c", &format!("pg_dump '{old}' | psql '{new}'")]);
-    history.enter_all(&new, SETTINGS);
+    assert_eq!(history.keeper(&new, SETTINGS).unwrap().height(), Height(10));
     crate::databases::assert_same_rows(&old, &new);
 }
