@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from disasters import Disaster
 from harbour import Harbour
 
 
@@ -21,3 +22,10 @@ def chain(empty: Harbour) -> Harbour:
     empty.found_from()
     empty.start()
     return empty
+
+
+@pytest.fixture
+def disaster(tmp_path: Path) -> Iterator[Disaster]:
+    with closing(Disaster(tmp_path, Path(os.environ["PROGRAMS"], "tidewater"))) as chain:
+        chain.start()
+        yield chain

@@ -146,6 +146,11 @@ impl Reader {
         self.next
     }
 
+    /// Passes over the heights below this one.
+    pub fn skip_to(&mut self, height: Height) {
+        self.next = self.next.max(height);
+    }
+
     /// The next height, which must be whole.
     pub fn next(&mut self) -> Result<Option<HeightRecord>, Failure> {
         match self.next_seen()? {
@@ -243,6 +248,9 @@ pub struct Writer {
     opened_at: Option<Arc<CertifiedHeader>>,
     /// Whose views the folder holds, if its last height is one.
     viewer: Option<VenueId>,
+    /// Whether views may follow whole heights.
+    may_turn_to_views: bool,
+    chain: Arc<Chain>,
     draft: Option<PartialFile>,
 }
 
@@ -255,7 +263,12 @@ struct PartialFile {
 
 impl Writer {
     /// Goes on after the folder's last height. An empty one starts at `first`.
-    pub fn open(folder: &Path, chain: &Arc<Chain>, first: Height) -> Result<Self, Failure> {
+    pub fn open(
+        folder: &Path,
+        chain: &Arc<Chain>,
+        first: Height,
+        may_turn_to_views: bool,
+    ) -> Result<Self, Failure> {
         let lock = create_folder(folder, 0o700).and_then(|()| folders_lock(folder));
         let _lock = lock.map_err(|error| cannot_write(folder, error))?;
         if _lock.try_lock().is_err() {
@@ -271,7 +284,17 @@ impl Writer {
         let opened_at = newest.map(|last| last.certified().clone());
         let previous = opened_at.as_ref().map(|last| last.header.digest());
         let next = last.map_or(first, |last| last + 1);
-        Ok(Self { folder: folder.into(), _lock, next, previous, opened_at, viewer, draft: None })
+        Ok(Self {
+            folder: folder.into(),
+            _lock,
+            next,
+            previous,
+            opened_at,
+            viewer,
+            may_turn_to_views,
+            chain: chain.clone(),
+            draft: None,
+        })
     }
 
     /// The height that it needs next.
@@ -282,6 +305,37 @@ impl Writer {
     /// Whether it has no height at all.
     pub fn is_empty(&self) -> bool {
         self.previous.is_none()
+    }
+
+    /// Refuses a next height that is of another kind than the last: whole, or one venue's view.
+    fn check_change_of_kind(&self) -> Result<(), Failure> {
+        let (folder, next) = (self.folder.display(), self.next);
+        let message = match self.viewer {
+            _ if self.is_empty() => return Ok(()),
+            None if self.may_turn_to_views => return Ok(()),
+            None => format!(
+                "{folder} holds whole heights, and from height {next} on this key reads only its \
+                 venue's views. Go on with an auditor's key. If you want the views, pass `--views`, \
+                 and the folder can be neither audited nor restored beyond here"
+            ),
+            Some(venue) => format!(
+                "{folder} holds venue {venue}'s views; go on with that venue's key. To go on with \
+                 another, remove {} and every later file",
+                self.first_file_of_views()?.display()
+            ),
+        };
+        Err(Failure::new("bad_history", message))
+    }
+
+    /// The first of the files of views with which the folder ends. No file holds both kinds.
+    fn first_file_of_views(&self) -> Result<PathBuf, Failure> {
+        let is_whole = |file: &Listed| {
+            let reader = Reader::open(&self.folder, self.chain.clone(), Some(file.first));
+            matches!(reader.and_then(|mut it| it.next_seen()), Ok(Some(Seen::Whole(_))))
+        };
+        let files = list_kept(&self.folder, &self.chain)?;
+        let first = files.get(files.partition_point(is_whole));
+        Ok(first.map_or_else(|| self.folder.join(UNFINISHED), |it| it.path.clone()))
     }
 
     /// Returns how much the file now holds.
@@ -342,12 +396,9 @@ impl Sink for Writer {
 
     fn take(&mut self, record: &Seen, _: Timestamp) -> Result<(), Failure> {
         assert_eq!(record.height(), self.next, "heights come in order");
-        if let Some(venue) = self.viewer.filter(|&venue| Some(venue) != record.venue()) {
-            let problem = format!("{} holds venue {venue}'s views", self.folder.display());
-            return Err(Failure::new(
-                "bad_history",
-                format!("{problem}; go on with that venue's key"),
-            ));
+        if self.viewer != record.venue() {
+            self.commit()?;
+            self.check_change_of_kind()?;
         }
         if self.previous.is_some_and(|previous| previous != record.header().previous) {
             let problem = "does not follow the last that was exported; the chain has two histories";
@@ -358,6 +409,7 @@ impl Sink for Writer {
         }
         let bytes = self.append(record).map_err(|error| cannot_write(&self.folder, error))?;
         (self.next, self.previous) = (self.next + 1, Some(record.header().digest()));
+        self.viewer = record.venue();
         if bytes >= FILE_BYTES { self.commit() } else { Ok(()) }
     }
 

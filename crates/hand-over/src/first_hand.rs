@@ -30,12 +30,15 @@ pub enum Attempt {
     Named(String),
     /// Its folder is on this machine, and still has its token.
     OnThisMachine,
+    /// The signer's own command has made it, and has held its folder's lock since.
+    JustMade,
 }
 
 impl Attempt {
     fn has(&self, report: &Report) -> bool {
         match self {
             Self::Named(name) => report.attempt.as_ref() == Some(name),
+            Self::JustMade => true,
             Self::OnThisMachine => {
                 report.folder.as_deref().and_then(token_in) == Some(report.token)
             }
@@ -80,17 +83,17 @@ impl FirstHand {
     }
 
     /// Takes one report, unless it is left from another epoch.
-    pub fn add(&mut self, report: Report) -> Result<(), Refusal> {
-        if report.previous != self.chain.epoch_id() {
+    pub fn add(&mut self, report: &Report) -> Result<(), Refusal> {
+        if !report.is_for(&self.chain) {
             return Ok(());
         }
-        let (validator, is_current) = (report.validator, self.attempt.has(&report));
-        let heard = Heard::of(&report, is_current, &self.chain, &mut self.shared);
-        if !heard.said.is_signed(&self.chain, report.token) {
+        let (validator, is_current) = (report.validator, self.attempt.has(report));
+        let heard = Heard::of(report, is_current, &self.chain, &mut self.shared);
+        if heard.has_seat && !heard.said.is_signed(&self.chain, report.token) {
             return Err(Refusal::BadReport { validator, problem: "is not signed by it".into() });
         }
         self.pool.add_reported(validator, [&report.heights, &report.stranded], &self.chain)?;
-        self.sides.add_reported(&report, &self.chain);
+        self.sides.add_reported(report, &self.chain);
         let place = self.reports.len();
         self.beyond.extend(report.stranded.last().map(|it| (place, *it)));
         if let Some((certified, proof)) = &report.council
@@ -106,7 +109,7 @@ impl FirstHand {
         let highest =
             report.passes_to.iter().filter(|it| it.verify_unanchored(&self.chain).is_ok());
         self.beyond.extend(highest.map(|it| (place, it.header)));
-        if is_current {
+        if heard.is_current {
             self.heard.insert(validator);
         }
         self.reports.push(heard);

@@ -57,5 +57,5 @@ pub use refusal::Refusal;
 pub use report::Report;
 pub use room::Room;
 pub use snapshot::Snapshot;
-pub use stopped_validator::{Applied, Consent, Progress, StoppedValidator};
+pub use stopped_validator::{Applied, Consent, Progress, Reporting, StoppedValidator};
 pub use testimony::Testimony;

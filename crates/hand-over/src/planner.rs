@@ -12,8 +12,9 @@ use bytes::Bytes;
 use tidewater_types::state::{CouncilProof, CouncilState};
 use tidewater_types::{
     CertifiedHeader, Chain, Digest, Header, Height, Order, Plan, ProofError, ValidatorId,
+    ValidatorSet, Wire,
 };
-use tidewater_validator::{Closing, Execution, UnloggedGraph, UnloggedHeight};
+use tidewater_validator::{Closing, Execution, Hinted, UnloggedGraph, UnloggedHeight};
 
 use crate::ending::plan_at;
 use crate::equivocations::thinned;
@@ -31,6 +32,10 @@ pub struct Planner {
     wanted: Option<Height>,
     gives_up: bool,
     reported: BTreeMap<ValidatorId, Reported>,
+    /// The folders that have no seat. They give heights and states, and sign nothing.
+    unseated: Vec<(ValidatorId, Reported)>,
+    /// The highest last height of those that retired keys could have forged.
+    unanchored: Option<(Height, ValidatorId)>,
     /// Only a plan that gives heights up needs what they have signed.
     heard: Vec<Heard>,
     /// With a wanted height, the first reported header at or below it, which names a fork's side.
@@ -82,6 +87,8 @@ impl Planner {
             wanted: height,
             gives_up,
             reported: BTreeMap::new(),
+            unseated: Vec::new(),
+            unanchored: None,
             heard: Vec::new(),
             chosen: None,
             heights: Heights::default(),
@@ -99,28 +106,18 @@ impl Planner {
 
     /// Takes one validator's report.
     pub fn add(&mut self, report: Report) -> Result<(), Refusal> {
+        let has_seat = report.has_seat_in(&self.chain);
+        self.check(&report, has_seat)?;
+        if !has_seat && let Some(last) = report.heights.last().filter(|it| self.may_be_forged(it)) {
+            self.unanchored = self.unanchored.max(Some((last.height, report.validator)));
+            return Ok(());
+        }
         let heard = self.gives_up.then(|| Heard::of(&report, true, &self.chain, &mut self.shared));
         if self.gives_up {
             self.sides.add_reported(&report, &self.chain);
         }
         let Report { validator, token, heights, landmarks, mut remains, unlogged, .. } = report;
         let bad = |problem: &str| Refusal::BadReport { validator, problem: problem.into() };
-        if report.previous != self.chain.epoch_id() || self.chain.seat_of(validator).is_none() {
-            return Err(bad(
-                "is of another chain or epoch; check the genesis and the epochs file. If its \
-                 validator knows a later epoch, all must first `apply` its epochs file",
-            ));
-        } else if self.reported.contains_key(&validator) {
-            return Err(bad("is given twice; give only its latest"));
-        } else if self.gives_up && report.signature.is_none() {
-            return Err(bad("is not signed; have it made again with the new program"));
-        } else if landmarks.all().len() > Landmarks::MOST {
-            return Err(bad("is false: it has more landmarks than any folder gives"));
-        } else if !report.drained && !self.gives_up {
-            let problem = report.problem.unwrap_or_default().escape_debug().to_string();
-            return Err(Refusal::NotDrained { validator, problem });
-        }
-
         let highest = report.council.iter().map(|(it, _)| &it.header).chain(heights.last());
         let highest = highest.map(|it| it.height).max().unwrap_or_default();
         let at_wanted = self.wanted.and_then(|at| heights.get(at)).map(|it| *it.header());
@@ -156,7 +153,10 @@ impl Planner {
             let place = state.place_in(&heights).zip(self.wanted);
             place.is_some_and(|(at, wanted)| heights.all()[at].height() > wanted)
         };
-        if let Some(state) = report.state.filter(|it| self.gives_up && !is_too_high(it)) {
+        // One who has left may be of a side that was given up since.
+        let is_lost = !has_seat && last.is_some_and(|it| self.chain.has_lost(&it));
+        if let Some(state) = report.state.filter(|it| self.gives_up && !is_too_high(it) && !is_lost)
+        {
             self.add_state(state, &heights)
                 .ok_or_else(|| bad("is false: its state is not certified"))?;
         }
@@ -172,21 +172,80 @@ impl Planner {
         self.heard.extend(heard);
         let is_spaced = landmarks.are_spaced_for(heights.last());
         let landmarks = if is_spaced { landmarks } else { Landmarks::default() };
-        self.reported.insert(
-            validator,
-            Reported {
-                token,
-                council: report.council.map(|(_, proof)| proof),
-                rooms: report.rooms,
-                last,
-                passes_wanted,
-                starts,
-                landmarks,
-                remains,
-                unlogged,
-            },
-        );
+        let reported = Reported {
+            token,
+            council: report.council.map(|(_, proof)| proof),
+            rooms: report.rooms,
+            last,
+            passes_wanted,
+            starts,
+            landmarks,
+            remains,
+            unlogged,
+        };
+        if has_seat {
+            self.reported.insert(validator, reported);
+        } else {
+            self.unseated.push((validator, reported));
+        }
         Ok(())
+    }
+
+    /// Refuses a report that cannot serve this plan, whatever heights it has.
+    fn check(&self, report: &Report, has_seat: bool) -> Result<(), Refusal> {
+        let validator = report.validator;
+        let bad = |problem: &str| Err(Refusal::BadReport { validator, problem: problem.into() });
+        if !report.is_for(&self.chain) {
+            bad("is of another chain or epoch; check the genesis and the epochs file. If its \
+                 validator knows a later epoch, all must first `apply` its epochs file")
+        } else if report.landmarks.all().len() > Landmarks::MOST {
+            bad("is false: it has more landmarks than any folder gives")
+        } else if !has_seat {
+            Ok(())
+        } else if self.reported.contains_key(&validator) {
+            bad("is given twice; give only its latest")
+        } else if self.gives_up && report.signature.is_none() {
+            bad("is not signed; have it made again with the new program")
+        } else if !report.drained && !self.gives_up {
+            let problem = report.problem.as_deref().unwrap_or_default().escape_debug().to_string();
+            Err(Refusal::NotDrained { validator, problem })
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Whether only signatures show `header`, and retired keys could have made those. A drafter who
+    /// names a height vouches for the reports that lead to it.
+    fn may_be_forged(&self, header: &Header) -> bool {
+        self.wanted.is_none()
+            && self.chain.has_retired_keys(header.epoch())
+            && self.chain.refuse_unanchored(header).is_err()
+    }
+
+    fn all_reported(&self) -> impl Iterator<Item = (ValidatorId, &Reported)> {
+        let seated = self.reported.iter().map(|(id, it)| (*id, it));
+        seated.chain(self.unseated.iter().map(|(id, it)| (*id, it)))
+    }
+
+    /// Refuses unless the validators that the reporters' graphs show to have been running have
+    /// reported too, or are named as `absent`. As at a cold start, `f / 4` of them may be silent.
+    ///
+    /// Old images look whole and drained, and a quorum of them would sign a plan that claims to
+    /// give nothing up. The signers of any other plan count the reports themselves.
+    pub fn count_awaited(&self, absent: &[ValidatorId]) -> Result<(), Refusal> {
+        let chain = &self.chain;
+        let vertices = self.reported.values().flat_map(|it| &it.remains.vertices);
+        let authors = vertices.filter_map(|it| Some(Hinted::decode(it).ok()?.vertex.author()));
+        let is_a_seat = |seat: &ValidatorId| seat.index() < chain.committee().size();
+        let mut awaited: ValidatorSet =
+            authors.filter(is_a_seat).map(|seat| chain.number_of(seat)).collect();
+        if awaited.is_empty() {
+            awaited = chain.charter().validator_set();
+        }
+        let is_missing = |id: &ValidatorId| !self.reported.contains_key(id) && !absent.contains(id);
+        let missing = Vec::from_iter(awaited.iter().filter(is_missing));
+        let may_be_silent = chain.committee().max_faulty() / 4;
+        if missing.len() > may_be_silent { Err(Refusal::Awaited(missing)) } else { Ok(()) }
     }
 
     /// Keeps a report's state, unless a lower one leads to it. `None` if it is false.
@@ -237,6 +296,11 @@ impl Planner {
         if found < needed {
             return Err(Refusal::TooFew { what: "validators' reports", found, needed });
         }
+        if let Some((height, validator)) = self.unanchored
+            && self.best.is_none_or(|best| best.height < height)
+        {
+            return Err(Refusal::Unanchored { validator, height });
+        }
         let logged = self.best.ok_or(Refusal::NoBase(self.wanted))?;
         self.join_heights(&logged);
         let all_reach = self.reported.iter().try_for_each(|(id, it)| self.reaches(*id, it.last));
@@ -257,7 +321,7 @@ impl Planner {
         let base = *kept.last().unwrap_or(&logged);
         let mut landmarks = Landmarks::default();
         for (_, on_side) in
-            self.reported.iter().filter(|(id, it)| self.reaches(**id, it.last).is_ok())
+            self.all_reported().filter(|(id, it)| self.reaches(*id, it.last).is_ok())
         {
             landmarks.merge(&on_side.landmarks, &self.chain);
         }
@@ -272,8 +336,11 @@ impl Planner {
         if let Some(height) = leaves_out.filter(|_| !self.gives_up) {
             return Err(Refusal::Refuted(height));
         }
-        let mut proofs = executed.iter().chain(self.reported.values().flat_map(|it| &it.council));
-        let proof = proofs.find(|it| self.gives_up && it.verify(base.state).is_ok()).cloned();
+        let shown = self.receipts.iter().map(|it| &it.header);
+        let undoes_receipt = shown.filter(|it| is_left_out(it)).map(|it| it.height).max();
+        let proof = (executed.iter().chain(self.all_reported().flat_map(|(_, it)| &it.council)))
+            .find(|it| self.gives_up && it.verify(base.state).is_ok())
+            .cloned();
         let at_base = (&base, proof.as_ref().map(|it| &*it.state));
         let lost = self.councils.iter().filter(|(header, _)| is_left_out(header));
         let last_decree = lost.map(|(_, council)| council.serial).max();
@@ -322,6 +389,7 @@ impl Planner {
             landmarks,
             orders,
             leaves_out,
+            undoes_receipt,
             receipts,
             testimony: Testimony::of(&heard),
             council: proof,
@@ -394,7 +462,8 @@ impl Planner {
     /// A chosen height is the base. But if it is the last that its side of a fork has logged, it
     /// names that side, whose later payments are then kept.
     fn ends_at_wanted(&self) -> bool {
-        self.reported.values().any(|it| it.passes_wanted && it.last.as_ref() == self.heights.last())
+        let mut all = self.all_reported();
+        all.any(|(_, it)| it.passes_wanted && it.last.as_ref() == self.heights.last())
     }
 
     /// What the graphs order above the logged heights, if the plan goes on from those.

@@ -45,6 +45,10 @@ pub struct Proposal {
     /// consent to its loss.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub drops: Option<Height>,
+    /// The height of the newest receipt that the drafter was shown, and that the plan undoes. A
+    /// signer must consent to that, since an export or a folder with no seat may still hold it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub undoes_receipt: Option<Height>,
     /// Receipts that the plan is meant to keep, and that lie below `heights`. Only a signer whose
     /// log reaches back to one can check it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -81,6 +85,7 @@ impl Proposal {
             orders: Orders::default(),
             leaves_out: None,
             drops: None,
+            undoes_receipt: None,
             receipts: Vec::new(),
             testimony: Testimony::default(),
             fork: Vec::new(),

@@ -38,11 +38,26 @@ pub enum Refusal {
     )]
     Refuted(Height),
     #[error(
-        "this plan would undo payments up to height {height}, which validator {validator}'s folder or \
-         one of the reports shows. Nothing is sealed. To keep them, draft again from new reports of \
-         every validator, with no `--height`. To give them up, pass `--discard-to {height}`"
+        "this plan would undo payments up to height {height}, which validator {validator}'s folder, \
+         a report or a receipt shows. Nothing is sealed. To keep them, draft again with no \
+         `--height`, from new reports of every validator, including any that has left or awaits \
+         its seat. Give one of those reports the exported history, as `--history`. To give them \
+         up, pass `--discard-to {height}`"
     )]
     NeedsConsent { validator: ValidatorId, height: Height },
+    #[error(
+        "validator {validator} has no seat, and only its report has the heights up to {height}. \
+         Keys that have been retired since could have forged those. If you trust its operator, \
+         pass `--height {height}`. Otherwise leave that report out"
+    )]
+    Unanchored { validator: ValidatorId, height: Height },
+    #[error(
+        "validators {ids} gave no report, and were running when the others stopped. If the others' \
+         disks are old images, only they hold the newest receipts. Give their reports too. If they \
+         can give none, pass `--absent {ids}`",
+        ids = listed(.0)
+    )]
+    Awaited(Vec<ValidatorId>),
     #[error(
         "this plan was not drafted from validator {validator}'s latest report, and its folder has \
          gone on to height {height}. Destroy the plan, and begin again with `report`"
@@ -143,9 +158,9 @@ pub enum Refusal {
         "a plan that gives heights up is judged by every validator's report, and none from {ids} is \
          shown to be of this attempt. All must give `report` and `sign` the same new `--attempt NAME`. \
          Get the reports from their own operators, never from the drafter, and give them all as \
-         `--reports`. If they cannot report, pass `--absent {ids}`: a receipt that only they hold is \
+         `--reports`, or give `all` their configs. If they cannot report, pass `--absent {ids}`: a receipt that only they hold is \
          then undone",
-        ids = Vec::from_iter(.0.iter().map(ToString::to_string)).join(",")
+        ids = listed(.0)
     )]
     Unheard(Vec<ValidatorId>),
     #[error(
@@ -193,6 +208,10 @@ pub enum Refusal {
     NoOpening(String),
 }
 
+fn listed(validators: &[ValidatorId]) -> String {
+    Vec::from_iter(validators.iter().map(ToString::to_string)).join(",")
+}
+
 impl Refusal {
     /// A name for the refusal that will not change.
     pub fn code(&self) -> &'static str {
@@ -204,7 +223,8 @@ impl Refusal {
             | Self::Refuted(_)
             | Self::NeedsConsent { .. }
             | Self::Outrun { .. } => "would_give_up",
-            Self::Unheard(_) => "reports_missing",
+            Self::Unheard(_) | Self::Awaited(_) => "reports_missing",
+            Self::Unanchored { .. } => "unanchored",
             Self::BadOrders(_) | Self::LiftsSuspension(_) | Self::DropsSuspension { .. } => {
                 "bad_orders"
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::state::CouncilProof;
-use tidewater_types::{CertifiedHeader, Digest, Height, Signature, ValidatorId};
+use tidewater_types::{CertifiedHeader, Chain, Digest, Epoch, Height, Signature, ValidatorId};
 use tidewater_validator::UnloggedGraph;
 
 use crate::{Heights, Landmarks, Room, Snapshot};
@@ -61,7 +61,25 @@ pub struct Report {
     /// What the upgrade to protocol 12 leaves to the venues whose ids it restricts.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rooms: Vec<Room>,
+    /// Whether it was made without the key of a seat, as by one who has left or is yet to join.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_no_seat: bool,
     /// Binds what it holds to its token: see [`Testimony`](crate::Testimony).
     #[serde(default)]
     pub signature: Option<Signature>,
+}
+
+impl Report {
+    /// Whether it speaks for a seat in the epoch of `chain`. Any other report counts towards no
+    /// quorum, and needs no signature: its heights and its state prove themselves.
+    pub fn has_seat_in(&self, chain: &Chain) -> bool {
+        !self.has_no_seat && chain.seat_of(self.validator).is_some()
+    }
+
+    /// Whether it can serve to end the epoch of `chain`. One who has left knows of no later epoch.
+    pub(crate) fn is_for(&self, chain: &Chain) -> bool {
+        let first = if self.has_seat_in(chain) { chain.epoch().0 } else { 0 };
+        let mut epochs = (first..=chain.epoch().0).filter_map(|it| chain.in_epoch(Epoch(it)));
+        epochs.any(|it| it.epoch_id() == self.previous)
+    }
 }

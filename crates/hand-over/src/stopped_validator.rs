@@ -59,7 +59,23 @@ pub enum Progress {
     Outrun,
 }
 
+/// What an operator asks of a report.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Reporting {
+    /// If the folder goes on from this height, the report's heights end there.
+    pub height: Option<Height>,
+    /// Leaves out a drained folder's state, which only a plan that gives heights up needs.
+    pub is_brief: bool,
+    /// Keeps the folder's token, if that still lasts.
+    pub keeps_token: bool,
+}
+
 impl StoppedValidator<'_> {
+    /// Whether its key has a seat in the latest epoch. If not, it can report and `apply`.
+    pub fn has_seat(&self) -> bool {
+        self.chain().charter().validator_of(&self.key.public()).is_some()
+    }
+
     /// Describes the folder, and gives it a new token from `random`. One that is sealed keeps its
     /// token, so that it is current for whichever of the plans that it signs is picked.
     pub fn report(&self, random: [u8; 32]) -> Result<Report, Refusal> {
@@ -72,24 +88,25 @@ impl StoppedValidator<'_> {
         height: Option<Height>,
         random: [u8; 32],
     ) -> Result<Report, Refusal> {
-        self.describe(height, true, random)
+        self.describe(Reporting { height, ..Reporting::default() }, random)
     }
 
     /// A report without a drained folder's state, which only a plan that gives heights up needs.
     pub fn report_briefly(&self, random: [u8; 32]) -> Result<Report, Refusal> {
-        self.describe(None, false, random)
+        self.describe(Reporting { is_brief: true, ..Reporting::default() }, random)
     }
 
-    fn describe(
-        &self,
-        height: Option<Height>,
-        with_state: bool,
-        random: [u8; 32],
-    ) -> Result<Report, Refusal> {
-        let (folder, chain) = (self.open_for_a_plan()?, self.chain());
+    /// Any of those.
+    pub fn describe(&self, asked: Reporting, random: [u8; 32]) -> Result<Report, Refusal> {
+        let (height, has_seat) = (asked.height, self.has_seat());
+        // A folder with no seat signs nothing, so it need not be converted, and is asked only for
+        // what it holds.
+        let with_state = !asked.is_brief || !has_seat;
+        let folder = if has_seat { self.open_for_a_plan()? } else { self.open()? };
+        let chain = self.chain();
         let stage = Stage::of(&folder).after(Step::Report)?;
         let is_sealed = matches!(stage, Stage::Candidate | Stage::Bound(_));
-        let kept_token = folder.token()?.filter(|_| is_sealed);
+        let kept_token = folder.token()?.filter(|_| is_sealed || asked.keeps_token);
         let end = folder.epoch().and_then(|epoch| chain.end_of(epoch));
         let end = end.map_or(Height(u64::MAX), |end| end.height);
         let (mut at, ..) = self.replay(&folder, end, &Heights::default(), None)?;
@@ -152,6 +169,7 @@ impl StoppedValidator<'_> {
             token: kept_token.map_or_else(|| folder.new_token(random), Ok)?,
             attempt: None,
             folder: None,
+            has_no_seat: !has_seat,
             signature: None,
         };
         Ok(report.signed(&chain, &self.key))
@@ -218,7 +236,19 @@ impl StoppedValidator<'_> {
         shared_to: Option<Height>,
         leads_to_base: impl FnMut(&Header) -> Option<bool>,
     ) -> Result<(), Refusal> {
-        let folder = self.judge(proposal, discard_to, None)?.folder;
+        self.consider_against(None, proposal, discard_to, shared_to, leads_to_base)
+    }
+
+    /// The same, and with `reports` as [`Self::sign_against`] would.
+    pub fn consider_against(
+        &self,
+        reports: Option<&FirstHand>,
+        proposal: &Proposal,
+        discard_to: Option<Height>,
+        shared_to: Option<Height>,
+        leads_to_base: impl FnMut(&Header) -> Option<bool>,
+    ) -> Result<(), Refusal> {
+        let folder = self.judge(proposal, discard_to, reports)?.folder;
         let (ending, plan) = (&self.chain(), proposal.plan());
         let landmarks = &proposal.vouched_landmarks(ending);
         let kept = Kept { ending, plan, heights: &proposal.heights, landmarks };

@@ -102,8 +102,9 @@ pub(crate) struct Heard {
     pub remains: UnloggedGraph,
     /// The state of the ordering at its last height.
     resume: Bytes,
-    /// Whether it is of this attempt.
+    /// Whether it is a seat's report for this attempt.
     pub is_current: bool,
+    pub has_seat: bool,
 }
 
 impl Heard {
@@ -115,7 +116,9 @@ impl Heard {
     ) -> Self {
         let mut remains = report.remains.clone();
         share(&mut remains, shared);
-        Self { said: Statement::of(report, chain), remains, resume: resume_of(report), is_current }
+        let (said, has_seat) = (Statement::of(report, chain), report.has_seat_in(chain));
+        let is_current = is_current && has_seat;
+        Self { said, remains, resume: resume_of(report), is_current, has_seat }
     }
 
     /// Whether the `graphs` give every height from this reporter's last up to `end`, whole.
@@ -159,7 +162,7 @@ pub struct Testimony(Vec<Statement>);
 
 impl Testimony {
     pub(crate) fn of(reports: &[Heard]) -> Self {
-        Self(reports.iter().map(|it| it.said.clone()).collect())
+        Self(reports.iter().filter(|it| it.has_seat).map(|it| it.said.clone()).collect())
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -221,7 +224,8 @@ impl Proposal {
         let state = self.state.as_ref().filter(|_| self.rebuilt.is_some());
         let place = state.and_then(|it| it.place_in(&self.heights));
         let state_at = place.map(|at| self.heights.all()[at].height());
-        let (mut dropped, below) = (self.drops, self.heights.all()[0].height() - 1);
+        let mut dropped = self.drops.max(self.undoes_receipt);
+        let below = self.heights.all()[0].height() - 1;
         for (said, heard) in all {
             let Some(own) = said.last else { continue };
             // Its folder has gone on since, or has been lost with all that led to the plan's state.

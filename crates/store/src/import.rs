@@ -1,7 +1,7 @@
 //! Adding certified heights to the folder of an archive validator that is not running.
 //!
 //! They are logged just as heights from a peer are. What the validator remembers of its own
-//! signatures stays as it was, so an import can never make it sign twice.
+//! signatures stays as it was, so an import can never make it sign twice. Its token stays too.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -34,6 +34,11 @@ impl Import {
         Ok(Self { chain, log, reader: StoreReader(shared) })
     }
 
+    /// The height of the folder's newest checkpoint. Its state needs no earlier height.
+    pub fn checkpoint(&self) -> Option<Height> {
+        self.reader.checkpoints().last().map(|it| it.height)
+    }
+
     /// The header that the log or a checkpoint has at a height.
     fn held(&self, height: Height) -> Option<Header> {
         self.reader.logged(height).map(|(record, _)| *record.header()).or_else(|| {
@@ -58,13 +63,12 @@ impl Import {
 
     /// The base that a run of heights which ends at `last` must go on to, if it cannot stop there.
     ///
-    /// An epoch that gave heights up may have certified two histories. Only the way to its base, or
-    /// to a header that is held, shows which is the chain's.
-    pub fn base_needed_after(&self, last: Height) -> Option<Height> {
-        let endings = self.chain.endings();
-        let plan = &endings.iter().find(|it| it.plan.base.height >= last)?.plan;
-        let is_held = [last, last + 1].into_iter().any(|height| self.held(height).is_some());
-        (plan.gives_up && last < plan.base.height && !is_held).then_some(plan.base.height)
+    /// An epoch that [needs anchors](Chain::anchor_needed) may have certified two histories. Only
+    /// the way to its base, or to a header that is held, shows which is the chain's.
+    pub fn base_needed_after(&self, last: &Header) -> Option<Height> {
+        let is_held = [last.height, last.height + 1].into_iter().any(|it| self.held(it).is_some());
+        let is_anchored = is_held || self.chain.refuse_unanchored(last).is_ok();
+        self.chain.anchor_needed(last).filter(|_| !is_anchored).map(|base| base.height)
     }
 
     /// Whether the folder holds another header at this one's height, or a neighbour that is not its own.

@@ -12,7 +12,9 @@ use std::{fmt, fs};
 
 use serde::{Deserialize, Serialize};
 use tidewater_cli::UNDER_WAY;
-use tidewater_hand_over::{Consent, Progress, Proposal, Refusal};
+use tidewater_hand_over::{
+    Attempt, Consent, FirstHand, Progress, Proposal, Refusal, Report, Reporting,
+};
 use tidewater_settings::sync_name;
 use tidewater_types::{Header, Height, Plan};
 
@@ -27,11 +29,14 @@ use crate::output::{Failure, Format};
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// Each validator's config file.
+    /// Each validator's config file, also of any that has left or awaits its seat.
     #[arg(required = true)]
     configs: Vec<PathBuf>,
     #[command(flatten)]
     terms: Terms,
+    /// Exported history. The first seated validator's folder takes any heights that lead on.
+    #[arg(long, value_name = "FOLDER")]
+    history: Option<PathBuf>,
     /// A councillor's key file, if the chain has a council. Repeat it for each that must sign.
     #[arg(long, value_name = "FILE")]
     key: Vec<PathBuf>,
@@ -45,7 +50,8 @@ pub struct Options {
     /// Go on although the upgrade leaves this venue too few ids, for good. Repeat it for each.
     #[arg(long, value_name = "VENUE")]
     without_room: Vec<u16>,
-    /// Go on although that undoes payments up to this height. `--height` consents to all above it.
+    /// Go on although that undoes payments up to this height. `--height` consents to all above it,
+    /// but for a `--receipt`.
     #[arg(long, value_name = "H", requires = "give_up")]
     discard_to: Option<u64>,
     /// For an archive on the lost side of a fork: the last height that both sides share.
@@ -76,18 +82,12 @@ struct UnderWay {
 }
 
 pub fn run(options: &Options) -> Result<Migrated, Failure> {
-    let open = |config: &PathBuf| Home::open(config, &options.expected);
-    let homes: Vec<Home> = options.configs.iter().map(open).collect::<Result<_, _>>()?;
-    let (migrated, plan) = hand_over(options, &homes)?;
+    let (migrated, plan) = hand_over(options)?;
     if plan.online.is_none() {
         return Ok(migrated);
     }
     // That has only finished a decree's change of epoch. What was asked for is still to be done.
-    let has_seat =
-        Vec::from_iter(homes.into_iter().map(|it| plan.charter.validator(it.validator())));
-    let stayers = options.configs.iter().zip(has_seat).filter(|(_, seat)| seat.is_some());
-    let homes: Vec<Home> = stayers.map(|(config, _)| open(config)).collect::<Result<_, _>>()?;
-    hand_over(options, &homes).map(|(migrated, _)| migrated).map_err(|failure| {
+    hand_over(options).map(|(migrated, _)| migrated).map_err(|failure| {
         let message = format!(
             "a decree's change of epoch had to be finished first, and epoch {} has begun. Repeat \
              this command with that epoch's validators and councillors. It failed there: {}",
@@ -98,7 +98,23 @@ pub fn run(options: &Options) -> Result<Migrated, Failure> {
     })
 }
 
-fn hand_over(options: &Options, homes: &[Home]) -> Result<(Migrated, Plan), Failure> {
+/// Those that have a seat in the latest epoch that any of them knows, and the others.
+fn open(options: &Options) -> Result<(Vec<Home>, Vec<Home>), Failure> {
+    let open = |config: &PathBuf| Home::open_to_report(config, &options.expected);
+    let homes: Vec<Home> = options.configs.iter().map(open).collect::<Result<_, _>>()?;
+    let chains = homes.iter().map(|it| it.chain().latest());
+    let latest = chains.max_by_key(|it| it.epoch()).expect("a config is required");
+    let (seated, others): (Vec<_>, _) =
+        homes.into_iter().partition(|it| it.sits_in(latest.charter()));
+    if seated.is_empty() {
+        let needed = latest.committee().quorum();
+        return Err(Refusal::TooFew { what: "seated validators", found: 0, needed }.into());
+    }
+    Ok((seated, others))
+}
+
+fn hand_over(options: &Options) -> Result<(Migrated, Plan), Failure> {
+    let (homes, unseated) = &open(options)?;
     let places = [
         Vec::from_iter(homes.iter().map(|it| it.file.path().with_file_name(UNDER_WAY))),
         Vec::from_iter(homes.iter().map(|it| it.file.config.data_dir.join(UNDER_WAY))),
@@ -109,7 +125,7 @@ fn hand_over(options: &Options, homes: &[Home]) -> Result<(Migrated, Plan), Fail
         earlier = take_up(path, &asked, homes)?.map(|it| (path, it)).or(earlier);
     }
     let resumed = earlier.is_some();
-    let begin = || Ok(UnderWay { proposal: agree(options, homes)?, asked: Some(asked) });
+    let begin = || Ok(UnderWay { proposal: agree(options, homes, unseated)?, asked: Some(asked) });
     let (path, mut under_way) = match earlier {
         Some(earlier) => earlier,
         None => {
@@ -130,7 +146,8 @@ fn hand_over(options: &Options, homes: &[Home]) -> Result<(Migrated, Plan), Fail
     }
     let consent = Consent { shared_to: options.shared_to.map(Height), ..Consent::default() };
     let (proposal, mut validators) = (under_way.proposal, Vec::new());
-    for home in homes {
+    let newcomers = unseated.iter().filter(|it| it.sits_in(&proposal.plan().charter));
+    for home in homes.iter().chain(newcomers) {
         proposal.enact(home.chain(), true)?;
         let ask_folders = |last: &Header| leads_to_base(last, &proposal, homes);
         validators.push(convert(home, Some(&proposal), consent, ask_folders)?);
@@ -207,22 +224,35 @@ fn remove(path: &Path) -> Result<(), Failure> {
 
 /// A plan that the council has called for, that every one of `homes` would sign, and that would then
 /// have enough signatures.
-fn agree(options: &Options, homes: &[Home]) -> Result<Proposal, Failure> {
+fn agree(options: &Options, homes: &[Home], unseated: &[Home]) -> Result<Proposal, Failure> {
     let chain = homes[0].chain();
     homes.iter().try_for_each(Home::try_writing)?;
-    let height = options.terms.height.map(Height);
-    let reports = homes.iter().map(|home| match options.terms.give_up {
-        true => Ok(home.stopped.report_up_to(height, rand::random())?),
-        false => Ok(home.stopped.report_briefly(rand::random())?),
+    options.history.iter().try_for_each(|it| homes[0].take_history(it))?;
+    let gives_up = options.terms.give_up;
+    let height = options.terms.height.map(Height).filter(|_| gives_up);
+    let asked = Reporting { height, is_brief: !gives_up, keeps_token: false };
+    let mut first_hand = FirstHand::new(chain, Attempt::JustMade, options.terms.absent());
+    let seats = homes.iter().map(|it| (it, false)).chain(unseated.iter().map(|it| (it, true)));
+    let reports = seats.map(|(home, has_no_seat)| {
+        // One that has left may not know so.
+        let report = Report { has_no_seat, ..home.stopped.describe(asked, rand::random())? };
+        if gives_up {
+            first_hand.add(&report)?;
+        }
+        Ok(report)
     });
     let mut proposal = options.terms.draft(chain, reports)?;
+    if let Some(height) = proposal.undoes_receipt.filter(|it| Some(it.0) > options.discard_to) {
+        return Err(Refusal::NeedsConsent { validator: homes[0].validator(), height }.into());
+    }
     options.check_rooms(&proposal)?;
     if !options.allow_absent {
         Proposal::count_absent(proposal.plan(), chain, homes.len())?;
     }
     for home in homes {
         let ask_folders = |last: &Header| leads_to_base(last, &proposal, homes);
-        home.stopped.consider(
+        home.stopped.consider_against(
+            Some(&first_hand),
             &proposal,
             options.discard_to(),
             options.shared_to.map(Height),

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use tidewater_hand_over::{Orders, Planner, Proposal, Report};
-use tidewater_types::{CertifiedHeader, Chain, Charter, Height, Plan, ProofError};
+use tidewater_types::{CertifiedHeader, Chain, Charter, Height, Plan, ProofError, ValidatorId};
 
 use super::files::{PLAN, RECEIPT, REPORT};
 use super::orders::OrdersFile;
@@ -14,7 +14,8 @@ use crate::output::{Failure, Format};
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// The reports of a quorum, and best of all. After a fork, list one of the side to keep first.
+    /// Every validator's report, also of any that has left or awaits its seat. After a fork, list
+    /// one of the side to keep first.
     #[arg(required = true)]
     reports: Vec<PathBuf>,
     /// Where to write the plan.
@@ -43,6 +44,9 @@ pub struct Terms {
     /// A saved receipt, to check that the plan keeps it. Repeat it for each venue's newest.
     #[arg(long, value_name = "FILE")]
     receipt: Vec<PathBuf>,
+    /// The validators that can give no report. A receipt that only they hold is then undone.
+    #[arg(long, value_name = "NUMBERS", value_delimiter = ',')]
+    absent: Vec<u16>,
 }
 
 /// The [`Terms`] that decide a plan, with the contents of the files that they name.
@@ -85,10 +89,18 @@ impl Terms {
         for report in reports {
             draft.add(report?)?;
         }
+        let counted = draft.count_awaited(&self.absent());
         let proposal = draft.finish_with(file.orders.clone()).map_err(|why| file.explain(why))?;
         let plan = proposal.plan();
+        if !plan.gives_up && plan.online.is_none() {
+            counted?;
+        }
         plan.check(&chain.latest()).map_err(|why| Failure::new("bad_plan", why))?;
         Ok(proposal)
+    }
+
+    pub fn absent(&self) -> Vec<ValidatorId> {
+        self.absent.iter().copied().map(ValidatorId).collect()
     }
 
     pub fn asked(&self) -> Result<Asked, Failure> {

@@ -38,7 +38,7 @@ impl Sent {
         let absent = self.absent.iter().copied().map(ValidatorId).collect();
         let mut all = FirstHand::new(chain, attempt, absent);
         for path in if plan.gives_up { self.paths()? } else { Vec::new() } {
-            all.add(REPORT.load(&path)?).map_err(|why| {
+            all.add(&REPORT.load(&path)?).map_err(|why| {
                 let advice = "Have it sent again, or go on without that file";
                 Failure::new(why.code(), format!("{}: {why}. {advice}", path.display()))
             })?;

@@ -6,9 +6,11 @@ use std::sync::Arc;
 use tidewater_hand_over::StoppedValidator;
 use tidewater_node::store_options;
 use tidewater_settings::{KeyFile, OldConfig, load_chain, opening_state};
-use tidewater_store::Folder;
-use tidewater_types::{Chain, ValidatorId};
+use tidewater_store::{Folder, owner_of};
+use tidewater_types::{Chain, Charter, SecretKey, ValidatorId};
 
+use crate::history_folder::Reader;
+use crate::operator::history::{Span, Target};
 use crate::output::Failure;
 
 /// A check that the config is of the chain that was meant.
@@ -28,9 +30,10 @@ impl Home {
     /// Of a validator that sits in the latest epoch that it knows.
     pub fn open(config: &Path, expected: &Expected) -> Result<Self, Failure> {
         let home = Self::open_any(config, expected)?;
-        if home.chain().charter().validator_of(&home.stopped.key.public()).is_none() {
+        if !home.stopped.has_seat() {
             let message = format!(
-                "{} is of a validator that has no seat in epoch {}; it only runs `apply`",
+                "{} is of a validator that has no seat in epoch {}; it only runs `report` and \
+                 `apply`",
                 config.display(),
                 home.chain().epoch()
             );
@@ -41,29 +44,52 @@ impl Home {
 
     /// The same, or of one that has left, or is waiting for its seat.
     pub fn open_any(config: &Path, expected: &Expected) -> Result<Self, Failure> {
-        let file = OldConfig::load(config)?;
-        let chain = Arc::new(file.config.load_chain()?);
-        if let Some(genesis) = &expected.genesis
-            && load_chain(genesis)?.id() != chain.id()
-        {
-            let (config, genesis) = (config.display(), genesis.display());
-            return Err(Failure::new(
-                "wrong_chain",
-                format!("{config} is not of {genesis}'s chain"),
-            ));
-        }
+        let (file, chain) = load(config, expected)?;
         let key = KeyFile::load_for(&file.config.key_file, &chain)?;
         let validator = file.config.number_in(&chain, &key.public()).ok_or_else(|| {
             Failure::new("bad_key", "the key is no validator's; check `key_file` and `genesis`")
         })?;
         let disk = Arc::new(Folder::lock(&file.config.data_dir)?);
+        Ok(Self::new(file, chain, (validator, key), disk))
+    }
+
+    /// The same, or of one whose key is gone. Its heights need no key to prove them.
+    pub fn open_to_report(config: &Path, expected: &Expected) -> Result<Self, Failure> {
+        let (file, chain) = load(config, expected)?;
+        if !matches!(file.config.key_file.try_exists(), Ok(false)) {
+            return Self::open_any(config, expected);
+        }
+        let disk = Arc::new(Folder::lock(&file.config.data_dir)?);
+        let Some(validator) = owner_of(&*disk)? else {
+            drop(disk);
+            return Self::open_any(config, expected);
+        };
+        let stranger = SecretKey::from_seed(rand::random());
+        Ok(Self::new(file, chain, (validator, stranger), disk))
+    }
+
+    fn new(
+        file: OldConfig,
+        chain: Arc<Chain>,
+        (validator, key): (ValidatorId, SecretKey),
+        disk: Arc<Folder>,
+    ) -> Self {
         let options = store_options(&file.config, chain.clone(), validator);
         let accounts = file.config.accounts_file.clone();
         let opening = move || opening_state(&chain, &accounts).map_err(|why| why.to_string());
-        Ok(Self {
-            file,
-            stopped: StoppedValidator { disk, options, key, opening: Box::new(opening) },
-        })
+        Self { file, stopped: StoppedValidator { disk, options, key, opening: Box::new(opening) } }
+    }
+
+    /// Adds the heights of an exported `history` that lead on from the folder's own.
+    pub fn take_history(&self, history: &Path) -> Result<(), Failure> {
+        let (chain, disk) = (self.stopped.options.chain.clone(), self.stopped.disk.clone());
+        let last = Reader::open(history, chain.clone(), None)?.last();
+        let target = Target { config: self.file.path(), chain, disk, id: self.validator() };
+        match target.restore(history, Span::Onward) {
+            // The command is repeated, for another plan.
+            Err(Failure { code: "data_folder_sealed", .. }) if self.stopped.holds(last) => Ok(()),
+            restored => restored.map(drop),
+        }
     }
 
     /// Fails if `apply` could not write one of its files outside the log. It comes after the seal,
@@ -73,6 +99,10 @@ impl Home {
         Ok(self.file.try_commenting_out()?)
     }
 
+    pub fn sits_in(&self, charter: &Charter) -> bool {
+        charter.validator_of(&self.stopped.key.public()).is_some()
+    }
+
     pub fn chain(&self) -> &Chain {
         &self.stopped.options.chain
     }
@@ -80,4 +110,16 @@ impl Home {
     pub fn validator(&self) -> ValidatorId {
         self.stopped.options.validator
     }
+}
+
+fn load(config: &Path, expected: &Expected) -> Result<(OldConfig, Arc<Chain>), Failure> {
+    let file = OldConfig::load(config)?;
+    let chain = Arc::new(file.config.load_chain()?);
+    if let Some(genesis) = &expected.genesis
+        && load_chain(genesis)?.id() != chain.id()
+    {
+        let (config, genesis) = (config.display(), genesis.display());
+        return Err(Failure::new("wrong_chain", format!("{config} is not of {genesis}'s chain")));
+    }
+    Ok((file, chain))
 }

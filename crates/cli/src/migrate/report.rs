@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use clap::builder::NonEmptyStringValueParser;
 use serde::Serialize;
-use tidewater_hand_over::Report;
+use tidewater_hand_over::{Report, Reporting};
 use tidewater_store::token_in;
 use tidewater_types::{Digest, Height, ValidatorId};
 
@@ -25,6 +25,9 @@ pub struct Options {
     /// and have never used before, such as the date and time.
     #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
     attempt: Option<String>,
+    /// Exported history. Any heights that lead on from the folder's own are added to it first.
+    #[arg(long, value_name = "FOLDER")]
+    history: Option<PathBuf>,
     /// End the report at this height, for a `draft --height`.
     #[arg(long, value_name = "H")]
     height: Option<u64>,
@@ -43,6 +46,8 @@ pub struct Summary {
     height: Height,
     token: Digest,
     drained: bool,
+    /// Without a seat and its key, it counts towards no quorum.
+    has_seat: bool,
     problem: Option<String>,
     /// Only a restart names its attempt.
     #[serde(skip)]
@@ -50,7 +55,7 @@ pub struct Summary {
 }
 
 pub fn run(options: &Options) -> Result<Summary, Failure> {
-    let home = Home::open(&options.config, &options.expected)?;
+    let home = Home::open_to_report(&options.config, &options.expected)?;
     let config = &home.file.config;
     let (mut attempts, last_token) = (config.load_attempts()?, token_in(&config.data_dir));
     // An older report with that name would pass for one that was made since the chain last ran.
@@ -64,14 +69,14 @@ pub fn run(options: &Options) -> Result<Summary, Failure> {
         return Err(Failure::new("attempt_reused", message));
     }
     config.try_saving_epochs()?;
+    // The names refer to the token, and the two cannot be saved at once.
+    let keeps_token = attempts.values().any(|token| Some(*token) == last_token);
+    let (height, is_brief) = (options.height.map(Height), options.brief);
     let Report { validator, token, drained, problem, heights, .. } =
         REPORT.save(&options.out, || {
-            let report = match options.brief {
-                true => home.stopped.report_briefly(rand::random())?,
-                false => home.stopped.report_up_to(options.height.map(Height), rand::random())?,
-            };
-            let lasting = attempts.values_mut().filter(|token| Some(**token) == last_token);
-            lasting.for_each(|token| *token = report.token);
+            options.history.iter().try_for_each(|it| home.take_history(it))?;
+            let asked = Reporting { height, is_brief, keeps_token };
+            let report = home.stopped.describe(asked, rand::random())?;
             attempts.extend(options.attempt.clone().map(|name| (name, report.token)));
             if !attempts.is_empty() {
                 config.save_attempts(&attempts)?;
@@ -84,12 +89,19 @@ pub fn run(options: &Options) -> Result<Summary, Failure> {
         })?;
     let height = heights.last().map(|last| last.height).unwrap_or_default();
     let is_for_a_restart = options.attempt.is_some();
-    Ok(Summary { validator, height, token, drained, problem, is_for_a_restart })
+    let has_seat = home.stopped.has_seat();
+    Ok(Summary { validator, height, token, drained, has_seat, problem, is_for_a_restart })
 }
 
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Validator {}'s folder is at height {}, ", self.validator, self.height)?;
+        if !self.has_seat {
+            return f.write_str(
+                "and it has NO SEAT, or its key file is gone.\nThe report counts towards no \
+                 quorum, but a plan keeps its heights. Send it to every operator.",
+            );
+        }
         match &self.problem {
             None => writeln!(f, "and is drained.")?,
             Some(problem) => writeln!(f, "and is NOT drained: {problem}.")?,

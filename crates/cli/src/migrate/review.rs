@@ -68,6 +68,9 @@ pub struct Review {
     /// The highest height with payments that the drafter or the reports show to be left out.
     #[serde(skip_serializing_if = "Option::is_none")]
     leaves_out: Option<Height>,
+    /// The height of the newest receipt that the drafter was shown, and that it undoes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    undoes_receipt: Option<Height>,
     /// The serials of the first and the last decree that are known to be left out.
     #[serde(skip_serializing_if = "Option::is_none")]
     undoes_decrees: Option<(u64, u64)>,
@@ -148,6 +151,7 @@ impl Review {
             drops_pending: proposal.drops_pending,
             bad_report: reported.as_ref().err().map(ToString::to_string),
             leaves_out: proposal.leaves_out.max(reported.unwrap_or_default()),
+            undoes_receipt: proposal.undoes_receipt,
             unchecked_receipts: proposal.receipts.iter().map(|it| it.header.height).collect(),
             goes_back_to: (plan.base.height < ending.base_height()).then(|| plan.base.epoch()),
             retires_below: plan.retires_below,
@@ -229,6 +233,14 @@ impl fmt::Display for Review {
         }
         if let Some(height) = self.leaves_out {
             writeln!(f, "It UNDOES PAYMENTS that are certified, up to height {height}.")?;
+        }
+        if let Some(height) = self.undoes_receipt {
+            writeln!(
+                f,
+                "It UNDOES A RECEIPT of height {height}, so each operator must consent. Exported \
+                 history may hold it,\nor the folder of a validator that has no seat: give \
+                 `report` either, and draft again."
+            )?;
         }
         if let Some((first, last)) = self.undoes_decrees {
             writeln!(f, "It UNDOES DECREES {first} to {last}, which the council must pass again.")?;

@@ -119,8 +119,10 @@ impl Case<'_> {
         self.ending.base().filter(|it| it.next_position() > kept).map(|it| it.height)
     }
 
+    /// A validator that has left since the base is on no list of reporters, and may hold more.
     fn have_all_reported(&self) -> bool {
         self.proposal.absent(self.ending).is_empty()
+            && !self.ending.has_retired_keys(self.proposal.plan().base.epoch())
     }
 }
 

@@ -31,9 +31,12 @@ impl Validators {
         self.fleet.kill(&signers);
 
         let configs = Vec::from_iter(signers.iter().map(|id| self.testnet.config_file(*id)));
+        let named = Vec::from_iter(absent.iter().map(|id| format!("--absent={id}")));
+        let mut words = vec!["all", "--allow-absent"];
+        words.extend(named.iter().map(String::as_str));
         let attempt = |idle_s| {
             self.drain(&signers, Duration::from_secs(idle_s))?;
-            self.step(&["all", "--allow-absent"], &configs)
+            self.step(&words, &configs)
         };
         let [first, later @ ..] = IDLE_S;
         let migrated =

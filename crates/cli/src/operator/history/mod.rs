@@ -3,6 +3,8 @@
 //! They hold nothing that a validator has signed for itself, so unlike a data folder they are safe
 //! to copy and to restore.
 
+mod restoring;
+
 use std::fmt;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -12,18 +14,19 @@ use std::time::Duration;
 use serde::Serialize;
 use tidewater_books::Moment;
 use tidewater_node::{KeyFile, NodeConfig};
-use tidewater_store::{Folder, Import};
+use tidewater_store::Folder;
 use tidewater_types::api::Identity;
 use tidewater_types::{Chain, Height};
 
+pub use self::restoring::{Restored, Span, Target};
 use super::setup::validator_of;
 use crate::anchored::Anchored;
 use crate::chain::{Caller, Genesis, leads_on};
 use crate::feed::{Feed, across_hand_overs};
 use crate::following::Metrics;
-use crate::history_folder::{EPOCHS, Reader, Writer};
+use crate::history_folder::Writer;
 use crate::output::{Failure, Format};
-use crate::progress::{self, start_logging};
+use crate::progress::start_logging;
 use crate::sink::Sink;
 use crate::when::When;
 
@@ -50,6 +53,10 @@ pub struct Export {
     /// Stops once it has passed this height, date or time, or `now`.
     #[arg(long, value_name = "MOMENT")]
     until: Option<When>,
+    /// Lets one venue's views follow whole heights. The folder can then be neither audited nor
+    /// restored beyond those.
+    #[arg(long)]
+    views: bool,
     /// The longest that a height waits until its file is finished.
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     #[arg(value_parser = clap::value_parser!(u64).range(..=86_400))]
@@ -82,13 +89,6 @@ struct Exported {
     anchored: Anchored,
 }
 
-#[derive(Serialize)]
-struct Restored {
-    /// The last height in the files.
-    height: Height,
-    added: u64,
-}
-
 pub fn run(step: &Step) -> ExitCode {
     start_logging();
     match step {
@@ -111,7 +111,7 @@ fn export_known_epochs(
     chain: Arc<Chain>,
     identity: Option<Identity>,
 ) -> Result<Exported, Failure> {
-    let mut writer = Writer::open(&options.folder, &chain, Height(options.from))?;
+    let mut writer = Writer::open(&options.folder, &chain, Height(options.from), options.views)?;
     if let Some(When::At(Moment::Height(last))) = options.until
         && writer.is_empty()
         && last < writer.next()
@@ -160,75 +160,10 @@ fn restore(options: &Restore) -> Result<Restored, Failure> {
         return Err(Failure::new("not_an_archive", message));
     }
     let chain = Arc::new(config.load_chain()?);
-    if chain.is_protocol_9() {
-        let message = "this validator knows only protocol 9, and nothing was added. If the chain has \
-                       been migrated, run `tidewater migrate apply` first. If not, restore with the \
-                       earlier program";
-        return Err(Failure::new("migration_needed", message));
-    }
     let id = validator_of(&chain, &KeyFile::load_for(&config.key_file, &chain)?.public())?;
-    // It is opened first, so that it has no file which a running export adds after the check.
-    let mut reader = Reader::open(&options.folder, chain.clone(), None)?;
-    let ahead = Reader::open(&options.folder, chain.clone(), None)?;
-    if chain.latest().epoch() != chain.epoch() {
-        let message = format!(
-            "the history has a hand-over that this validator has not applied, and nothing was \
-             added; run `tidewater migrate apply {} --config {}` first",
-            options.folder.join(EPOCHS).display(),
-            options.config.display(),
-        );
-        return Err(Failure::new("epoch_ended", message));
-    }
-    let mut import = Import::open(Arc::new(Folder::lock(&config.data_dir)?), chain, id)?;
-    let first = reader.next_height();
-    let (last, damage) =
-        progress::during("Checking the history", || refuse_another_history(ahead, &import))?;
-    if let Some(base) = import.base_needed_after(last) {
-        let message = format!(
-            "heights {first} to {last} may be of a history that a hand-over gave up, and nothing \
-             was added; restore them with all those up to its base, height {base}"
-        );
-        return Err(damage.unwrap_or(Failure::new("history_gap", message)));
-    }
-    if !options.across_gap && !import.is_joined_by(first..=last) {
-        let message = format!(
-            "heights {first} to {last} do not join those in the data folder, so they may be of \
-             another history, and nothing was added; restore the heights between with them, or \
-             pass --across-gap if the chain has only ever had one history"
-        );
-        return Err(damage.unwrap_or(Failure::new("history_gap", message)));
-    }
-    let (mut added, progress) = (0, progress::heights(first, Some(last)));
-    while reader.next_height() <= last
-        && let Some(record) = reader.next()?
-    {
-        added += u64::from(import.add(record)?);
-        progress.inc(1);
-    }
-    import.finish()?;
-    damage.map_or(Ok(Restored { height: last, added }), Err)
-}
-
-/// Comes before anything is added, since the height that shows it may be the last. Returns the last
-/// height that it checked, and the damage that ended it there, if any.
-fn refuse_another_history(
-    mut reader: Reader,
-    import: &Import,
-) -> Result<(Height, Option<Failure>), Failure> {
-    let mut previous = None;
-    loop {
-        let header = match reader.next() {
-            Ok(Some(record)) => *record.header(),
-            end => return Ok((reader.next_height() - 1, end.err())),
-        };
-        let follows = previous.replace(header.digest()).is_none_or(|it| it == header.previous);
-        if !follows || import.contradicts(&header) {
-            let other = if follows { "the data folder" } else { "the file before it" };
-            let problem = "the chain has two histories, and nothing was added";
-            let message = format!("height {} does not fit {other}; {problem}", header.height);
-            return Err(Failure::new("forked", message));
-        }
-    }
+    let disk = Arc::new(Folder::lock(&config.data_dir)?);
+    let span = if options.across_gap { Span::AcrossGap } else { Span::Whole };
+    Target { config: &options.config, chain, disk, id }.restore(&options.folder, span)
 }
 
 impl fmt::Display for Exported {
@@ -237,11 +172,5 @@ impl fmt::Display for Exported {
             return f.write_str("No history is exported yet.");
         }
         write!(f, "History is exported up to height {}.{}", self.height, self.anchored)
-    }
-}
-
-impl fmt::Display for Restored {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Added the {} heights that it lacked, up to height {}.", self.added, self.height)
     }
 }

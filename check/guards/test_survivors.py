@@ -1,0 +1,146 @@
+"""A restart uses everything that survives, and undoes no shown receipt without consent."""
+
+import json
+import re
+import shutil
+
+from consortium import EVERYONE, until
+from disasters import Disaster, code, config, configs
+from harbour import LEDGER, Harbour
+from test_epochs import AUDITOR, COUNCIL, await_epoch
+
+RESTART = ["--give-up", *COUNCIL]
+EXPORT = ["history", "export", "history", "--until", "now"]
+
+
+def test_all_demands_the_consent_that_the_separate_steps_do(disaster: Disaster) -> None:
+    chain = disaster
+    kept = chain.settle(1)
+    base = json.loads((chain.home / kept[1]).read_text())["certified"]["header"]["height"]
+    chain.leave_behind(3)
+    shown = chain.settle(2)
+    chain.leave_behind(0)
+    chain.lose([1, 2])
+    forgetful = ["migrate", "all", *configs([1, 2, 3]), *RESTART]
+    assert chain.refusal(*forgetful) == "reports_missing"
+    assert chain.refusal(*forgetful, *shown, "--absent", 0) == "would_give_up"
+    whole = ["migrate", "all", *configs(EVERYONE), *RESTART, *shown]
+    assert chain.refusal(*whole, "--height", base) == "would_give_up"
+    assert not list(chain.home.glob("v*/data/sealed*"))
+    chain.run(*whole)
+    chain.start()
+    assert chain.times_paid(2) == 1
+
+
+def test_a_restart_keeps_the_receipts_that_only_the_exported_history_holds(disaster: Disaster) -> None:
+    chain = disaster
+    chain.settle(1)
+    chain.leave_behind(3)
+    shown = chain.settle(2)
+    chain.run(*EXPORT, *AUDITOR)
+    chain.lose([0, 1, 2])
+
+    chain.report(EVERYONE)
+    review = chain.draft(*shown)
+    assert code(chain.call()) == "ok"
+    assert code(chain.seal(0)) == "would_give_up"
+    assert review["undoes_receipt"] > review["height"]
+
+    # The same attempt goes on, and the folder that was behind takes the history.
+    again = ["--attempt", chain.name, "--history", "history", "--out", f"{chain.name}/3"]
+    for _ in range(2):
+        chain.run("migrate", "report", *config(3), *again)
+    assert "undoes_receipt" not in chain.draft(*shown)
+    assert code(chain.call()) == "ok"
+    chain.finish()
+    assert [chain.times_paid(number) for number in (1, 2)] == [1, 1]
+
+
+def test_a_restart_keeps_the_receipts_that_only_an_unseated_folder_holds(disaster: Disaster) -> None:
+    chain = disaster
+    chain.settle(1)
+    chain.leave_behind(3)
+    shown = chain.settle(2)
+    chain.swap(old=0, new=4)
+    chain.lose([1, 2, 4])
+    chain.catch_up_on_epochs([3])
+    assert chain.refusal("migrate", "all", *configs(chain.seated), *RESTART) == "would_give_up"
+
+    (chain.home / "v0/validator.key").unlink()
+    chain.report([0, 1, 2])
+    assert code(chain.draft()) == "too_few", "it counts towards no quorum"
+    chain.report([0, *chain.seated])
+    assert "undoes_receipt" not in chain.draft(*shown)
+    assert code(chain.call()) == "ok"
+    chain.finish()
+    assert chain.times_paid(2) == 1
+
+
+def test_heights_that_retired_keys_could_have_forged_are_taken_from_nobody(disaster: Disaster) -> None:
+    chain = disaster
+    chain.leave_behind(3)
+    chain.settle(1)
+    exported = chain.run(*EXPORT, *AUDITOR)["height"]
+    chain.swap(old=0, new=4)
+    chain.lose([0, 1, 2, 4])
+    chain.catch_up_on_epochs([3])
+    assert chain.refusal("history", "restore", "history", *config(1)) == "history_gap"
+
+    # A validator that has left, and never heard of that.
+    (chain.home / "v0/epochs.json").unlink(missing_ok=True)
+    chain.run("migrate", "report", *config(0), "--history", "history", "--out", "report")
+    chain.report([0, *chain.seated])
+    assert code(chain.draft()) == "unanchored"
+    assert chain.draft("--height", exported)["height"] == exported
+
+
+def test_a_plain_plan_needs_the_report_of_each_validator_that_was_running(disaster: Disaster) -> None:
+    """To the drafter, three old images look just like these three folders."""
+    chain = disaster
+    chain.settle(1)
+    chain.drain()
+    for v in 0, 1, 2:
+        chain.run("migrate", "report", *config(v), "--out", f"report-{v}")
+    drafting = ["migrate", "draft", "report-0", "report-1", "report-2", "--out", "plan"]
+    assert chain.refusal(*drafting) == "reports_missing"
+    assert chain.refusal("migrate", "all", *configs([0, 1, 2]), *COUNCIL) == "reports_missing"
+    assert chain.run(*drafting, "--absent", 3)["absent"] == [3]
+
+
+def test_a_report_that_met_a_full_disk_can_be_repeated(disaster: Disaster) -> None:
+    chain = disaster
+    chain.kill()
+    report = ["migrate", "report", *config(0), "--out", "report", "--attempt"]
+    chain.run(*report, "first")
+    for name in "first", "second":
+        (full := chain.home / "v0/epochs.json.attempts.draft").symlink_to("/dev/full")
+        assert code(chain.attempt(*report, name)) != "ok"
+        full.unlink(missing_ok=True)
+        chain.run(*report, "first")
+    chain.launch(0)
+    until("it has started", lambda: chain.get(0, "/v1/status"))
+    chain.kill()
+    assert chain.refusal(*report, "first") == "attempt_reused"
+
+
+def test_an_export_turns_to_one_venues_views_only_if_asked(empty: Harbour) -> None:
+    chain, venue = empty, ["--key", "w1/venue.key"]
+    chain.set_up(chain.assemble(LEDGER, "--notice-s", 0))
+    chain.start()
+    chain.run(*EXPORT, *venue)
+    chain.run("keygen", "auditor", "regulator")
+    chain.decree([{"auditors": 1, "files": ["regulator/auditor.toml"]}, {"set": {"private": 1}}])
+    until("it is private", lambda: chain.run("epochs", *venue)["epoch"] == 1)
+    await_epoch(chain, 1)
+    assert chain.refusal(*EXPORT, *venue) == "bad_history"
+    shutil.copytree(chain.home / "history", chain.home / "whole")
+
+    chain.run(*EXPORT, *venue, "--views")
+    message = chain.attempt(*EXPORT, *AUDITOR)["error"]["message"]
+    [first] = re.findall(r"remove (\S+) and every later file", message)
+    for file in chain.home.glob("history/*/*.zst"):
+        if file >= chain.home / first:
+            file.unlink()
+    assert len(list(chain.home.glob("history/*/*.zst"))) == len(list(chain.home.glob("whole/*/*.zst")))
+    chain.run(*EXPORT, *AUDITOR)
+    chain.run("audit", "--history", "history")

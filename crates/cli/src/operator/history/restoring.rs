@@ -1,0 +1,133 @@
+//! Adding exported history to a stopped validator's folder.
+//!
+//! Invariant: nothing is added unless all of it is shown to be of the chain's history.
+
+use std::fmt;
+use std::path::Path;
+use std::sync::Arc;
+
+use serde::Serialize;
+use tidewater_store::{Disk, Import};
+use tidewater_types::{Chain, Header, Height, ValidatorId};
+
+use crate::history_folder::{EPOCHS, Reader};
+use crate::output::Failure;
+use crate::progress;
+
+/// The validator that takes the heights.
+pub struct Target<'a> {
+    pub config: &'a Path,
+    pub chain: Arc<Chain>,
+    pub disk: Arc<dyn Disk>,
+    pub id: ValidatorId,
+}
+
+/// Which heights it takes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Span {
+    /// All, if they join those that it holds.
+    Whole,
+    /// All, even if they do not.
+    AcrossGap,
+    /// Those that lead on from its newest state.
+    Onward,
+}
+
+#[derive(Serialize)]
+pub struct Restored {
+    /// The last height in the files.
+    height: Height,
+    added: u64,
+}
+
+impl Target<'_> {
+    pub fn restore(self, folder: &Path, span: Span) -> Result<Restored, Failure> {
+        let Self { config, chain, disk, id } = self;
+        if chain.is_protocol_9() {
+            let message = "this validator knows only protocol 9, and nothing was added. If the \
+                           chain has been migrated, run `tidewater migrate apply` first. If not, \
+                           restore with the earlier program";
+            return Err(Failure::new("migration_needed", message));
+        }
+        // It is opened first, so that it has no file which a running export adds after the check.
+        let mut reader = Reader::open(folder, chain.clone(), None)?;
+        let mut ahead = Reader::open(folder, chain.clone(), None)?;
+        if chain.latest().epoch() != chain.epoch() {
+            let message = format!(
+                "the history has a hand-over that this validator has not applied, and nothing was \
+                 added; run `tidewater migrate apply {} --config {}` first",
+                folder.join(EPOCHS).display(),
+                config.display(),
+            );
+            return Err(Failure::new("epoch_ended", message));
+        }
+        let mut import = Import::open(disk, chain, id)?;
+        if let Some(state) = import.checkpoint().filter(|_| span == Span::Onward) {
+            if reader.last() <= state {
+                return Ok(Restored { height: reader.last(), added: 0 });
+            }
+            reader.skip_to(state);
+            ahead.skip_to(state);
+        }
+        let first = reader.next_height();
+        let (checked, damage) =
+            progress::during("Checking the history", || refuse_another_history(ahead, &import))?;
+        let Some(checked) = checked else {
+            return Err(damage.expect("a history has at least one height"));
+        };
+        let last = checked.height;
+        if let Some(base) = import.base_needed_after(&checked) {
+            let message = format!(
+                "heights {first} to {last} may be of a history that a hand-over gave up, or that \
+                 retired keys have forged, and nothing was added; restore them with all those up \
+                 to their epoch's end, height {base}"
+            );
+            return Err(damage.unwrap_or(Failure::new("history_gap", message)));
+        }
+        if span != Span::AcrossGap && !import.is_joined_by(first..=last) {
+            let message = format!(
+                "heights {first} to {last} do not join those in the data folder, so they may be of \
+                 another history, and nothing was added; restore the heights between with them, or \
+                 give `history restore` --across-gap if the chain has only ever had one history"
+            );
+            return Err(damage.unwrap_or(Failure::new("history_gap", message)));
+        }
+        let (mut added, progress) = (0, progress::heights(first, Some(last)));
+        while reader.next_height() <= last
+            && let Some(record) = reader.next()?
+        {
+            added += u64::from(import.add(record)?);
+            progress.inc(1);
+        }
+        import.finish()?;
+        damage.map_or(Ok(Restored { height: last, added }), Err)
+    }
+}
+
+/// Comes before anything is added, since the height that shows it may be the last. Returns the last
+/// header that it checked, and the damage that ended it there, if any.
+fn refuse_another_history(
+    mut reader: Reader,
+    import: &Import,
+) -> Result<(Option<Header>, Option<Failure>), Failure> {
+    let mut previous = None;
+    loop {
+        let header = match reader.next() {
+            Ok(Some(record)) => *record.header(),
+            end => return Ok((previous, end.err())),
+        };
+        let follows = previous.replace(header).is_none_or(|it| it.digest() == header.previous);
+        if !follows || import.contradicts(&header) {
+            let other = if follows { "the data folder" } else { "the file before it" };
+            let problem = "the chain has two histories, and nothing was added";
+            let message = format!("height {} does not fit {other}; {problem}", header.height);
+            return Err(Failure::new("forked", message));
+        }
+    }
+}
+
+impl fmt::Display for Restored {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Added the {} heights that it lacked, up to height {}.", self.added, self.height)
+    }
+}
