@@ -38,6 +38,11 @@ def claim_ports() -> tuple[socket.socket, int]:
     raise AssertionError("no block of ports is free")
 
 
+def name_absent(present: Iterable[int]) -> list[str]:
+    """The flags with which a drafter goes on without the other founders' reports."""
+    return [f"--absent={v}" for v in sorted({*EVERYONE} - {*present})]
+
+
 def until(what: str, condition: Callable[[], Any]) -> Any:
     deadline = time.monotonic() + PATIENCE_S
     while not (found := condition()):
@@ -186,7 +191,9 @@ class Consortium:
     def migrate(self, *flags: object, validators: Iterable[int] = EVERYONE) -> Any:
         """Runs `migrate all` on stopped validators. From here on everything is today's."""
         self.program = self.today
-        return self.run("migrate", "all", *(f"v{v}/config.toml" for v in validators), *flags)
+        given = list(validators)
+        configs = (f"v{v}/config.toml" for v in given)
+        return self.run("migrate", "all", *configs, *name_absent(given), *flags)
 
     def upgrade(self) -> Any:
         """The whole of an upgrade, from a running old chain to a running new one."""

@@ -8,7 +8,7 @@ from typing import Any
 
 import pytest
 
-from consortium import EVERYONE, Consortium, release, until
+from consortium import EVERYONE, Consortium, name_absent, release, until
 
 COUNCIL = [f"c{number}/councillor.key" for number in range(3)]
 KEYS = ["--key", COUNCIL[0], "--key", COUNCIL[1]]
@@ -34,7 +34,8 @@ def draft(chain: Consortium, name: str, validators: tuple[int, ...]) -> list[str
     """Drafts that plan from new reports, and gives the flag that agrees to it."""
     for v in validators:
         chain.run("migrate", "report", *config(v), "--out", f"report-{v}")
-    review = chain.run("migrate", "draft", *(f"report-{v}" for v in validators), "--out", name)
+    reports = (f"report-{v}" for v in validators)
+    review = chain.run("migrate", "draft", *reports, *name_absent(validators), "--out", name)
     return ["--agree", review["digest"]]
 
 

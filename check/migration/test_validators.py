@@ -9,7 +9,7 @@ from typing import Any
 
 import pytest
 
-from consortium import ARCHIVE, EVERYONE, Consortium, release, until
+from consortium import ARCHIVE, EVERYONE, Consortium, name_absent, release, until
 
 CONFIGS = [f"v{v}/config.toml" for v in EVERYONE]
 
@@ -23,7 +23,7 @@ def report(chain: Consortium, validators: Iterable[int] = EVERYONE) -> list[Any]
 def sign_a_plan(chain: Consortium, validators: Iterable[int], *flags: str) -> list[str]:
     """Takes the first four steps, and names the signed copies."""
     reports = [f"report-{it['validator']}" for it in report(chain, validators)]
-    chain.run("migrate", "draft", *reports, "--out", "plan", *flags)
+    chain.run("migrate", "draft", *reports, *name_absent(validators), "--out", "plan", *flags)
     sign = ["migrate", "sign", "plan", "--agree", chain.run("migrate", "review", "plan")["digest"]]
     for v in validators:
         chain.run(*sign, "--config", CONFIGS[v], "--out", f"signed-{v}")
