@@ -221,9 +221,10 @@ async fn a_receipt_that_comes_too_late_halts_the_fork_until_its_history_is_given
     let status = network.until_status(IMAGES[0], |_| true).await;
     let shown = status["fork"]["height"].as_u64().unwrap();
     network.fleet.kill(&IMAGES);
-    let refusal = network.try_hand_over(&IMAGES, &format!(" --discard-to {}", height - 1));
+    let refusal =
+        network.try_hand_over(&IMAGES, &format!(" --absent 0 --discard-to {}", height - 1));
     assert!(refusal["error"].to_string().contains(&format!("`--discard-to {shown}`")), "{refusal}");
-    network.hand_over(&IMAGES, &format!(" --discard-to {shown}"));
+    network.hand_over(&IMAGES, &format!(" --absent 0 --discard-to {shown}"));
     network.start(&IMAGES);
     for id in IMAGES {
         network.until_status(id, |status| status["phase"] == "running").await;
