@@ -18,6 +18,7 @@ import random
 import re
 import select
 import shutil
+import signal
 import socket
 import ssl
 import struct
@@ -155,6 +156,14 @@ class Chain:
         for v in validators:
             self.nodes[v].kill()
             self.nodes[v].wait()
+
+    def go_on_without(self, absent):
+        """Plays the operators of validators 2 and 3, whose starts must be waiting for `absent`."""
+        for v in (2, 3):
+            waits = until(lambda: f'peer_awaited{{peer="{absent}"}} 1'.encode() in (self.get(v, "/metrics") or b""))
+            hold("P9 a cold start awaits a validator that was present", waits)
+        for v in (2, 3):
+            self.nodes[v].send_signal(signal.SIGUSR1)
 
     def bounce(self, _):
         self.kill(self.size - 1)
@@ -825,12 +834,13 @@ def backups():
             chain.kill(1, 2, 3)
             subprocess.run("cp -a v2/data v2/old && cp -a v3/data v3/old", shell=True, check=True)
             chain.start(2, 3)
+            chain.go_on_without(1)
             must(*paying(0, 1, [pay(0, 1, 1)]))
             chain.kill(0, 2, 3)
             put_back(how, 2, 3)
             chain.start(1, 2, 3)
             again = run(*paying(0, 1, [pay(0, 2, 1)], "another-journal"), "--timeout", 25)
-            hold(f"P9 an old {how} at two of four undoes no receipt", again.returncode, again.stdout, known=how == "image" and "A3")
+            hold(f"P9 an old {how} at two of four undoes no receipt", again.returncode, again.stdout)
         os.chdir("..")
 
 
@@ -882,6 +892,7 @@ def images():
             chain.kill(1, 2, 3)
             subprocess.run("cp -a v2/data v2/old && cp -a v3/data v3/old", shell=True, check=True)
             chain.start(2, 3)
+            chain.go_on_without(1)
             time.sleep(3)
             header = saved_header(*paying(0, 1, [pay(0, 1, 1)]))
             chain.kill(0, 2, 3)
@@ -899,6 +910,7 @@ def images():
                 hold("P9 the validator that had the receipt has it still", (seen := until(lambda: show(0, header))) == "held", seen)
             else:
                 chain.start(1, 2, 3)
+                chain.go_on_without(0)
                 must(*rival)
                 until(lambda: chain.status(1)["certified_height"] > int(header["header"]["height"]))
                 answer = run(*paying(0, 2, [pay(0, 1, 1)]), "--timeout", 10)

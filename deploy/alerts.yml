@@ -56,6 +56,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "It is {{ $value }} heights behind.", runbook: running.md#monitoring }
 
+      - alert: StartAwaitsPeer
+        expr: tidewater_peer_awaited == 1
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "It signs nothing until validator {{ $labels.peer }} answers, or you go on without it.", runbook: recovering.md#after-an-outage }
+
       - alert: ValidatorNotProposing
         expr: tidewater_running == 0
         for: 5m

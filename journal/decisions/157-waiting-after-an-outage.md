@@ -1,6 +1,6 @@
 # After a long outage a start waits ten minutes for the silent
 
-**State:** in force
+**State:** partly superseded by [580](580-a-cold-start-fails-closed.md)
 **Area:** disks
 **Decision:** If a validator's last vertex is over a minute old, and at most `f` peers answer that they are signing, it waits for every silent peer. It waits ten minutes. SIGUSR1 ends the wait.
 **Cost:** Beside a dead validator, an outage of nearly all lasts ten minutes longer, unless `f + 1` operators act.

@@ -432,7 +432,7 @@ was 17,000. What is left is nearly all promises and steps, so the list was put b
 | U317 | After a lost disk a validator signs only in rounds that it cannot have signed. `setup` refuses a contradictory flag. | [operators/recovering.md#a-lost-disk](../../docs/operators/recovering.md#a-lost-disk) |
 | U318 | An archive with gaps fails `/health` but votes. What `history restore` does and refuses. | [operators/recovering.md#an-archives-history](../../docs/operators/recovering.md#an-archives-history) |
 | U319 | Copies and Btrfs snapshots are noticed, and exact images are not. Validators sign nothing until they hold a receipt that they were shown. | [operators/recovering.md#an-old-backup](../../docs/operators/recovering.md#an-old-backup), [storage-and-links.md#noticing-an-old-copy](../../docs/design/storage-and-links.md#noticing-an-old-copy) |
-| U320 | After a long outage a start waits ten minutes, or until `f + 1` operators send SIGUSR1. | [operators/recovering.md#after-a-long-outage](../../docs/operators/recovering.md#after-a-long-outage) |
+| U320 | After a long outage a start waits ten minutes, or until `f + 1` operators send SIGUSR1. | [operators/recovering.md#after-an-outage](../../docs/operators/recovering.md#after-an-outage) |
 | U321 | A full disk stops a validator safely. Which files may be deleted, and what is always kept. | [operators/recovering.md#a-full-disk](../../docs/operators/recovering.md#a-full-disk), [storage-and-links.md#retention](../../docs/design/storage-and-links.md#retention) |
 | U322 | A frozen disk is named, counts among the `f`, and the validator goes on by itself. | [operators/recovering.md#a-frozen-disk](../../docs/operators/recovering.md#a-frozen-disk) |
 | U323 | A stall loses nothing. Its six causes, and the two settings that end one. | [operators/recovering.md#a-stalled-chain](../../docs/operators/recovering.md#a-stalled-chain) |

@@ -31,8 +31,8 @@ pub trait Participant {
     fn look(&self, batches: &[Awaited], watch: Watch) -> Look;
     /// See [`Validator::ask`].
     fn ask(&mut self, question: Question) -> bool;
-    /// See [`Validator::stop_waiting`]. A liar can do without.
-    fn stop_waiting(&mut self) {}
+    /// See [`Validator::stop_waiting`].
+    fn stop_waiting(&mut self);
     /// See [`Validator::mend`].
     fn mend(&mut self, heights: RangeInclusive<Height>);
     /// See [`Validator::recalled`]. A liar can do without.

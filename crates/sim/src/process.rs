@@ -85,6 +85,8 @@ pub(super) struct Queues {
     pub enclosed: Vec<Letter>,
     /// Whether it has entered an epoch since it started.
     pub is_new_epoch: bool,
+    /// The last epoch in which it was seen to have ended its start.
+    pub running_in: Option<tidewater_types::Epoch>,
     /// When it last signed a vertex.
     pub signed_at: Option<Duration>,
     /// Answers that wait for their height to be certified.

@@ -55,6 +55,8 @@ pub enum Count {
     HeightsLacked,
     /// Times that an honest validator found that it had forgotten what it signed.
     Forgettings,
+    /// Starts that waited for a liar, and that their operators ended.
+    OperatorsSignals,
     /// Starts at which the venues held a header above the validator's last.
     WitnessesAhead,
     /// Validators that halted, since old images had computed another header than a witness.

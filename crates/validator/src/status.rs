@@ -34,9 +34,12 @@ pub struct Status {
     pub network_height: Height,
     /// A higher height whose certificate it has been shown. It signs no header below that.
     pub witness_height: Option<Height>,
-    /// The silent peers that its start waits for, after a long outage.
+    /// The silent peers that its start waits for, since nearly all validators were down.
     #[serde(skip)]
     pub awaited_peers: ValidatorSet,
+    /// Whether no timer ends that wait, but only their answers or the operator.
+    #[serde(skip)]
+    pub awaits_operator: bool,
     /// Why it has halted, if the chain has forked.
     pub fork: Option<Fork>,
     /// Whether it serves reads: it has reached a height that is known to have been decided since it started.
@@ -90,10 +93,12 @@ impl Status {
     /// What to tell the operator, if the start waits for silent peers.
     pub fn start_warning(&self) -> Option<String> {
         let awaited = Vec::from_iter(self.awaited_peers.iter().map(|peer| peer.0));
+        let end = if self.awaits_operator { "" } else { ", or its timer runs out" };
         (!awaited.is_empty()).then(|| {
             format!(
-                "is starting after a long outage, and waits for validators {awaited:?}, which may \
-                 hold later heights; see \"After a long outage\" in docs/operators/recovering.md"
+                "is starting after an outage, and waits for validators {awaited:?}, which may hold \
+                 later heights, until they answer or its operator sends SIGUSR1{end}; see \"After \
+                 an outage\" in docs/operators/recovering.md"
             )
         })
     }

@@ -1,7 +1,7 @@
 # A3: Two restored backups of four undid a receipt
 
 **State:** limit. What is left of it is among [the limits](../../../docs/known-issues.md#limits)
-**Cost:** availability: a folder that is moved to another file system counts as a lost disk, as does one with a damaged watermark, and a start takes 2 s more while any peer is silent, or up to ten minutes after a long outage. A receipt of a history that was given up halts the chain until its operators say so
+**Cost:** availability: a folder that is moved to another file system counts as a lost disk, as does one with a damaged watermark, and a start takes 2 s more while any peer is silent, and [a cold start waits for the validators that were present](young-images-fork-at-once.md). A receipt of a history that was given up halts the chain until its operators say so
 
 ## How it showed
 Two validators of four were restored with `cp -a`, and started beside a third that had been down. Nobody lied. One nonce got two receipts that both
@@ -35,22 +35,16 @@ Three things still pass for an image. One is [hard links made at one unlucky mom
 On Btrfs, a copy whose [time of birth is absurd](lost-time-of-birth.md) looks just like what a power cut can leave on every validator at once.
 The second has a test in `crates/store/tests/store/folder.rs`, which is expected to fail. Witnesses guard them as they do any image.
 
-Old images of whole disks, together with liars more than `f`, fork the chain if no validator or venue that knows better reaches them in time. No rule can mend that.
+Old images of whole disks fork the chain if everyone who signed a later receipt is an image, a liar, or not awaited. No rule can mend that.
 Take validators A, B, C and D, and two runs:
 
-1. All four lose power at time `t`, and D never comes back. The chain must go on with A, B and C, since only `f` have failed.
-2. C stops at `t`. Images are taken of A and B, which then commit a payment with D. They are put back on the images, C is started, and D is cut off.
+1. D dies. A, B and C go on, lose power at time `t`, and start again. The chain must resume, since only `f` have failed.
+2. D is away, and C stops at `t`. Images are taken of A and B, which then commit a payment with D. They are put back on the images, C is started, and D is cut off.
 
 A, B and C have the same bytes on their disks, read the same clocks and get the same messages in both. So they go on in the second too, and contradict
-the receipt. Waiting longer only asks D to be away for longer, and waiting for ever lets one dead validator stop the first run. It takes something that
-an image does not roll back, such as a counter in hardware.
+the receipt. It takes something that an image does not roll back, such as a counter in hardware.
 
-Three kinds of image get only 2 s, and not the long wait. Each looks just like a start that is promised to be quick:
+This page once applied that argument to a D that was present until `t`, and called every fork by images a limit. That assumed that a cold start must resume
+alone beside a validator that has just died. [It need not](../../decisions/580-a-cold-start-fails-closed.md), and that page lists what remains.
 
-| Images | Look like |
-| --- | --- |
-| Under a minute old, or all with their old clocks | A restart of all, beside a dead validator. |
-| `f + 1` with their old clocks, beside validators with right ones | The same, in which those others' clocks have jumped. Letting them go on waiting would have one wrong clock [stop the chain](../time/fast-clocks-fake-an-outage.md). |
-| From before the first start | A new chain, which begins when a quorum is up. |
-
-`old_images_that_nobody_corrects_contradict_no_receipt` is the second run, and is expected to fail.
+`old_images_whose_operators_excuse_the_only_current_disk_contradict_no_receipt` is expected to fail.

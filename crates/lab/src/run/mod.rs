@@ -90,7 +90,7 @@ async fn run_alone(options: &Options, workload: &Workload, trace: Trace) -> Resu
     let clock = RunClock::starting_at(wall_clock() + LEAD_MS);
     validators.publish_timetable(&clock, &site.imitated_cuts())?;
     let metering = site.meter(clock, validators.roster());
-    let mut supervisor = validators.follow_scenario(clock, 0);
+    let mut supervisor = validators.follow_scenario(clock, 0)?;
     let miscast = site.confirm_cast(clock);
     let mut played = tokio::select! {
         played = venues.play(players, clock) => played?,
@@ -188,7 +188,7 @@ async fn hold_validators(site: &mut Site<'_>, clock: RunClock, path: &Path) -> R
     validators.start(&waiting)?;
 
     site.meter(clock, validators.roster());
-    let supervisor = validators.follow_scenario(clock, next_ms);
+    let supervisor = validators.follow_scenario(clock, next_ms)?;
     let stop_ms = site.run.script_end_ms() + site.options.hosts.linger_s * 1000;
     let venues = site.options.hosts.presence_addresses(site.run.scenario.with_spares());
     while !clock.until(stop_ms).is_zero() || presence::any(&venues).await {

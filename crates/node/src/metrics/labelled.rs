@@ -59,6 +59,10 @@ pub(super) fn register_peers(registry: &mut Registry, status: &Status, traffic: 
     gauge("peer_suspect", "1 while it is left uncited", |peer| peer.suspect.into());
     gauge("peer_strikes", "How often it has been replaced as a leader", |peer| peer.strikes.into());
     gauge("peer_convicted", "1 once it is proved to lie", |peer| peer.equivocated.into());
+    let is_awaited = |peer: &PeerStatus| status.awaited_peers.contains(peer.validator);
+    let awaited = peers().zip(others().map(|peer| ConstGauge::new(i64::from(is_awaited(peer)))));
+    let awaited = Labelled { label: "peer", series: awaited.collect() };
+    registry.register("peer_awaited", "1 while this validator's start waits for it", awaited);
     let sizes = peers().map(|peer| (peer, ConstGauge::new(traffic[peer].packet_bytes as i64)));
     let sizes = Labelled { label: "peer", series: sizes.collect() };
     registry.register("peer_packet_bytes", "The largest packet that is sent to it", sizes);

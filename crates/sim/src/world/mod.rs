@@ -7,6 +7,7 @@ mod flood;
 mod hosts;
 mod incidents;
 mod load;
+mod operators;
 mod overhear;
 mod threads;
 mod time;

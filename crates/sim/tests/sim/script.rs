@@ -71,6 +71,11 @@ impl Script {
         self
     }
 
+    pub fn without_witnesses(mut self) -> Self {
+        self.0.shows_witness = false;
+        self
+    }
+
     pub fn in_one_room(mut self) -> Self {
         self.0.links.map = Map::Square(Duration::from_millis(2));
         self

@@ -24,6 +24,20 @@ fn a_quorum_of_old_images_certifies_nothing_that_contradicts_a_venue() {
     }
 }
 
+/// No venue shows them anything, and the current disks stay away for 20 s.
+#[test]
+fn a_quorum_of_old_images_waits_for_the_current_disks() {
+    for (size, quorum) in [(4, 3), (7, 5), (13, 9)] {
+        let tallies = validators(size)
+            .without_witnesses()
+            .during(1000..1000, 0..quorum, Fault::Backup)
+            .during(6000..6500, 0..quorum, harm(Harm::OldImage))
+            .during(6000..26_000, quorum..size as u16, KILL)
+            .keeps_its_promises_on(2, &[DisksHarmed]);
+        assert!(tallies.iter().all(|tally| tally.of(Forks) == 0), "{tallies:?}");
+    }
+}
+
 /// The venues are ahead of every disk that comes back, and the chain needs all of those.
 #[test]
 fn a_witness_stops_no_chain_that_has_lost_power_beside_f_silent_validators() {

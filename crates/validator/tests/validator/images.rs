@@ -261,10 +261,11 @@ fn heights_that_the_honest_can_order_from_their_own_disks_do_not_stretch_a_start
     assert!((0..3).all(|id| network.status(id).proposals > 0));
 }
 
-/// Images of 0 and 1 are taken as 2 stops, and those two then commit a payment with 3. An hour later
+/// Images of 0 and 1 are taken as 2 stops, and those two then commit a payment with 3. After `ms`
 /// 0 and 1 start on the images, beside 2. Returns the last header that 3 holds.
 fn after_an_outage(ms: u64) -> (Network, Header) {
     let mut network = patient(4);
+    network.operators_are_hasty = false;
     (0..4).for_each(|id| network.start(id));
     network.run_ms(2000);
     network.link(2, false);
@@ -286,29 +287,65 @@ fn after_an_outage(ms: u64) -> (Network, Header) {
     (network, last)
 }
 
+/// Links validator 3, and demands that the images have signed nothing until then, and take its log.
+fn wait_for_the_current_one(mut network: Network, last: Header) {
+    for status in (0..3).map(|id| network.status(id)) {
+        assert_eq!(status.proposals, 0);
+        assert!(status.start_warning().unwrap().contains("validators [3]"));
+    }
+    network.link(3, true);
+    network.run_ms(10_000);
+    assert!((0..3).all(|id| *network.record(id, last.height).header() == last));
+}
+
 #[test]
-fn old_images_wait_for_a_current_validator_that_starts_nine_minutes_late() {
-    for outage_ms in [61_000, 3_600_000] {
+fn images_of_any_age_wait_for_a_current_validator_however_late_it_starts() {
+    for outage_ms in [0, 61_000, 3_600_000] {
         let (mut network, last) = after_an_outage(outage_ms);
         network.run_ms(9 * 60_000);
-        for status in (0..3).map(|id| network.status(id)) {
-            assert_eq!(status.proposals, 0);
-            assert!(status.start_warning().unwrap().contains("validators [3]"));
-        }
-        network.link(3, true);
+        network.freeze_ms(30 * 24 * 3_600_000);
         network.run_ms(10_000);
-        assert!((0..3).all(|id| *network.record(id, last.height).header() == last));
+        wait_for_the_current_one(network, last);
     }
 }
 
-/// All have run, and after an hour in which nothing moves `restarted` start again. Validator 3 is dead.
-fn beside_a_dead_validator(restarted: std::ops::Range<u16>) -> Network {
+#[test]
+fn a_signal_that_comes_before_the_wait_does_not_end_it() {
+    let (mut network, last) = after_an_outage(3_600_000);
+    (0..3).for_each(|id| network.stop_waiting(id));
+    network.run_ms(20_000);
+    wait_for_the_current_one(network, last);
+}
+
+#[test]
+fn images_from_before_the_first_start_wait_for_every_validator() {
     let mut network = patient(4);
+    network.operators_are_hasty = false;
     (0..4).for_each(|id| network.start(id));
-    network.run_ms(2000);
-    network.freeze_ms(3_600_000);
-    restarted.for_each(|id| network.cut_power(id));
+    network.run_ms(5000);
+    let last = *network.records(3).next_back().unwrap().header();
+    network.drop_in_flight();
+    for id in 0..3 {
+        network.salts.insert(id, [99 + id as u8; 8]);
+        network.start(id);
+    }
     network.link(3, false);
+    network.run_ms(20_000);
+    wait_for_the_current_one(network, last);
+}
+
+/// All have run. The last `dead` die, the next `lost` go ten seconds later, and after `outage_ms`
+/// in which nothing moves the first `restarted` start again.
+fn after_losing(size: u16, [dead, lost, restarted]: [u16; 3], outage_ms: u64) -> Network {
+    let mut network = patient(size);
+    network.operators_are_hasty = false;
+    (0..size).for_each(|id| network.start(id));
+    network.run_ms(2000);
+    (size - dead..size).for_each(|id| network.link(id, false));
+    network.run_ms(10_000);
+    network.freeze_ms(outage_ms);
+    (0..restarted).for_each(|id| network.cut_power(id));
+    (size - dead - lost..size).for_each(|id| network.link(id, false));
     network
 }
 
@@ -319,26 +356,48 @@ fn resumes_within(network: &mut Network, ms: u64) -> bool {
 }
 
 #[test]
-fn after_an_outage_the_chain_resumes_beside_a_dead_validator_by_itself_or_when_told_to() {
-    assert!(resumes_within(&mut beside_a_dead_validator(0..3), 610_000));
+fn a_restart_of_all_resumes_by_itself_beside_a_validator_that_was_already_dead() {
+    assert!(resumes_within(&mut after_losing(4, [1, 0, 3], 0), 10_000));
 
-    let mut network = beside_a_dead_validator(0..3);
-    assert!(!resumes_within(&mut network, 20_000));
-    (0..2).for_each(|id| network.stop_waiting(id));
-    assert!(resumes_within(&mut network, 10_000));
+    let mut network = after_losing(4, [1, 0, 3], 3_600_000);
+    assert!(!resumes_within(&mut network, 590_000));
+    assert!(!network.status(0).awaits_operator);
+    assert!(resumes_within(&mut network, 20_000));
+}
+
+#[test]
+fn a_restart_of_all_resumes_by_itself_without_a_quarter_of_f_more() {
+    assert!(resumes_within(&mut after_losing(13, [3, 1, 9], 0), 10_000));
+}
+
+#[test]
+fn a_restart_of_all_that_loses_more_waits_until_its_operators_say_to_go_on() {
+    for (size, counts, outage_ms) in [
+        (4, [0, 1, 3], 0),
+        (4, [0, 1, 3], 3_600_000),
+        (4, [1, 0, 3], 3_600_000),
+        (13, [1, 2, 10], 0),
+    ] {
+        let mut network = after_losing(size, counts, outage_ms);
+        assert!(!resumes_within(&mut network, 20_000));
+        let lost = size - counts[0] - counts[1];
+        assert!(
+            network.status(0).start_warning().unwrap().contains(&format!("validators [{lost}"))
+        );
+        (0..=(size - 1) / 3).for_each(|id| network.stop_waiting(id));
+        assert!(resumes_within(&mut network, 10_000));
+    }
 }
 
 #[test]
 fn one_that_returns_late_to_running_peers_does_not_wait_for_a_dead_one() {
-    assert!(resumes_within(&mut beside_a_dead_validator(0..1), 10_000));
+    assert!(resumes_within(&mut after_losing(4, [0, 1, 1], 3_600_000), 10_000));
 }
 
 #[test]
 #[should_panic(expected = "known limit fast-clocks-fake-an-outage")]
 fn after_an_outage_that_only_fast_clocks_show_the_chain_resumes_at_once() {
-    let mut network = patient(4);
-    (0..4).for_each(|id| network.start(id));
-    network.run_ms(2000);
+    let mut network = after_losing(4, [1, 0, 0], 0);
     network.fast.extend((0..3).map(|id| (id, 3_600_000)));
     (0..3).for_each(|id| network.cut_power(id));
     network.link(3, false);

@@ -149,3 +149,18 @@ fn a_validator_that_stops_unbidden_is_a_violation() {
     assert_eq!(report(&output)["violations"][0]["promise"], "keeps_running");
     assert!(bench.out().join("logs/validator-3.log").exists());
 }
+
+#[test]
+fn the_lab_plays_the_operators_of_a_restart_from_which_one_does_not_return() {
+    let scenario = r#"
+        validators = 7
+        faults = [{ at_s = 2, action = "kill", validators = [0, 1, 2, 3, 4, 5, 6] },
+                  { at_s = 3, action = "restart", validators = [0, 1, 2, 3, 4, 5] }]
+    "#;
+    let bench = Bench::generated("standard", 6).with("scenario.toml", scenario);
+    let output = bench.command(&[]).output().unwrap();
+    let report = report(&output);
+    assert!(output.status.success() && report["unanswered"] == 0, "{report}");
+    let warnings = list(&report["warnings"]);
+    assert!(warnings.iter().any(|it| it.as_str().unwrap().contains("SIGUSR1")), "{warnings:?}");
+}

@@ -112,6 +112,7 @@ impl Ordering {
         Self {
             config: config.clone(),
             top: (intake.graph.top(), cx.now),
+            start: StartWaits::new(chain, &intake.graph, cx.now),
             intake,
             fetcher: VertexFetcher::new(chain.committee(), config.tuning),
             server: Server::new(config.id),
@@ -119,7 +120,6 @@ impl Ordering {
             repeated_to: [config.id; 2],
             rejoin,
             challenges: Challenges::default(),
-            start: StartWaits::new(cx.now),
             far_holders: FarHolders::new(chain.protocol().collection_depth),
             proposer: Proposer::new(config.clone(), last_sent),
             resume: orderer.summary(),

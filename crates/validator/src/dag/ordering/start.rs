@@ -7,25 +7,35 @@
 //! [`Wait`] that applies, and clears the validator only if there is none:
 //!
 //! ```text
-//! enough answers ─▶ Heights ─▶ Outage ─▶ Stragglers ─▶ Witness ─▶ cleared
+//! enough answers ─▶ Heights ─▶ Outage ─▶ Stragglers ─▶ Present ─▶ Witness ─▶ cleared
 //! ```
+//!
+//! A start is **cold** while at most `f` peers answer that they are running. Any `f + 1` include
+//! one of each quorum that went on without this disk, or one that has had these waits itself.
+//!
+//! A receipt rests on the synced vertices of a quorum. A cold start contradicts it only if each of
+//! them is an image, lies, or is not heard. [`Wait::Present`] keeps the unheard few.
 //!
 //! Invariant: the proposer can sign only while the validator is cleared.
 
 use std::time::Duration;
 
-use tidewater_types::{Header, Height, Round, Timestamp, ValidatorSet};
+use tidewater_consensus::Graph;
+use tidewater_types::{Chain, Header, Height, Round, Timestamp, ValidatorSet};
 
 use super::Ordering;
 use crate::context::Context;
 use crate::dag::proposer::rejoin::State;
-use crate::dag::sync::HORIZON_ROUNDS;
 use crate::disk::Withheld;
 use crate::finality::{Doubt, Finality};
 use crate::{Effect, Record, Unsent};
 
-/// After a shorter outage, silent peers get only `hear_all_within`.
+/// After a shorter outage, a peer that was already away gets only `hear_all_within`.
 pub const LONG_OUTAGE: Duration = Duration::from_secs(60);
+
+/// A graph of fewer rounds does not show that a peer was away: its vertices may have been on their
+/// way.
+const ROUNDS_TO_SHOW_ABSENCE: u64 = 8;
 
 /// Why a validator that has enough answers is not yet cleared to sign.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,12 +43,15 @@ enum Wait {
     /// A peer has proved that it is far ahead. This ends when its heights have come, or stop
     /// coming.
     Heights,
-    /// Nearly all were down for long, and a silent peer may have gone on without this disk. This
-    /// ends after `hear_all_after_outage`, or when the operator says so.
+    /// The start is cold after a long outage, and any silent peer may have gone on without this
+    /// disk. This ends after `hear_all_after_outage`, or when the operator says so.
     Outage,
     /// Some peer has not answered, or claims to be ahead. This ends after `hear_all_within`, since
     /// `f` may never answer.
     Stragglers,
+    /// The start is cold, and over a quarter of `f` are silent among the peers that the disk shows
+    /// were present. No clock or timer ends this, since an image may have any age. The operator can.
+    Present,
     /// The graph does not lead to a certified height that was shown. No timer ends this.
     Witness,
 }
@@ -52,23 +65,51 @@ pub(super) struct StartWaits {
     logged: Option<Wait>,
     /// When enough answers first counted.
     answered_at: Option<Duration>,
-    /// When [`Wait::Stragglers`] ends. It begins once the waits before it are over.
+    /// When [`Wait::Stragglers`] ends. It begins once the waits before it are over, and again when
+    /// answers end [`Wait::Present`].
     hear_all_until: Option<Duration>,
     /// The header to which the graph must lead.
     witness: Option<Header>,
     /// The graph's version, the last ordered height and the witness's height, when the graph last
     /// fell short of the witness. The answer is the same until one of them changes.
     short_at: Option<(u64, Height, Height)>,
-    /// The silent peers that are waited for after an outage.
-    awaited: ValidatorSet,
-    /// Whether the operator has ended that wait.
+    /// The validators that were taking part when the disk was last written.
+    present: ValidatorSet,
+    /// The silent peers of [`Wait::Outage`].
+    awaited_for_a_time: ValidatorSet,
+    /// The silent peers of [`Wait::Present`].
+    awaited_for_good: ValidatorSet,
+    /// Whether the operator has ended those two waits.
     is_excused: bool,
 }
 
 impl StartWaits {
-    pub(super) fn new(started: Duration) -> Self {
-        Self { started, ..Self::default() }
+    /// `graph` is what the disk held.
+    pub(super) fn new(chain: &Chain, graph: &Graph, started: Duration) -> Self {
+        let rounds = graph.top().since(graph.collected());
+        let present = if rounds < ROUNDS_TO_SHOW_ABSENCE.min(chain.protocol().collection_depth) {
+            expected_in_epoch(chain)
+        } else {
+            chain.committee().members().filter(|id| graph.latest(*id) > graph.collected()).collect()
+        };
+        Self { started, present, ..Self::default() }
     }
+}
+
+/// The validators that were expected to take part when this epoch began. An offline hand-over was
+/// made to do without those who did not sign it. The genesis and a decree do without nobody.
+fn expected_in_epoch(chain: &Chain) -> ValidatorSet {
+    let members = chain.committee().members();
+    let began = chain.hand_overs().into_iter().find(|it| it.plan.epoch() == chain.epoch());
+    let Some(hand_over) = began.filter(|it| it.plan.online.is_none()) else {
+        return members.collect();
+    };
+    // Its signers are named by their seats in the epoch that it ended.
+    let ended = chain.in_epoch(chain.epoch() - 1).expect("a hand-over ends a known epoch");
+    let signers = ValidatorSet::from_iter(hand_over.validators.iter().map(|(seat, _)| *seat));
+    let absent = ended.committee().members().filter(|seat| !signers.contains(*seat));
+    let absent = Vec::from_iter(absent.map(|seat| ended.validator_key(seat)));
+    members.filter(|seat| !absent.contains(&chain.validator_key(*seat))).collect()
 }
 
 impl Ordering {
@@ -116,28 +157,40 @@ impl Ordering {
         }
     }
 
-    /// The operator has ended the wait for silent peers after an outage.
+    /// The operator says to go on without the [awaited peers](Self::awaited_peers).
     pub(crate) fn stop_waiting(&mut self) {
+        // An earlier signal would disarm a wait of which the operator has not been told.
+        debug_assert!(!self.awaited_peers().is_empty());
         self.start.is_excused = true;
+        (self.start.awaited_for_a_time, self.start.awaited_for_good) = Default::default();
     }
 
-    /// The silent peers that are being waited for after an outage.
+    /// The silent peers that a cold start waits for.
     pub(super) fn awaited_peers(&self) -> ValidatorSet {
         let has_answers = self.rejoin.may_clear(&self.intake.graph);
-        if has_answers { self.start.awaited } else { ValidatorSet::EMPTY }
+        let awaited = self.start.awaited_for_a_time | self.start.awaited_for_good;
+        if has_answers { awaited } else { ValidatorSet::EMPTY }
+    }
+
+    /// Whether only their answers or the operator can end that wait.
+    pub(super) fn awaits_operator(&self) -> bool {
+        !(self.awaited_peers() & self.start.awaited_for_good).is_empty()
     }
 
     fn first_wait(&mut self, doubt: Doubt, now: Duration) -> Option<Wait> {
         if doubt == Doubt::Proved {
             return Some(Wait::Heights);
         }
-        if !self.start.awaited.is_empty() {
+        if !self.start.awaited_for_a_time.is_empty() {
             return Some(Wait::Outage);
         }
         let within = self.config.tuning.hear_all_within;
         let is_early = now < *self.start.hear_all_until.get_or_insert(now + within);
         if is_early && (doubt == Doubt::Claimed || !self.silent().is_empty()) {
             return Some(Wait::Stragglers);
+        }
+        if !self.start.awaited_for_good.is_empty() {
+            return Some(Wait::Present);
         }
         self.is_short_of_witness().then_some(Wait::Witness)
     }
@@ -150,9 +203,23 @@ impl Ordering {
         if waited <= self.config.tuning.hear_all_within || self.is_stalled(now) {
             self.start.witness = witness.copied();
         }
-        let is_patient = waited < self.wait_after_outage(clock, now);
-        self.start.awaited =
-            if is_patient { self.silent() & self.may_have_gone_on() } else { ValidatorSet::EMPTY };
+        let committee = self.config.chain.committee();
+        let is_cold = self.challenges.running() < committee.one_honest();
+        let silent =
+            if is_cold && !self.start.is_excused { self.silent() } else { ValidatorSet::EMPTY };
+
+        let is_patient = !silent.is_empty() && waited < self.wait_after_outage(clock, now);
+        self.start.awaited_for_a_time =
+            if is_patient { silent & self.may_have_gone_on() } else { ValidatorSet::EMPTY };
+
+        let missing = silent & self.start.present;
+        if missing.len() > committee.max_faulty() / 4 {
+            self.start.awaited_for_good = missing;
+        } else if !std::mem::take(&mut self.start.awaited_for_good).is_empty() && is_cold {
+            // The peer that has just answered may be the only one with later heights, and needs
+            // time to prove them.
+            self.start.hear_all_until = None;
+        }
     }
 
     /// The peers that have given no answer that counts.
@@ -161,23 +228,16 @@ impl Ordering {
         peers.collect::<ValidatorSet>() - self.rejoin.counted(&self.intake.graph)
     }
 
-    /// The peers that are worth a long wait. Before our first vertex after an offline hand-over,
-    /// that is only the hand-over's signers, or every recovery would wait for those whom it was
-    /// made to do without. An online hand-over does without nobody.
+    /// The peers that are worth [`Wait::Outage`].
     fn may_have_gone_on(&self) -> ValidatorSet {
-        let chain = &self.config.chain;
-        let began = chain.hand_overs().into_iter().find(|it| it.plan.epoch() == chain.epoch());
-        match began.filter(|_| self.proposer.last_sent().is_none() && chain.online().is_none()) {
-            Some(hand_over) => hand_over.validators.iter().map(|(seat, _)| *seat).collect(),
-            None => chain.committee().members().collect(),
+        match self.proposer.last_sent() {
+            Some(_) => self.config.chain.committee().members().collect(),
+            None => expected_in_epoch(&self.config.chain),
         }
     }
 
-    /// How long silent peers are waited for. The outage is measured from our last vertex, so an
-    /// image seems to have been down for as long as its age.
-    ///
-    /// If `f + 1` peers answer that they are signing, one was in any quorum that went on without
-    /// this disk, or has had this wait itself.
+    /// How long [`Wait::Outage`] lasts. The outage is measured from our last vertex, so an image
+    /// seems to have been down for as long as its age.
     fn wait_after_outage(&self, clock: Timestamp, now: Duration) -> Duration {
         let (chain, last) = (&self.config.chain, self.proposer.last_sent());
         let base = chain.base().map(|base| base.timestamp);
@@ -186,19 +246,7 @@ impl Ordering {
         };
         let age = Duration::from_millis(clock.since(since));
         let outage = age.saturating_sub(now - self.start.started);
-        let are_others_up = self.challenges.running() >= self.config.chain.committee().one_honest();
-        if outage < LONG_OUTAGE || are_others_up || self.start.is_excused || self.is_hurried() {
-            return Duration::ZERO;
-        }
-        self.config.tuning.hear_all_after_outage
-    }
-
-    /// Whether the operator has restarted the validator to end a long stall, in which vertices are
-    /// hours apart. Outside such a stall, a setting that was left in the config ends no wait.
-    fn is_hurried(&self) -> bool {
-        let rounds = self.top().since(self.intake.graph.collected());
-        self.config.tuning.waits.hurries_after_start
-            && rounds > self.config.chain.protocol().collection_depth + HORIZON_ROUNDS
+        if outage < LONG_OUTAGE { Duration::ZERO } else { self.config.tuning.hear_all_after_outage }
     }
 
     /// Whether the graph fails to lead to the witness.

@@ -43,6 +43,7 @@ impl Ordering {
         *status = Status {
             phase: self.phase(),
             awaited_peers: self.awaited_peers(),
+            awaits_operator: self.awaits_operator(),
             round: top,
             proposed_round: self.proposer.last_round,
             ordered_height: self.orderer.height(),

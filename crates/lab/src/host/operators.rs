@@ -1,0 +1,43 @@
+//! Plays the operators of validators whose start waits for peers that do not come.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use tidewater_client::Client;
+use tidewater_types::ValidatorId;
+
+use super::meter::Roster;
+
+/// How long an operator lets a start wait before it sends SIGUSR1.
+pub(super) const PATIENCE: Duration = Duration::from_secs(10);
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+
+/// Reads each process's `/health` until that first passes, and sends `due` the validators that have
+/// asked for the signal for [`PATIENCE`].
+pub(super) async fn watch(client: Client, roster: Roster, due: mpsc::Sender<ValidatorId>) {
+    let (mut started, mut waiting_since) = (HashSet::new(), HashMap::new());
+    loop {
+        tokio::time::sleep(LOOK_EVERY).await;
+        let (running, seated) =
+            (roster.lock().expect("no holder panics").clone(), client.validators());
+        let starting =
+            running.iter().filter(|(id, it)| seated.contains(**id) && !started.contains(&it.pid));
+        let ask = async |(&id, stint): (_, &super::Stint)| {
+            let health = tokio::time::timeout(PATIENCE, client.validator(id).health()).await;
+            (id, stint.pid, health)
+        };
+        for (id, pid, health) in join_all(starting.map(ask)).await {
+            let Ok(health) = health else { continue };
+            if health.is_ok() {
+                started.insert(pid);
+            }
+            let asks = health.is_err_and(|fault| fault.to_string().contains("SIGUSR1"));
+            if asks && waiting_since.entry(pid).or_insert_with(Instant::now).elapsed() >= PATIENCE {
+                waiting_since.remove(&pid);
+                due.send(id).ok();
+            }
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! Plays the operator of a validator whose start no timer ends.
+//!
+//! Every honest validator comes back by the calm, so nobody gives up on those, and a start that
+//! waits for them in vain breaks the demand for progress. A liar may stay silent for ever.
+
+use tidewater_validator::Phase;
+
+use super::World;
+use crate::network::HostId;
+use crate::tally::Count;
+
+impl World<'_> {
+    /// Sends the signal as soon as a liar is among the awaited, which is the worst case for safety.
+    pub(super) fn play_operator(&mut self, host: HostId) {
+        let traitors = &self.plan.traitors;
+        let process = self.process(host);
+        if process.queues.running_in == Some(process.chain.epoch()) {
+            return;
+        }
+        let status = process.validator.status();
+        if status.phase == Phase::Running {
+            process.queues.running_in = Some(status.epoch);
+        } else if status.awaits_operator
+            && status.awaited_peers.iter().any(|peer| traitors.contains_key(&peer))
+        {
+            process.validator.stop_waiting();
+            self.tally.add(Count::OperatorsSignals, 1);
+        }
+    }
+}
