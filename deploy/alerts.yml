@@ -162,6 +162,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: It cannot do its job. Its log and /health say why., runbook: ../venues/gateway.md#health }
 
+      # Each restart begins the waits of the two rules above again.
+      - alert: GatewayCrashLoop
+        expr: changes(tidewater_gateway_start_time_seconds[15m]) >= 3
+        labels: { severity: page }
+        annotations: { summary: It has started three times in 15 minutes. See its log and the kernel's., runbook: ../venues/gateway.md#health }
+
       - alert: VenueOnHold
         expr: tidewater_gateway_on_hold == 1
         labels: { severity: page }

@@ -1,5 +1,5 @@
 # At Prometheus's default interval. Time begins at 0.
-rule_files: [../../deploy/follower-alerts.yml]
+rule_files: [../../deploy/follower-alerts.yml, ../../deploy/alerts.yml]
 tests:
   - interval: 1m
     input_series:
@@ -31,3 +31,14 @@ tests:
         eval_time: 19m
         exp_samples:
           - { labels: '{alertname="FollowerBehind", instance="timing out"}', value: 1 }
+
+  # It is never down or unhealthy for a minute on end.
+  - interval: 1m
+    input_series:
+      - { series: 'tidewater_gateway_start_time_seconds{instance="looping"}', values: 0+60x9 }
+      - { series: 'tidewater_gateway_start_time_seconds{instance="restarted"}', values: 0x4 300x4 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - { labels: '{alertname="GatewayCrashLoop", instance="looping"}', value: 1 }

@@ -15,6 +15,8 @@ import yaml
 MANIFESTS = Path(__file__).parents[2] / "deploy/kubernetes"
 # The image's own.
 FOLDER, PROGRAM = "/var/lib/tidewater", "/run/bin/tidewater"
+# It exists only in the network that `.ci/deploy` makes.
+NODE = "10.99.0.1"
 
 
 class Pod:
@@ -47,6 +49,15 @@ class Pod:
         file.write_bytes(content)
         os.chown(file, 0, self.spec["securityContext"]["fsGroup"])
         file.chmod(modes.get("defaultMode", 0o644))
+
+    def is_ready(self) -> bool:
+        """Probes it as a kubelet does: from an address that is not loopback, and trusting any certificate."""
+        probe = self.container["readinessProbe"]["httpGet"]
+        [port] = [it["containerPort"] for it in self.container["ports"] if it["name"] == probe["port"]]
+        url = f"{probe.get('scheme', 'HTTP').lower()}://127.0.0.1:{port}{probe['path']}"
+        subprocess.run(["ip", "address", "replace", f"{NODE}/32", "dev", "lo"], check=True)
+        curl = ["curl", "-sfk", "--noproxy", "*", "--max-time", "30", "--interface", NODE, url]
+        return subprocess.run(curl, stdout=subprocess.DEVNULL).returncode == 0
 
     def start(self, *arguments: object) -> subprocess.Popen[bytes]:
         """With the manifest's arguments, unless it is given others."""

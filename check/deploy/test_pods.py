@@ -93,7 +93,7 @@ def test_the_four_pods_settle_keep_books_and_come_back(chain: WithAPod) -> None:
 
     for number in 1, 2:
         running = [pod.start() for pod in (gateway, index, export)]
-        until("both are ready", lambda: page(7401, "/health") and page(7410, "/health"))
+        until("both are ready", lambda: chain.pod("validator").is_ready() and gateway.is_ready())
         height = pay(number)["batches"][0]["height"]
         until("the books have it", lambda: metric(7411, "height") >= height)  # noqa: B023
         assert abs(metric(7411, "height_timestamp_seconds") - time.time()) < 3600

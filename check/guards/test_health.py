@@ -303,7 +303,9 @@ def test_a_frozen_disk_is_named_by_a_running_prometheus_and_by_health_and_the_lo
     until("it has the names", lambda: query("tidewater_peer_name", "name") == set(NAMES))
     until(
         "it has the gateway",
-        lambda: query("tidewater_gateway_healthy", "job") and query("tidewater_gateway_on_hold", "job"),
+        lambda: all(
+            query(f"tidewater_gateway_{it}", "job") for it in ("healthy", "on_hold", "start_time_seconds")
+        ),
     )
     until("status says so", lambda: "for its disk" in (shown(chain, 3)["problem"] or ""))
     until("it is logged", lambda: "A frozen disk" in (chain.home / "v3.log").read_text())

@@ -30,7 +30,7 @@ spec:
             - { name: peers-udp, containerPort: 7400, protocol: UDP }
             - { name: api, containerPort: 7401 }
           # It has no probe of liveness, since a start may rightly wait ten minutes, and a restart ends no stall.
-          readinessProbe: { httpGet: { path: /health, port: api } }
+          readinessProbe: { httpGet: { path: /health, port: api, scheme: HTTPS } }
           resources: { requests: { cpu: 2, memory: 8Gi } }
           securityContext:
             allowPrivilegeEscalation: false
