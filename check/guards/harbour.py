@@ -14,6 +14,8 @@ ACCOUNTS = ", ".join(f"{{ count = 100, asset = 0, venue = {n}, balance = 1000 }}
 ISSUER = 2
 ASSETS = f"venues = 3\nassets = [{{ name = 'USD', decimals = 2, issuer = {ISSUER} }}]\n"
 LEDGER = f"{ASSETS}accounts = [{ACCOUNTS}]\n"
+# With these, a private genesis does not tell which asset an account holds.
+TWO_ASSETS = LEDGER.replace(" }]\n", " }, 'EUR']\n", 1)
 VENUES = [f"w{n}/venue.toml" for n in range(3)]
 
 

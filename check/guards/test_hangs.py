@@ -9,7 +9,7 @@ import pytest
 
 from consortium import PATIENCE_S, until
 from gateways import Gateway
-from harbour import LEDGER, Harbour
+from harbour import TWO_ASSETS, Harbour
 from test_health import faulty_disk
 
 PAY = {"settle": [[0, -1], [1, 1]]}
@@ -22,7 +22,7 @@ def test_a_burst_of_named_cycles_waits_for_the_chain_without_a_thread_each(empty
     chain, count = empty, 600
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    chain.set_up(chain.assemble(LEDGER, "--private"), "--accounts", "openings/accounts.csv")
+    chain.set_up(chain.assemble(TWO_ASSETS, "--private"), "--accounts", "openings/accounts.csv")
     (chain.home / "names").write_text("account,id,asset\n0,Ash,USD\n1,Elm,USD\n")
     gateway = Gateway(chain, "north", *NORTH, "--directory", "names", env=os.environ | ONE_WORKER)
     token = gateway.token_file.read_text().strip()

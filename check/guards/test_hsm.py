@@ -157,6 +157,24 @@ long C_GetFunctionList(void ***list) {
     return ((long (*)(void ***))dlsym(module, "C_GetFunctionList"))(list);
 }
 """
+# While `last-try` exists, `C_GetTokenInfo`, the 7th, has the two flags of a token that is about to lock.
+LAST_TRY_MODULE = """
+#include <dlfcn.h>
+#include <unistd.h>
+static long (*describe)(long, long *);
+static long warn(long slot, long *info) {
+    long result = describe(slot, info);
+    if (access("last-try", F_OK) == 0) info[12] |= 0x30000;
+    return result;
+}
+long C_GetFunctionList(void ***list) {
+    void *module = dlopen("/usr/lib/softhsm/libsofthsm2.so", RTLD_NOW);
+    long result = ((long (*)(void ***))dlsym(module, "C_GetFunctionList"))(list);
+    describe = dlsym(module, "C_GetTokenInfo");
+    (*list)[7] = warn;
+    return result;
+}
+"""
 LOADS_AND_FORKS = """
 import os, sys, time
 from tidewater import Key
@@ -262,3 +280,22 @@ def test_a_token_that_hangs_holds_up_only_the_request_that_needs_it(empty: Harbo
         assert gateway.process.wait() == 0
         # It was still waiting for the token when the gateway stopped.
         assert isinstance(signing.exception(), ConnectionError)
+
+
+def test_a_gateway_tries_a_wrong_pin_once_and_stays_up_to_say_so(empty: Harbour) -> None:
+    empty.run("keygen", "venue", "w0", *IN_TOKEN)
+    empty.found_from()
+    flags = ["--key", "w0/venue.key", "--journal", "journal"]
+    gateway = Gateway(empty, "north", *flags, env=os.environ | {"TIDEWATER_PIN": "4321"})
+    gateway.token_file.write_text("any token at all")
+    status, answer = gateway.call("GET", "/health")
+    assert (status, answer["error"]["code"]) == (503, "signing_failed")
+    assert "refused the PIN" in answer["error"]["message"]
+    gateway.process.terminate()
+    assert gateway.process.wait() == 0
+
+
+def test_no_program_uses_a_tokens_last_try(empty: Harbour) -> None:
+    found_with_module(empty, LAST_TRY_MODULE)
+    (empty.home / "last-try").touch()
+    assert "would lock the token" in empty.words("account", 0, "--key", "w0/venue.key")

@@ -25,11 +25,16 @@ pub struct Genesis {
 
 impl Genesis {
     pub fn load(&self) -> Result<Arc<Chain>, Failure> {
+        self.load_with_epochs(&Vec::from_iter(self.known.epochs.as_deref()))
+    }
+
+    /// The same with these files in place of `--epochs`.
+    pub fn load_with_epochs(&self, files: &[&Path]) -> Result<Arc<Chain>, Failure> {
         let chain = load_chain(&self.genesis).map_err(|error| match self.genesis.try_exists() {
             Ok(false) => Failure::new(error.code(), format!("{error}; name it with `--genesis`")),
             _ => error.into(),
         })?;
-        self.known.tell(chain)
+        self.known.tell_from(files, chain)
     }
 }
 
@@ -97,7 +102,7 @@ pub fn known_venue(chain: &Chain, venue: u16) -> Result<VenueId, Failure> {
 /// What is known of hand-overs before any validator is asked.
 #[derive(clap::Args)]
 pub struct Known {
-    /// The chain's hand-overs, as `tidewater epochs --json` prints them. They are verified. Only a
+    /// The chain's hand-overs, as `tidewater epochs --out` saves them. They are verified. Only a
     /// command that reaches no validator needs this.
     #[arg(long, value_name = "FILE")]
     pub epochs: Option<PathBuf>,
@@ -113,8 +118,12 @@ fn parse_digest(text: &str) -> Result<Digest, &'static str> {
 impl Known {
     /// Tells a chain that has only its genesis.
     pub fn tell(&self, chain: Chain) -> Result<Arc<Chain>, Failure> {
+        self.tell_from(&Vec::from_iter(self.epochs.as_deref()), chain)
+    }
+
+    fn tell_from(&self, files: &[&Path], chain: Chain) -> Result<Arc<Chain>, Failure> {
         self.trust.into_iter().for_each(|digest| chain.trust(digest));
-        self.epochs.iter().try_for_each(|path| load_epochs(path, &chain))?;
+        files.iter().try_for_each(|path| load_epochs(path, &chain))?;
         Ok(Arc::new(chain))
     }
 }
@@ -223,6 +232,6 @@ pub fn explain(file: impl fmt::Display, why: ProofError) -> Option<Failure> {
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
-        Self::new(error.code(), error)
+        Self { class: Some(error.class()), ..Self::new(error.code(), error) }
     }
 }

@@ -47,11 +47,14 @@ fn with_defaults(command: Command, words: &str, values: &[(&str, &'static Path)]
     if NOT_FOR_CLIENTS.contains(&words.trim()) {
         return command;
     }
-    let command =
-        command.mut_args(|arg| match values.iter().find(|it| arg.get_long() == Some(it.0)) {
+    // This one copies a secret out, and the config's key may be the one that pays.
+    let applies = |flag| (words.trim(), flag) != ("client-certificate", "key");
+    let command = command.mut_args(|arg| {
+        match values.iter().find(|it| arg.get_long() == Some(it.0) && applies(it.0)) {
             Some((_, value)) => arg.required(false).default_value(value.as_os_str()),
             None => arg,
-        });
+        }
+    });
     command.mut_subcommands(|inner| {
         let words = format!("{words} {}", inner.get_name());
         with_defaults(inner, &words, values)

@@ -1,16 +1,20 @@
 //! `tidewater epochs`: the chain's hand-overs, for people and for `--epochs`.
 
 use std::fmt;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 
 use serde::Serialize;
 use tidewater_books::Time;
 use tidewater_client::Error;
+use tidewater_settings::publish;
 use tidewater_types::state::Pending;
 use tidewater_types::{Ancestry, Digest, Epoch, HandOver, Height, ValidatorId};
 
 use crate::chain::{Caller, Genesis, block_on, client_of, read_timeout};
+use crate::files::write_whole;
 use crate::output::{Failure, Format};
 
 /// How many heights below the last base are proved unasked. Their digests take 2 MB as JSON.
@@ -18,7 +22,11 @@ const USUAL_ANCESTRY: u64 = 1 << 15;
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// With --json, proves the digest of each ended epoch's height from this one on, or fails. By
+    /// Brings this file of hand-overs up to date, for --epochs. It keeps all that the file proves,
+    /// and leaves it as it was if anything fails.
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// With --json or --out, proves the digest of each ended epoch's height from this one on, or fails. By
     /// default it proves what it can of the last 32,768. It keeps all that --epochs proves.
     #[arg(long, value_name = "HEIGHT")]
     ancestry_from: Option<u64>,
@@ -50,10 +58,18 @@ pub fn run(options: &Options) -> ExitCode {
 }
 
 async fn report(options: &Options) -> Result<Report, Failure> {
-    let chain = options.genesis.load()?;
+    let given = options.genesis.known.epochs.as_deref();
+    // `> FILE` has emptied the file before this runs, and `--out` may be about to make it.
+    let is_to_be_made = |path: &Path| match path.metadata() {
+        Ok(file) => file.is_file() && file.len() == 0,
+        Err(why) => why.kind() == ErrorKind::NotFound && options.out.is_some(),
+    };
+    let mut files = Vec::from_iter(given.into_iter().chain(options.out.as_deref()));
+    files.retain(|path| !is_to_be_made(path));
+    let chain = options.genesis.load_with_epochs(&files)?;
     let client = client_of(&chain, options.caller.identity(&chain)?)?;
     let current = match client.ask_for_hand_overs().await {
-        Err(Error::Unanswered { .. }) if options.genesis.known.epochs.is_some() => false,
+        Err(Error::Unanswered { .. }) if given.is_some_and(|it| files.contains(&it)) => false,
         answers => answers? >= client.committee().quorum(),
     };
     if let Some(digest) = chain.awaited() {
@@ -67,11 +83,11 @@ async fn report(options: &Options) -> Result<Report, Failure> {
     }
     if let Some(lowest) = options.ancestry_from {
         client.fetch_ancestry(Height(lowest)).await?;
-    } else if current && options.format.json {
+    } else if current && (options.format.json || options.out.is_some()) {
         let recent = client.fetch_ancestry(chain.base_height() - USUAL_ANCESTRY);
         _ = tokio::time::timeout(read_timeout(), recent).await;
     }
-    Ok(Report {
+    let report = Report {
         epoch: chain.epoch(),
         digest: chain.epoch_id(),
         protocol_version: chain.version(),
@@ -81,7 +97,12 @@ async fn report(options: &Options) -> Result<Report, Failure> {
         current,
         hand_overs: chain.hand_overs(),
         ancestry: chain.ancestry(),
-    })
+    };
+    if let Some(path) = &options.out {
+        let json = serde_json::to_vec(&report).expect("it holds only text, numbers and lists");
+        write_whole(path, &json, publish)?;
+    }
+    Ok(report)
 }
 
 impl fmt::Display for Report {

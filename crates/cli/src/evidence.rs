@@ -57,7 +57,9 @@ fn verify(options: &Options) -> Result<Report, Failure> {
             let member = evidence.verify(&chain).map_err(|why| {
                 let advice = ". Pass --epochs, with what `tidewater epochs --json` prints";
                 let advice = if epoch > chain.epoch() { advice } else { "" };
-                refuse(format!("proves nothing against validator {validator}: {why}{advice}"))
+                let refusal =
+                    refuse(format!("proves nothing against validator {validator}: {why}{advice}"));
+                if advice.is_empty() { refusal } else { refusal.not_final() }
             })?;
             let order = chain.charter().validator_of(&member.key).map(Order::Unseat);
             let one = Proved { validator, member, epoch, round, order };

@@ -24,6 +24,7 @@ use crate::output::Failure;
 use crate::progress;
 use crate::signals::signalled;
 use crate::sink::Sink;
+use crate::suspension::outwaiting;
 use crate::when::When;
 
 const HEIGHTS_AHEAD: usize = 64;
@@ -187,7 +188,13 @@ impl Feed {
         };
         let mut log = Views::new(client.clone(), self.venue, Cursor::bare(epoch, first).into());
         loop {
-            let record = log.next().await;
+            let record = match until {
+                None => {
+                    outwaiting(client, |why| tracing::warn!("{why}"), async || log.next().await)
+                        .await
+                }
+                Some(_) => log.next().await,
+            };
             let record = check_epoch(&self.chain, epoch).and(record.map_err(Failure::from))?;
             let booked = match &mut self.booking {
                 Some(booking) => booking.by_validators(record.header(), client).await?,

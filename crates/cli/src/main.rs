@@ -31,6 +31,7 @@ mod serving;
 mod signals;
 mod sink;
 mod status;
+mod suspension;
 mod threads;
 mod venue;
 mod when;

@@ -27,8 +27,8 @@ pub struct Format {
 pub struct Failure {
     pub code: &'static str,
     pub message: String,
-    /// True for a refusal whose id could not be looked up, and so may have been paid before.
-    pub is_id_in_doubt: bool,
+    /// Its class, if that is not the usual one for its code.
+    pub class: Option<Class>,
 }
 
 /// Why a request failed.
@@ -60,12 +60,17 @@ impl From<Failure> for Reason {
 
 impl Failure {
     pub fn new(code: &'static str, message: impl ToString) -> Self {
-        Self { code, message: message.to_string(), is_id_in_doubt: false }
+        Self { code, message: message.to_string(), class: None }
     }
 
-    /// A refusal whose id is in doubt must be repeated, or it would pass for "unpaid".
+    /// The same failure, for a cause that may go though the request stays as it is.
+    pub fn not_final(self) -> Self {
+        let class = (self.class() == Class::Final).then_some(Class::Person).or(self.class);
+        Self { class, ..self }
+    }
+
     pub fn class(&self) -> Class {
-        if self.is_id_in_doubt { Class::Retry } else { Class::of(self.code) }
+        self.class.unwrap_or_else(|| Class::of(self.code))
     }
 }
 

@@ -6,6 +6,8 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::error::Error;
+use std::fmt;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -68,9 +70,26 @@ pub fn metrics_page(registry: &Registry) -> impl IntoResponse + use<> {
     ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], page)
 }
 
+#[derive(Debug)]
+pub struct Stalled;
+
+impl Stalled {
+    pub fn is_cause_of(error: &(dyn Error + 'static)) -> bool {
+        error.is::<Self>() || error.source().is_some_and(Self::is_cause_of)
+    }
+}
+
+impl fmt::Display for Stalled {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "nothing has come for {UPLOAD_PATIENCE:?}")
+    }
+}
+
+impl Error for Stalled {}
+
 /// The same body, which fails once nothing has come for [`UPLOAD_PATIENCE`].
-fn impatient(body: Body) -> Body {
-    let stalled = |_| axum::Error::new(format!("nothing has come for {UPLOAD_PATIENCE:?}"));
+pub fn impatient(body: Body) -> Body {
+    let stalled = |_| axum::Error::new(Stalled);
     Body::from_stream(stream::try_unfold(body.into_data_stream(), move |mut rest| async move {
         let piece = timeout(UPLOAD_PATIENCE, rest.try_next()).await.map_err(stalled)??;
         Ok::<_, axum::Error>(piece.map(|piece| (piece, rest)))
@@ -183,6 +202,9 @@ impl Connection {
         let mut builder = auto::Builder::new(TokioExecutor::new());
         // A whole request is carried out, even if its caller has hung up.
         builder.http1().half_close(true);
+        // h2 charges each unread frame up to 256 bytes, and hangs up once that passes half of this
+        // window. A stream's own, of 1 MiB, must hold the caller back first, even at a byte a frame.
+        builder.http2().initial_connection_window_size(i32::MAX as u32);
         tokio::select! {
             biased;
             () = self.closer.notified() => {}

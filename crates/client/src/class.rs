@@ -1,9 +1,13 @@
 //! The three classes of error, by which a program decides what to do without knowing every code.
+//!
+//! Invariant: an error is final only if the request's own content, or an id that has ended, is its
+//! whole cause. A clock, a lag, a decree or a file that someone may mend never makes one final.
 
 use schemars::JsonSchema;
 use serde::Serialize;
+use tidewater_types::BatchError;
 
-use crate::Error;
+use crate::{DraftError, Error};
 
 /// What to do about an error. No class says that an id is unpaid: an earlier try may have paid it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, JsonSchema)]
@@ -19,11 +23,12 @@ pub enum Class {
 }
 
 impl Class {
-    /// That of any error's code. One that is not known to be either of the others needs a person.
+    /// The usual one for a code. One that is not known to be either of the others needs a person.
     pub fn of(code: &str) -> Self {
-        const RETRY: [&str; 6] = [
+        const RETRY: [&str; 7] = [
             "books_behind",
             "database_failed",
+            "incomplete_body",
             "journal_busy",
             "not_current",
             "signing_failed",
@@ -50,11 +55,7 @@ impl Class {
             "too_large",
             "too_late",
             "unfit_for_camt",
-            "unknown_account",
-            "unknown_asset",
-            "unknown_name",
             "unknown_path",
-            "unknown_venue",
             "unsupported_media_type",
             "web_page",
         ];
@@ -78,6 +79,61 @@ impl Class {
 impl Error {
     /// What to do about it.
     pub fn class(&self) -> Class {
-        Class::of(self.code())
+        match self {
+            Self::BadDraft(why) if why.may_pass() => Class::Person,
+            Self::AboveCeiling { .. } | Self::CursorAhead(_) | Self::NotYet(_) => Class::Person,
+            _ => Class::of(self.code()),
+        }
+    }
+}
+
+impl DraftError {
+    /// Whether the same draft may be taken later: by another clock, journal or list of hand-overs.
+    fn may_pass(&self) -> bool {
+        match self {
+            Self::BadBatch(why) => matches!(
+                why,
+                BatchError::WrongChain(_)
+                    | BatchError::UnknownVenue(_)
+                    | BatchError::BadSignature(_)
+            ),
+            Self::FalseAccount(_, why) | Self::FalseTime(why) => why.hand_over_code().is_some(),
+            Self::FalseEpochs(_) | Self::TooLongByOwnClock { .. } | Self::AnotherBatch => true,
+            Self::NotAsked(_)
+            | Self::OtherId(_)
+            | Self::TooLong { .. }
+            | Self::Undated
+            | Self::OtherSetbacks
+            | Self::Protocol9
+            | Self::BeforeHandOver
+            | Self::Waits(_)
+            | Self::Renewal
+            | Self::Ended(_) => false,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tidewater_types::{Epoch, ProofError, VenueId};
+
+    use super::*;
+
+    #[test]
+    fn what_a_clock_a_decree_or_a_hand_over_can_mend_is_not_final() {
+        let (life, longest) = (Duration::from_secs(99), Duration::from_secs(9));
+        for error in [
+            DraftError::TooLongByOwnClock { life, longest }.into(),
+            DraftError::FalseTime(ProofError::UnknownEpoch(Epoch(1))).into(),
+            DraftError::from(BatchError::UnknownVenue(VenueId(9))).into(),
+            BatchError::UnknownVenue(VenueId(9)).into(),
+            Error::AboveCeiling { id: 9, ceiling: 9 },
+            Error::CursorAhead(Epoch(1)),
+        ] {
+            assert_eq!(error.class(), Class::Person, "{error}");
+        }
+        assert_eq!(Error::from(DraftError::TooLong { life, longest }).class(), Class::Final);
     }
 }

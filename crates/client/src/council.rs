@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_types::api::CouncilRead;
 use tidewater_types::state::{AssetState, CouncilState, Hold, Stops};
-use tidewater_types::{Asset, AssetId, Batch, Height, VenueId};
+use tidewater_types::{Asset, AssetId, Batch, Height, Nonce, VenueId};
 
 use crate::{Client, Error, Proved, Reads, Remote};
 
@@ -76,6 +76,16 @@ impl Client {
         Ok(council.assets.iter().map(AssetState::asset).collect())
     }
 
+    /// Whether the key of [its venue](Client::venue) is suspended, at a height that some honest
+    /// validator has as its latest.
+    pub async fn is_suspended(&self) -> Result<bool, Error> {
+        let Some(venue) = self.venue().filter(|_| self.chain().has_council()) else {
+            return Ok(false);
+        };
+        let height = self.header_of_an_honest_validator().await?.header.height;
+        Ok(self.at_least(height).council().await?.value.suspended_keys.contains(venue))
+    }
+
     /// A signer whose key is proved to be suspended now, if `batch` is also proved to be unpaid.
     /// One validator's word is not enough, or a liar could make a venue give up on any cycle.
     pub(crate) async fn suspended_signer(self, batch: Batch) -> Option<VenueId> {
@@ -87,7 +97,11 @@ impl Client {
         find(self.at_least(Height(0))).await?;
         let now = self.now().await.ok()?;
         let signer = find(now).await?;
-        let used = now.used_nonces(batch.terms().venue).await.ok()?.value;
-        (!used.overlaps(batch.nonces())).then_some(signer)
+        // A batch takes every signer's nonces at once, and a private chain shows only the reader's.
+        let own = batch.numbers().into_iter().find(|it| Some(it.0) == self.confined_to());
+        let drafters = (batch.terms().venue, batch.nonces());
+        let (venue, nonces) = own.map_or(drafters, |(venue, id)| (venue, Nonce::all_of(id)));
+        let used = now.used_nonces(venue).await.ok()?.value;
+        (!used.overlaps(nonces)).then_some(signer)
     }
 }

@@ -399,11 +399,7 @@ impl Delivery<'_> {
         {
             return Ok(());
         }
-        let why = format!(
-            "this key is no longer venue {venue}'s. What it signed may have committed before, so \
-             repeat the id with the new key"
-        );
-        Err(Error::NotAdmitted(ApiError::new(Code::BadCredential, why)))
+        Err(Error::replaced_key(venue))
     }
 
     /// Once every validator has been asked, and `n - f` have said `not_held` of one batch that still

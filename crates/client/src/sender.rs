@@ -72,6 +72,7 @@ impl Sender {
         if client.confined_to().is_some_and(|reader| reader != id) {
             return Err(Error::BadCycle("on a private chain each venue needs a client of its own"));
         }
+        client.check_hands_in_for(&key.public())?;
         let (cosigners, next_nonce) = (Mutex::default(), Mutex::new(next_nonce));
         let Options { valid_for, trust_chain_time: trusts_chain_time, .. } = *client.options();
         let device = Arc::default();
@@ -121,7 +122,7 @@ impl Sender {
         if cycle.via.iter().all(|&id| self.client().chain().last_entry(id).is_some()) {
             Ok(())
         } else {
-            Err(Error::BadCycle("via names a validator that the chain has never had"))
+            Err(Error::NotYet("via names a validator that the chain has never had"))
         }
     }
 

@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::arguments::{Decoded, Number, Seconds, all_decoded};
 use crate::calls::{Call, Scope, Unforked};
-use crate::errors::{Problem, invalid};
+use crate::errors::Problem;
 use crate::files::{Genesis, Key};
 use crate::history::{History, Source};
 use crate::values::{Read, Verified};
@@ -32,6 +32,10 @@ impl Connection {
     pub async fn ready(&self) -> &tidewater_client::Client {
         self.survey.clone().await;
         &self.client
+    }
+
+    async fn venue(&self, Number(venue): Number<u16>) -> Result<VenueId, Error> {
+        self.ready().await.require_venue(VenueId(venue)).await.map(|()| VenueId(venue))
     }
 
     async fn reads(&self, at_least: Option<Number<u64>>) -> Result<Reads<'_>, Error> {
@@ -172,15 +176,15 @@ impl Client {
         venue: Number<u16>,
         at_least: Option<Number<u64>>,
     ) -> PyResult<Call> {
-        let venue = self.known(venue)?;
         self.scope.call(py, |it| async move {
+            let venue = it.venue(venue).await?;
             Ok(it.reads(at_least).await?.nonce_read(venue).await?.marked_by(&it.client))
         })
     }
 
     fn latest_nonces(&self, py: Python<'_>, venue: Number<u16>) -> PyResult<Call> {
-        let venue = self.known(venue)?;
         self.scope.call(py, |it| async move {
+            let venue = it.venue(venue).await?;
             Ok(it.ready().await.latest_nonce_read(venue).await?.marked_by(&it.client))
         })
     }
@@ -192,8 +196,8 @@ impl Client {
         nonce: Number<u64>,
         at_least: Option<Number<u64>>,
     ) -> PyResult<Call> {
-        let (venue, nonce) = (self.known(venue)?, Nonce(nonce.0));
         self.scope.call(py, |it| async move {
+            let (venue, nonce) = (it.venue(venue).await?, Nonce(nonce.0));
             let lookup = match at_least {
                 Some(_) => it.reads(at_least).await?.lookup(venue, nonce).await?,
                 None => it.ready().await.lookup(venue, nonce).await?,
@@ -216,7 +220,9 @@ impl Client {
             None => LogStart::Height(Height(after.0) + 1),
         };
         Ok(History::new(match venue {
-            Some(venue) => Source::Statement(Box::new(client.statement(self.known(venue)?, start))),
+            Some(Number(venue)) => {
+                Source::Statement(VenueId(venue), Box::new(client.statement(VenueId(venue), start)))
+            }
             None => Source::Log(Box::new(client.log(start))),
         }))
     }
@@ -249,13 +255,4 @@ impl Client {
 
 fn cursor(after: u64, epoch: u64, trail: &str) -> Result<Cursor, Problem> {
     Ok(format!("{epoch}-{after}-{trail}").trim_end_matches('-').parse()?)
-}
-
-impl Client {
-    fn known(&self, Number(venue): Number<u16>) -> PyResult<VenueId> {
-        match self.scope.get()?.client.chain().latest().charter().venues.get(usize::from(venue)) {
-            Some(_) => Ok(VenueId(venue)),
-            None => Err(invalid("unknown_venue", format!("venue {venue} is not in the genesis"))),
-        }
-    }
 }

@@ -68,8 +68,11 @@ fn of_library(error: &Error) -> PyErr {
         Error::NotCurrent { .. } => "NotCurrentError",
         Error::NotAdmitted(_) | Error::Unmigrated => "NotAdmittedError",
         Error::Unanswered { .. } | Error::NoQuorum(_) => "UnansweredError",
+        Error::WrongKey(_) | Error::OtherIdentity => "WrongKeyError",
         Error::BadUrl(..)
-        | Error::WrongKey(_)
+        | Error::UnknownKey
+        | Error::UnknownVenue(_)
+        | Error::NotYet(_)
         | Error::BadId(_)
         | Error::BadIds(_)
         | Error::AboveCeiling { .. }
@@ -83,13 +86,13 @@ fn of_library(error: &Error) -> PyErr {
         _ => "TidewaterError",
     };
     let raised = exception(class, error.code(), error);
-    match error {
-        Error::NotCurrent { height, .. } => {
-            Python::attach(|py| raised.value(py).setattr("height", height.0).err())
-                .unwrap_or(raised)
+    let describe = |py: Python<'_>| {
+        if let Error::NotCurrent { height, .. } = error {
+            raised.value(py).setattr("height", height.0)?;
         }
-        _ => raised,
-    }
+        raised.value(py).setattr("_class", error.class().name())
+    };
+    Python::attach(describe).err().unwrap_or(raised)
 }
 
 /// An `InvalidError`.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
-use tidewater_client::{Client, Options};
+use tidewater_client::{Client, Options, venue_of};
 use tidewater_settings::{FileError, KeyFile, KeyUse, load_chain, load_epochs};
 use tidewater_types::api::Identity;
 use tidewater_types::{Chain, Digest, SecretKey, VenueId};
@@ -172,8 +172,6 @@ impl Key {
 
     pub fn venue(&self, chain: &Chain) -> PyResult<(VenueId, SecretKey)> {
         let key = self.usable(chain)?.key;
-        let number = chain.latest().charter().venue_of(&key.public());
-        let refuse = || invalid("unknown_venue", "this key is not a venue's on this chain");
-        Ok((number.ok_or_else(refuse)?, key))
+        Ok((venue_of(chain, &key.public()).map_err(Problem::from)?, key))
     }
 }

@@ -9,6 +9,7 @@ use futures_util::FutureExt;
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use tidewater_client::{Client, Cursor, Error, Log, Statement};
+use tidewater_types::VenueId;
 
 use crate::calls::{Unforked, lock};
 use crate::errors::Problem;
@@ -23,7 +24,7 @@ type Item = (Cursor, Box<dyn ToPython + Send>);
 
 pub enum Source {
     Log(Box<Log>),
-    Statement(Box<Statement>),
+    Statement(VenueId, Box<Statement>),
 }
 
 impl Source {
@@ -35,7 +36,8 @@ impl Source {
                 let cursor = log.cursor().expect("it has returned a height");
                 (record.header().transactions, (cursor, Box::new(record.marked_by(client))))
             }
-            Self::Statement(statement) => {
+            Self::Statement(venue, statement) => {
+                client.require_venue(*venue).await?;
                 let page = statement.next().await?;
                 (
                     page.certified.header.transactions,

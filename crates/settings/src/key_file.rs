@@ -102,7 +102,11 @@ impl KeyFile {
             }
             (None, Some(mut place)) => {
                 place.pin_file = place.pin_file.map(|file| path.with_file_name(file));
-                let key = place.find().map_err(|why| KEY.error(path, why))?;
+                let key = place.find().map_err(|why| {
+                    let mut error = KEY.error(path, &why);
+                    error.is_refused_pin = matches!(why, crate::pkcs11::TokenError::Pin(_));
+                    error
+                })?;
                 (key, "the token has another key than `public` under that label")
             }
             _ => return Err(refuse("it must have either `secret` or `[pkcs11]`")),

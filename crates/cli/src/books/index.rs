@@ -47,7 +47,7 @@ pub struct Options {
     #[arg(long, value_name = "FOLDER")]
     history: Option<PathBuf>,
     /// For new books: the opening accounts, if the genesis names a file of them. On a private
-    /// chain, a venue gives its own opening.
+    /// chain, a venue gives its own opening, and one that was admitted later needs none.
     #[arg(long, value_name = "FILE", default_value = "accounts.csv")]
     accounts: PathBuf,
     /// For new books: the rows of a period, which should fit in the database's cache.
@@ -124,6 +124,11 @@ fn index_known_epochs(
     let venue = venue.or(reader.filter(|_| chain.is_private()));
     let settings = Settings { venue, period_rows: options.period_rows };
     let opening = || -> io::Result<Box<dyn Iterator<Item = _>>> {
+        // A venue that was admitted later began with nothing, and may not see what others did.
+        let openings = &chain.genesis().openings;
+        if !openings.is_empty() && venue.is_some_and(|it| it.index() >= openings.len()) {
+            return Ok(Box::new(std::iter::empty()));
+        }
         let own = Opening::load(&options.accounts, chain.genesis()).map_err(io::Error::other)?;
         if let Some(Opening { venue: whose, accounts, .. }) = own {
             let is_theirs = || io::Error::other(format!("they are only venue {whose}'s"));

@@ -194,7 +194,7 @@ impl Start {
                     "the chain is only at {}-{present}; is the cursor of another chain?",
                     newest()
                 );
-                return Err(Failure::new("bad_cursor", message));
+                return Err(Failure::new("bad_cursor", message).not_final());
             }
         }
         Ok(first)

@@ -294,8 +294,10 @@ async fn answer<T: Send + 'static>(
     let (shelf, to) = (&gateway.shelf, span.to);
     let has_passed =
         move |books: &mut Books| Ok(matches!(to, When::At(moment) if books.cut(moment).is_ok()));
+    let mut is_behind = false;
     if !shelf.ask(has_passed).await? {
         let is_current = shelf.catch_up(&gateway.client).await?;
+        is_behind = !is_current;
         span.current = matches!(to, When::Now).then_some(is_current);
     }
     let shared = gateway.0.clone();
@@ -303,7 +305,13 @@ async fn answer<T: Send + 'static>(
         let directory = shared.directory.as_ref().map(|it| it.refresh(&shared.client));
         question(books, &Words { chain: shared.client.chain().latest(), directory }, &span)
     };
-    shelf.ask(ask).await.map(Json)
+    shelf.ask(ask).await.map(Json).map_err(|failure| match failure.code {
+        "unknown_account" if is_behind => {
+            let message = format!("{}, but they may be behind the chain", failure.message);
+            Failure::new("books_behind", message)
+        }
+        _ => failure,
+    })
 }
 
 /// A span of time, and a page of it.

@@ -26,16 +26,16 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{DefaultBodyLimit, State};
+use axum::extract::State;
 use axum::middleware::{from_extractor, from_fn_with_state};
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use bytes::Bytes;
 use tidewater_books::Location;
-use tidewater_client::{Client, Sender, Venue};
-use tidewater_node::start_logging;
+use tidewater_client::{Class, Client, Sender, Venue};
+use tidewater_node::{FileError, start_logging};
 use tidewater_types::api::Identity;
-use tidewater_types::{Chain, Nonce, VenueId};
+use tidewater_types::{Chain, Nonce, SigningError, VenueId};
 use tokio::net::TcpListener;
 
 use self::guard::Token;
@@ -146,6 +146,11 @@ fn stop() -> ! {
 
 async fn serve(options: &Options) -> Result<Infallible, Failure> {
     let chain = options.genesis.load()?;
+    // While this is kept, a key's module is not unloaded between the reads of its file.
+    let _loaded = match tidewater_node::KeyFile::load(&options.key) {
+        Err(pin) if pin.is_refused_pin() => return refuse_everything(&options.listen, pin).await,
+        loaded => loaded?,
+    };
     let timeout = Duration::from_secs(options.timeout.into());
     let payer = options.journal.as_ref().map(|_| load_venue_key(&options.key, &chain, timeout));
     let payer = payer.transpose()?;
@@ -181,16 +186,41 @@ async fn serve(options: &Options) -> Result<Infallible, Failure> {
         health: Default::default(),
     });
     tokio::spawn(health::keep_judging(gateway.clone()));
+    tokio::spawn(keep_returning_memory());
     let serving = async {
         let file = token_file.display();
         // It must serve even if nobody can read this.
         _ = writeln!(io::stdout(), "venue {id}, with the token in {file}, is at http://{address}");
         crate::serving::serve(listener, routes(gateway)).await
     };
+    until_signalled(serving).await
+}
+
+async fn until_signalled(serving: impl Future<Output = Infallible>) -> Result<Infallible, Failure> {
     tokio::select! {
         biased;
         signalled = crate::signals::signalled() => signalled.map(|()| stop()),
-        never = serving => match never {},
+        never = serving => Ok(never),
+    }
+}
+
+/// Fails every request, and stays up. If it exited, whatever runs it would start it again and
+/// again, and a few wrong PINs lock a token.
+async fn refuse_everything(address: &str, refusal: FileError) -> Result<Infallible, Failure> {
+    let message = format!("{refusal}. Put the PIN right, and restart the gateway");
+    tracing::error!(code = SigningError::CODE, "{message}");
+    let failure =
+        Failure { class: Some(Class::Person), ..Failure::new(SigningError::CODE, message) };
+    let (listener, address) = listen(address).await?;
+    _ = writeln!(io::stdout(), "a gateway that cannot sign is at http://{address}");
+    until_signalled(crate::serving::serve(listener, Router::new().fallback(async || failure))).await
+}
+
+/// The allocator gives freed memory back only as it frees more, which an idle gateway never does.
+async fn keep_returning_memory() {
+    loop {
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        compute(|| mimalloc::collect(true)).await;
     }
 }
 
@@ -255,7 +285,6 @@ fn routes(gateway: Arc<Gateway>) -> Router {
         .route("/health", get(health::health))
         .fallback(unknown)
         .method_not_allowed_fallback(wrong)
-        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(from_fn_with_state(gateway.clone(), guard::admit))
         .layer(from_fn_with_state(gateway.clone(), monitor::count))
         .with_state(gateway)

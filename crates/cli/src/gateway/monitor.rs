@@ -13,6 +13,8 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
+use tidewater_node::wall_clock;
+use tidewater_types::Timestamp;
 use tokio::time::timeout;
 
 use super::Shared;
@@ -27,6 +29,7 @@ const WAIT_FOR_JOURNAL: Duration = Duration::from_secs(3);
 pub struct Monitor {
     requests: Family<Labels, Histogram>,
     logged_at: Mutex<HashMap<&'static str, Instant>>,
+    started: Timestamp,
 }
 
 /// No label holds a caller's own text, so their number is bounded.
@@ -42,6 +45,7 @@ impl Default for Monitor {
         Self {
             requests: Family::new_with_constructor(|| Histogram::new(BUCKETS_S)),
             logged_at: Mutex::default(),
+            started: wall_clock(),
         }
     }
 }
@@ -84,6 +88,8 @@ pub async fn metrics(gateway: Shared) -> impl IntoResponse {
         let is_held = verdict.is_ok_and(|present| present.warning.is_some());
         registry.register("on_hold", "1 while its venue must reopen", flag(is_held));
     }
+    let started = ConstGauge::new(gateway.monitor.started.0 as f64 / 1000.);
+    registry.register("start_time_seconds", "When this process started", started);
     registry.register("verified_height", "The highest height that it has verified", height);
     crate::serving::metrics_page(&registry)
 }

@@ -11,6 +11,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use bytes::Bytes;
 use encoding_rs::{Encoding, UTF_8};
+use futures_util::TryStreamExt;
 use schemars::JsonSchema;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -20,6 +21,7 @@ use tidewater_types::api::Code;
 
 use super::{Gateway, MAX_BODY_BYTES, system};
 use crate::output::Failure;
+use crate::serving::Stalled;
 use crate::venue::desk::Open;
 
 /// The body of every error. With `superseded` or `expired` it also has the report that a 200 would.
@@ -39,10 +41,12 @@ impl From<Failure> for Refusal {
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        // A 400 would pass for "unpaid".
-        let status = match self.is_id_in_doubt {
-            true => StatusCode::SERVICE_UNAVAILABLE,
-            false => status_of(self.code),
+        let status = match status_of(self.code) {
+            // The id is in doubt, and a 400 would pass for "unpaid".
+            usual if self.class() == Class::Retry && usual.is_client_error() => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
+            usual => usual,
         };
         let scheme = (status == StatusCode::UNAUTHORIZED).then_some([(WWW_AUTHENTICATE, "Bearer")]);
         (status, scheme, Extension(self.clone()), Json(Refusal::from(self))).into_response()
@@ -151,16 +155,9 @@ pub struct Body(pub Bytes);
 impl<S: Send + Sync> FromRequest<S> for Body {
     type Rejection = Failure;
 
-    async fn from_request(request: Request, state: &S) -> Result<Self, Failure> {
+    async fn from_request(request: Request, _: &S) -> Result<Self, Failure> {
         let charset = charset_of(request.headers()).map(str::to_owned);
-        let bytes =
-            Bytes::from_request(request, state).await.map_err(|why| match why.status() {
-                StatusCode::PAYLOAD_TOO_LARGE => Failure::new(
-                    "too_large",
-                    format!("a body has at most {} MiB", MAX_BODY_BYTES >> 20),
-                ),
-                _ => bad_request(why),
-            })?;
+        let bytes = read_whole(request.into_body()).await?;
         // Some libraries label any text ISO-8859-1, which is harmless while it is ASCII.
         let reads_alike = |charset: &str| {
             let named = Encoding::for_label(charset.as_bytes());
@@ -173,6 +170,28 @@ impl<S: Send + Sync> FromRequest<S> for Body {
                 Err(Failure::new("unsupported_media_type", message))
             }
         }
+    }
+}
+
+/// Each piece is copied as it comes, so that a body in tiny frames takes no more than its size.
+async fn read_whole(body: axum::body::Body) -> Result<Bytes, Failure> {
+    let (mut pieces, mut whole) = (body.into_data_stream(), Vec::new());
+    while let Some(piece) = pieces.try_next().await.map_err(cut_short)? {
+        if whole.len() + piece.len() > MAX_BODY_BYTES {
+            let message = format!("a body has at most {} MiB", MAX_BODY_BYTES >> 20);
+            return Err(Failure::new("too_large", message));
+        }
+        whole.extend_from_slice(&piece);
+    }
+    Ok(whole.into())
+}
+
+/// Whatever broke the upload, its caller may have sent it whole.
+fn cut_short(why: axum::Error) -> Failure {
+    let message = format!("the body did not arrive whole ({why}), so this request signed nothing");
+    match Stalled::is_cause_of(&why) {
+        true => Failure::new("incomplete_body", message),
+        false => bad_request(message).not_final(),
     }
 }
 
@@ -212,6 +231,15 @@ impl<T> Input<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_upload_that_stops_is_to_be_repeated() {
+        let silence = futures_util::stream::pending::<Result<Bytes, Infallible>>();
+        let body = crate::serving::impatient(axum::body::Body::from_stream(silence));
+        let failure = Body::from_request(Request::new(body), &()).await.err().unwrap();
+        assert_eq!(failure.class(), Class::Retry);
+        assert!(failure.into_response().status().is_server_error());
+    }
 
     #[test]
     fn only_what_may_pass_is_a_server_error() {

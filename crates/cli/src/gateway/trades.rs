@@ -13,8 +13,8 @@ use tidewater_types::Wire;
 use super::Shared;
 use super::reply::{Body, Input, to_the_end, unless_lost};
 use crate::output::Failure;
-use crate::venue::cosign::parse_cosigner;
 use crate::venue::cosign::review::Review;
+use crate::venue::cosign::{EXPIRED, parse_cosigner};
 use crate::venue::desk::Open;
 use crate::venue::submit::Fate;
 
@@ -96,7 +96,11 @@ pub async fn settle(open: Open, input: Input<Ending>) -> Result<Response, Failur
     to_the_end(async move {
         let settled = open.conclude(draft.as_slice(), ending.allow_renewal).await?;
         let fate = Fate::keep(open.venue.client(), &settled, None)?;
-        Ok(unless_lost(&fate, fate.loss()))
+        let loss = fate.loss().map(|loss| match fate {
+            Fate::Expired { .. } => Failure::new(loss.code, EXPIRED),
+            _ => loss,
+        });
+        Ok(unless_lost(&fate, loss))
     })
     .await
 }

@@ -265,7 +265,7 @@ fn agree(options: &Options, homes: &[Home], unseated: &[Home]) -> Result<Proposa
             "no folder holds height {height} any longer, so its receipt cannot be checked. Add an \
              archive's config, or leave that receipt out"
         );
-        return Err(Failure::new("bad_receipt", message));
+        return Err(Failure::new("bad_receipt", message).not_final());
     }
     options.approve(&mut proposal, &homes[0])?;
     proposal.count_calls(chain).map_err(|why| match why {

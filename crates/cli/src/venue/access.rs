@@ -14,9 +14,10 @@ use tidewater_api::authority_pem;
 use tidewater_client::tls::expose_pem;
 use tidewater_node::{KeyFile, KeyUse, wall_clock};
 use tidewater_settings::FileKind;
-use tidewater_types::api::{Delegation, Identity, Signer};
+use tidewater_types::api::{Delegation, Identity};
 use tidewater_types::{Chain, Timestamp, ValidatorId, VenueId};
 
+use super::desk::load_venue_key;
 use crate::chain::Genesis;
 use crate::output::{Failure, Format};
 
@@ -109,13 +110,8 @@ fn write_client_certificate(options: &ClientCertificateOptions) -> Result<Certif
 
 fn make_read_key(options: &DelegateOptions) -> Result<Delegated, Failure> {
     let chain = options.genesis.load()?;
-    let key = KeyFile::load_for(&options.key, &chain)?;
-    crate::chain::follow_for_key(&options.key, &chain, crate::chain::read_timeout())?;
+    let (venue, key) = load_venue_key(&options.key, &chain, crate::chain::read_timeout())?;
     let identity = Identity::venue(&chain, key.clone());
-    let Some(&Signer::Venue(venue)) = identity.as_ref().map(Identity::signer) else {
-        let message = format!("{} is not the key of a venue in the genesis", options.key.display());
-        return Err(Failure::new("unknown_venue", message));
-    };
     // A give-up ends the read keys that do not name it.
     let current = crate::chain::block_on(async {
         let client = crate::chain::client_of(&chain, identity)?;

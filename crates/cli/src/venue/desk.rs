@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_client::{
-    Client, Consent, Draft, Error, JournalError, Sender, Settled, Stage, Unused, Venue, parse_id,
+    Class, Client, Consent, Draft, Error, JournalError, Sender, Settled, Stage, Unused, Venue,
+    parse_id, venue_of,
 };
 use tidewater_node::KeyFile;
 use tidewater_types::api::Identity;
@@ -17,6 +18,16 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use crate::chain::{Genesis, with_client};
 use crate::output::Failure;
 
+/// How a read of the chain can fail, besides in ways that pass by themselves.
+const OF_THE_CHAIN: [&str; 7] = [
+    "bad_credential",
+    "credential_required",
+    "forked",
+    "migration_needed",
+    "not_held",
+    "not_permitted",
+    "unknown_epoch",
+];
 /// How often a journal that another program has open is tried again.
 const BUSY_PAUSE: Duration = Duration::from_millis(50);
 /// Commands take turns at a journal in silence, but a gateway never gives its own up.
@@ -92,13 +103,9 @@ pub fn load_venue_key(
 ) -> Result<(VenueId, SecretKey), Failure> {
     let key = KeyFile::load_for(path, chain)?;
     crate::chain::follow_for_key(path, chain, patience)?;
-    let Some(venue) = chain.latest().charter().venue_of(&key.public()) else {
-        let message = format!(
-            "{} is not the key of a venue of this chain; a read key cannot sign",
-            path.display()
-        );
-        return Err(Failure::new("unknown_venue", message));
-    };
+    let venue = venue_of(chain, &key.public()).map_err(|why| {
+        Failure::new(why.code(), format!("{} cannot be used: {why}", path.display()))
+    })?;
     Ok((venue, key))
 }
 
@@ -114,6 +121,9 @@ impl Signer<'_> {
     /// Makes what the job will sign. If that fails, so does this, as [`Open::prepared`] says.
     pub fn prepare<T>(&self, make: impl FnOnce() -> Result<T, Failure>) -> Result<T, Failure> {
         make().map_err(|refusal| {
+            if refusal.class() == Class::Retry {
+                return refusal;
+            }
             let asked = self.online(async |open| Ok(open.refuse(refusal.clone()).await));
             asked.unwrap_or_else(|_| in_doubt(refusal, self.id))
         })
@@ -162,13 +172,14 @@ impl Signer<'_> {
     }
 }
 
+/// A refusal whose id is in doubt must be repeated, or it would pass for "unpaid".
 fn in_doubt(refusal: Failure, id: u64) -> Failure {
     let message = format!(
         "{}. The id {id} could not be looked up, and an earlier attempt may have paid it, so repeat \
          this under the same id",
         refusal.message
     );
-    Failure { message, is_id_in_doubt: true, ..refusal }
+    Failure { message, class: Some(Class::Retry), ..refusal }
 }
 
 impl Open {
@@ -236,6 +247,15 @@ impl Open {
     }
 
     async fn refuse(&self, refusal: Failure) -> Failure {
+        if refusal.code == "not_permitted"
+            && matches!(self.venue.client().is_suspended().await, Ok(true))
+        {
+            return Error::Withheld(self.venue.id()).into();
+        }
+        // A failure to read is no fault of the cycle, and claims nothing of its id.
+        if refusal.class() == Class::Retry || OF_THE_CHAIN.contains(&refusal.code) {
+            return refusal;
+        }
         let unused = self.unless_disk_hangs(self.venue.check_unused(self.id, &refusal.message));
         match unused.await.unwrap_or(Ok(Unused::Unproved)) {
             Ok(Unused::Proved) => {

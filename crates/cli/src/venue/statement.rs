@@ -7,7 +7,9 @@
 use std::io::{self, Write};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::process::ExitCode;
+use std::time::Duration;
 use std::{fmt, fs};
 
 use serde::Serialize;
@@ -16,10 +18,13 @@ use tidewater_settings::publish;
 use tidewater_types::{Asset, CycleLine, Epoch, Height, Timestamp, VenueId};
 
 use super::words;
+use tokio::time::timeout;
+
 use crate::anchored::Anchored;
 use crate::chain::{Caller, Genesis, present, with_client};
 use crate::files::{unreadable, unwritable};
 use crate::output::{Failure, Format};
+use crate::suspension::outwaiting;
 
 /// The cursor is saved after every height with a movement, and after this many without.
 const SAVE_EVERY_HEIGHTS: u64 = 256;
@@ -115,7 +120,10 @@ async fn print_all(options: &Options, client: Client, venue: VenueId) -> Result<
     let mut statement = client.statement(venue, start);
     let mut assets = client.chain().genesis().assets.clone();
     while last.is_none_or(|last| ending.cursor <= last) {
-        let page = statement.next().await?;
+        let page = match last {
+            None => outwaiting(&client, warn, async || statement.next().await).await?,
+            Some(_) => telling_of_silence(&client, statement.next()).await?,
+        };
         ending.anchored = Anchored(client.is_anchored(&page.certified.header));
         ending.from = ending.from.min(page.certified.header.height);
         if page.movements.iter().any(|moved| moved.asset.index() >= assets.len()) {
@@ -135,6 +143,23 @@ async fn print_all(options: &Options, client: Client, venue: VenueId) -> Result<
     Ok(ending)
 }
 
+fn warn(why: &str) {
+    _ = writeln!(io::stderr(), "warning: {why}");
+}
+
+/// The log is waited for through any outage, which must not pass for a hang.
+async fn telling_of_silence<T>(client: &Client, read: impl Future<Output = T>) -> T {
+    const EVERY: Duration = Duration::from_secs(10);
+    let mut read = pin!(read);
+    loop {
+        if let Ok(done) = timeout(EVERY, &mut read).await {
+            return done;
+        }
+        let why = client.describe_unreachable().map(|why| format!(": {why}")).unwrap_or_default();
+        warn(&format!("no height has come for {EVERY:?}, and this goes on waiting{why}"));
+    }
+}
+
 /// Where the statement ends, if it does.
 async fn last_height(
     options: &Options,
@@ -150,7 +175,7 @@ async fn last_height(
             "the statement would start at height {from}, and the chain is only at {present}; is the \
              cursor of another chain?"
         );
-        return Err(Failure::new("bad_span", message));
+        return Err(Failure::new("bad_span", message).not_final());
     }
     Ok(Some(present))
 }

@@ -85,11 +85,12 @@ fn verify(options: &Options) -> Result<Report, Failure> {
     let refuse = |why| match (chain::explain(path.display(), why), why) {
         // Anyone can name an epoch, so that must not make a forgery seem less false.
         (Some(failure), ProofError::UnknownEpoch(_)) => {
-            Failure { code: "false_receipt", ..failure }
+            Failure { code: "false_receipt", ..failure }.not_final()
         }
         (None, ProofError::BadSignature) => false_receipt(&format!(
             "{why}. If it is of the last heights before a hand-over, pass --epochs"
-        )),
+        ))
+        .not_final(),
         (failure, _) => failure.unwrap_or_else(|| false_receipt(&why)),
     };
     // A chain takes a plan that it knows without looking at the signatures that come with it.

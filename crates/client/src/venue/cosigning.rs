@@ -75,10 +75,12 @@ impl Venue {
             return Err(Error::BadCycle("cosigners must be 1 to 15 other venues, in rising order"));
         }
         for &venue in &venues {
-            self.client().learn_of(venue).await?;
-            if self.client().chain().latest().venue_key(venue).is_none() {
-                return Err(Error::BadCycle("a cosigner is no venue of this chain"));
-            }
+            match self.client().require_venue(venue).await {
+                Err(Error::UnknownVenue(_)) => {
+                    Err(Error::NotYet("a cosigner is no venue of this chain"))
+                }
+                known => known,
+            }?;
         }
         let is_empty = transactions.is_empty();
         let mut trade = Cycle { cosigners: venues, ..Cycle::new(transactions) };

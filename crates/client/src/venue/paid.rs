@@ -87,7 +87,7 @@ impl Venue {
             let paid = self.sum_up(id, &recorded)?;
             Ok(Paid { is_barred: is_barred && !paid.is_final, ..paid })
         };
-        self.client().in_one_history(look_up).await
+        self.naming_suspension(self.client().in_one_history(look_up).await).await
     }
 
     /// What is left of `cycle` once all that `id` has ever paid, without failing, is taken out. It is

@@ -8,6 +8,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use tidewater_types::Nonce;
+use tidewater_types::api::{ApiError, Code};
 use tokio::time::timeout;
 
 use super::Venue;
@@ -61,6 +62,17 @@ impl Venue {
             Err(refusal) if refusal.is_refusal() && Nonce::is_number(id) => {
                 Err(self.check_unused(id, refusal.to_string()).await.err().unwrap_or(refusal))
             }
+            answer => self.naming_suspension(answer).await,
+        }
+    }
+
+    /// Passes on an answer. If a read was not permitted, it says whether a suspension is why.
+    pub(super) async fn naming_suspension<T>(&self, answer: Result<T, Error>) -> Result<T, Error> {
+        match answer {
+            Err(refusal @ Error::NotAdmitted(ApiError { code: Code::NotPermitted, .. })) => {
+                let is_suspended = matches!(Box::pin(self.client().is_suspended()).await, Ok(true));
+                Err(if is_suspended { Error::Withheld(self.id()) } else { refusal })
+            }
             answer => answer,
         }
     }
@@ -85,6 +97,7 @@ impl Error {
             // These say themselves what the id has been used for.
             Self::BadDraft(AnotherBatch | Renewal | Ended(_)) => false,
             Self::Malformed(..) | Self::BadCycle(_) | Self::BadBatch(_) | Self::BadDraft(_) => true,
+            Self::NotYet(_) => true,
             _ => false,
         }
     }

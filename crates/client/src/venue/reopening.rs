@@ -80,7 +80,7 @@ impl Venue {
     async fn check_reopening(&self, id: u64) -> Result<(), Error> {
         let leaf = self.client().now().await?.nonce_read(self.id()).await?.proof.leaf;
         match leaf.reopening {
-            None => return Err(Error::BadCycle("no restart has held this venue")),
+            None => return Err(Error::NotYet("no restart has held this venue")),
             Some(reopening) if reopening == Reopening::At(id) => return Ok(()),
             Some(_) => {}
         }

@@ -46,12 +46,12 @@ impl Venue {
             }
             Ok(paid.batches)
         };
-        self.client().in_one_history(confirmed).await
+        self.naming_suspension(self.client().in_one_history(confirmed).await).await
     }
 
     /// The same for a caller that passes [`Paid::is_anchored`] on, and so needs no quorum.
     pub async fn withdraw_marked(&self, id: u64) -> Result<Paid, Error> {
-        self.client().in_one_history(|| self.withdraw_once(id)).await
+        self.naming_suspension(self.client().in_one_history(|| self.withdraw_once(id)).await).await
     }
 
     async fn withdraw_once(&self, id: u64) -> Result<Paid, Error> {

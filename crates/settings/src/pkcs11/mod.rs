@@ -50,6 +50,9 @@ pub enum TokenError {
     /// Something that was named is not there.
     #[error("{0}")]
     Missing(String),
+    /// The token would not take the PIN, or one more wrong one would lock it.
+    #[error("{0}")]
+    Pin(String),
     /// The library has not returned in time, from this call or an earlier one.
     #[error("the token has not answered for 30 s")]
     Hung,
@@ -166,13 +169,27 @@ impl Token {
         let is_ours = |&slot: &_| library.get_token_info(slot).is_ok_and(|it| it.label() == token);
         let slot = library.get_slots_with_token()?.into_iter().find(is_ours);
         let slot = slot.ok_or(TokenError::Missing(format!("no token has the label {token:?}")))?;
+        // A program that is restarted cannot remember a refusal, and the token does.
+        let state = library.get_token_info(slot)?;
+        if state.user_pin_count_low() && state.user_pin_final_try() {
+            return Err(TokenError::Pin(format!(
+                "one more wrong PIN would lock the token {token:?}; first log in with its maker's tool"
+            )));
+        }
         // A login that never returns must not keep the lock.
         let (session, pin) = (open(library, slot)?, self.pin.lock().expect(POISONED).clone());
         match pin.as_ref().map(|pin| session.login(UserType::User, Some(pin))) {
             Some(Ok(()) | Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _))) => Ok(session),
-            Some(Err(Error::Pkcs11(RvError::PinIncorrect, _))) | None => {
+            Some(Err(Error::Pkcs11(
+                RvError::PinIncorrect
+                | RvError::PinInvalid
+                | RvError::PinLenRange
+                | RvError::PinLocked,
+                _,
+            )))
+            | None => {
                 *self.pin.lock().expect(POISONED) = None;
-                Err(TokenError::Missing(format!("the token {token:?} refused the PIN")))
+                Err(TokenError::Pin(format!("the token {token:?} refused the PIN")))
             }
             Some(Err(error)) => Err(error.into()),
         }

@@ -28,6 +28,7 @@ from .errors import (
     TooManyRunsError,
     UnansweredError,
     UsedBeforeError,
+    WrongKeyError,
 )
 from .log import Movement, Record
 from .receipt import (
@@ -157,6 +158,7 @@ __all__ = [
     "Unfreeze",
     "UsedBeforeError",
     "Venue",
+    "WrongKeyError",
     "nonces_of",
     "parse_id",
 ]

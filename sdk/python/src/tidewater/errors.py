@@ -12,6 +12,8 @@ if TYPE_CHECKING:
 class TidewaterError(Exception):
     """The base of this package's errors. `code` is what the commands call it: see docs/venues/settling.md."""
 
+    _class: Literal["retry", "final", "person"] | None = None
+
     def __init__(self, message: str = "", code: str = "") -> None:
         super().__init__(message)
         self.code = code
@@ -19,7 +21,7 @@ class TidewaterError(Exception):
     @property
     def error_class(self) -> Literal["retry", "final", "person"]:
         """Whether to repeat the call, to give it up, or to have someone look. None of them means unpaid."""
-        return _native.error_class(self.code)
+        return self._class or _native.error_class(self.code)
 
 
 class InvalidError(TidewaterError, ValueError):
@@ -48,6 +50,10 @@ class NotHeldError(UnansweredError):
 
 class NotAdmittedError(TidewaterError):
     """Most validators refuse this client: it has no key and they serve no strangers, or its key is bad."""
+
+
+class WrongKeyError(InvalidError, NotAdmittedError):
+    """The key is not the venue's, or its client connects with another. Validators would refuse it."""
 
 
 class ForkedError(TidewaterError):

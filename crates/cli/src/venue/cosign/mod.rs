@@ -28,6 +28,9 @@ use crate::output::{Failure, Format};
 /// How many accounts a review asks about at a time.
 const READS_AT_ONCE: usize = 8;
 
+pub const EXPIRED: &str = "This draft has expired (verified), which does not end the trade. Have it \
+                           drafted again under the same ids, or withdraw it";
+
 #[derive(clap::Subcommand)]
 pub enum Step {
     /// Signs a batch that other venues must sign too, and writes the draft to hand to them.
@@ -350,11 +353,7 @@ impl fmt::Display for Ending {
                     "NOT committed, and it never will be: your id is withdrawn (verified){anchored}"
                 )
             }
-            Fate::Expired { anchored, .. } => write!(
-                f,
-                "This draft has expired (verified), which does not end the trade. Have it drafted \
-                 again under the same ids, or withdraw it{anchored}"
-            ),
+            Fate::Expired { anchored, .. } => write!(f, "{EXPIRED}{anchored}"),
         }
     }
 }

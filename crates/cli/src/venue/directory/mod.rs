@@ -134,7 +134,7 @@ impl Directory {
             (_, None, None) => "is not in the directory".into(),
             (_, None, Some(flaw)) => format!("is not in the directory, whose {flaw}"),
         };
-        Err(format!("{name:?} {why}").into())
+        Err(Refusal::for_now(format!("{name:?} {why}")))
     }
 
     /// The account that `name` stands for, if that holds what the row says. `asset_of` tells that.
@@ -143,7 +143,7 @@ impl Directory {
         name: &str,
         asset_of: impl FnOnce(AccountId) -> Result<(Asset, Vec<Asset>), Failure>,
     ) -> Result<AccountId, Failure> {
-        let account = self.find(name).map_err(|Refusal { code, why }| {
+        let account = self.find(name).map_err(|Refusal { code, why, .. }| {
             Failure::new(if code == "bad_directory" { code } else { "unknown_name" }, why)
         })?;
         let (asset, all) = asset_of(account)?;
@@ -187,18 +187,24 @@ impl Directory {
 struct Refusal {
     code: &'static str,
     why: String,
+    /// False if the line may be taken once the directory or the chain has changed.
+    is_final: bool,
 }
 
 impl Refusal {
     fn row(name: &str, flaw: &str) -> Self {
         let why = format!("{name:?} cannot be used until the directory is mended: {flaw}");
-        Self { code: "bad_directory", why }
+        Self { code: "bad_directory", why, is_final: false }
+    }
+
+    fn for_now(why: String) -> Self {
+        Self { is_final: false, ..why.into() }
     }
 }
 
 impl From<String> for Refusal {
     fn from(why: String) -> Self {
-        Self { code: "malformed_transaction", why }
+        Self { code: "malformed_transaction", why, is_final: true }
     }
 }
 

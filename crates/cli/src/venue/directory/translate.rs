@@ -72,8 +72,9 @@ impl Pass<'_> {
             let mut json = serde_json::from_str(line).unwrap_or_default();
             let has_repeated_key = count_colons(&json) < line.matches(':').count();
             match self.replace_names(&mut json) {
-                Err(Refusal { code, why }) => {
-                    return Err(Failure { code, ..bad_line(number, name, why) });
+                Err(Refusal { code, why, is_final }) => {
+                    let failure = Failure { code, ..bad_line(number, name, why) };
+                    return Err(if is_final { failure } else { failure.not_final() });
                 }
                 Ok(true) if has_repeated_key => {
                     return Err(bad_line(number, name, "a key is given twice"));
@@ -197,7 +198,7 @@ impl Pass<'_> {
                  keep; write its number, and the amount in smallest units"
             ),
         };
-        Err(why.into())
+        Err(Refusal::for_now(why))
     }
 }
 

@@ -1,0 +1,20 @@
+# On a private chain, `account` gave no answer in a stall
+
+**State:** mended
+**Cost:** the promise of an answer with `"current": false` is narrowed to open chains and auditors
+
+## How it showed
+
+An independent check of recorded storms paused two of four validators. `account` and `GET /accounts/N` failed as `unanswered` after 40 s, where an open chain answers after 20 s.
+
+## The cause
+
+It fell back on a read of the last height. A proof from the state shows the neighbouring accounts, so a private chain proves a venue's account only by a question that a new height answers. [The design](../../../docs/design/privacy.md) said so, and the promises did not.
+
+## The fix
+
+It fails as `not_current` at the end of the first wait. No proved answer exists then, and an unproved one would break the promise that everything is verified. `statement --until` now also says every 10 s that it is waiting.
+
+## The test
+
+`test_refreshing_the_epochs_loses_nothing_and_a_stall_is_named` in `check/guards/test_following.py`.
