@@ -33,7 +33,9 @@ def test_the_second_releases_books_and_cursor_go_on(programs: Consortium) -> Non
 
     chain.program = chain.today
     numbered = [line | {"id": "0", "cycle_line": n} for n, line in enumerate(answer["lines"], 1)]
-    assert chain.run("books", "statement", 0) == answer | {"lines": numbered}
+    today = chain.run("books", "statement", 0)
+    assert len({line.pop("movement_id") for line in today["lines"]}) == len(numbered)
+    assert today == answer | {"lines": numbered}
     printed = chain.spawn(*STATEMENT).communicate()[0]
     assert (printed.count(b"cycle-0"), printed.count(b"cycle-1")) == (0, 2)
     assert_equal_to_rebuilt(chain, "trades")

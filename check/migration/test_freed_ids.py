@@ -141,6 +141,12 @@ def test_a_freed_id_too_high_to_restore_is_not_paid_again(chain: Consortium, fla
     assert chain.paid(0, ARCHIVE, fresh["height"]) == 2
     assert chain.run("audit", "--validator", ARCHIVE, *KEY)["from_height"] == 1
 
+    # The ledger keeps only the latest reopening.
+    upgrade(chain, "--give-up")
+    chain.run("reopen", *desk(high + 9, "later"))
+    assert chain.refusal("withdraw", *desk(high, "later")) == "used_before"
+    assert chain.refusal("nonce", 0, f"{high}:1", *KEY) == "used_before"
+
 
 def test_a_venue_that_has_used_its_last_id_cannot_stop_the_upgrade(chain: Consortium) -> None:
     chain.run("withdraw", *desk(LAST_ID))

@@ -3,7 +3,7 @@
 //! No table holds present balances, since that would mean rewriting rows all over it. They are the
 //! last that were brought forward, and then each account's last entry since.
 
-use tidewater_types::AccountId;
+use tidewater_types::{AccountId, VenueId};
 
 use crate::database::{Database, Value, row};
 use crate::{Cut, Error};
@@ -17,6 +17,8 @@ const NOT_KEPT: u64 = 1 << 63;
 pub(crate) struct Balances {
     pages: Vec<Option<Box<[u64; PAGE_ACCOUNTS]>>>,
     count: u64,
+    /// By account. It is empty if they all have the same.
+    keepers: Vec<VenueId>,
 }
 
 impl Balances {
@@ -30,6 +32,19 @@ impl Balances {
         let page = self.pages[page].get_or_insert_with(|| Box::new([NOT_KEPT; PAGE_ACCOUNTS]));
         page[account.index() % PAGE_ACCOUNTS] = balance;
         self.count += 1;
+    }
+
+    /// Keeps an empty account, and notes its keeper unless all have the same.
+    pub fn keep_for(&mut self, account: AccountId, keeper: Option<VenueId>) {
+        self.keep(account, 0);
+        if let Some(keeper) = keeper {
+            self.keepers.resize(self.keepers.len().max(account.index() + 1), keeper);
+            self.keepers[account.index()] = keeper;
+        }
+    }
+
+    pub fn keeper(&self, account: AccountId) -> Option<VenueId> {
+        self.keepers.get(account.index()).copied()
     }
 
     pub fn get(&self, account: AccountId) -> Option<u64> {

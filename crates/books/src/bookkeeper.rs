@@ -87,7 +87,7 @@ impl Bookkeeper {
         }
         let found = Summary::read(&mut *database)?;
         found.check(chain, settings.venue)?;
-        count_open_period(&mut *database, &found)?;
+        found.count_open_period(&mut *database)?;
         if found.version < schema::VERSION {
             upgrade(&mut *database, found.version, chain)?;
         }
@@ -96,10 +96,15 @@ impl Bookkeeper {
 
         // Like every read of the writer's, this must not go to a replica.
         database.begin()?;
-        let summary = Summary::read(&mut *database)?;
+        let mut summary = Summary::read(&mut *database)?;
+        let private_from = settings.venue.and(first_private_height(&chain));
+        if mem::replace(&mut summary.notes.private_from, private_from) != private_from {
+            summary.notes.write(&mut *database)?;
+        }
         let mut balances = Balances::default();
-        database.each("SELECT account FROM accounts", &[], &mut |row| {
-            balances.keep(AccountId(row[0].unsigned() as u32), 0);
+        database.each("SELECT account, venue FROM accounts", &[], &mut |row| {
+            let keeper = settings.venue.is_none().then(|| VenueId(row[1].unsigned() as u16));
+            balances.keep_for(AccountId(row[0].unsigned() as u32), keeper);
             Ok(())
         })?;
         let end = summary.after(&mut *database, summary.height)?;
@@ -192,7 +197,15 @@ impl Bookkeeper {
         self.timestamp = self.timestamp.max(time);
         summary.notes.certified = Some(record.certified().clone());
         let before = self.pending.len();
-        self.pending.add(record, self.timestamp, summary.period, summary.venue, &mut self.balances);
+        let epoch = self.chain.in_epoch(record.header().epoch()).expect("it is not a later one");
+        let by_keeper = epoch.charter().is_private() && epoch.rules().counts_lines_by_keeper();
+        self.pending.add(
+            record,
+            self.timestamp,
+            summary.period,
+            (summary.venue, by_keeper),
+            &mut self.balances,
+        );
         summary.filled_rows += (self.pending.len() - before) as u64;
         (summary.height, summary.header) = (record.height(), record.header().digest().to_string());
         if summary.filled_rows >= summary.period_rows || self.pending.len() >= MOST_PENDING_ROWS {
@@ -295,6 +308,12 @@ impl Bookkeeper {
     }
 }
 
+/// The first height of a private epoch, up to the one that `chain` is in.
+fn first_private_height(chain: &Chain) -> Option<Height> {
+    let epochs = (0..=chain.epoch().0).filter_map(|epoch| chain.in_epoch(Epoch(epoch)));
+    epochs.filter(|it| it.charter().is_private()).map(|it| it.base_height() + 1).min()
+}
+
 /// An opening account's number, profile and balance.
 type Numbered = (AccountId, (Profile, u64));
 
@@ -303,26 +322,6 @@ pub fn numbered(
     accounts: impl Iterator<Item = io::Result<(Profile, u64)>>,
 ) -> impl Iterator<Item = io::Result<Numbered>> {
     accounts.zip(0..=u32::MAX).map(|(account, number)| Ok((AccountId(number), account?)))
-}
-
-/// Fails unless the open period has every row that was entered in it. That reads them all.
-fn count_open_period(database: &mut dyn Database, books: &Summary) -> Result<(), Error> {
-    const COUNT: &str = "SELECT (SELECT COUNT(*) FROM heights WHERE height > $1 AND height <= $2)
-        + (SELECT COUNT(*) FROM transactions WHERE position >= $3 AND position < $4)
-        + (SELECT COUNT(*) FROM entries WHERE period = $5 AND position < $4)";
-    const TRADES: &str = "+ (SELECT COUNT(*) FROM trades WHERE position >= $3 AND position < $4)";
-    let Summary { period, height, filled_rows, has_trades, .. } = *books;
-    let first =
-        database.one("SELECT first_height FROM periods WHERE period = $1", &row![period])?;
-    let first = first.ok_or_else(|| Error::Damaged(format!("period {period} is missing")))?;
-    let from = books.after(database, Height(first[0].unsigned().saturating_sub(1)))?;
-    let to = books.after(database, height)?;
-    let span = row![from.height.0, to.height.0, from.position.0, to.position.0, period];
-    let sql = format!("{COUNT} {}", if has_trades { TRADES } else { "" });
-    match database.one(&sql, &span)?.map_or(0, |row| row[0].unsigned()) {
-        found if found == filled_rows => Ok(()),
-        found => Err(Error::Damaged(format!("period {period} has {found} rows of {filled_rows}"))),
-    }
 }
 
 /// Makes the tables of the oldest version and enters the genesis, within the caller's transaction.

@@ -6,13 +6,13 @@
 
 use tidewater_client::Cursor;
 use tidewater_types::{
-    AccountId, Asset, AssetId, AssetKind, Chain, Epoch, Height, Position, VenueId,
+    AccountId, Asset, AssetId, AssetKind, Chain, Epoch, Header, Height, Position, VenueId,
 };
 
 use crate::balances::Balances;
 use crate::database::{Access, Database, Value, row};
 use crate::summary::Summary;
-use crate::{Cut, Error, Location, Moment, schema};
+use crate::{Cut, Error, Location, Moment, schema, wholeness};
 
 /// Books, open for reading, as they were when they were opened.
 pub struct Books {
@@ -114,11 +114,15 @@ impl Books {
 
     /// Where a reader of the log goes on from their end.
     pub fn cursor(&self, chain: &Chain) -> Cursor {
-        let (epoch, height) = (self.epoch(), self.summary.height);
-        let last = self.summary.notes.certified.as_ref().filter(|it| it.header.height == height);
-        last.map_or(Cursor::bare(epoch, height + 1), |it| {
-            Cursor::after(chain, epoch, (&it.header).into())
-        })
+        let (epoch, next) = (self.epoch(), self.summary.height + 1);
+        let after = |last: Header| Cursor::after(chain, epoch, (&last).into());
+        self.last_header().map_or(Cursor::bare(epoch, next), after)
+    }
+
+    /// That of their last height, if they have kept it. It is not verified again.
+    pub fn last_header(&self) -> Option<Header> {
+        let last = self.summary.notes.certified.as_ref()?.header;
+        (last.height == self.summary.height).then_some(last)
     }
 
     /// Finds a moment in the log, unless the books have not passed it.
@@ -126,13 +130,20 @@ impl Books {
         self.answer(|books| books.summary.cut(&mut *books.database, moment))
     }
 
-    /// The asset of any venue's account, which must exist, unless a private chain has hidden it.
-    pub(crate) fn asset(&mut self, id: AccountId) -> Result<Option<AssetId>, Error> {
+    /// The asset of any venue's account, which must exist, unless the chain was private at `height`.
+    pub(crate) fn asset(
+        &mut self,
+        id: AccountId,
+        height: Height,
+    ) -> Result<Option<AssetId>, Error> {
         const RUN: &str = "SELECT asset FROM asset_runs WHERE first_account <= $1
             ORDER BY first_account DESC LIMIT 1";
+        // An earlier release's indexer notes only that it has entered a view.
+        let Summary { notes, has_views, .. } = &self.summary;
+        let is_private = notes.private_from.map_or(*has_views, |first| height >= first);
         if let Some((_, asset)) = self.account(id)? {
             return Ok(Some(asset));
-        } else if self.summary.has_views {
+        } else if is_private {
             return Ok(None);
         }
         let run = self.database.one(RUN, &row![id.0])?;
@@ -232,6 +243,11 @@ fn read_end(database: &mut dyn Database) -> Result<(Summary, Vec<Asset>, Positio
     database.begin_snapshot()?;
     let end = Summary::read(database).and_then(|summary| {
         summary.check_unforked()?;
+        if summary.version == schema::OLDEST_VERSION {
+            // They note no last rows, so this takes the indexer's own checks, until it upgrades them.
+            wholeness::check_empty_tables(database)?;
+            summary.count_open_period(database)?;
+        }
         let assets = read_assets(database, &summary, summary.height)?;
         let position = summary.after(database, summary.height)?.position;
         Ok((summary, assets, position))

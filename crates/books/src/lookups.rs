@@ -14,8 +14,6 @@ use crate::{Books, Cut, Error, Movement, Referenced, failures, schema};
 
 /// A page ends once it has read about this much, since one trade can take its whole net.
 const PAGE_BYTES: usize = 32 << 20;
-/// No netted cycle has more nets.
-const MOST_NETS: u64 = 1024;
 
 /// Where the next page begins. It means the same in any books of one venue.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -65,9 +63,13 @@ impl Books {
         const WHOLE: &str = "SELECT position, CAST(-1 AS BIGINT) FROM transactions
             WHERE period = $1 AND reference = $2 AND position >= $3 AND position < $5
               AND (position > $3 OR CAST($4 AS BIGINT) < 0) ORDER BY position LIMIT $6";
-        const TRADES: &str = "SELECT position, trade FROM trades
+        // A net that matches is listed with all its trades, unless it is withheld.
+        const TRADES: &str = "SELECT position, trade FROM trades r
             WHERE period = $1 AND reference = $2 AND position >= $3 AND position < $5
-              AND (position > $3 OR trade >= $4) ORDER BY position, trade LIMIT $6";
+              AND (position > $3 OR trade >= $4)
+              AND NOT EXISTS (SELECT 1 FROM transactions t WHERE t.position = r.position
+                AND t.reference = $2 AND (nonce <> 0 OR body <> 'null'))
+            ORDER BY position, trade LIMIT $6";
         let queries = &[WHOLE, TRADES][..1 + usize::from(self.summary.has_trades)];
         // PostgreSQL takes no NUL in text, and no reference has one.
         let queries = if reference.contains('\0') { &[] } else { queries };
@@ -181,7 +183,7 @@ impl Books {
             moved.push((account, amount, cause));
         });
         for (account, amount, cause) in moved {
-            let asset = self.asset(account)?;
+            let asset = self.asset(account, found.height)?;
             found.movements.extend(asset.map(|asset| Movement { account, asset, amount, cause }));
         }
         if let Some(trade) = found.trade {
@@ -191,8 +193,8 @@ impl Books {
         Ok(())
     }
 
-    /// How many trades the earlier nets of a cycle have, if they came just before this one, and the
-    /// books have them whole.
+    /// How many trades the earlier nets of a netted cycle have, if they came just before this one,
+    /// and the books have them whole.
     pub(crate) fn trades_before(
         &mut self,
         position: Position,
@@ -202,8 +204,16 @@ impl Books {
         const NETS: &str = "SELECT (SELECT MAX(trade) FROM trades r WHERE r.position = t.position)
             FROM transactions t WHERE position >= $1 AND position < $2 AND venue = $3
               AND nonce >= $4 AND nonce < $5";
+        const UNNUMBERED: &str = "SELECT position FROM unnumbered_nets WHERE position = $1";
         let earlier = nonce.index();
-        if !(1..=MOST_NETS).contains(&earlier) || self.summary.venue.is_some_and(|it| it != signer)
+        if self.summary.has_unnumbered_nets
+            && self.database.one(UNNUMBERED, &row![position.0])?.is_some()
+        {
+            return Ok(None);
+        } else if earlier == 0 {
+            return Ok(Some(0));
+        } else if earlier >= CycleLine::MOST_NETS
+            || self.summary.venue.is_some_and(|it| it != signer)
         {
             return Ok(None);
         }

@@ -28,6 +28,10 @@ pub(crate) struct Notes {
     pub has_met_fork: bool,
     /// The epoch of which they hold a fork's lost side, and its base. They are then closed for good.
     pub lost_side: Option<(Epoch, Height)>,
+    /// In one venue's books, the chain's first private height. From there on they may lack the
+    /// assets of other venues' accounts, whatever they were built from.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub private_from: Option<Height>,
     /// It rises whenever the row is written.
     commits: u64,
     /// What that number was in SQLite's main file, without its log, at the last commit.

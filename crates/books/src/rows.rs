@@ -6,8 +6,8 @@ use std::thread;
 
 use tidewater_client::{Cause, for_each_movement_by_trade};
 use tidewater_types::{
-    AccountId, AssetId, AssetKind, BatchResult, Height, Instruction, Line, Order, Outcome,
-    Position, Seen, Timestamp, Transaction, TransactionRef, VenueId, View, committed,
+    AccountId, AssetId, AssetKind, BatchResult, CycleLine, Height, Instruction, Line, Order,
+    Outcome, Position, Seen, Timestamp, Transaction, TransactionRef, VenueId, View, committed,
 };
 
 use crate::Error;
@@ -28,6 +28,7 @@ pub(crate) struct Rows {
     entries: Vec<Entry>,
     failures: Failures,
     withheld_accounts: Vec<(u64, i64, u32)>,
+    unnumbered_nets: Vec<[Value; 1]>,
     /// How many of them have their balances.
     struck: usize,
 }
@@ -58,13 +59,14 @@ impl Rows {
         self.heights.len() + self.transactions.len() + self.trades.len() + self.entries.len()
     }
 
-    /// Adds a height's rows for the accounts of `venue`, or of all, and moves their balances.
+    /// Adds a height's rows for the accounts of `venue`, or of all, and moves their balances. With
+    /// `by_keeper`, each venue's movements are numbered as its view has them.
     pub fn add(
         &mut self,
         record: &Seen,
         timestamp: Timestamp,
         period: u64,
-        venue: Option<VenueId>,
+        (venue, by_keeper): (Option<VenueId>, bool),
         balances: &mut Balances,
     ) {
         let height = record.height();
@@ -88,7 +90,8 @@ impl Rows {
         let mut earlier = None;
         let mut lines = view.into_iter().flat_map(View::lines).peekable();
         let stamp = Stamp { period, height, timestamp };
-        for (batch, result) in committed(record.batches(), record.results()) {
+        let counts = CycleLine::trades_before(record.results());
+        for ((batch, result), count) in committed(record.batches(), record.results()).zip(counts) {
             let BatchResult { venue: signer, first_nonce, first_position, .. } = *result;
             self.add_foreign(&mut lines, first_position, stamp, balances);
             let end = first_position + result.outcomes.len() as u64;
@@ -113,13 +116,19 @@ impl Rows {
                 {
                     self.open((id, signer, asset), height, venue, balances);
                 }
-                let moved = self.add_entries(position, &transaction, &outcome, balances);
+                let moved = self.add_entries(position, &transaction, &outcome, by_keeper, balances);
                 let is_signer = is_ours || is_cosigned;
                 if is_signer || moved || names_any(transaction.as_ref(), balances) {
                     let is_kept = |trade: TransactionRef| is_signer || names_any(trade, balances);
                     self.add_trades(position, period, &transaction, &outcome, is_kept);
-                    if matches!(outcome, Outcome::Failed(_)) {
-                        self.failures.add(position, None, transaction.as_ref());
+                    match outcome {
+                        Outcome::Failed(_) => {
+                            self.failures.add(position, None, transaction.as_ref())
+                        }
+                        Outcome::Netted(_) if count.is_none() => {
+                            self.unnumbered_nets.push(row![position]);
+                        }
+                        _ => {}
                     }
                     self.transactions.push(row![
                         position,
@@ -149,7 +158,7 @@ impl Rows {
         balances: &mut Balances,
     ) {
         if venue.is_none_or(|venue| venue == keeper) {
-            balances.keep(account, 0);
+            balances.keep_for(account, venue.is_none().then_some(keeper));
             self.accounts.push(row![account.0, keeper.0, asset.0, height.0]);
         } else {
             self.asset_runs.push(row![account.0, asset.0]);
@@ -242,12 +251,17 @@ impl Rows {
         position: u64,
         transaction: &Transaction,
         outcome: &Outcome,
+        by_keeper: bool,
         balances: &Balances,
     ) -> bool {
-        let (first, mut lines) = (self.entries.len(), 0..);
+        let (first, mut lines, mut counts) = (self.entries.len(), 0.., BTreeMap::new());
         for_each_movement_by_trade(transaction, outcome, |trade, account, delta, cause| {
-            let line = lines.next().expect("the range has no end");
+            let mut line = lines.next().expect("the range has no end");
             if balances.get(account).is_some() {
+                if by_keeper {
+                    let count = counts.entry(balances.keeper(account)).or_insert(0);
+                    line = std::mem::replace(count, *count + 1);
+                }
                 let amount = delta.try_into().expect("no more than a posting or a balance moves");
                 let trade = trade.map(|index| index as u32);
                 self.entries.push(Entry {
@@ -294,6 +308,12 @@ impl Rows {
             database.insert("trades", &self.trades)
         })?;
         self.failures.write(database, period)?;
+        if !self.unnumbered_nets.is_empty() {
+            if !database.has_table("unnumbered_nets")? {
+                database.create_tables(include_str!("unnumbered_nets.sql"))?;
+            }
+            database.insert("unnumbered_nets", &self.unnumbered_nets)?;
+        }
         self.withheld_accounts.sort_unstable();
         self.withheld_accounts.dedup();
         let withheld =

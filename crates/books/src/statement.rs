@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use tidewater_types::{
-    AccountId, Asset, CycleLine, Height, Nonce, Position, Timestamp, VenueId, amount,
+    AccountId, Asset, CycleLine, Height, MovementId, Nonce, Position, Timestamp, VenueId, amount,
 };
 
 use crate::balances::balance_at;
@@ -66,7 +66,9 @@ pub struct Line<'a> {
     pub height: Height,
     /// Its transaction's position.
     pub position: Position,
-    /// Its place among that transaction's movements. With `position`, this names it for ever.
+    /// What names it for ever, in events, statements and anyone's books.
+    pub movement_id: MovementId,
+    /// Its place among that transaction's movements, as these books count them.
     pub line: u64,
     /// Whose batch the transaction was in.
     pub venue: VenueId,
@@ -202,7 +204,15 @@ impl Books {
               AND (e.position > $3 OR line >= $5) ORDER BY e.position, line LIMIT $6";
         let query = if self.summary.has_trades { LINES_WITH_TRADES } else { LINES };
         let Statement { account, from, to, opening, closing, .. } = *statement;
-        let (mut period, start) = self.answer(|books| books.start_of([from, to], paging.start))?;
+        const EARLIER: &str = "SELECT COUNT(*) FROM entries
+            WHERE period = $1 AND account = $2 AND position = $3 AND line < $4";
+        let (mut period, start, nth) = self.answer(|books| {
+            let (period, start) = books.start_of([from, to], paging.start)?;
+            let key = row![period, account.0, start.position.0, start.index];
+            let earlier = books.database.one(EARLIER, &key)?.map_or(0, |row| row[0].unsigned());
+            Ok((period, start, earlier as u32))
+        })?;
+        let mut next_id = MovementId { position: start.position, account, nth };
         let mut sum = paging.start.map_or(opening.into(), |it| it.sum);
         let (mut position, mut line) = (start.position.0, start.index);
         let (mut room, mut last_net) = (paging.most, None);
@@ -232,10 +242,13 @@ impl Books {
                     return Ok(Some(Bookmark { height, position, index: row[3].unsigned(), sum }));
                 };
                 (room, sum) = (left, sum.saturating_add(row[8].signed().into()));
+                let nth = if position == next_id.position { next_id.nth } else { 0 };
+                next_id = MovementId { position, account, nth: nth + 1 };
                 visit(Line {
                     time: Time(Timestamp(row[0].unsigned())),
                     height,
                     position,
+                    movement_id: MovementId { position, account, nth },
                     line: row[3].unsigned(),
                     venue: VenueId(row[4].unsigned() as u16),
                     nonce: row[5].present().map(|nonce| Nonce(nonce.unsigned())),

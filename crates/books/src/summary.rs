@@ -2,7 +2,7 @@
 
 use tidewater_types::{Chain, Height, VenueId};
 
-use crate::database::Database;
+use crate::database::{Database, row};
 use crate::notes::Notes;
 use crate::{Error, crossed, schema, wholeness};
 
@@ -20,6 +20,8 @@ pub(crate) struct Summary {
     pub has_trades: bool,
     /// Whether any height was entered from a view, so that `asset_runs` may be incomplete.
     pub has_views: bool,
+    /// Whether the books have what `unnumbered_nets.sql` adds.
+    pub has_unnumbered_nets: bool,
     /// The base of each hand-over that they have crossed.
     pub bases: Vec<Height>,
     pub notes: Notes,
@@ -33,10 +35,7 @@ impl Summary {
         let version = version.ok_or_else(|| Error::Damaged("the table `books` is empty".into()))?;
         let version = version[0].unsigned();
         let notes = match version {
-            schema::OLDEST_VERSION => {
-                wholeness::check_empty_tables(database, 100_000)?;
-                Notes::default()
-            }
+            schema::OLDEST_VERSION => Notes::default(),
             3..=schema::VERSION => {
                 let notes = Notes::read(database)?;
                 wholeness::check_last_rows(database, version)?;
@@ -64,7 +63,32 @@ impl Summary {
             filled_rows: row[6].unsigned(),
             has_trades: database.has_table("trades")?,
             has_views: database.has_table("first_view")?,
+            has_unnumbered_nets: database.has_table("unnumbered_nets")?,
         })
+    }
+
+    /// Fails unless the open period has every row that was entered in it. That reads them all.
+    pub fn count_open_period(&self, database: &mut dyn Database) -> Result<(), Error> {
+        const COUNT: &str =
+            "SELECT (SELECT COUNT(*) FROM heights WHERE height > $1 AND height <= $2)
+        + (SELECT COUNT(*) FROM transactions WHERE position >= $3 AND position < $4)
+        + (SELECT COUNT(*) FROM entries WHERE period = $5 AND position < $4)";
+        const TRADES: &str =
+            "+ (SELECT COUNT(*) FROM trades WHERE position >= $3 AND position < $4)";
+        let Summary { period, height, filled_rows, has_trades, .. } = *self;
+        let first =
+            database.one("SELECT first_height FROM periods WHERE period = $1", &row![period])?;
+        let first = first.ok_or_else(|| Error::Damaged(format!("period {period} is missing")))?;
+        let from = self.after(database, Height(first[0].unsigned().saturating_sub(1)))?;
+        let to = self.after(database, height)?;
+        let span = row![from.height.0, to.height.0, from.position.0, to.position.0, period];
+        let sql = format!("{COUNT} {}", if has_trades { TRADES } else { "" });
+        match database.one(&sql, &span)?.map_or(0, |row| row[0].unsigned()) {
+            found if found == filled_rows => Ok(()),
+            found => {
+                Err(Error::Damaged(format!("period {period} has {found} rows of {filled_rows}")))
+            }
+        }
     }
 
     pub fn check_unforked(&self) -> Result<(), Error> {

@@ -24,7 +24,7 @@ pub(crate) fn upgrade(
 }
 
 fn upgrade_to_3(database: &mut dyn Database, chain: &Chain) -> Result<(), Error> {
-    wholeness::check_empty_tables(database, i64::MAX)?;
+    wholeness::check_empty_tables(database)?;
     for (table, schema) in [
         ("trades", include_str!("trades.sql")),
         ("hand_overs", include_str!("hand_overs.sql")),

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewater_client::for_each_movement;
 use tidewater_types::{CertifiedHeader, Chain, Epoch, Order, Outcome, Transaction};
 
-use crate::database::{Database, row};
+use crate::database::Database;
 use crate::{Error, Referenced, schema};
 
 /// Each table that answers rest on, with its key.
@@ -61,8 +61,8 @@ pub(crate) fn check_last_rows(database: &mut dyn Database, version: u64) -> Resu
 }
 
 /// Books of version 2 note no last rows. So this fails if a table is empty, and the others show
-/// that it cannot be. It looks for nets among the `latest` transactions.
-pub(crate) fn check_empty_tables(database: &mut dyn Database, latest: i64) -> Result<(), Error> {
+/// that it cannot be.
+pub(crate) fn check_empty_tables(database: &mut dyn Database) -> Result<(), Error> {
     type Evidence<'a> = &'a dyn Fn(&mut dyn Database) -> Result<bool, Error>;
     let needs_rows: [(&str, Evidence); 10] = [
         ("periods", &|_| Ok(true)),
@@ -72,8 +72,8 @@ pub(crate) fn check_empty_tables(database: &mut dyn Database, latest: i64) -> Re
         ("transactions", &|it| has_rows(it, "entries")),
         ("entries", &has_movements),
         ("brought_forward", &has_opening_balances),
-        ("trades", &|it| has_nets(it, latest)),
-        ("asset_kinds", &|it| has_decreed_kinds(it, latest)),
+        ("trades", &has_nets),
+        ("asset_kinds", &has_decreed_kinds),
         ("hand_overs", &has_later_epochs),
     ];
     for (table, evidence) in needs_rows {
@@ -107,12 +107,11 @@ fn has_later_epochs(database: &mut dyn Database) -> Result<bool, Error> {
 }
 
 /// Whether a decree has listed an asset, or set one's kind.
-fn has_decreed_kinds(database: &mut dyn Database, latest: i64) -> Result<bool, Error> {
+fn has_decreed_kinds(database: &mut dyn Database) -> Result<bool, Error> {
     const DECREES: &str = r#"SELECT position, height, timestamp, venue, nonce, body, effects, cosigners
-        FROM (SELECT * FROM transactions ORDER BY position DESC LIMIT $1) t
-        WHERE body LIKE '{"decree"%'"#;
+        FROM transactions WHERE body LIKE '{"decree"%'"#;
     let sets_a_kind = |order: &Order| matches!(order, Order::Asset { .. } | Order::List { .. });
-    for row in database.all(DECREES, &row![latest])? {
+    for row in database.all(DECREES, &[])? {
         let found = Referenced::decode(&row)?;
         if !matches!(found.outcome, Outcome::Failed(_))
             && let Some(Transaction::Decree(decree)) = found.transaction
@@ -129,14 +128,11 @@ fn has_rows(database: &mut dyn Database, table: &str) -> Result<bool, Error> {
 }
 
 /// Whether there is a net of which the books keep every trade.
-fn has_nets(database: &mut dyn Database, latest: i64) -> Result<bool, Error> {
-    const ANY: &str = r#"SELECT position FROM books b,
-        (SELECT position, venue, body FROM transactions ORDER BY position DESC LIMIT $1) t
+fn has_nets(database: &mut dyn Database) -> Result<bool, Error> {
+    const ANY: &str = r#"SELECT position FROM books b, transactions t
         WHERE body LIKE '{"net"%' AND t.venue = COALESCE(b.venue, t.venue) LIMIT 1"#;
-    const MOVED: &str =
-        "SELECT trade FROM (SELECT trade FROM entries ORDER BY period DESC LIMIT $1) e
-        WHERE trade IS NOT NULL LIMIT 1";
-    Ok(database.one(ANY, &row![latest])?.or(database.one(MOVED, &row![latest])?).is_some())
+    const MOVED: &str = "SELECT trade FROM entries WHERE trade IS NOT NULL LIMIT 1";
+    Ok(database.one(ANY, &[])?.or(database.one(MOVED, &[])?).is_some())
 }
 
 /// Whether a transaction moved the balance of an account that is kept.

@@ -36,6 +36,15 @@ impl Genesis {
         })?;
         self.known.tell_from(files, chain)
     }
+
+    /// The same for a command that asks nobody. It also follows any `epochs.json` beside the genesis.
+    pub fn load_offline(&self) -> Result<Arc<Chain>, Failure> {
+        let (chain, beside) = (self.load()?, self.genesis.with_file_name("epochs.json"));
+        if beside.exists() {
+            load_epochs(&beside, &chain)?;
+        }
+        Ok(chain)
+    }
 }
 
 /// Who is reading.

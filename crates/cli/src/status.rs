@@ -44,6 +44,9 @@ struct Status {
     quorum: usize,
     /// Whether a quorum passed their own health checks, whatever their record in the last minute.
     committing: bool,
+    /// Whether too few are healthy only by that record, as after a stall, while a new height has
+    /// been seen to commit.
+    recovering: bool,
     /// False if too few said what they know of the others, so that each is taken at its own word.
     peers_heard: bool,
     validators: Vec<Shown>,
@@ -70,9 +73,10 @@ struct Shown {
 }
 
 pub fn run(options: &Options) -> ExitCode {
-    options.format.finish_unless(block_on(gather(options)), |Status { healthy, quorum, .. }| {
+    options.format.finish_unless(block_on(gather(options)), |status| {
+        let Status { healthy, quorum, recovering, .. } = *status;
         let message = format!("{healthy} validators are healthy, and the chain needs {quorum}");
-        (healthy < quorum).then(|| Failure::new("too_few_healthy", message))
+        (healthy < quorum && !recovering).then(|| Failure::new("too_few_healthy", message))
     })
 }
 
@@ -100,11 +104,17 @@ async fn gather(options: &Options) -> Result<Status, Failure> {
     let heard = validators.iter().filter(|shown| shown.says.is_some()).count();
     let passing = validators.iter().filter(|shown| shown.problem.is_none()).count();
     add_proofs(&mut validators, &chain.latest());
+    let count_healthy = |all: &[Shown]| all.iter().filter(|it| it.problem.is_none()).count();
+    let healthy_now = count_healthy(&validators);
     add_attendance(&mut validators, committee);
+    let healthy = count_healthy(&validators);
+    let recovering = (healthy + 1..=healthy_now).contains(&committee.quorum())
+        && timeout(patience, client.latest_header()).await.is_ok_and(|it| it.is_ok());
     Ok(Status {
         chain_id: chain.id(),
         height: validators.iter().filter_map(|shown| shown.height).max(),
-        healthy: validators.iter().filter(|shown| shown.problem.is_none()).count(),
+        healthy,
+        recovering,
         quorum: committee.quorum(),
         committing: passing >= committee.quorum(),
         peers_heard: heard >= committee.one_honest(),
@@ -203,13 +213,20 @@ impl fmt::Display for Status {
             let health = problem.as_deref().or(well.as_deref()).unwrap_or_default();
             writeln!(f, "{:>9}  {name:wide$}  {height:>10}  {present:>7}  {health}", validator.0)?;
         }
+        let count = validators.len();
+        if self.recovering {
+            return write!(
+                f,
+                "The chain IS COMMITTING (verified), and a quorum is well now. Only {healthy} of \
+                 {count} took part in most of the last minute."
+            );
+        }
         if self.committing && healthy < quorum {
             writeln!(
                 f,
                 "A quorum says that the chain IS COMMITTING now, but not all of it can be relied on."
             )?;
         }
-        let count = validators.len();
         match self.peers_heard {
             true => write!(f, "{healthy} of {count} are healthy, and the chain needs {quorum}."),
             false => write!(

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::ancestries::Ancestries;
 use crate::certificates::Certificates;
 use crate::committee::Links;
+use crate::coverage::LastDecision;
 use crate::denials::{Denials, WAIT_FOR_THE_REST};
 use crate::epochs::{Following, keep_confirming};
 use crate::link::Link;
@@ -59,6 +60,7 @@ pub(crate) struct Shared {
     /// The caller's own floor for reads, which no hand-over lowers.
     raised_height: AtomicU64,
     verified_setbacks: AtomicU64,
+    pub(crate) last_decision: LastDecision,
     pub(crate) answered_parts: AtomicU64,
     pub(crate) outflow: Outflow,
     /// How much of the log it has ever received.
@@ -126,6 +128,7 @@ impl Client {
             verified: Mutex::default(),
             raised_height: AtomicU64::new(0),
             verified_setbacks: AtomicU64::new(0),
+            last_decision: LastDecision::default(),
             answered_parts: AtomicU64::new(0),
             outflow,
             log_bytes: AtomicU64::new(0),

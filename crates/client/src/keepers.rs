@@ -64,10 +64,12 @@ impl Keepers {
         range.map(|&(_, kept)| kept).or_else(|| self.pages.get(&page)?.get(offset).copied())
     }
 
-    /// Makes sure of `accounts`, which exist at a height that the client has verified.
+    /// Makes sure of `accounts`, which exist at a height that the client has verified. It fails
+    /// rather than take an account of `venue` for another's.
     pub async fn learn(
         &mut self,
         client: &Client,
+        venue: VenueId,
         accounts: impl Iterator<Item = AccountId>,
     ) -> Result<(), Error> {
         let epoch = client.chain().latest().epoch();
@@ -76,7 +78,7 @@ impl Keepers {
         }
         let unknown = accounts.filter(|&account| self.get(account).is_none());
         let wanted: BTreeMap<_, _> = unknown.map(|id| (id.index() / PAGE_ACCOUNTS, id)).collect();
-        let read = |(page, account)| async move { (page, client.keepers(account).await) };
+        let read = |(page, account)| async move { (page, client.keepers(account, venue).await) };
         let mut reads = stream::iter(wanted).map(read).buffer_unordered(READS_AT_ONCE);
         while let Some((page, keepers)) = reads.next().await {
             self.pages.insert(page, keepers?);

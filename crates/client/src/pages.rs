@@ -38,7 +38,7 @@ impl Reads<'_> {
             let ends = wanted.first().zip(wanted.last()).expect("there are several");
             let span = *ends.0..ends.1.saturating_add(1);
             let Proved { mut value, certified } =
-                onward(self.client, span.clone(), self.floor).await?;
+                onward(self.client, None, span.clone(), self.floor).await?;
             value.accounts.retain(|&id, _| wanted.contains(&PagesProof::page_of(id)));
             let read = Proved { value: value.accounts, certified };
             return (value.pages == span).then_some(read).ok_or(too_many);

@@ -69,9 +69,11 @@ impl Client {
         Reads { client: self, floor }
     }
 
-    /// Who keeps each account of the page that `id` is in. Empty if `id` has not been opened.
-    pub(crate) async fn keepers(&self, id: AccountId) -> Result<Vec<Kept>, Error> {
-        self.ask(Height(0), |remote| async move { remote.keepers(id).await }).await
+    /// Who keeps each account of the page that `id` is in, or at least each that `venue` keeps.
+    /// Empty if `id` has not been opened.
+    pub(crate) async fn keepers(&self, id: AccountId, venue: VenueId) -> Result<Vec<Kept>, Error> {
+        let read = |remote: Remote| async move { remote.covering(Some(venue)).keepers(id).await };
+        self.ask(Height(0), read).await
     }
 
     /// One verified height of the log, which is known to be final, however long that takes.

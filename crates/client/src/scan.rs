@@ -11,7 +11,7 @@ use std::ops::Range;
 use futures_util::future::try_join_all;
 use tidewater_types::protocol::PAGE_ACCOUNTS;
 use tidewater_types::state::PagesProof;
-use tidewater_types::{Account, AccountId, Asked, Height, ProofError, Seen, Told};
+use tidewater_types::{Account, AccountId, Asked, Height, ProofError, Seen, Told, VenueId};
 
 use crate::{Client, Error, Proved, Remote};
 
@@ -20,6 +20,7 @@ const QUESTIONS_AT_ONCE: usize = 16;
 /// A read of many pages, which is under way.
 pub struct Scan<'a> {
     client: &'a Client,
+    venue: Option<VenueId>,
     unread: VecDeque<Range<u32>>,
 }
 
@@ -35,11 +36,17 @@ impl Client {
     /// Begins to read `pages`, which are in rising order.
     pub fn scan(&self, pages: &[u32]) -> Scan<'_> {
         let runs = pages.chunk_by(|one, next| one + 1 == *next);
-        Scan { client: self, unread: runs.map(|run| run[0]..run[run.len() - 1] + 1).collect() }
+        let unread = runs.map(|run| run[0]..run[run.len() - 1] + 1).collect();
+        Scan { client: self, venue: None, unread }
     }
 }
 
 impl Scan<'_> {
+    /// Has it fail unless the caller may read the accounts of `venue`, such as one that it administers.
+    pub fn of(self, venue: VenueId) -> Self {
+        Self { venue: Some(venue), ..self }
+    }
+
     /// Some more parts, in rising order of height from `floor` on. There are none at the end.
     pub async fn next(&mut self, floor: Height) -> Result<Vec<Proved<Scanned>>, Error> {
         if self.unread.is_empty() {
@@ -65,7 +72,8 @@ impl Scan<'_> {
 
     async fn ask_onward(&mut self, floor: Height) -> Result<Vec<Proved<Scanned>>, Error> {
         let asked = Vec::from_iter(self.unread.iter().take(QUESTIONS_AT_ONCE).cloned());
-        let answers = try_join_all(asked.iter().map(|run| onward(self.client, run.clone(), floor)));
+        let ask = |run: &Range<u32>| onward(self.client, self.venue, run.clone(), floor);
+        let answers = try_join_all(asked.iter().map(ask));
         let mut parts = answers.await?;
         self.unread.drain(..asked.len());
         for (run, Scanned { pages, accounts }) in asked.iter().zip(parts.iter().map(|it| &it.value))
@@ -87,12 +95,14 @@ impl Scan<'_> {
 /// As many of the first of `pages` as one answer has.
 pub(crate) async fn onward(
     client: &Client,
+    venue: Option<VenueId>,
     pages: Range<u32>,
     floor: Height,
 ) -> Result<Proved<Scanned>, Error> {
     let Range { start, end } = pages;
     let first = AccountId(start.checked_mul(PAGE_ACCOUNTS as u32).ok_or(Error::BadPages(0))?);
     let ask = |remote: Remote| async move {
+        let remote = remote.covering(venue);
         if let (Seen::Part(answered), _) = remote.read_account(first, Asked::Onward).await?
             && let Told::Onward(stretch) = &answered.answer
         {

@@ -3,7 +3,7 @@
 //! On an open chain it is worked out here from the whole verified log. On a private one it comes
 //! from the venue's views, each of which proves that nothing is left out.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use schemars::JsonSchema;
@@ -11,8 +11,8 @@ use serde::Serialize;
 use tidewater_types::schema::Amount;
 use tidewater_types::{
     AccountId, AssetId, BatchResult, Cause, CertifiedHeader, CycleLine, Fate, HeightRecord, Line,
-    Nonce, Outcome, Position, Reference, Seen, Trade, Transaction, VenueId, View, amount,
-    for_each_movement_by_trade,
+    MovementId, Nonce, Outcome, Position, Reference, Seen, Trade, Transaction, VenueId, View,
+    amount, for_each_movement_by_trade,
 };
 
 use crate::keepers::Keepers;
@@ -23,8 +23,10 @@ use crate::{Client, Cursor, Error, LogStart, Views};
 pub struct Movement {
     /// The position of its transaction.
     pub position: Position,
-    /// Its place among that transaction's movements, from 0. With `position`, it tells a repeat
-    /// from an equal movement. On a private chain, only the venue's own are counted.
+    /// What names it for ever, in events, statements and anyone's books.
+    pub movement_id: MovementId,
+    /// Its place among that transaction's movements, from 0. On a private chain, only the venue's
+    /// own are counted.
     pub line: u32,
     /// The venue that signed the transaction.
     pub signer: VenueId,
@@ -131,7 +133,8 @@ impl Statement {
             Seen::Part(view) => movements_in(view),
             Seen::Whole(record) => {
                 let mut movements = movements(record);
-                self.keepers.learn(&self.client, movements.iter().map(|it| it.account)).await?;
+                let accounts = movements.iter().map(|it| it.account);
+                self.keepers.learn(&self.client, self.venue, accounts).await?;
                 // Reads after a hand-over that gave this height up tell nothing of its accounts.
                 let fate = self.client.chain().fate(record.header().into());
                 if matches!(fate, Fate::GivenUp | Fate::Forked)
@@ -164,19 +167,11 @@ enum Numbering {
 impl Numbering {
     /// One for each of a height's results.
     fn of(results: &[BatchResult]) -> Vec<Self> {
-        let mut trades_before = HashMap::new();
-        let number = |result: &BatchResult| {
-            let Some(Outcome::Netted(netted)) = result.outcomes.get(0) else {
-                return Self::Transactions;
-            };
-            let (venue, nonce) = (result.venue, result.first_nonce);
-            let before =
-                if nonce.index() == 0 { Some(0) } else { trades_before.remove(&(venue, nonce)) };
-            trades_before
-                .extend(before.map(|it| ((venue, nonce + 1), it + netted.trades.len() as u64)));
-            Self::Trades(before)
+        let number = |(result, before): (&BatchResult, _)| match result.trade_count() {
+            Some(_) => Self::Trades(before),
+            None => Self::Transactions,
         };
-        results.iter().map(number).collect()
+        results.iter().zip(CycleLine::trades_before(results)).map(number).collect()
     }
 
     fn line(self, nonce: Nonce, trade: Option<usize>) -> Option<u64> {
@@ -208,6 +203,7 @@ pub fn movements(record: &HeightRecord) -> Vec<Movement> {
                     let (signer, asset) = (result.venue, AssetId(0));
                     all.push(Movement {
                         position,
+                        movement_id: MovementId { position, account, nth: 0 },
                         line: (all.len() - first) as u32,
                         signer,
                         nonce: Some(nonce),
@@ -220,6 +216,7 @@ pub fn movements(record: &HeightRecord) -> Vec<Movement> {
                     });
                 },
             );
+            count_repeats(&mut all[first..]);
         }
     }
     all
@@ -240,6 +237,7 @@ fn movements_in(view: &View) -> Vec<Movement> {
             let cycle_line = signed.and_then(|(nonce, numbering)| numbering.line(nonce, trade));
             Movement {
                 position,
+                movement_id: MovementId { position, account, nth: 0 },
                 line: 0,
                 signer,
                 nonce,
@@ -253,9 +251,23 @@ fn movements_in(view: &View) -> Vec<Movement> {
         };
     let mut all = Vec::from_iter(view.lines().map(movement));
     for of_one in all.chunk_by_mut(|one, next| one.position == next.position) {
+        count_repeats(of_one);
         (0..).zip(of_one).for_each(|(line, moved)| moved.line = line);
     }
     all
+}
+
+/// Tells apart the ids of one transaction's movements that are on the same account.
+fn count_repeats(of_one: &mut [Movement]) {
+    // Most transactions are such, and there are millions.
+    if matches!(of_one, [one, other] if one.account != other.account) {
+        return;
+    }
+    let mut counts = BTreeMap::<AccountId, u32>::new();
+    for moved in of_one {
+        let count = counts.entry(moved.account).or_default();
+        moved.movement_id.nth = std::mem::replace(count, *count + 1);
+    }
 }
 
 fn failures(record: &Seen, venue: VenueId) -> Vec<Failed> {

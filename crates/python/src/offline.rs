@@ -12,7 +12,7 @@ use crate::arguments::{Decoded, Id, Number, bytes_of, decode};
 use crate::errors::{Problem, invalid};
 use crate::files::{Genesis, Key};
 use crate::transactions::Transactions;
-use crate::values::{Object, ToPython, json, make_receipt, mark_unanchored};
+use crate::values::{Object, ToPython, json, make_receipt, mark_anchored};
 
 /// An id is a number. As text it is digits, which single underscores may group.
 #[pyfunction]
@@ -153,24 +153,22 @@ fn refusal(code: &str, why: ProofError) -> PyErr {
 pub fn verify_record<'py>(
     genesis: &Genesis,
     encoded: &Bound<'py, PyAny>,
-    next: Option<([u8; 32], bool)>,
+    next: Option<([u8; 32], Option<bool>)>,
 ) -> Object<'py> {
     let (py, record) = (encoded.py(), decode::<HeightRecord>(encoded, "bad_record")?);
     let verified = py.detach(|| {
-        let is_anchored = match next {
+        let anchored = match next {
             Some((named, _)) if Digest(named) != record.header().digest() => {
                 return Err(ProofError::Mismatch("chain of headers"));
             }
-            Some((_, true)) => record.verify_unanchored(&genesis.0).map(|()| true)?,
+            Some((_, Some(true))) => record.verify_unanchored(&genesis.0).map(|()| Some(true))?,
             _ => record.verify(&genesis.0)?.anchored,
         };
-        record.verify_results().map(|()| is_anchored)
+        record.verify_results().map(|()| anchored)
     });
-    let is_anchored = verified.map_err(|why| refusal("bad_record", why))?;
+    let anchored = verified.map_err(|why| refusal("bad_record", why))?;
     let record = record.to_python(py)?;
-    if !is_anchored {
-        mark_unanchored(&record.getattr("header")?)?;
-    }
+    mark_anchored(&record.getattr("header")?, anchored)?;
     Ok(record)
 }
 

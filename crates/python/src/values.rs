@@ -93,15 +93,15 @@ impl<T: Read> ToPython for Marked<T> {
     fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
         let read = self.0.to_python(py)?;
         if !self.1 {
-            mark_unanchored(&T::header_in(&read)?)?;
+            mark_anchored(&T::header_in(&read)?, Some(false))?;
         }
         Ok(read)
     }
 }
 
 /// A `Header` is frozen, so this is only for one that no caller has yet.
-pub fn mark_unanchored(header: &Bound<'_, PyAny>) -> PyResult<()> {
-    header.getattr("__dict__")?.set_item("anchored", false)
+pub fn mark_anchored(header: &Bound<'_, PyAny>, anchored: Option<bool>) -> PyResult<()> {
+    header.getattr("__dict__")?.set_item("anchored", anchored)
 }
 
 pub fn package(py: Python<'_>) -> PyResult<&Bound<'_, PyModule>> {
@@ -261,17 +261,22 @@ impl ToPython for BatchResult {
     }
 }
 
-pub fn make_receipt<'py>(py: Python<'py>, saved: &SavedReceipt, anchored: bool) -> Object<'py> {
+pub fn make_receipt<'py>(
+    py: Python<'py>,
+    saved: &SavedReceipt,
+    anchored: Option<bool>,
+) -> Object<'py> {
     let Receipt { certified, result, .. } = &saved.receipt;
     let (header, result) = (certified.to_python(py)?, result.to_python(py)?);
-    if !anchored {
-        mark_unanchored(&header)?;
+    if anchored != Some(true) {
+        mark_anchored(&header, anchored)?;
     }
     make(py, "Receipt", (header, result, &saved.encode()[..], anchored))
 }
 
 fn receipt_from<'py>(py: Python<'py>, receipt: &Receipt, client: &Client) -> Object<'py> {
-    make_receipt(py, &client.to_saved(receipt), client.is_anchored(&receipt.certified.header))
+    let anchored = client.is_anchored(&receipt.certified.header);
+    make_receipt(py, &client.to_saved(receipt), Some(anchored))
 }
 
 impl ToPython for NonceRead {

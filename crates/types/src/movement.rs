@@ -1,9 +1,36 @@
 //! The changes that a transaction made to balances, given its outcome.
 
+use std::fmt;
+
 use schemars::JsonSchema;
 use serde::Serialize;
 
-use crate::{AccountId, Draw, Outcome, Posting, Transaction};
+use crate::{AccountId, Draw, Outcome, Position, Posting, Transaction};
+
+/// The name of one movement, such as `p4711-a12-0`. It rests on nothing but its account's own
+/// movements, so that every reader who is shown it gives it the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, JsonSchema)]
+#[schemars(with = "String")]
+pub struct MovementId {
+    /// The position of its transaction.
+    pub position: Position,
+    /// Whose balance.
+    pub account: AccountId,
+    /// How many earlier movements of that transaction are on that account.
+    pub nth: u32,
+}
+
+impl fmt::Display for MovementId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "p{}-a{}-{}", self.position, self.account, self.nth)
+    }
+}
+
+impl Serialize for MovementId {
+    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_str(self)
+    }
+}
 
 /// What moved a balance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, JsonSchema)]

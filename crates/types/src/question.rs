@@ -99,13 +99,18 @@ fn amounts<S: serde::Serializer>(amounts: &[u64], serializer: S) -> Result<S::Ok
 }
 
 impl Told {
-    /// The accounts of a page or a stretch, in rising order.
+    /// The runs of a page or a stretch, in rising order.
+    pub fn runs(&self) -> &[KeptRun] {
+        match self {
+            Self::Page(runs) | Self::Onward(Stretch { runs, .. }) => runs,
+            Self::Account(_) => &[],
+        }
+    }
+
+    /// Their accounts.
     pub fn page(&self) -> Vec<(AccountId, Account)> {
-        let (Self::Page(runs) | Self::Onward(Stretch { runs, .. })) = self else {
-            return Vec::new();
-        };
         let mut accounts = Vec::new();
-        for KeptRun { first, profile, balances } in runs {
+        for KeptRun { first, profile, balances } in self.runs() {
             let whole = balances.iter().map(|&balance| profile.with_balance(balance));
             accounts.extend((first.0..=u32::MAX).map(AccountId).zip(whole));
         }

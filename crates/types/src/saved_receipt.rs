@@ -30,8 +30,13 @@ pub struct Placement {
     pub epoch: Epoch,
     /// Whether a known hand-over has ended that epoch.
     pub epoch_ended: bool,
-    /// False if that epoch has ended, and nothing shows that the chain went on from its header.
-    pub anchored: bool,
+    /// Whether the chain is proved to have gone on from its header, up to `checked_to_epoch`.
+    ///
+    /// It is `None` in that epoch itself, unless the verifier [trusts](Chain::trust) it. Whoever has
+    /// forged a header with retired keys would leave out the hand-over that retired them.
+    pub anchored: Option<bool>,
+    /// The newest epoch that the verifier knows of.
+    pub checked_to_epoch: Epoch,
 }
 
 impl SavedReceipt {
@@ -47,7 +52,7 @@ impl SavedReceipt {
         let bases = || self.hand_overs.iter().map(|it| it.plan.base);
         let anchored = match (chain.end_of(epoch), &self.anchor) {
             (_, None) => is_proved,
-            (Some(base), Some(anchor)) if anchor.joins(header, &base) => true,
+            (Some(base), Some(anchor)) if anchor.joins(header, &base) => Some(true),
             // It was saved before a hand-over went back below the base that it leads to.
             (_, Some(anchor)) if bases().any(|base| anchor.joins(header, &base)) => is_proved,
             _ => return Err(ProofError::Mismatch("anchor")),

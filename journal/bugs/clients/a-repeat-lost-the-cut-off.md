@@ -17,8 +17,8 @@ The cut-off is an entry of its own, written before anything is signed. A call th
 
 ## The tests
 
-`a_cycle_is_paid_with_its_cut_off_whichever_attempt_gave_that` in `crates/cli`.
+`a_repeat_keeps_the_cut_off_of_the_first_try` in `crates/cli`.
 
 ## What is left
 
-A signing with no deadline that has reached a validator stays payable until the id is withdrawn.
+A signing with no deadline that has reached a validator stays payable until the id is withdrawn. So [a repeat may no longer add one](a-cut-off-that-a-repeat-added.md).

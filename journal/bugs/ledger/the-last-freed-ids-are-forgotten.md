@@ -15,8 +15,7 @@ It uses them up to 1.7 × 10^13, which is 97% of all ids.
 
 A thief may have taken every id, so to use up the rest would leave the venue none. The state does not show which were its own, but
 the venue knows. So if any freed id may be higher, the upgrade holds that venue, and it names N as after a restart. Below N its clients
-sign nothing, and `withdraw` says `used_before`. After a later restart it cannot tell those from ids that were lost, and says that
-nothing was paid, as for any id below N. The manual has the venue go by its books for all of them.
+sign nothing, and `withdraw` says `used_before`. It does so [after a later restart](../clients/a-freed-id-was-unpaid-after-a-restart.md) too.
 
 To hold the whole chain would have been less code, and would have ended every venue's read keys for one venue's theft.
 

@@ -17,6 +17,7 @@ const SETTINGS: Settings = Settings { venue: None, period_rows: Settings::PERIOD
 in_both_databases!(
     books_that_lack_one_tables_rows_are_damaged,
     books_of_version_2_that_lack_one_tables_rows_are_damaged,
+    books_of_version_2_that_lack_their_last_rows_answer_no_query,
     books_of_version_2_that_lack_their_assets_kinds_are_not_upgraded,
     open_books_give_no_answer_from_a_replica_that_is_behind,
 );
@@ -74,6 +75,17 @@ fn books_of_version_2_that_lack_one_tables_rows_are_damaged(location: &str) {
     let tables = "books assets accounts periods heights transactions entries brought_forward";
     assert_damaged_without_each(tables, &history, location);
     assert_eq!(history.keeper(location, SETTINGS).unwrap().height(), Height(10));
+}
+
+fn books_of_version_2_that_lack_their_last_rows_answer_no_query(location: &str) {
+    let history = crate::hand_overs::history();
+    history.enter_all(location, SETTINGS);
+    crate::hand_overs::as_first_released(location);
+    crate::open(location);
+    let last = "(SELECT MAX(position) FROM transactions)";
+    sql(location, &format!("DELETE FROM entries WHERE position = {last}"));
+    sql(location, &format!("DELETE FROM transactions WHERE position = {last}"));
+    assert_damaged(&history, location, "the last transaction");
 }
 
 fn books_of_version_2_that_lack_their_assets_kinds_are_not_upgraded(location: &str) {

@@ -77,6 +77,7 @@
         <NtryDtls>
           <TxDtls>
             <Refs>
+              <AcctSvcrRef>p0-a2-0</AcctSvcrRef>
               <PmtInfId>0</PmtInfId>
               <InstrId>1</InstrId>
               <EndToEndId>T-1</EndToEndId>

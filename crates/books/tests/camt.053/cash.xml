@@ -77,6 +77,7 @@
         <NtryDtls>
           <TxDtls>
             <Refs>
+              <AcctSvcrRef>p0-a1-0</AcctSvcrRef>
               <PmtInfId>0</PmtInfId>
               <InstrId>1</InstrId>
               <EndToEndId>T-1</EndToEndId>
@@ -113,6 +114,7 @@
         <NtryDtls>
           <TxDtls>
             <Refs>
+              <AcctSvcrRef>p0-a1-1</AcctSvcrRef>
               <PmtInfId>0</PmtInfId>
               <InstrId>1</InstrId>
               <EndToEndId>T-1</EndToEndId>
@@ -149,6 +151,7 @@
         <NtryDtls>
           <TxDtls>
             <Refs>
+              <AcctSvcrRef>p3-a1-0</AcctSvcrRef>
               <PmtInfId>17592186044415</PmtInfId>
               <InstrId>1048574</InstrId>
               <EndToEndId>NOTPROVIDED</EndToEndId>
@@ -185,6 +188,7 @@
         <NtryDtls>
           <TxDtls>
             <Refs>
+              <AcctSvcrRef>p5-a1-0</AcctSvcrRef>
               <PmtInfId>17592186044415</PmtInfId>
               <InstrId>1048576</InstrId>
               <EndToEndId>NOTPROVIDED</EndToEndId>

@@ -1,4 +1,5 @@
-//! `tidewater books verify`: holds a venue's balances in the books against the chain's state root.
+//! `tidewater books verify`: holds a venue's last balances in the books, and their assets, against
+//! the chain's state root.
 //!
 //! Validators prove only their latest height, which the books may not have reached. So the books'
 //! last balances are carried forward, through the verified log, to the height of each proof.
@@ -8,11 +9,11 @@ use std::fmt;
 use std::process::ExitCode;
 
 use serde::Serialize;
-use tidewater_books::{Books, Cut};
+use tidewater_books::{Books, Cut, Holding};
 use tidewater_client::{Client, Cursor, Scanned, pages_of};
 use tidewater_types::protocol::PAGE_ACCOUNTS;
-use tidewater_types::state::PagesProof;
-use tidewater_types::{AccountId, Chain, Height, Position, VenueId, amount};
+use tidewater_types::state::{AssetState, PagesProof};
+use tidewater_types::{AccountId, Asset, AssetId, Chain, Height, Position, VenueId, amount};
 
 use super::Where;
 use crate::anchored::Anchored;
@@ -39,6 +40,10 @@ struct Report {
     height: Height,
     accounts: usize,
     differences: Vec<Difference>,
+    /// The assets that the books call otherwise than the chain, or give other decimals.
+    asset_differences: Vec<AssetDifference>,
+    /// What is still only the database's word.
+    not_verified: &'static str,
     #[serde(skip_serializing_if = "Anchored::holds")]
     anchored: Anchored,
 }
@@ -52,14 +57,40 @@ struct Difference {
     /// Zero if the chain has no such account of this venue.
     #[serde(with = "amount")]
     chain: u64,
+    /// Set if the two differ in what it is an account of. Each is null if it has no such account.
+    #[serde(flatten)]
+    assets: Option<AccountAssets>,
 }
 
-/// Fails if any balance differs.
+#[derive(Serialize)]
+struct AccountAssets {
+    books_asset: Option<AssetId>,
+    chain_asset: Option<AssetId>,
+}
+
+#[derive(Serialize)]
+struct AssetDifference {
+    asset: AssetId,
+    books: Option<Asset>,
+    chain: Option<Asset>,
+}
+
+const NOT_VERIFIED: &str = "earlier balances, the entries with their times and references, and \
+    whether each asset is a currency";
+
+/// Fails if any balance or asset differs.
 pub fn run(options: &Options) -> ExitCode {
     options.format.finish_unless(verify(options), |report| {
-        let message = "the books differ from the chain in the accounts that `differences` lists";
-        report.differences.first().map(|_| Failure::new("books_differ", message))
+        let message =
+            "the books differ from the chain, as `differences` and `asset_differences` list";
+        (report.difference_count() > 0).then(|| Failure::new("books_differ", message))
     })
+}
+
+impl Report {
+    fn difference_count(&self) -> usize {
+        self.differences.len() + self.asset_differences.len()
+    }
 }
 
 fn verify(options: &Options) -> Result<Report, Failure> {
@@ -67,28 +98,61 @@ fn verify(options: &Options) -> Result<Report, Failure> {
     let mut books = Books::open(&options.books.location)?;
     books.check_chain(&chain)?;
     let (end, cursor) = (books.cut(books.end())?, books.cursor(&chain));
-    let balances = books.holdings(venue, end)?.into_iter();
-    let balances = balances.map(|one| (one.account, one.balance.into())).collect();
+    let holdings = books.holdings(venue, end)?;
     let identity = options.caller.identity(&chain)?;
     with_client(chain, identity, async |client| {
-        compare(&client, venue, (end, cursor), balances).await
+        let report = compare(&client, venue, (end, cursor), &holdings).await?;
+        let listed = client.at_least(end.height).assets().await?.value;
+        Ok(Report {
+            asset_differences: compare_assets(books.assets(), &listed, &holdings),
+            ..report
+        })
     })
+}
+
+/// The chain may have listed more assets since, but none that the books hold.
+fn compare_assets(
+    books: &[Asset],
+    chain: &[AssetState],
+    holdings: &[Holding],
+) -> Vec<AssetDifference> {
+    let count = holdings.iter().map(|it| it.asset.index() + 1).fold(books.len(), usize::max);
+    let plain = |asset: Asset| (asset.name, asset.decimals);
+    let differ = |asset: AssetId| {
+        let (books, chain) = (books.get(asset.index()), chain.get(asset.index()));
+        let (books, chain) = (books.cloned(), chain.map(AssetState::asset));
+        let is_same = books.clone().map(plain) == chain.clone().map(plain);
+        (!is_same).then_some(AssetDifference { asset, books, chain })
+    };
+    (0..=u16::MAX).take(count).map(AssetId).filter_map(differ).collect()
 }
 
 async fn compare(
     client: &Client,
     venue: VenueId,
     (end, cursor): (Cut, Cursor),
-    mut balances: BTreeMap<AccountId, i128>,
+    holdings: &[Holding],
 ) -> Result<Report, Failure> {
+    let mut balances =
+        BTreeMap::from_iter(holdings.iter().map(|one| (one.account, i128::from(one.balance))));
+    let asset_of = |account| {
+        holdings.binary_search_by_key(&account, |it| it.account).ok().map(|at| holdings[at].asset)
+    };
     client.follow_epochs().await?;
     let (accounts, anchored) = (balances.len(), Anchored(client.knows_newest_epoch()));
-    let mut report = Report { height: end.height, accounts, differences: Vec::new(), anchored };
+    let mut report = Report {
+        height: end.height,
+        accounts,
+        differences: Vec::new(),
+        asset_differences: Vec::new(),
+        not_verified: NOT_VERIFIED,
+        anchored,
+    };
     let cursor = client.carry_over(cursor).await?;
     let (mut statement, mut height) = (client.statement(venue, cursor), cursor.next - 1);
     let mut pages = possible_pages(client.chain(), venue, end.position);
     pages.extend(pages_of(balances.keys()));
-    let mut scan = client.scan(&Vec::from_iter(pages));
+    let mut scan = client.scan(&Vec::from_iter(pages)).of(venue);
     while let parts = scan.next(height).await?
         && !parts.is_empty()
     {
@@ -108,9 +172,13 @@ async fn compare(
             let onward = balances.range(AccountId(pages.start * PAGE_ACCOUNTS as u32)..);
             let covered = onward.take_while(|(id, _)| pages.contains(&PagesProof::page_of(**id)));
             for (&account, &books) in covered {
-                let chain = accounts.get(&account).map_or(0, |one| one.balance);
-                if books != i128::from(chain) {
-                    report.differences.push(Difference { account, height, books, chain });
+                let (proved, books_asset) = (accounts.get(&account), asset_of(account));
+                let (chain, chain_asset) =
+                    (proved.map_or(0, |it| it.balance), proved.map(|it| it.asset));
+                let assets = (books_asset.is_some() && books_asset != chain_asset)
+                    .then_some(AccountAssets { books_asset, chain_asset });
+                if books != i128::from(chain) || assets.is_some() {
+                    report.differences.push(Difference { account, height, books, chain, assets });
                 }
             }
         }
@@ -138,16 +206,37 @@ fn possible_pages(chain: &Chain, venue: VenueId, position: Position) -> BTreeSet
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { height, accounts, differences, anchored } = self;
-        for Difference { account, height, books, chain } in differences {
+        let Self { height, accounts, differences, not_verified, anchored, .. } = self;
+        for Difference { account, height, books, chain, assets } in differences {
+            let of = |asset: Option<AssetId>| match (assets, asset) {
+                (None, _) => String::new(),
+                (_, None) => " in no such account".into(),
+                (_, Some(asset)) => format!(" of asset {asset}"),
+            };
+            let (ours, theirs) =
+                assets.as_ref().map(|it| (it.books_asset, it.chain_asset)).unwrap_or_default();
             writeln!(
                 f,
-                "account {account} at height {height}: {books} smallest units by the books, and {chain} on the chain"
+                "account {account} at height {height}: {books} smallest units{} by the books, and \
+                 {chain}{} on the chain",
+                of(ours),
+                of(theirs)
             )?;
         }
+        for AssetDifference { asset, books, chain } in &self.asset_differences {
+            let [books, chain] = [books, chain].map(|it| match it {
+                Some(Asset { name, decimals, .. }) => format!("{name:?} with {decimals} decimals"),
+                None => "missing".into(),
+            });
+            writeln!(f, "asset {asset}: {books} in the books, and {chain} on the chain")?;
+        }
         write!(f, "The books end at height {height}, with {accounts} accounts. ")?;
-        match differences.len() {
-            0 => write!(f, "Every balance agrees with the chain (verified).{anchored}"),
+        match self.difference_count() {
+            0 => write!(
+                f,
+                "Every balance agrees with the chain (verified), and so does its asset.\nNot \
+                 verified: {not_verified}.{anchored}"
+            ),
             count => write!(f, "{count} DIFFER from the chain. Index into new books.{anchored}"),
         }
     }

@@ -1,7 +1,8 @@
 //! The routes that answer from the venue's books: payments, failures, statements and balances.
 //!
 //! A page's cursor holds the height at which the first page ended its search. So the pages of one
-//! answer join exactly, at any gateway of the venue, and the gateway remembers no caller.
+//! answer join exactly, at any gateway of the venue, and the gateway remembers no caller. It ends with
+//! a digest of itself and its query, since it would mean something else in another.
 
 use std::sync::Arc;
 
@@ -11,16 +12,19 @@ use serde::{Deserialize, Serialize};
 use tidewater_books::{Bookmark, Books, Cut, Found, Moment, Paging, Referenced, Zone};
 use tidewater_types::schema::Amount;
 use tidewater_types::{
-    AccountId, Asset, AssetId, Chain, Epoch, Height, Outcome, Position, Transaction, VenueId,
-    amount,
+    AccountId, Asset, AssetId, Chain, Domain, Epoch, Height, MovementId, Outcome, Position,
+    Transaction, VenueId, amount,
 };
 
 use super::Shared;
 use super::reply::Parameters;
+use super::shelf::{End, present};
+use crate::anchored::Anchored;
 use crate::output::Failure;
 use crate::venue::directory::Directory;
 use crate::when::When;
 
+const CURSOR: Domain = Domain::new("tidewater/page-cursor");
 const USUAL_PAGE: u32 = 1000;
 const LARGEST_PAGE: u32 = 10_000;
 
@@ -42,8 +46,10 @@ macro_rules! paged {
         }
 
         impl $name {
-            fn span(&self) -> Result<Span, Failure> {
-                Span::parse([&self.from, &self.to, &self.after].map(Option::as_deref), self.limit)
+            fn span(&self, route: &str) -> Result<Span, Failure> {
+                let query = serde_json::json!([route, $(self.$field,)* self.from, self.to]);
+                let texts = [&self.from, &self.to, &self.after].map(Option::as_deref);
+                Span::parse(query.to_string(), texts, self.limit)
             }
         }
     };
@@ -92,6 +98,16 @@ struct Coverage {
     next: Option<String>,
 }
 
+/// An answer, and whether a hand-over may have undone the books that it is from.
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "{T}")]
+pub struct Marked<T> {
+    #[serde(flatten)]
+    answer: T,
+    #[serde(skip_serializing_if = "Anchored::holds")]
+    anchored: Anchored,
+}
+
 #[derive(Serialize, JsonSchema)]
 pub struct Payments {
     payments: Vec<Payment>,
@@ -126,7 +142,7 @@ struct Origin {
 struct Payment {
     #[serde(flatten)]
     origin: Origin,
-    /// `ok`, or the name of its failure.
+    /// `ok`, or the name of its failure. A whole net with a failed trade may be `partly_failed`.
     result: &'static str,
     outcome: Outcome,
     /// What it moved, which is nothing if it failed. A private chain shows only the venue's own accounts.
@@ -173,7 +189,9 @@ pub struct Statement {
 struct Entry {
     #[serde(flatten)]
     origin: Origin,
-    /// Its place among the transaction's movements. With `position`, this names it for ever.
+    /// What names it for ever, in events, statements and anyone's books.
+    movement_id: MovementId,
+    /// Its place among the transaction's movements, as these books count them.
     line: u64,
     /// `posting`, `draw`, `sweep`, `listing`, `issue` or `redeem`.
     cause: String,
@@ -202,8 +220,8 @@ pub struct Balances {
 pub async fn payments(
     gateway: Shared,
     Parameters(asked): Parameters<ByReference>,
-) -> Result<Json<Payments>, Failure> {
-    answer(gateway, asked.span()?, move |books, words, span| {
+) -> Result<Json<Marked<Payments>>, Failure> {
+    answer(gateway, asked.span("payments")?, move |books, words, span| {
         let cuts = span.cuts(books)?;
         let found = books.referenced_in(&asked.reference, cuts, span.paging)?;
         words.payments(books, found, span, cuts)
@@ -214,8 +232,8 @@ pub async fn payments(
 pub async fn failures(
     gateway: Shared,
     Parameters(asked): Parameters<ByAccount>,
-) -> Result<Json<Payments>, Failure> {
-    answer(gateway, asked.span()?, move |books, words, span| {
+) -> Result<Json<Marked<Payments>>, Failure> {
+    answer(gateway, asked.span("failures")?, move |books, words, span| {
         let (cuts, account) = (span.cuts(books)?, words.account(books, &asked)?);
         let found = books.failures(account, cuts, span.paging)?;
         words.payments(books, found, span, cuts)
@@ -226,8 +244,8 @@ pub async fn failures(
 pub async fn statement(
     gateway: Shared,
     Parameters(asked): Parameters<ByAccount>,
-) -> Result<Json<Statement>, Failure> {
-    let span = asked.span()?;
+) -> Result<Json<Marked<Statement>>, Failure> {
+    let span = asked.span("statement")?;
     if asked.account.is_none() && asked.name.is_none() {
         return Err(Failure::new("bad_request", "give `account` or `name`"));
     }
@@ -249,6 +267,7 @@ pub async fn statement(
             let (cause, decimal) = (it.cause.into(), whole.asset.decimal(it.amount));
             lines.push(Entry {
                 origin,
+                movement_id: it.movement_id,
                 line: it.line,
                 cause,
                 amount: it.amount,
@@ -272,8 +291,9 @@ pub async fn statement(
 pub async fn balances(
     gateway: Shared,
     Parameters(asked): Parameters<AsOf>,
-) -> Result<Json<Balances>, Failure> {
-    let (span, venue) = (Span::parse([None, asked.at.as_deref(), None], None)?, gateway.id);
+) -> Result<Json<Marked<Balances>>, Failure> {
+    let (span, venue) =
+        (Span::parse(String::new(), [None, asked.at.as_deref(), None], None)?, gateway.id);
     answer(gateway, span, move |books, words, span| {
         let at = books.cut(span.end(books))?;
         let holdings = books.holdings(venue, at)?.into_iter();
@@ -288,34 +308,38 @@ pub async fn balances(
 /// Lets the books catch up if the question needs that, and then asks them.
 async fn answer<T: Send + 'static>(
     gateway: Shared,
-    mut span: Span,
-    question: impl FnOnce(&mut Books, &Words, &Span) -> Result<T, Failure> + Send + 'static,
-) -> Result<Json<T>, Failure> {
-    let (shelf, to) = (&gateway.shelf, span.to);
+    span: Span,
+    question: impl Fn(&mut Books, &Words, &Span) -> Result<T, Failure> + Send + Sync + 'static,
+) -> Result<Json<Marked<T>>, Failure> {
+    let (shelf, client, to) = (&gateway.shelf, &gateway.client, span.to);
     let has_passed =
         move |books: &mut Books| Ok(matches!(to, When::At(moment) if books.cut(moment).is_ok()));
-    let mut is_behind = false;
-    if !shelf.ask(has_passed).await? {
-        let is_current = shelf.catch_up(&gateway.client).await?;
-        is_behind = !is_current;
-        span.current = matches!(to, When::Now).then_some(is_current);
-    }
+    let is_past = shelf.ask(has_passed).await?;
+    let present = if is_past { None } else { present(client).await? };
     let shared = gateway.0.clone();
-    let ask = move |books: &mut Books| {
+    let ask = move |books: &mut Books, is_current| {
         let directory = shared.directory.as_ref().map(|it| it.refresh(&shared.client));
-        question(books, &Words { chain: shared.client.chain().latest(), directory }, &span)
+        let words = Words { chain: shared.client.chain().latest(), directory };
+        let span = Span { current: matches!(to, When::Now).then_some(is_current), ..span.clone() };
+        let answer = question(books, &words, &span).map_err(|failure| match failure.code {
+            "unknown_account" if !(is_past || is_current) => {
+                let message = format!("{}, but they may be behind the chain", failure.message);
+                Failure::new("books_behind", message)
+            }
+            _ => failure,
+        });
+        Ok((answer, End::of(books, &words.chain)))
     };
-    shelf.ask(ask).await.map(Json).map_err(|failure| match failure.code {
-        "unknown_account" if is_behind => {
-            let message = format!("{}, but they may be behind the chain", failure.message);
-            Failure::new("books_behind", message)
-        }
-        _ => failure,
-    })
+    let (answer, end) = shelf.ask_at(present, ask).await?;
+    let anchored = end.judge(client).await?;
+    Ok(Json(Marked { answer: answer?, anchored }))
 }
 
 /// A span of time, and a page of it.
+#[derive(Clone)]
 struct Span {
+    /// The route, and every parameter but those of the page.
+    query: String,
     from: Moment,
     to: When,
     zone: Zone,
@@ -324,7 +348,11 @@ struct Span {
 }
 
 impl Span {
-    fn parse([from, to, after]: [Option<&str>; 3], limit: Option<u32>) -> Result<Self, Failure> {
+    fn parse(
+        query: String,
+        [from, to, after]: [Option<&str>; 3],
+        limit: Option<u32>,
+    ) -> Result<Self, Failure> {
         let bad = |why: &str| Failure::new("bad_request", format!("{why}; write + as %2B"));
         let zone = from.into_iter().chain(to).find_map(Zone::of).unwrap_or_default();
         let from = from.unwrap_or("0").parse().map_err(bad)?;
@@ -340,13 +368,15 @@ impl Span {
                 format!("`limit` is from 1 to {LARGEST_PAGE}"),
             ));
         };
-        let garbled = || Failure::new("bad_cursor", "`after` is a page's whole `next`");
-        let after = after.map(|text| read_cursor(text).ok_or_else(garbled)).transpose()?;
+        let why =
+            "`after` is a page's whole `next`, with the same route and the same other parameters";
+        let read = |text| read_cursor(&query, text).ok_or_else(|| Failure::new("bad_cursor", why));
+        let after = after.map(read).transpose()?;
         if let (Some((end, _)), When::Now) = (after, to) {
             to = When::At(end);
         }
         let paging = Paging { start: after.map(|(_, start)| start), most: most as usize };
-        Ok(Self { from, to, zone, paging, current: None })
+        Ok(Self { query, from, to, zone, paging, current: None })
     }
 
     fn end(&self, books: &Books) -> Moment {
@@ -367,7 +397,8 @@ impl Span {
 
     fn coverage(&self, [from, to]: [Cut; 2], next: Option<Bookmark>) -> Coverage {
         let cursor = |Bookmark { height, position, index, sum }| {
-            format!("{}_{}_{height}_{position}_{index}_{sum}", to.epoch, to.height)
+            let place = format!("{}_{}_{height}_{position}_{index}_{sum}", to.epoch, to.height);
+            format!("{place}_{}", seal(&self.query, &place))
         };
         Coverage {
             from: self.point(from),
@@ -378,9 +409,15 @@ impl Span {
     }
 }
 
+/// What ties a cursor to its query. It guards against mistakes, and is no secret.
+fn seal(query: &str, place: &str) -> String {
+    hex::encode(&CURSOR.hash(format!("{query}{place}").as_bytes()).0[..8])
+}
+
 /// Where the answer ends, and where its next page begins.
-fn read_cursor(text: &str) -> Option<(Moment, Bookmark)> {
-    let (numbers, sum) = text.rsplit_once('_')?;
+fn read_cursor(query: &str, text: &str) -> Option<(Moment, Bookmark)> {
+    let (place, _) = text.rsplit_once('_').filter(|&(place, given)| given == seal(query, place))?;
+    let (numbers, sum) = place.rsplit_once('_')?;
     let numbers: Option<Vec<u64>> =
         numbers.split('_').map(|it| it.parse::<i64>().ok()?.try_into().ok()).collect();
     let [epoch, end, height, position, index] = numbers?.try_into().ok()?;
@@ -472,7 +509,7 @@ impl Words {
         };
         Ok(Payment {
             origin,
-            result: outcome.code(),
+            result: outcome.verdict(),
             outcome,
             moved: found.movements.iter().map(leg).collect(),
             asked,

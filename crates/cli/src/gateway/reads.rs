@@ -3,14 +3,14 @@
 use axum::Json;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use tidewater_types::api::Lookup;
+use tidewater_client::{Committed, LineFate};
 use tidewater_types::state::AssetState;
 use tidewater_types::{AccountId, AssetId, Height};
 
 use super::Shared;
 use super::reply::{Parameters, Segment};
 use crate::output::Failure;
-use crate::venue::proof::{Sought, labelled};
+use crate::venue::proof::{AMBIGUOUS, labelled, line_of};
 use crate::venue::read::{AccountReport, account_report};
 use crate::venue::receipt::ReceiptFile;
 use crate::venue::{accounts, ids};
@@ -78,19 +78,16 @@ pub async fn proof(
     Parameters(asked): Parameters<WhichLine>,
 ) -> Result<Json<ReceiptFile>, Failure> {
     let (client, line) = (&gateway.client, asked.cycle_line.unwrap_or(1));
-    let sought =
-        Sought::line(&asked.id, line.into()).map_err(|why| Failure::new("bad_request", why))?;
-    let none =
-        |why| Failure::new("unknown_id", format!("line {line} of the id {} {why}", asked.id));
-    let (nonce, Lookup::Committed(receipt), trade) = sought.find(client, gateway.id, None).await?
-    else {
-        return Err(none("has not committed, though it may yet"));
+    let sought = line_of(&asked.id, line.into()).map_err(|why| Failure::new("bad_request", why))?;
+    let (code, why) = match client.line(gateway.id, sought).await? {
+        LineFate::Committed(Committed { receipt, index, trade, .. }) => {
+            let batch = client.batch_of(&receipt).await?;
+            return Ok(Json(labelled(client, &receipt, &batch, (index, trade)).await?));
+        }
+        LineFate::Undecided(_) => ("unknown_id", "has not committed, though it may yet".into()),
+        LineFate::Withdrawn(_) => ("unknown_id", "was withdrawn, and so is not paid".into()),
+        LineFate::NoSuchLine(_) => ("unknown_id", "does not exist: the cycle is shorter".into()),
+        LineFate::Unknown(_) => ("ambiguous_line", format!("cannot be told: {AMBIGUOUS}")),
     };
-    let result = &receipt.result;
-    if result.venue == gateway.id && nonce.since(result.first_nonce) >= result.outcomes.len() as u64
-    {
-        return Err(none("has no transaction: the cycle is shorter, or was withdrawn"));
-    }
-    let batch = client.batch_of(&receipt).await?;
-    Ok(Json(labelled(client, &receipt, &batch, (nonce, trade)).await?))
+    Err(Failure::new(code, format!("line {line} of the id {} {why}", asked.id)))
 }

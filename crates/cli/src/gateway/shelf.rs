@@ -6,19 +6,22 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use tidewater_books::{Books, Location, Moment};
-use tidewater_client::{Client, Error};
+use tidewater_books::{Books, Error as BooksError, Location, Moment};
+use tidewater_client::{Client, Cursor, Error};
 use tidewater_types::{Chain, Header, VenueId};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::system;
+use crate::anchored::Anchored;
 use crate::output::Failure;
 
 const THREADS: usize = 8;
 /// How long a question waits to learn the present, and then for the indexer to reach it.
 const WAIT_FOR_PRESENT: Duration = Duration::from_secs(6);
 const WAIT_FOR_INDEXER: Duration = Duration::from_secs(5);
+/// How long an answer waits for validators to show that the books are of the chain's history.
+const WAIT_FOR_ANCHOR: Duration = Duration::from_secs(2);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 type Job = Box<dyn FnOnce(&mut Reader) + Send>;
@@ -64,28 +67,73 @@ impl Shelf {
         answer.await.map_err(system)?
     }
 
-    /// Waits a little until the books have all that was final when this was called, and says whether
-    /// they have. No clock decides that, so a payment that has its receipt is never "not found".
-    pub async fn catch_up(&self, client: &Client) -> Result<bool, Failure> {
-        match timeout(WAIT_FOR_PRESENT, client.latest_header()).await {
-            Ok(Ok(present)) => self.reach(&present.header).await,
-            Err(_) | Ok(Err(Error::NotCurrent { .. } | Error::Unanswered { .. })) => Ok(false),
-            Ok(Err(refusal)) => Err(refusal.into()),
+    /// Asks books that have `header`'s height, and waits a little for such. Failing that it asks
+    /// any. `question` is told which, by the very connection that it reads, since another may be to
+    /// a replica that is ahead.
+    pub async fn ask_at<T: Send + 'static>(
+        &self,
+        header: Option<Header>,
+        question: impl Fn(&mut Books, bool) -> Result<T, Failure> + Send + Sync + 'static,
+    ) -> Result<T, Failure> {
+        let wanted = header.map(|it| Moment::HeightIn(it.height, it.epoch()));
+        let (question, deadline) = (Arc::new(question), Instant::now() + WAIT_FOR_INDEXER);
+        loop {
+            let (question, may_wait) = (question.clone(), Instant::now() < deadline);
+            let job = move |books: &mut Books| match wanted.map(|it| books.cut(it)) {
+                Some(Err(BooksError::Behind { .. })) if may_wait => Ok(None),
+                Some(Err(BooksError::Behind { .. })) | None => question(books, false).map(Some),
+                Some(cut) => question(books, cut.map(|_| true)?).map(Some),
+            };
+            if let Some(answer) = self.ask(job).await? {
+                return Ok(answer);
+            }
+            sleep(LOOK_AGAIN_AFTER).await;
         }
     }
 
-    /// The same for one header.
+    /// Waits a little until the books have a header's height, and says whether they have.
     pub async fn reach(&self, header: &Header) -> Result<bool, Failure> {
-        let (wanted, deadline) =
-            (Moment::HeightIn(header.height, header.epoch()), Instant::now() + WAIT_FOR_INDEXER);
-        loop {
-            match self.ask(move |books| Ok(books.cut(wanted)?)).await {
-                Err(Failure { code: "books_behind", .. }) if Instant::now() < deadline => {
-                    sleep(LOOK_AGAIN_AFTER).await;
-                }
-                Err(Failure { code: "books_behind", .. }) => return Ok(false),
-                reached => return reached.map(|_| true),
-            }
+        self.ask_at(Some(*header), |_, has_reached| Ok(has_reached)).await
+    }
+}
+
+/// A header that follows all that was final when this was called, unless the chain is stalled. No
+/// clock decides that, so a payment that has its receipt is never "not found".
+pub async fn present(client: &Client) -> Result<Option<Header>, Failure> {
+    match timeout(WAIT_FOR_PRESENT, client.latest_header()).await {
+        Ok(Ok(present)) => Ok(Some(present.header)),
+        Err(_) | Ok(Err(Error::NotCurrent { .. } | Error::Unanswered { .. })) => Ok(None),
+        Ok(Err(refusal)) => Err(refusal.into()),
+    }
+}
+
+/// Where some books ended when they answered.
+pub struct End {
+    cursor: Cursor,
+    header: Option<Header>,
+}
+
+impl End {
+    pub fn of(books: &Books, chain: &Chain) -> Self {
+        Self { cursor: books.cursor(chain), header: books.last_header() }
+    }
+
+    /// Whether the books are anchored. It fails if a hand-over has undone anything in them, which
+    /// their indexer may never learn, since a restart ends its read key.
+    pub async fn judge(self, client: &Client) -> Result<Anchored, Failure> {
+        let judge = async {
+            let is_upheld = match &self.header {
+                Some(header) => client.upholds(header).await.is_ok_and(|it| it),
+                None => self.cursor.epoch == client.chain().latest().epoch(),
+            };
+            is_upheld && client.knows_newest_epoch()
+        };
+        if timeout(WAIT_FOR_ANCHOR, judge).await == Ok(true) {
+            return Ok(Anchored(true));
+        }
+        match timeout(WAIT_FOR_ANCHOR, client.carry_over(self.cursor)).await {
+            Ok(Err(lost)) if matches!(lost.code(), "given_up" | "forked") => Err(lost.into()),
+            _ => Ok(Anchored(false)),
         }
     }
 }

@@ -95,8 +95,7 @@ fn look_up(options: &Options) -> Result<Standing, Failure> {
 
 impl Standing {
     pub fn new(open: &Open, paid: Paid, receipts: Option<&Path>) -> Result<Self, Failure> {
-        let fates = paid.batches.iter().map(|one| Fate::keep(open.venue.client(), one, receipts));
-        let batches: Vec<_> = fates.collect::<Result<_, _>>()?;
+        let batches = Fate::keep_all(open.venue.client(), &paid.batches, receipts)?;
         let failures = batches.iter().filter_map(|fate| match fate {
             Fate::Committed(summary) => Some(summary.failures()),
             _ => None,

@@ -105,7 +105,7 @@ pub struct Summary {
     /// Where each transaction, or each trade of a `net`, is in the cycle's file, if there is one.
     #[serde(skip)]
     pub lines: Vec<usize>,
-    /// How many trades the cycle has before this batch, if that is known and it has only nets there.
+    /// How many trades come before this batch, if it is known to be a net of a netted cycle.
     #[serde(skip)]
     pub trades_before: Option<u64>,
 }
@@ -126,7 +126,8 @@ pub struct Placed {
 pub struct Place {
     /// In the file or the body, with blank lines counted.
     line: Option<usize>,
-    /// As the chain knows it, with none counted. Lookups give this one, and proofs take it.
+    /// As the chain knows it, with none counted. Lookups give this one, and proofs take it. A
+    /// trade has one only in a cycle that is all nets.
     #[serde(skip_serializing_if = "Option::is_none")]
     cycle_line: Option<u64>,
     #[serde(rename = "ref")]
@@ -135,25 +136,23 @@ pub struct Place {
     /// Its place in its `net`, from 0.
     #[serde(skip_serializing_if = "Option::is_none")]
     trade: Option<usize>,
-    #[serde(skip)]
-    is_in_net: bool,
 }
 
-/// One receipt does not tell how many lines the cycle's earlier nets have.
-pub fn place_in_net(nonce: Nonce, trade: Option<usize>) -> String {
-    match (nonce.index() + 1, trade.map(|it| it + 1)) {
-        (1, Some(line)) => format!("line {line}"),
-        (net, Some(line)) => format!("net {net}, its line {line}"),
-        (net, None) => format!("net {net}"),
+/// A net, or one of its trades, whose cycle has this many trades `before` it if that is known.
+pub fn place_in_net(nonce: Nonce, trade: Option<usize>, before: Option<u64>) -> String {
+    let net = nonce.index() + 1;
+    match (CycleLine::in_net(nonce, trade.map(|it| it as u64), before).line, trade) {
+        (Some(line), _) => format!("line {line}"),
+        (None, Some(trade)) => format!("net {net}, its line {}", trade + 1),
+        (None, None) => format!("net {net}"),
     }
 }
 
 impl fmt::Display for Place {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.line {
+        match self.line.map(|it| it as u64).or(self.cycle_line) {
             Some(line) => write!(f, "line {line}")?,
-            None if self.is_in_net => f.write_str(&place_in_net(self.nonce, self.trade))?,
-            None => write!(f, "line {}", self.nonce.index() + 1)?,
+            None => f.write_str(&place_in_net(self.nonce, self.trade, None))?,
         }
         self.reference.iter().try_for_each(|text| write!(f, ", ref {:?}", text.as_str()))
     }
@@ -171,7 +170,7 @@ impl Summary {
             assets: Assets::new(chain),
             batch: batch.cloned(),
             lines: Vec::new(),
-            trades_before: None,
+            trades_before: CycleLine::trades_before([&receipt.result])[0],
         }
     }
 
@@ -203,14 +202,8 @@ impl Summary {
             _ => Vec::new(),
         };
         let nonce = self.result.first_nonce;
-        let place = move || Place {
-            line: None,
-            cycle_line: None,
-            reference: None,
-            nonce,
-            trade: None,
-            is_in_net: true,
-        };
+        let place =
+            move || Place { line: None, cycle_line: None, reference: None, nonce, trade: None };
         let draws = draws.into_iter().map(move |draw| (place(), Outcome::Drew(vec![draw]), None));
         self.items(|outcome| *outcome != Outcome::Ok).into_iter().chain(draws)
     }
@@ -245,7 +238,6 @@ impl Summary {
                 reference: instruction.as_ref().and_then(|one| one.reference.clone()),
                 nonce: first + if is_net { 0 } else { at as u64 },
                 trade: is_net.then_some(at),
-                is_in_net: is_net,
             };
             (place, outcome, instruction)
         };
@@ -270,7 +262,7 @@ impl Summary {
         let (outcomes, kind) = (outcomes.items(), if is_net { " trades" } else { "" });
         let (failed, first) = (outcomes.failed_count(), first_nonce.index() + 1);
         let part = match outcomes.len() as u64 {
-            _ if is_net => place_in_net(*first_nonce, None),
+            _ if is_net => place_in_net(*first_nonce, None, None),
             1 => format!("line {first}"),
             count => format!("lines {first} to {}", first + count - 1),
         };

@@ -230,7 +230,7 @@ impl fmt::Display for Line<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Movement {
             position,
-            line,
+            movement_id,
             signer,
             nonce,
             cycle_line,
@@ -250,7 +250,7 @@ impl fmt::Display for Line<'_> {
         let place = nonce.map(|nonce| CycleLine { id: nonce.cycle(), line: *cycle_line });
         place.iter().try_for_each(|place| write!(f, ", {place}"))?;
         reference.iter().try_for_each(|reference| write!(f, "  ref {:?}", reference.as_str()))?;
-        write!(f, "  movement {line}{}", self.anchored)
+        write!(f, "  movement {movement_id}{}", self.anchored)
     }
 }
 

@@ -17,7 +17,7 @@ use tidewater_books::Moment;
 use tidewater_client::{Client, Cycle, Settled, Stage};
 use tidewater_settings::{create_folder, publish};
 use tidewater_types::api::Answer;
-use tidewater_types::{Batch, Nonce, Receipt, Timestamp, VenueId};
+use tidewater_types::{Batch, CycleLine, Nonce, Receipt, Timestamp, VenueId};
 use tokio::time::timeout;
 
 use super::cycle_file::CycleFile;
@@ -199,18 +199,13 @@ pub async fn settle(
         Stage::New if !settled.iter().any(paid_before) => Run::New,
         _ => Run::Resumed,
     };
-    let keep = |one| Fate::keep(venue.client(), one, telling.receipts);
     let wait_ms = started.elapsed().as_millis();
-    let mut batches: Vec<_> = settled.iter().map(keep).collect::<Result<_, _>>()?;
+    let mut batches = Fate::keep_all(venue.client(), &settled, telling.receipts)?;
     let (mut lines, mut failures, mut trades) = (lines.into_iter(), Vec::new(), Vec::new());
-    let mut trades_before = Some(0);
     for (fate, one) in batches.iter_mut().zip(&settled) {
         let lines = lines.by_ref().take(one.batch.item_count()).collect();
-        let before = trades_before.take();
         if let Fate::Committed(summary) = fate {
-            (summary.lines, summary.trades_before) = (lines, before);
-            let count = one.batch.item_count() as u64;
-            trades_before = before.filter(|_| summary.is_net()).map(|it| it + count);
+            summary.lines = lines;
             failures.extend(summary.failures());
             trades.extend(telling.format.json.then(|| summary.trades()).into_iter().flatten());
         }
@@ -263,6 +258,24 @@ impl Fate {
             Self::Superseded { .. } => Some(Failure::new("superseded", self)),
             Self::Expired { .. } => Some(Failure::new("expired", self)),
         }
+    }
+
+    /// [Keeps](Self::keep) the batches of one cycle, which together may show its trades' lines.
+    pub fn keep_all(
+        client: &Client,
+        settled: &[Settled],
+        receipts: Option<&Path>,
+    ) -> Result<Vec<Self>, Failure> {
+        let results = settled.iter().filter_map(|one| Some(&one.receipt()?.result));
+        let mut counts = CycleLine::trades_before(results).into_iter();
+        let keep = |one| {
+            let mut fate = Self::keep(client, one, receipts)?;
+            if let Self::Committed(summary) = &mut fate {
+                summary.trades_before = counts.next().flatten();
+            }
+            Ok(fate)
+        };
+        settled.iter().map(keep).collect()
     }
 
     /// Saves a batch's receipt, if there is a folder for that, and sums it up.

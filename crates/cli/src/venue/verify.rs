@@ -1,4 +1,5 @@
-//! `tidewater verify`: checks a saved receipt against the genesis, with no network.
+//! `tidewater verify`: checks a saved receipt with no network, against the genesis and whatever
+//! hand-overs it is given or finds beside that.
 //!
 //! Whoever hands over the file may be hostile, and its reader may look at it with other programs too.
 //! So a file passes only if all of it is verified: a key that is unknown or repeated is refused, at
@@ -13,12 +14,12 @@ use std::{fmt, fs};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tidewater_books::Time;
-use tidewater_client::{Draft, Error, Label};
+use tidewater_client::{Draft, Error, Label, is_withdrawal};
 use tidewater_settings::printable;
 use tidewater_types::api::Lookup;
 use tidewater_types::{
-    AccountId, Asset, Batch, Instruction, Nonce, Outcome, Placement, ProofError, Receipt,
-    SavedReceipt, Trade, Transaction, VenueId, Wire,
+    AccountId, Asset, Batch, CycleLine, Instruction, Nonce, Outcome, Placement, ProofError,
+    Receipt, SavedReceipt, Trade, Transaction, VenueId, Wire,
 };
 
 use super::assets::Assets;
@@ -56,6 +57,9 @@ struct Report {
     assets: BTreeMap<AccountId, Asset>,
     cosigners: Option<Vec<VenueId>>,
     transactions: Option<Vec<Instruction>>,
+    /// Whether its batch only ended an id, and so paid no line of it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    withdrawal: bool,
 }
 
 /// What the API puts around a receipt: `committed` for a lookup, `final` around that for a reply,
@@ -73,7 +77,7 @@ pub fn run(options: &Options) -> ExitCode {
 }
 
 fn verify(options: &Options) -> Result<Report, Failure> {
-    let (chain, path) = (options.genesis.load()?, &options.receipt);
+    let (chain, path) = (options.genesis.load_offline()?, &options.receipt);
     let bytes = fs::read(path).map_err(|why| unreadable(path, why))?;
     let mut file = parse(bytes).map_err(|why| unreadable(path, why))?;
     let labels = std::mem::take(&mut file.labels);
@@ -140,6 +144,7 @@ fn verify(options: &Options) -> Result<Report, Failure> {
         placement,
         cosigners: batch.map(|batch| batch.signers().cosigners.into()),
         transactions: batch.map(|batch| batch.instructions().collect()),
+        withdrawal: batch.is_some_and(is_withdrawal),
     })
 }
 
@@ -210,18 +215,19 @@ impl Wrapped {
 /// Ends the line that names a transaction or a trade, and puts what it asked for below, after `indent`.
 fn explain(
     f: &mut fmt::Formatter<'_>,
-    (assets, nonce): (&Assets, Nonce),
+    (summary, nonce): (&Summary, Nonce),
     outcome: &Outcome,
     instruction: Option<&Instruction>,
     indent: &str,
 ) -> fmt::Result {
+    let assets = &summary.assets;
     if let Some(reference) = instruction.and_then(|one| one.reference.as_ref()) {
         write!(f, ", ref {:?}", reference.as_str())?;
     }
     match (words::note(assets, outcome, instruction), outcome) {
         (Some(why), Outcome::Failed(_)) => write!(f, ": FAILED and did nothing, {why}")?,
-        (Some(note), _) => write!(f, ": ok, {note}")?,
-        (None, _) => write!(f, ": ok")?,
+        (Some(note), _) => write!(f, ": {}, {note}", outcome.verdict())?,
+        (None, _) => write!(f, ": {}", outcome.verdict())?,
     }
     let asked = instruction.map(|one| &one.transaction);
     let Outcome::Netted(netted) = outcome else {
@@ -233,30 +239,43 @@ fn explain(
         _ => None,
     };
     for (index, outcome) in netted.trades.iter().enumerate() {
-        write!(f, "\n{indent}{}", place_in_net(nonce, Some(index)))?;
+        write!(f, "\n{indent}{}", place_in_net(nonce, Some(index), summary.trades_before))?;
         let trade = trades.as_mut().and_then(Iterator::next);
-        explain(f, (assets, nonce), &outcome, trade.as_ref(), "      ")?;
+        explain(f, (summary, nonce), &outcome, trade.as_ref(), "      ")?;
     }
     Ok(())
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Summary { assets, result, timestamp, .. } = &self.summary;
-        self.summary.heading(f)?;
+        let Summary { result, timestamp, .. } = &self.summary;
+        if self.withdrawal {
+            let (venue, place) = (result.venue, CycleLine::of(result.first_nonce));
+            write!(f, "venue {venue}, from {place}: WITHDRAWN, and so NOT PAID (verified)")?;
+        } else {
+            self.summary.heading(f)?;
+        }
         write!(f, "\nThat height's time is {}.", Time(*timestamp))?;
-        let Placement { epoch, epoch_ended, anchored } = self.placement;
-        if !anchored {
-            write!(
+        let Placement { epoch, anchored, checked_to_epoch, .. } = self.placement;
+        match anchored {
+            Some(true) => write!(
+                f,
+                "\nIt is of epoch {epoch}, and is anchored: no hand-over up to epoch \
+                 {checked_to_epoch} gave it up."
+            )?,
+            Some(false) => write!(
                 f,
                 "\nIt is NOT ANCHORED. Epoch {epoch} may have forked, or its keys have retired, and this \
                  file does not show that the chain went on from it. Look its nonce up on the chain."
-            )?;
-        } else if epoch_ended {
-            write!(
+            )?,
+            None => write!(
                 f,
-                "\nIt is of epoch {epoch}, which has ended, and no known hand-over gave it up."
-            )?;
+                "\nIt was checked up to its own epoch, {epoch}. A later hand-over may have given it up, \
+                 or retired the keys that signed it. A fresh --epochs shows whether there is one."
+            )?,
+        }
+        if self.withdrawal {
+            return Ok(());
         }
         for cosigner in self.cosigners.iter().flatten() {
             write!(f, "\nVenue {cosigner} co-signed the batch.")?;
@@ -265,10 +284,10 @@ impl fmt::Display for Report {
             let instruction = self.transactions.as_ref().map(|all| &all[index]);
             let nonce = result.first_nonce + index as u64;
             match outcome {
-                Outcome::Netted(_) => write!(f, "\n  {}", place_in_net(nonce, None))?,
+                Outcome::Netted(_) => write!(f, "\n  {}", place_in_net(nonce, None, None))?,
                 _ => write!(f, "\n  line {}", nonce.index() + 1)?,
             }
-            explain(f, (assets, nonce), &outcome, instruction, "    ")?;
+            explain(f, (&self.summary, nonce), &outcome, instruction, "    ")?;
         }
         if self.transactions.is_none() {
             write!(

@@ -60,9 +60,8 @@ fn withdraw(options: &Options) -> Result<Report, Failure> {
             open.before_deadline(venue.close(id..=last)).await?;
             None
         } else {
-            let keep = |one| Fate::keep(venue.client(), one, options.receipts.as_deref());
             let paid = open.in_time(venue.withdraw_marked(id)).await?.batches;
-            Some(paid.iter().map(keep).collect::<Result<_, _>>()?)
+            Some(Fate::keep_all(venue.client(), &paid, options.receipts.as_deref())?)
         };
         let through = through.map(|last| last.to_string());
         let anchored = Anchored(venue.client().knows_newest_epoch());

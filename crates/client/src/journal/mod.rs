@@ -155,6 +155,8 @@ struct Index {
     ids: BTreeMap<u64, Places>,
     /// Every `answered` entry, by its id and offset, with the `signed` entry that it refers to.
     answers: BTreeMap<(u64, u64), Option<u64>>,
+    /// The `signed` entries that a later one has replaced. What they signed may still commit.
+    replaced: BTreeSet<(u64, u64)>,
     /// Oldest first.
     cut_offs: BTreeMap<u64, Vec<(Dated, Timestamp)>>,
     /// The ids that may have lost theirs.
@@ -186,7 +188,8 @@ impl Index {
     fn add(&mut self, id: u64, event: &Event, offset: u64) {
         match event {
             Event::Signed(_) => {
-                self.ids.insert(id, Places { signed: Some(offset), ..Places::default() });
+                let old = self.ids.insert(id, Places { signed: Some(offset), ..Places::default() });
+                self.replaced.extend(old.and_then(|it| Some((id, it.signed?))));
             }
             &Event::CutOff(cut_off) => self.date(id, Dated::Signed, cut_off),
             &Event::CutOffOf(cycle, cut_off) => self.date(id, Dated::Named(cycle), cut_off),
@@ -319,6 +322,20 @@ impl Journal {
             applied.ok_or(JournalError::Damaged { offset })?;
         }
         Ok(recorded)
+    }
+
+    /// The first batch of every signing of `id`, unless that has been forgotten.
+    pub fn signings(&mut self, id: u64) -> Result<Vec<Batch>, JournalError> {
+        self.follow_path()?;
+        let Some(last) = self.index.ids.get(&id).and_then(|places| places.signed) else {
+            return Ok(Vec::new());
+        };
+        let replaced = self.index.replaced.range((id, 0)..=(id, u64::MAX)).map(|it| it.1);
+        let mut firsts = Vec::new();
+        for offset in Vec::from_iter(replaced.chain([last])) {
+            firsts.extend(self.read_at(id, Some(offset), None)?.signed.into_iter().next());
+        }
+        Ok(firsts)
     }
 
     pub fn sign(&mut self, id: u64, batches: &[Batch]) -> Result<(), JournalError> {

@@ -12,14 +12,14 @@ use bytes::Bytes;
 use tidewater_types::api::{Answer, NonceRead};
 use tidewater_types::state::VenueState;
 use tidewater_types::{
-    Batch, Digest, Height, Instruction, Nonce, Receipt, Seen, Transaction, UsedNonces, VenueId,
+    Batch, Digest, Height, Instruction, Nonce, Receipt, Seen, UsedNonces, VenueId,
 };
 use tokio::time::timeout;
 
 use super::Venue;
 use crate::journal::CommittedBatch;
 use crate::log::straggler::PROGRESS_BYTES;
-use crate::{Cycle, Error, Settled};
+use crate::{Error, Settled};
 
 /// How often a download is looked at for progress.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -48,14 +48,8 @@ impl CommittedBatch {
         }
     }
 
-    /// Whether it only uses nonces up. A cycle's batch may be one `noop` too. But an empty cycle
-    /// has its own digest, and no withdrawal has an `after` or a number of signing.
     pub(super) fn is_withdrawal(&self) -> bool {
-        let is_empty_cycle = |digest| Cycle::default().cut_for_id().is_ok_and(|it| it.1 == digest);
-        self.batch.signature_count() == 1
-            && (self.batch.signing(), self.batch.terms().after) == (0, None)
-            && has(&self.batch, &[Transaction::Noop {}.into()])
-            && !self.batch.part().is_some_and(|part| is_empty_cycle(part.cycle))
+        crate::is_withdrawal(&self.batch)
     }
 
     /// The nonces that it took of `venue`, which is one of its signers.
@@ -108,10 +102,7 @@ impl Venue {
 
     /// Whether `committed_batch` may be one of several uses of `id`, which protocols 10 and 11 could free.
     pub(super) fn is_of_freed_id(&self, id: u64, committed_batch: &CommittedBatch) -> bool {
-        let (chain, epoch) =
-            (self.client().chain(), committed_batch.receipt.certified.header.epoch());
-        chain.latest().charter().series_of(self.id(), id).is_some()
-            && chain.in_epoch(epoch).is_some_and(|then| !then.rules().has_ceilings())
+        self.client().may_have_freed(self.id(), id, &committed_batch.receipt.certified.header)
     }
 
     /// Whether `committed_batch` shows what has become of `ours`. One use of a freed id says nothing of its

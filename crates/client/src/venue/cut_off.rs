@@ -3,14 +3,48 @@
 //! The ledger keeps the cut-off, as each batch's deadline. But a batch also expires at the end of
 //! its lifetime, and at a setback. So a cycle is late only if a certified header says so. This
 //! machine's clock only decides whether to sign again, unasked, after a setback.
+//!
+//! Invariant: a call that is given a cut-off succeeds only if every receipt is from no later.
 
-use tidewater_types::Timestamp;
+use std::slice;
+
 use tidewater_types::api::Answer;
+use tidewater_types::{Batch, Digest, Nonce, Timestamp};
+use tokio::time::timeout;
 
 use super::Venue;
+use super::cycles::digest_of;
+use crate::remote::GRACE;
 use crate::{Error, Settled};
 
 impl Venue {
+    /// Fails if this journal has signed the cycle without so early a deadline, and that signing can
+    /// still commit. Nothing can take a signature back, so no repeat could keep the cut-off.
+    pub(super) async fn check_cut_off(
+        &self,
+        id: u64,
+        cut_off: Timestamp,
+        is_ours: impl Fn(Digest) -> bool,
+    ) -> Result<(), Error> {
+        let signings = self.on_disk(move |journal| journal.signings(id)).await?;
+        let chain = self.client().chain();
+        let outlasts = |first: &Batch| {
+            first.terms().deadline.is_none_or(|deadline| deadline.ms > cut_off)
+                && is_ours(digest_of(slice::from_ref(first)))
+                && Batch::verify_all(slice::from_ref(first), &chain.latest()).is_ok()
+        };
+        if !signings.iter().any(outlasts) || self.has_all_receipts(id).await? {
+            return Ok(());
+        }
+        // The id may have ended meanwhile, and this read may bring a hand-over that voids them.
+        let read = timeout(GRACE, self.latest_leaf()).await.ok().and_then(Result::ok);
+        let has_ended = read.is_some_and(|it| it.proof.leaf.used.contains_all(Nonce::all_of(id)));
+        if has_ended || !signings.iter().any(outlasts) {
+            return Ok(());
+        }
+        Err(Error::CutOffRefused(id))
+    }
+
     /// `attempt` signs the cycle once, and gets that signing's answers.
     pub(super) async fn settle_by<F: Future<Output = Result<Vec<Settled>, Error>>>(
         &self,
@@ -44,6 +78,21 @@ impl Venue {
         }
         paid.retain(is_paid);
         Err(Error::TooLate { id, paid })
+    }
+}
+
+/// Passes on the answers for `id`, unless a signing without this cut-off has paid after it.
+pub(super) fn refuse_late(
+    id: u64,
+    cut_off: Option<Timestamp>,
+    settled: Vec<Settled>,
+) -> Result<Vec<Settled>, Error> {
+    let times = settled.iter().filter_map(|one| Some(one.receipt()?.certified.header.timestamp));
+    match times.max().zip(cut_off) {
+        Some((last, cut_off)) if last > cut_off => {
+            Err(Error::PaidLate { id, late_ms: last.since(cut_off) })
+        }
+        _ => Ok(settled),
     }
 }
 

@@ -10,7 +10,6 @@ use std::slice;
 use std::sync::Arc;
 
 use tidewater_types::api::{Answer, NonceRead};
-use tidewater_types::protocol::ceilings::FORGOTTEN_FROM;
 use tidewater_types::state::{Reopening, VenueState};
 use tidewater_types::{Chain, Header, Instruction, Nonce, Outcome, Transaction};
 
@@ -145,18 +144,6 @@ impl Venue {
         *self.0.new_ids_from.lock().expect("no panic under the lock") =
             Some((chain.history(), from));
         Ok((id < from).then_some(read.proof.leaf))
-    }
-
-    /// Whether `id` may have been paid and freed, too high for the upgrade to use it up. After a
-    /// later restart it is an old id like any other, for which only the venue's books can speak.
-    pub(super) async fn may_be_forgotten(&self, id: u64) -> Result<bool, Error> {
-        let chain = self.client().chain().latest();
-        let had_ceilings =
-            |epoch| chain.in_epoch(epoch).is_some_and(|it| it.rules().has_ceilings());
-        Ok(id >= FORGOTTEN_FROM
-            && chain.charter().series_of(self.id(), id).is_some()
-            && !chain.last_restart().is_some_and(|restart| had_ceilings(restart - 1))
-            && self.leaf_if_old(id, &chain).await?.is_some())
     }
 
     /// Whether `id` is an old one that was still unfinished at a restart, given the headers of what

@@ -61,7 +61,9 @@ impl Venue {
         let mut recorded = self.recall(id).await?;
         self.end_id(id, &mut recorded).await?;
         let paid = self.sum_up(id, &recorded)?;
-        if paid.batches.is_empty() && Box::pin(self.may_be_forgotten(id)).await? {
+        if paid.batches.is_empty()
+            && Box::pin(self.client().may_have_forgotten(self.id(), id)).await?
+        {
             return Err(Error::UsedBefore(id));
         }
         // An empty list has no receipt to carry the mark of a withdrawal that may be given up.

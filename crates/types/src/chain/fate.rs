@@ -75,16 +75,19 @@ impl Chain {
         }
     }
 
-    /// Whether a verified header is anchored although it comes with no [ancestry proof](crate::AncestryProof).
+    /// Whether the known epochs [lead on](Chain::leads_on) from a verified header. That says nothing
+    /// of hand-overs that are not known: see [`Chain::placement_of`].
     pub fn vouches_for(&self, header: &Header) -> bool {
         self.leads_on(header.into()) == Some(true)
     }
 
-    /// Where a verified header lies among the known epochs, if it comes with no anchor.
+    /// Where a verified header lies among the known epochs, if it comes with no anchor. This is
+    /// the one judgement of "anchored" for a verifier that can ask nobody.
     pub fn placement_of(&self, header: &Header) -> Placement {
-        let epoch = header.epoch();
+        let (epoch, newest) = (header.epoch(), self.latest());
         let epoch_ended = self.end_of(epoch).is_some();
-        Placement { epoch, epoch_ended, anchored: self.vouches_for(header) }
+        let anchored = (epoch_ended || newest.is_trusted()).then(|| self.vouches_for(header));
+        Placement { epoch, epoch_ended, anchored, checked_to_epoch: newest.epoch() }
     }
 
     /// What has become of a header that was certified. It asks nobody, and checks no signature.

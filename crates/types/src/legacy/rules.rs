@@ -83,6 +83,11 @@ rules! {
         /// A vertex can refuse its vote to leaders that it cites.
         has_refusals,
     }
+    since 13 {
+        /// Books number a private height's movements for each keeper, as its view does. They once
+        /// counted other venues' too, and users have stored those numbers.
+        counts_lines_by_keeper,
+    }
 }
 
 /// Protocol 9's, whose state has no charter to name a version.

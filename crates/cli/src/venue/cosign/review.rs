@@ -87,7 +87,8 @@ impl fmt::Display for Deadline {
             Some(life_ms) => write!(f, "for at most {} s", life_ms.div_ceil(1000))?,
             None => write!(f, "for a time that the draft DOES NOT PROVE")?,
         }
-        write!(f, ", until {} by the chain's clock", self.expires_at)
+        write!(f, ", until {} by the chain's clock", self.expires_at)?;
+        write!(f, ", or to the end of a stall that has begun by then")
     }
 }
 

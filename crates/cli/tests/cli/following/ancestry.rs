@@ -233,10 +233,10 @@ async fn a_bare_receipt_or_record_of_an_ended_epoch_is_marked_until_ancestry_pro
         let chain = client.chain();
         [receipt.verify(chain), record.verify(chain)].map(|it| it.unwrap().anchored)
     };
-    assert_eq!(marks(), [true; 2]);
+    assert_eq!(marks(), [None; 2]);
     stage.serve(&old.idle(20).hand_over_at(20, false).idle(1));
     client.ask_for_hand_overs().await.unwrap();
-    assert_eq!(marks(), [false; 2]);
+    assert_eq!(marks(), [Some(false); 2]);
     client.fetch_ancestry(Height(1)).await.unwrap();
-    assert_eq!(marks(), [true; 2]);
+    assert_eq!(marks(), [Some(true); 2]);
 }

@@ -49,7 +49,7 @@ async fn verify_says_where_a_receipt_stands_among_the_epochs() {
     stage.serve(&new);
     stage.succeeds(&format!("nonce 0 {} --save again.json", NONCES[0])).await;
     stage.succeeds(&format!("nonce 0 {} --save new.json", NONCES[2])).await;
-    let epochs = save_epochs(&stage, "epochs.json").await;
+    let epochs = save_epochs(&stage, "fresh.json").await;
     let expected = json!([1, new.digest(), VERSION, [0, 1, 2, 3], null, 7, true]);
     let keys =
         ["epoch", "digest", "protocol_version", "validators", "pending", "first_height", "current"];
@@ -62,17 +62,18 @@ async fn verify_says_where_a_receipt_stands_among_the_epochs() {
     (0..4).for_each(|validator| stage.cast(validator, Role::Silent));
     let trust = format!("--trust {}", new.digest());
     for (arguments, expected) in [
-        ("new.json", json!([1, false, true])),
+        ("new.json", json!([1, false, null])),
         ("again.json", json!([0, true, true])),
-        ("early.json", json!([0, false, true])),
+        ("early.json", json!([0, false, null])),
+        ("lost.json", json!([0, false, null])),
         ("early.json --epochs bare.json", json!([0, true, false])),
-        ("early.json --epochs epochs.json", json!([0, true, true])),
+        ("early.json --epochs fresh.json", json!([0, true, true])),
         (&format!("new.json --epochs rival.json {trust}"), json!([1, false, true])),
     ] {
         let report = stage.succeeds(&format!("verify {arguments}")).await;
         assert_eq!(placement(&report), expected, "{arguments}");
     }
-    stage.fails("verify lost.json --epochs epochs.json", "given_up").await;
+    stage.fails("verify lost.json --epochs fresh.json", "given_up").await;
     stage.fails(&format!("verify lost.json {trust}"), "unknown_epoch").await;
     stage.fails("verify new.json --epochs rival.json", "forked").await;
     stage.fails("verify new.json --epochs lost.json", "bad_epochs").await;
@@ -82,6 +83,11 @@ async fn verify_says_where_a_receipt_stands_among_the_epochs() {
     file["anchor"]["between"].as_array_mut().unwrap().pop().unwrap();
     fs::write(stage.path("cut.json"), file.to_string()).unwrap();
     stage.fails("verify cut.json", "false_receipt").await;
+
+    assert_eq!(stage.succeeds("verify early.json").await["checked_to_epoch"], 0);
+    fs::rename(stage.path("fresh.json"), stage.path("epochs.json")).unwrap();
+    assert_eq!(stage.succeeds("verify early.json").await["checked_to_epoch"], 1);
+    stage.fails("verify lost.json", "given_up").await;
 }
 
 #[tokio::test]

@@ -25,10 +25,14 @@ pub fn start_gateway(stage: &Stage) -> (u16, (Running, Ports)) {
 }
 
 pub async fn events(stage: &Stage, port: u16, after: &str) -> Option<Value> {
+    get(stage, port, &format!("/events?after={after}")).await
+}
+
+pub async fn get(stage: &Stage, port: u16, path: &str) -> Option<Value> {
     let mut gateway = TcpStream::connect(("127.0.0.1", port)).await.ok()?;
     let token = fs::read_to_string(stage.path("journal.token")).ok()?;
     let headers = format!("Host: 127.0.0.1\r\nAuthorization: Bearer {}", token.trim());
-    let request = format!("GET /events?after={after} HTTP/1.0\r\n{headers}\r\n\r\n");
+    let request = format!("GET {path} HTTP/1.0\r\n{headers}\r\n\r\n");
     gateway.write_all(request.as_bytes()).await.ok()?;
     let mut response = String::new();
     gateway.read_to_string(&mut response).await.ok()?;

@@ -12,27 +12,65 @@ use tidewater_types::{
 use super::stage::{REOPENED_AT, Role, Stage, payment, venue_key};
 use super::{in_time, settle_or_repeat};
 
+/// Begins the id 1 while nobody answers, and gives up once it is in the journal.
+async fn begin_in_an_outage(stage: &Stage, venue: &Venue, cycle: Cycle) {
+    (0..4).for_each(|id| stage.cast(id, Role::Silent));
+    let length = || stage.path("journal").metadata().unwrap().len();
+    let empty = length();
+    tokio::select! {
+        _ = venue.settle(1, cycle) => panic!("nobody answers"),
+        () = super::commands::until(|| length() > empty) => {}
+    }
+    // A request that is on its way must meet the silence too.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+}
+
 #[tokio::test]
-async fn a_cycle_is_paid_with_its_cut_off_whichever_attempt_gave_that() {
-    let cut_off = Some(wall_clock() + 3_600_000);
-    for (first, second) in [(cut_off, None), (None, cut_off)] {
+async fn a_repeat_keeps_the_cut_off_of_the_first_try() {
+    let (not_after, (stage, branch)) = (Some(wall_clock() + 3_600_000), Stage::start().await);
+    let venue = stage.venue().await;
+    begin_in_an_outage(&stage, &venue, Cycle { not_after, ..payments(1) }).await;
+    stage.serve(&branch);
+    in_time(venue.settle(1, payments(1))).await.unwrap();
+    assert_eq!(branch.batch().terms().deadline.map(|it| it.ms), not_after);
+}
+
+#[tokio::test]
+async fn a_cut_off_that_an_earlier_signing_outlasts_is_refused_and_nothing_is_sent() {
+    let cut_off = wall_clock() + 3_600_000;
+    for first in [None, Some(cut_off + 1)] {
         let (stage, branch) = Stage::start().await;
         let venue = stage.venue().await;
-        let settle =
-            |not_after| venue.settle(1, Cycle { not_after, ..Cycle::new(vec![payment()]) });
-        (0..4).for_each(|id| stage.cast(id, Role::Silent));
-        let length = || stage.path("journal").metadata().unwrap().len();
-        let empty = length();
+        branch.stall_at(branch.height());
         tokio::select! {
-            _ = settle(first) => panic!("nobody answers"),
-            () = super::commands::until(|| length() > empty) => {}
+            _ = venue.settle(1, Cycle { not_after: first, ..payments(1) }) => panic!("it stalls"),
+            () = async {
+                while venue.stage(1).await == Progress::New {
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                }
+            } => {}
         }
-        // A request that is on its way must meet the silence too.
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        stage.serve(&branch);
-        in_time(settle(second)).await.unwrap();
-        assert_eq!(branch.batch().terms().deadline.map(|it| it.ms), cut_off);
+        let length = || stage.path("journal").metadata().unwrap().len();
+        let (before, not_after) = (length(), Some(cut_off));
+        let repeat = in_time(venue.settle(1, Cycle { not_after, ..payments(1) })).await;
+        assert_eq!((repeat.unwrap_err().code(), length()), ("cut_off_refused", before));
+
+        branch.stall_at(u64::MAX);
+        in_time(venue.settle(1, Cycle { not_after: first, ..payments(1) })).await.unwrap();
+        in_time(venue.settle(1, Cycle { not_after, ..payments(1) })).await.expect("it was in time");
     }
+}
+
+#[tokio::test]
+async fn a_cycle_that_another_machine_paid_after_the_cut_off_is_no_success() {
+    let (stage, _) = Stage::start().await;
+    let paid = headers(in_time(stage.venue().await.settle(1, payments(1))).await)[0].timestamp;
+    std::fs::remove_file(stage.path("journal")).unwrap();
+    let venue = stage.venue().await;
+    let by = |cut_off| in_time(venue.settle(1, Cycle { not_after: Some(cut_off), ..payments(1) }));
+    assert_eq!(by(paid - 1).await.unwrap_err().code(), "paid_late");
+    assert!(in_time(venue.settle(1, payments(1))).await.is_ok(), "its receipts can be had");
+    assert!(by(paid).await.is_ok());
 }
 
 #[tokio::test]

@@ -10,6 +10,7 @@ mod events;
 mod idling;
 mod journals;
 mod leases;
+mod lookups;
 mod narrow_links;
 mod near_liars;
 mod patience;

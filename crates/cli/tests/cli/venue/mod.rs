@@ -1,7 +1,10 @@
 //! A venue's commands, against real validator processes.
 
+mod answers;
 mod ceilings;
 mod council;
+mod gateway;
+mod lines;
 mod privacy;
 mod progress;
 mod read_back;

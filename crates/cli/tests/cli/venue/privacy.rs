@@ -27,15 +27,15 @@ accounts = [
     { count = 2, asset = 0, venue = 1, balance = 1000 },
     { count = 2, asset = 0, venue = 2, balance = 1000 },
 ]";
-const AUDITOR: &str = "--key auditor.key";
+pub(super) const AUDITOR: &str = "--key auditor.key";
 
-fn key(venue: u16) -> String {
+pub(super) fn key(venue: u16) -> String {
     format!("--key venues/venue-{venue}.key")
 }
 
 impl Desk {
     /// A connection to validator 0, with this key.
-    fn relay_for(&self, key: &str) -> Relay {
+    pub(super) fn relay_for(&self, key: &str) -> Relay {
         let chain = self.network.testnet.chain();
         let identity = KeyFile::load_identity(&self.path(key), chain).unwrap();
         Relay::new(chain.clone(), ValidatorId(0), identity).unwrap()
@@ -189,6 +189,7 @@ async fn a_trade_is_cosigned_with_a_draft_that_shows_no_balance_and_no_nonce() {
     for words in ["venue 0 pays 30", "YOU PAY 20", "venue 0 gets 20", "someone gets 30"] {
         desk.says(review, words);
     }
+    desk.says(review, "or to the end of a stall");
     desk.says(&format!("{review} {}", key(1)), "you get 30");
     let settle = |venue, id| {
         let (_, said) = desk.run(&format!("cosign settle {} --json", signer(venue, id)));

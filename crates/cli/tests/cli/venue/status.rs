@@ -5,7 +5,7 @@ use std::process::Command;
 
 use serde_json::Value;
 use tempfile::TempDir;
-use tidewater_cli::testnet::LocalNetwork;
+use tidewater_cli::testnet::{LocalNetwork, Signal};
 use tidewater_types::ValidatorId;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
@@ -35,4 +35,22 @@ async fn status_names_who_is_down_and_a_config_is_checked_beside_its_running_val
     let (has_quorum, ill) = status();
     assert!(!has_quorum, "{ill}");
     assert!(ill["validators"][3]["problem"].as_str().unwrap().contains("cannot be reached"));
+}
+
+#[tokio::test]
+async fn a_chain_that_commits_again_after_a_stall_is_not_said_to_lack_a_quorum() {
+    let desk = super::Desk::open().await;
+    let stopped = [2, 3].map(ValidatorId);
+    let status_once = |wanted: &dyn Fn(&Value) -> bool, timeout_s| {
+        let status = |_| desk.json(&format!("status --timeout {timeout_s}"));
+        (0..300).map(status).find(wanted).expect("it never came to that")
+    };
+    desk.network.fleet.signal(&stopped, Signal::STOP);
+    let is_absent = |shown: &Value| shown["attendance_percent"].as_u64().is_some_and(|it| it < 20);
+    let stalled = status_once(&|it| (2..4).all(|id| is_absent(&it["validators"][id])), 1);
+    assert_eq!(stalled["error"]["code"], "too_few_healthy");
+
+    desk.network.fleet.signal(&stopped, Signal::CONT);
+    let back = status_once(&|it| it["committing"] == true, 60);
+    assert!(back["error"].is_null(), "{back}");
 }

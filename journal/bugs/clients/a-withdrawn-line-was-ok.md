@@ -1,0 +1,20 @@
+# `nonce` and `/proof` said `ok` of a line that was withdrawn
+
+**State:** mended
+**Cost:** A lookup whose receipt has one plain success fetches that height, or the venue's view of it.
+
+## How it showed
+
+Two independent tests of the clients withdrew a cycle, or let it miss its cut-off. `tidewater nonce 0 ID:1` said `committed` and `ok`, `/proof` gave 200, and `verify` showed "line 1: ok". A cosigner was told `spare` of a trade that was paid.
+
+## The cause
+
+A withdrawal is one `noop` on the first unused nonce, and its result is that of any one payment. The command and the gateway each worked a line's fate out from the result alone.
+
+## The fix
+
+`Client::line` is the one place that says what became of a line. It fetches the batch of a result that could be a withdrawal. `verify` says when a file is one. An id that an earlier release may have freed is `used_before`, and never unpaid.
+
+## The tests
+
+`every_interface_tells_the_truth_of_every_line…` in `crates/cli/tests/cli/venue/lines.rs`.
