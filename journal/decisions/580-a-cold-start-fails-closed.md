@@ -51,3 +51,4 @@ The simulator signals only if a liar is among the awaited. So a start that waits
 - `old_images_that_nobody_corrects_contradict_no_receipt` was expected to fail, and must now pass.
 - `operators_end_a_stall_of_months_within_a_minute_and_a_mere_restart_does_not` now shows the wait and sends the signal, where the setting alone had ended it. Its second half turned out to rest on that wait, and not on lockstep: with the signal, or restarted one at a time, that scene resumes within a minute with no setting. We did not trace why.
 - Two parts of `check/rest.py` start two validators beside one that has just been killed. They now demand the wait, and signal. Its images that nobody excuses must no longer fork.
+- `after_an_outage_that_only_fast_clocks_show_the_chain_resumes_at_once` loses its fourth validator ten seconds earlier, and is still expected to fail. Seed 920984 of the same limit now meets the wait with no timer, and must resume on the signal.

@@ -25,4 +25,4 @@ Both of the simulator's seeds were of this kind: the clocks were an hour slow wh
 
 ## The test
 
-`after_an_outage_that_only_fast_clocks_show_the_chain_resumes_at_once` in `crates/validator/tests/validator/images.rs`. Seeds 923119 and 920984 are the last two tests of `crates/sim/tests/sim/clocks.rs`. All three are expected to fail.
+`after_an_outage_that_only_fast_clocks_show_the_chain_resumes_at_once` in `crates/validator/tests/validator/images.rs`. Seed 923119 is in `crates/sim/tests/sim/clocks.rs`. Both are expected to fail. In seed 920984 the silent validator is one that [a cold start awaits with no timer](../../decisions/580-a-cold-start-fails-closed.md), so that seed now resumes on the signal, whatever the clocks say.

@@ -63,22 +63,20 @@ fn the_time_heals_after_any_clocks_at_all() {
     });
 }
 
-/// In these seeds most clocks jump an hour while nearly all are down, beside a dead validator.
-fn resumes_after_clocks_jump(size: usize, seed: u64) {
-    let violation = simulate(&Plan::draw(size, seed, Rigour::MET)).violation;
+/// Most clocks jump an hour while nearly all are down, beside a validator that was already dead.
+#[test]
+#[should_panic(expected = "known limit fast-clocks-fake-an-outage")]
+fn five_resume_after_a_quick_restart_in_which_their_clocks_jump() {
+    let violation = simulate(&Plan::draw(5, 923_119, Rigour::MET)).violation;
     let stands = violation.as_ref().is_some_and(|it| it.promise == Promise::Progress);
     assert!(!stands, "known limit fast-clocks-fake-an-outage: {violation:?}");
     assert_eq!(violation, None);
 }
 
+/// The same, but the silent one had been taking part, so the start asks for its operator anyway.
 #[test]
-#[should_panic(expected = "known limit fast-clocks-fake-an-outage")]
-fn five_resume_after_a_quick_restart_in_which_their_clocks_jump() {
-    resumes_after_clocks_jump(5, 923_119);
-}
-
-#[test]
-#[should_panic(expected = "known limit fast-clocks-fake-an-outage")]
-fn six_resume_after_a_quick_restart_in_which_their_clocks_jump() {
-    resumes_after_clocks_jump(6, 920_984);
+fn six_resume_on_their_operators_signal_after_a_restart_in_which_their_clocks_jump() {
+    let outcome = simulate(&Plan::draw(6, 920_984, Rigour::MET));
+    assert_eq!(outcome.violation, None);
+    assert!(outcome.tally.of(OperatorsSignals) > 0);
 }
