@@ -33,10 +33,12 @@ Keeping the timer means that [fast clocks still fake a long outage](../bugs/time
 
 ## What stays impossible
 
-1. Everyone who signed the receipt is an image, a liar, or not awaited. [The rest then see what they would after a power cut](../bugs/disks/A3-old-backup-forks.md#what-is-left).
+1. Everyone who signed the receipt is an image, a liar, a lost disk, or not awaited. [The rest then see what they would after a power cut](../bugs/disks/A3-old-backup-forks.md#what-is-left).
 2. Operators signal although disks were restored. One signal and `f` liars make `f + 1` that run, and release everyone.
 3. Liars and validators that were cut off before the receipt make `f + 1` that run, so the start is not cold. This needs a liar. Asking for more would stop one restart beside one dead validator, among four.
 4. Machines that resume with their memory make no start.
+
+An independent test showed the first with two images and one lost disk, of four: the empty folder answers, and so is not awaited. Awaiting it would bring no knowledge back, and would stop every restart of all that loses one disk, which is promised to resume by itself. With at most `f` images and liars, no number of lost disks forks the chain.
 
 The last three leave the old bound of 52. Each needs state that no image holds, or a receipt that a venue shows in time.
 

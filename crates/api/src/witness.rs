@@ -102,7 +102,10 @@ async fn check(
         (checked, weight)
     };
     api.quota.work(weight, check).await.map_err(|why| {
-        let advice = "check that it is of this validator's chain";
+        let advice = match why {
+            ProofError::UnknownEpoch(_) => "post its hand-overs to /v1/epochs, and show it again",
+            _ => "check that it is of this validator's chain",
+        };
         Refusal::new(Code::BadSignature, format!("the header does not verify: {why}; {advice}"))
     })
 }

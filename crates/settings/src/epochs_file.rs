@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -59,10 +60,36 @@ fn read_text(path: &Path) -> Result<String, FileError> {
 }
 
 fn write(path: &Path, value: &impl serde::Serialize) -> io::Result<()> {
+    write_unless(path, value, || false)
+}
+
+/// Validators may share a file, and all write it as an epoch ends. So writers take turns, and each
+/// asks in its turn whether the file `is_later` than what it has.
+fn write_unless(
+    path: &Path,
+    value: &impl serde::Serialize,
+    is_later: impl FnOnce() -> bool,
+) -> io::Result<()> {
     let json = serde_json::to_vec(value).expect("it holds only text, numbers and lists");
     let draft = path.with_added_extension("draft");
+    let _turn = lock_draft(&draft)?;
+    if is_later() {
+        return fs::remove_file(&draft);
+    }
     let written = fs::write(&draft, json).and_then(|()| publish(&draft, path));
     written.inspect_err(|_| _ = fs::remove_file(&draft))
+}
+
+fn lock_draft(draft: &Path) -> io::Result<fs::File> {
+    loop {
+        let file = fs::File::options().append(true).create(true).open(draft)?;
+        file.lock()?;
+        // The writer before may have renamed or removed it meanwhile.
+        let locked = file.metadata()?.ino();
+        if fs::metadata(draft).is_ok_and(|named| named.ino() == locked) {
+            return Ok(file);
+        }
+    }
 }
 
 /// A fault of the disk has the same code as in the data folder, since the remedy is the same.
@@ -101,7 +128,14 @@ impl NodeConfig {
 
     /// Durably keeps every hand-over that `chain` has followed.
     pub fn save_epochs(&self, chain: &Chain) -> Result<(), FileError> {
-        self.keep("", |path| write(path, &Epochs { hand_overs: chain.hand_overs() }))
+        let ours = Epochs { hand_overs: chain.hand_overs() };
+        // Without its later hand-overs, the folder of another that shares the file would not open.
+        let is_later = |file: EpochsFile| {
+            let same = |(a, b): (&Arc<HandOver>, &Arc<HandOver>)| a.plan == b.plan;
+            file.hand_overs.len() > ours.hand_overs.len()
+                && file.hand_overs.iter().zip(&ours.hand_overs).all(same)
+        };
+        self.keep("", |path| write_unless(path, &ours, || read(path).is_ok_and(is_later)))
     }
 
     /// Fails if that would, for lack of a place. Call it before any step that cannot be undone.
@@ -215,6 +249,19 @@ fn replaced_in(chain: &Chain) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn validators_that_share_a_folder_can_all_write_at_once() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("epochs.json");
+        std::thread::scope(|threads| {
+            for _ in 0..4 {
+                threads.spawn(|| (0..25).for_each(|_| write(&path, &Epochs::default()).unwrap()));
+            }
+        });
+        assert!(read(&path).unwrap().hand_overs.is_empty());
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
+    }
 
     #[test]
     fn a_fault_of_the_disk_is_not_blamed_on_the_epochs_file() {

@@ -35,7 +35,7 @@ Three things still pass for an image. One is [hard links made at one unlucky mom
 On Btrfs, a copy whose [time of birth is absurd](lost-time-of-birth.md) looks just like what a power cut can leave on every validator at once.
 The second has a test in `crates/store/tests/store/folder.rs`, which is expected to fail. Witnesses guard them as they do any image.
 
-Old images of whole disks fork the chain if everyone who signed a later receipt is an image, a liar, or not awaited. No rule can mend that.
+Old images of whole disks fork the chain if everyone who signed a later receipt is an image, a liar, a lost disk, or not awaited. No rule can mend that.
 Take validators A, B, C and D, and two runs:
 
 1. D dies. A, B and C go on, lose power at time `t`, and start again. The chain must resume, since only `f` have failed.

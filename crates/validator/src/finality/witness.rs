@@ -185,9 +185,7 @@ impl Witnesses {
     ) -> Option<Witness> {
         let header = shown.signed_header();
         let held = self.held(header.height).cloned();
-        if self.is_of_another_epoch(header)
-            || held.as_ref().is_some_and(|ours| ours.header == *header)
-        {
+        if self.is_no_witness(header) || held.as_ref().is_some_and(|ours| ours.header == *header) {
             return None;
         }
         // A check costs `f + 1` signatures or a read of the disk, so each peer gets only a few.
@@ -196,7 +194,8 @@ impl Witnesses {
             return None;
         }
         checks.spend(1, cx.now);
-        if header.epoch() != self.config.chain.epoch() {
+        let chain = &self.config.chain;
+        if header.epoch() != chain.epoch() && chain.fate(header.into()) == Fate::Forked {
             return Witness::refuting(&shown, &self.config.chain);
         }
         // An old height must be read from the log, on another thread. A certificate with more
@@ -218,14 +217,15 @@ impl Witnesses {
         cx: &mut Context,
     ) -> Option<Arc<CertifiedHeader>> {
         let height = shown.header.height;
-        if self.is_of_another_epoch(&shown.header) {
+        if self.is_no_witness(&shown.header) {
             return None;
         }
         if let Some(ours) = ours.or_else(|| self.held(height).cloned()) {
             self.halt_unless_same(shown, ours, cx);
             return None;
         }
-        if height <= self.height() {
+        // The hand-over already binds this validator to the heights of an epoch that has ended.
+        if height <= self.height() || shown.header.epoch() != self.config.chain.epoch() {
             return None;
         }
         if self.ahead.is_empty() {
@@ -325,12 +325,20 @@ impl Witnesses {
         recent.map(|at| &self.recent[at]).ok().or_else(|| self.ahead.get(&height))
     }
 
-    /// Whether a header is of another epoch, and so is no witness. Otherwise given-up receipts
-    /// would halt the chain for ever, and so could retired keys. But a header that may refute its
-    /// epoch's hand-over is checked.
-    fn is_of_another_epoch(&self, header: &Header) -> bool {
-        let chain = &self.config.chain;
-        header.epoch() != chain.epoch() && chain.fate(header.into()) != Fate::Forked
+    /// Whether a header is of another epoch, in which its certificate proves no fork. Otherwise
+    /// given-up receipts would halt the chain for ever, and so could retired keys.
+    fn is_no_witness(&self, header: &Header) -> bool {
+        let (chain, epoch) = (&self.config.chain, header.epoch());
+        if epoch >= chain.epoch() {
+            return epoch > chain.epoch();
+        }
+        match chain.fate(header.into()) {
+            Fate::Forked => false,
+            Fate::Stands => {
+                chain.has_retired_keys(epoch) || chain.fate_of_lost(epoch) == Fate::GivenUp
+            }
+            Fate::DroppedEmpty | Fate::GivenUp | Fate::Unknown => true,
+        }
     }
 
     fn halt_unless_same(

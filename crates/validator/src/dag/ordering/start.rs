@@ -14,7 +14,8 @@
 //! one of each quorum that went on without this disk, or one that has had these waits itself.
 //!
 //! A receipt rests on the synced vertices of a quorum. A cold start contradicts it only if each of
-//! them is an image, lies, or is not heard. [`Wait::Present`] keeps the unheard few.
+//! them is an image, lies, has lost its disk, or is not heard. [`Wait::Present`] keeps the unheard
+//! few.
 //!
 //! Invariant: the proposer can sign only while the validator is cleared.
 
