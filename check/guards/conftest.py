@@ -25,7 +25,12 @@ def chain(empty: Harbour) -> Harbour:
 
 
 @pytest.fixture
-def disaster(tmp_path: Path) -> Iterator[Disaster]:
+def founded(tmp_path: Path) -> Iterator[Disaster]:
     with closing(Disaster(tmp_path, Path(os.environ["PROGRAMS"], "tidewater"))) as chain:
-        chain.start()
         yield chain
+
+
+@pytest.fixture
+def disaster(founded: Disaster) -> Disaster:
+    founded.start()
+    return founded

@@ -236,7 +236,7 @@ def test_everyone_dies_in_the_middle_of_a_change(private: Private, lost: list[in
         shutil.rmtree(chain.home / f"v{v}/data")
 
     if len(lost) > 1:
-        chain.migrate("--give-up", *COUNCIL, "--receipt", f"receipts/1-{1 << 20}.json")
+        chain.migrate("--give-up", *COUNCIL, "--absent", 4, "--receipt", f"receipts/1-{1 << 20}.json")
         chain.run("migrate", "apply", "v3/epochs.json", "--config", "v4/config.toml")
         chain.start([1, 2, 3, 4])
         chain.reopen(100)

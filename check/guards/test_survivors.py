@@ -7,7 +7,7 @@ import shutil
 from consortium import EVERYONE, until
 from disasters import Disaster, code, config, configs
 from harbour import LEDGER, Harbour
-from test_epochs import AUDITOR, COUNCIL, await_epoch
+from test_epochs import AUDITOR, COUNCIL, OPENING, await_epoch
 
 RESTART = ["--give-up", *COUNCIL]
 EXPORT = ["history", "export", "history", "--until", "now"]
@@ -144,3 +144,23 @@ def test_an_export_turns_to_one_venues_views_only_if_asked(empty: Harbour) -> No
     assert len(list(chain.home.glob("history/*/*.zst"))) == len(list(chain.home.glob("whole/*/*.zst")))
     chain.run(*EXPORT, *AUDITOR)
     chain.run("audit", "--history", "history")
+
+
+def test_whole_history_is_anchored_at_any_height_before_an_unseat(disaster: Disaster) -> None:
+    chain = disaster
+    height = chain.payment(1)["batches"][0]["height"]
+    chain.swap(old=0, new=4)
+    chain.run(*EXPORT, *AUDITOR)
+    chain.lose([])
+    files = ["--history", "history", *OPENING, "--to-height", height]
+    assert chain.run("audit", *files)["anchored"]
+    chain.run("export-accounts", "accounts.csv", *files)
+
+
+def test_an_export_saves_what_a_stalled_chain_has(disaster: Disaster) -> None:
+    chain = disaster
+    height = chain.payment(1)["batches"][0]["height"]
+    chain.leave_behind(3)
+    chain.kill([2])
+    assert chain.refusal(*EXPORT, *AUDITOR) == "not_current"
+    assert chain.run("audit", "--history", "history", *OPENING)["heights"] >= height

@@ -444,3 +444,15 @@ def test_separate_operators_upgrade_while_one_is_away(programs: Consortium, prot
     chain.start([3])
     assert_kept(chain, receipts)
     assert_goes_on(chain, receipts, 40)
+
+
+def test_openings_that_show_no_decisions_still_open_and_promise_nothing(programs: Consortium) -> None:
+    chain = programs
+    chain.program = release(11)
+    chain.run("keygen", "auditor", "auditor")
+    chain.found("--test", "--private", "auditor/auditor.toml")
+    chain.program = chain.today
+    confirm = ["genesis", "confirm", "genesis.toml", "--accounts"]
+    chain.run(*confirm, "openings/accounts.csv")
+    own = chain.run(*confirm, "openings/venue-0.csv", "--contribution", "w0/venue.toml", "--test")
+    assert own["you"]["may_lack_rights"]

@@ -53,6 +53,9 @@ pub struct Feed {
     pub first: Height,
     /// Without this, it goes on until SIGTERM or SIGINT.
     pub until: Option<When>,
+    /// Whether `now` is awaited on a stalled chain. If not, it gives the heights that there are, and
+    /// then fails as `not_current`.
+    pub outwaits_a_stall: bool,
     /// Exported history, which is read to its end before any validator is asked.
     pub history: Option<PathBuf>,
     /// Without this, each height is given at once, with its own time.
@@ -178,15 +181,41 @@ impl Feed {
         out: &SyncSender<Booked>,
         ends_at: impl FnOnce(Height),
     ) -> Result<(), Failure> {
-        let until = match self.until {
-            Some(When::Now) => {
-                let present = wait_for_present(client).await?;
-                ends_at(present);
-                Some(When::At(Moment::Height(present)))
-            }
-            until => until,
-        };
         let mut log = Views::new(client.clone(), self.venue, Cursor::bare(epoch, first).into());
+        let (mut until, mut next) = (self.until, first);
+        while matches!(until, Some(When::Now)) {
+            match client.latest_header().await {
+                Ok(present) => until = Some(When::At(Moment::Height(present.header.height))),
+                Err(stalled @ Error::NotCurrent { height, .. }) => {
+                    // What the validators still hold may be lost before the chain goes on.
+                    if height >= next {
+                        let held = Some(When::At(Moment::Height(height)));
+                        self.follow_to(held, (client, &mut log), epoch, out).await?;
+                        next = height + 1;
+                    }
+                    if !self.outwaits_a_stall {
+                        return Err(stalled.into());
+                    }
+                    tracing::warn!("{stalled}");
+                }
+                // Like the log itself, this outwaits a chain that is out of reach.
+                Err(error @ Error::Unanswered { .. }) => tracing::warn!("{error}"),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        if let (Some(When::Now), Some(When::At(Moment::Height(present)))) = (self.until, until) {
+            ends_at(present);
+        }
+        self.follow_to(until, (client, &mut log), epoch, out).await
+    }
+
+    async fn follow_to(
+        &mut self,
+        until: Option<When>,
+        (client, log): (&Client, &mut Views),
+        epoch: Epoch,
+        out: &SyncSender<Booked>,
+    ) -> Result<(), Failure> {
         loop {
             let record = match until {
                 None => {
@@ -221,18 +250,6 @@ async fn handed_over(chain: &Chain, epoch: Epoch) -> Failure {
         match check_epoch(chain, epoch) {
             Ok(()) => tokio::time::sleep(LOOK_EVERY).await,
             Err(failure) => return failure,
-        }
-    }
-}
-
-/// Like the log itself, this outwaits a chain that is stalled or out of reach.
-async fn wait_for_present(client: &Client) -> Result<Height, Error> {
-    loop {
-        match client.latest_header().await {
-            Err(error @ (Error::NotCurrent { .. } | Error::Unanswered { .. })) => {
-                tracing::warn!("{error}");
-            }
-            latest => return Ok(latest?.header.height),
         }
     }
 }

@@ -20,7 +20,7 @@ use tidewater_validator::UnloggedGraph;
 use crate::ending::closing_decree;
 use crate::fork::Sides;
 use crate::pool::Pool;
-use crate::suspensions::Suspensions;
+use crate::suspensions::{Suspensions, proved};
 use crate::testimony::{Heard, Statement};
 use crate::{Proposal, Refusal, Report};
 
@@ -96,15 +96,13 @@ impl FirstHand {
         self.sides.add_reported(report, &self.chain);
         let place = self.reports.len();
         self.beyond.extend(report.stranded.last().map(|it| (place, *it)));
-        if let Some((certified, proof)) = &report.council
-            && let Ok(state) =
-                certified.verify_unanchored(&self.chain).and(proof.verify(certified.header.state))
-        {
-            self.councils.push((certified.header, state.clone()));
-            let is_last = report.heights.last() == Some(&certified.header);
-            if is_last && closing_decree(state, &self.chain).is_some() {
+        for (header, state) in report.councils().filter_map(|it| proved(&it, &self.chain)) {
+            if report.heights.last() == Some(&header)
+                && closing_decree(&state, &self.chain).is_some()
+            {
                 self.endings.push(place);
             }
+            self.councils.push((header, state));
         }
         let highest =
             report.passes_to.iter().filter(|it| it.verify_unanchored(&self.chain).is_ok());
@@ -207,11 +205,6 @@ impl FirstHand {
             &self.councils,
             is_left_out,
         );
-        let is_repeated = |venue| {
-            plan.suspends.contains(venue)
-                || plan.suspends_accounts.contains(venue) && !undone.keys.contains(venue)
-        };
-        let lifted = undone.accounts.iter().find(|venue| !is_repeated(*venue));
-        lifted.map_or(Ok(()), |venue| Err(Refusal::LiftsSuspension(venue)))
+        undone.check(plan)
     }
 }

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidewater_types::api::CouncilRead;
 use tidewater_types::state::{CouncilProof, CouncilState};
 use tidewater_types::{
     CertifiedHeader, Chain, Digest, Header, Height, Order, Plan, ProofError, ValidatorId,
@@ -22,7 +23,7 @@ use crate::fork::Sides;
 use crate::orders::pending_in;
 use crate::pool::Pool;
 use crate::rebuilt::execute;
-use crate::suspensions::Suspensions;
+use crate::suspensions::{Suspensions, proved};
 use crate::testimony::{Heard, Testimony, share};
 use crate::{Heights, Landmarks, Orders, Proposal, Rebuilt, Refusal, Report, Room, Snapshot};
 
@@ -59,6 +60,8 @@ pub struct Planner {
     certified: Vec<Header>,
     /// The council's state at some of those.
     councils: Vec<(Header, Arc<CouncilState>)>,
+    /// The proof of the latest of them.
+    latest_council: Option<CouncilRead>,
 }
 
 /// What is kept of every report.
@@ -101,6 +104,7 @@ impl Planner {
             shared: BTreeSet::new(),
             certified: Vec::new(),
             councils: Vec::new(),
+            latest_council: None,
         }
     }
 
@@ -116,6 +120,7 @@ impl Planner {
         if self.gives_up {
             self.sides.add_reported(&report, &self.chain);
         }
+        let councils = Vec::from_iter(report.councils());
         let Report { validator, token, heights, landmarks, mut remains, unlogged, .. } = report;
         let bad = |problem: &str| Refusal::BadReport { validator, problem: problem.into() };
         let highest = report.council.iter().map(|(it, _)| &it.header).chain(heights.last());
@@ -163,11 +168,7 @@ impl Planner {
         self.pool.add_guesses(&unlogged);
         // A folder of an ended epoch may hold certificates that were given up long ago.
         report.certificates.iter().for_each(|certified| _ = self.note(certified));
-        if let Some((certified, proof)) = &report.council
-            && let Ok(state) = self.note(certified).and(proof.verify(certified.header.state))
-        {
-            self.councils.push((certified.header, state.clone()));
-        }
+        councils.into_iter().for_each(|read| self.add_council(read));
         share(&mut remains, &mut self.shared);
         self.heard.extend(heard);
         let is_spaced = landmarks.are_spaced_for(heights.last());
@@ -246,6 +247,16 @@ impl Planner {
         let missing = Vec::from_iter(awaited.iter().filter(is_missing));
         let may_be_silent = chain.committee().max_faulty() / 4;
         if missing.len() > may_be_silent { Err(Refusal::Awaited(missing)) } else { Ok(()) }
+    }
+
+    fn add_council(&mut self, read: CouncilRead) {
+        let Some((header, state)) = proved(&read, &self.chain) else { return };
+        self.certified.extend([header, *read.certified.signed_header()]);
+        let place = |it: &Header| (it.epoch(), it.height);
+        if self.councils.iter().all(|(other, _)| place(other) < place(&header)) {
+            self.latest_council = Some(read);
+        }
+        self.councils.push((header, state));
     }
 
     /// Keeps a report's state, unless a lower one leads to it. `None` if it is false.
@@ -344,6 +355,8 @@ impl Planner {
         let at_base = (&base, proof.as_ref().map(|it| &*it.state));
         let lost = self.councils.iter().filter(|(header, _)| is_left_out(header));
         let last_decree = lost.map(|(_, council)| council.serial).max();
+        let lost_council =
+            self.latest_council.clone().filter(|it| is_left_out(&it.certified.header));
         let undone =
             Suspensions::undone(&self.chain, at_base, &self.pool, &self.councils, is_left_out);
         for venue in undone.keys.iter() {
@@ -393,6 +406,7 @@ impl Planner {
             receipts,
             testimony: Testimony::of(&heard),
             council: proof,
+            lost_council,
             last_decree,
             drops_pending,
             rooms,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tidewater_types::api::CouncilRead;
 use tidewater_types::protocol::VERSION;
 use tidewater_types::state::{CouncilProof, CouncilState};
 use tidewater_types::{
@@ -13,6 +14,7 @@ use tidewater_validator::{UnloggedGraph, UnloggedHeight};
 
 use crate::council::{call_for, sift};
 use crate::orders::{key_stopped_by, pending_in};
+use crate::suspensions::proved;
 use crate::{Heights, Landmarks, Orders, Rebuilt, Refusal, Room, Snapshot, Testimony};
 
 /// A plan, the signatures on it so far, and the heights that lead to its base.
@@ -62,6 +64,9 @@ pub struct Proposal {
     /// If it gives heights up, what the council had decided at the base. A councillor has no ledger.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub council: Option<CouncilProof>,
+    /// The same at the latest height that it leaves out, and of which a report has that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost_council: Option<CouncilRead>,
     /// The serial of the last decree that the drafter knows to have passed in the lost heights.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_decree: Option<u64>,
@@ -90,6 +95,7 @@ impl Proposal {
             testimony: Testimony::default(),
             fork: Vec::new(),
             council: None,
+            lost_council: None,
             last_decree: None,
             drops_pending: None,
             rooms: Vec::new(),
@@ -235,6 +241,7 @@ impl Proposal {
         sift(councillors, &ending, digest);
         sift(&mut self.calls, &ending, call_for(plan));
         self.council.take_if(|proof| proof.verify(plan.base.state).is_err());
+        self.lost_council.take_if(|read| proved(read, &ending).is_none());
         self.rebuilt.iter_mut().for_each(|rebuilt| rebuilt.sift(&ending, plan));
         let claimed = std::mem::take(&mut self.landmarks);
         self.landmarks.merge(&claimed, chain);
@@ -254,6 +261,7 @@ impl Proposal {
         merge(&mut self.hand_over.councillors, &copy.hand_over.councillors);
         merge(&mut self.calls, &copy.calls);
         self.council = self.council.take().or(copy.council.take());
+        self.lost_council = self.lost_council.take().or(copy.lost_council.take());
         if self.check_orders(&self.check(chain)?, None).is_err() {
             self.orders = std::mem::take(&mut copy.orders);
         }

@@ -1,7 +1,7 @@
 //! Why a step of a hand-over was refused, and the way on.
 
 use tidewater_store::StoreError;
-use tidewater_types::{Digest, Flaw, Height, ProofError, ValidatorId, VenueId};
+use tidewater_types::{Digest, Epoch, Flaw, Height, ProofError, ValidatorId, VenueId};
 
 /// Why a step was refused. Unless the disk failed, nothing has changed.
 #[derive(Debug, thiserror::Error)]
@@ -124,24 +124,38 @@ pub enum Refusal {
     #[error(
         "you signed decree {serial}, which suspends venue {venue}, and this plan does not show that \
          suspension to be kept. Have it drafted again with a `suspend` order. If the decree never \
-         passed, or the venue has been resumed since, pass `--waive {serial}`"
+         passed, or the venue has been resumed since, add `--waive {name}`"
     )]
-    DropsSuspension { venue: VenueId, serial: u64 },
+    DropsSuspension { venue: VenueId, serial: u64, name: String },
     #[error(
-        "you signed decree {serial}, which replaces {} as an issuer or an administrator, and this \
-         plan may give that power back. Have it drafted again, from reports with no `--brief`, with a \
-         `suspend` order for that venue. Once the chain runs, pass the decree again and resume it. If the \
-         decree never passed, or has been replaced since, pass `--waive {serial}`",
+        "you signed decree {serial}, which decides {office}, and this plan may give a power back to \
+         {}. Have it drafted again, from reports with no `--brief`, with a `suspend` order for that \
+         venue. Once the chain runs, pass the decree again and resume it. If the decree never passed, \
+         or has been replaced since, add `--waive {name}`",
         .venue.map_or("some venue".into(), |venue| format!("venue {venue}"))
     )]
-    RestoresOffice { venue: Option<VenueId>, serial: u64 },
+    RestoresOffice { office: String, venue: Option<VenueId>, serial: u64, name: String },
     #[error(
-        "you signed decree {0}, which may have begun a new epoch in the heights that are lost. This \
-         plan would then be a rival of its hand-over, and bring the old keys back. Ask every operator \
-         for its epochs.json, and the venues for `tidewater epochs --json` or their newest receipts. \
-         If any has a later epoch, `apply` that first. If none has, pass `--waive {0}`"
+        "you signed decree {serial}, which ends the key of venue {venue}, and under this plan that \
+         key works. Have it drafted again with that order, or with a `suspend`. If the decree never \
+         passed, or has been replaced since, add `--waive {name}`"
     )]
-    MayHaveBegun(u64),
+    RestoresKey { venue: VenueId, serial: u64, name: String },
+    #[error(
+        "this plan loses heights from before epoch {epoch}, when another council sat, and nothing \
+         proves what that council had decided by then. Have it drafted again from the report of a \
+         validator that still has its `epochs.json.council`. If none has, ask the former councillors \
+         which venues they suspended or took a power from, and have a `suspend` order added for \
+         each. Only then add `--waive {name}`"
+    )]
+    FormerCouncil { epoch: Epoch, name: String },
+    #[error(
+        "you signed decree {serial}, which may have begun a new epoch in the heights that are lost. \
+         This plan would then be a rival of its hand-over, and bring the old keys back. Ask every \
+         operator for its epochs.json, and the venues for `tidewater epochs --json` or their newest \
+         receipts. If any has a later epoch, `apply` that first. If none has, add `--waive {name}`"
+    )]
+    MayHaveBegun { serial: u64, name: String },
     #[error(
         "a decree has ended the epoch in validator {0}'s folder, and any other plan would be a rival \
          of that decree's hand-over. Start the validators, and they finish it. If they cannot, \
@@ -164,8 +178,8 @@ pub enum Refusal {
     )]
     Unheard(Vec<ValidatorId>),
     #[error(
-        "a report shows that venue {0} was suspended, or was replaced as an issuer or an \
-         administrator, and this plan would undo that. Draft again \
+        "a report shows that venue {0} was suspended, or lost a power as an issuer, an \
+         administrator or a lister, and this plan would undo that. Draft again \
          from every report, or with a `suspend` order"
     )]
     LiftsSuspension(VenueId),
@@ -228,8 +242,10 @@ impl Refusal {
             Self::BadOrders(_) | Self::LiftsSuspension(_) | Self::DropsSuspension { .. } => {
                 "bad_orders"
             }
-            Self::RestoresOffice { .. } => "bad_orders",
-            Self::Ending(_) | Self::MayHaveBegun(_) => "epoch_ending",
+            Self::RestoresOffice { .. } | Self::RestoresKey { .. } | Self::FormerCouncil { .. } => {
+                "bad_orders"
+            }
+            Self::Ending(_) | Self::MayHaveBegun { .. } => "epoch_ending",
             Self::Behind { .. } => "too_far_behind",
             Self::SideUnknown { .. } | Self::ForkUnplaced { .. } => "side_unknown",
             Self::Sealed(_) | Self::Picked(_) => "already_signed",

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tidewater_types::api::CouncilRead;
 use tidewater_types::state::CouncilProof;
 use tidewater_types::{CertifiedHeader, Chain, Digest, Epoch, Height, Signature, ValidatorId};
 use tidewater_validator::UnloggedGraph;
@@ -58,6 +59,10 @@ pub struct Report {
     /// What the council had decided at the highest height that it can replay.
     #[serde(default)]
     pub council: Option<(Arc<CertifiedHeader>, CouncilProof)>,
+    /// The same after the last decree that its validator saw. That is kept outside the folder, and
+    /// so may be all that is left of it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub remembered: Option<CouncilRead>,
     /// What the upgrade to protocol 12 leaves to the venues whose ids it restricts.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rooms: Vec<Room>,
@@ -74,6 +79,12 @@ impl Report {
     /// quorum, and needs no signature: its heights and its state prove themselves.
     pub fn has_seat_in(&self, chain: &Chain) -> bool {
         !self.has_no_seat && chain.seat_of(self.validator).is_some()
+    }
+
+    /// The council's states that it claims to prove.
+    pub(crate) fn councils(&self) -> impl Iterator<Item = CouncilRead> {
+        let own = self.council.clone().map(|(certified, proof)| CouncilRead { certified, proof });
+        own.into_iter().chain(self.remembered.clone())
     }
 
     /// Whether it can serve to end the epoch of `chain`. One who has left knows of no later epoch.

@@ -166,6 +166,7 @@ impl StoppedValidator<'_> {
             state,
             certificates: highest.into_iter().chain(folder.witness()?.map(|it| it.shown)).collect(),
             council,
+            remembered: None,
             token: kept_token.map_or_else(|| folder.new_token(random), Ok)?,
             attempt: None,
             folder: None,

@@ -4,12 +4,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use tidewater_types::api::CouncilRead;
 use tidewater_types::state::{CouncilState, VenueSet};
 use tidewater_types::{
-    Batch, Chain, Epoch, Header, HeightRecord, Order, Outcome, Pledgees, Suspension, VenueId,
+    Batch, Chain, Epoch, Header, HeightRecord, Order, Outcome, Plan, Pledgees, Suspension, VenueId,
 };
 
-use crate::offices::Office;
+use crate::Refusal;
+use crate::offices::{Office, Tenure};
 use crate::pool::Pool;
 
 pub(crate) struct Suspensions {
@@ -33,21 +35,22 @@ impl Suspensions {
         // A damaged folder's council is of a lower height than its last decrees.
         let orders = lost_orders(chain, base, pool, &is_left_out);
         let mut blocked = Vec::from_iter(decreed(&orders).into_values());
-        for (office, holder) in at_base.into_iter().flat_map(Office::all_in) {
-            let mut given = orders.iter().filter_map(|(order, _)| Office::given_by(order));
-            let mut later = councils.iter().filter(|(header, _)| is_left_out(header));
-            let was_ousted =
-                given.rfind(|(it, _)| *it == office).is_some_and(|(_, to)| to != Some(holder))
-                    || later.any(|(_, council)| office.holder_in(council) != Some(holder));
-            let can_act = chain.venue_key(holder).is_some();
-            if was_ousted && can_act {
-                let before = at_base.and_then(|it| it.suspension_of(holder));
-                let mild = Suspension { venue: holder, pledgees: Pledgees::Keep };
-                blocked.push((before.unwrap_or(mild), chain.epoch()));
+        let given = Vec::from_iter(orders.iter().filter_map(|(order, _)| Tenure::given_by(order)));
+        let later = Vec::from_iter(councils.iter().filter(|(header, _)| is_left_out(header)));
+        if let Some(at_base) = at_base {
+            let ousted = |office: Office| {
+                let decreed = given.iter().rfind(|it| it.office == office);
+                (decreed.and_then(|it| it.exceeded_in(at_base)))
+                    .or_else(|| later.iter().find_map(|(_, it)| office.ousted(at_base, it)))
+            };
+            let can_act = |holder: &VenueId| chain.venue_key(*holder).is_some();
+            for venue in Office::all_in(at_base).filter_map(ousted).filter(can_act) {
+                let mild = Suspension { venue, pledgees: Pledgees::Keep };
+                blocked.push((at_base.suspension_of(venue).unwrap_or(mild), chain.epoch()));
             }
         }
         let mut accounts = Vec::new();
-        for (header, council) in councils.iter().filter(|(header, _)| is_left_out(header)) {
+        for (header, council) in later {
             let of = |venue| Suspension::of(venue, &council.honours_pledges);
             blocked.extend(council.suspended_keys.iter().map(|venue| (of(venue), header.epoch())));
             // Any other was suspended before the hand-over that gave it a new key.
@@ -66,10 +69,29 @@ impl Suspensions {
         Self { accounts: accounts.into_iter().collect(), keys, honours_pledges }
     }
 
+    /// Refuses a plan that does not repeat them all.
+    pub(crate) fn check(&self, plan: &Plan) -> Result<(), Refusal> {
+        let is_repeated = |venue| {
+            plan.suspends.contains(venue)
+                || plan.suspends_accounts.contains(venue) && !self.keys.contains(venue)
+        };
+        let lifted = self.accounts.iter().find(|venue| !is_repeated(*venue));
+        lifted.map_or(Ok(()), |venue| Err(Refusal::LiftsSuspension(venue)))
+    }
+
     /// The suspension that repeats that of `venue`.
     pub(crate) fn of(&self, venue: VenueId) -> Suspension {
         Suspension::of(venue, &self.honours_pledges)
     }
+}
+
+/// The header and the state that `read` proves, even if a restart would have to anchor it.
+///
+/// Retired keys can certify a header of an ended epoch. Its state must not pass for a later one's.
+pub(crate) fn proved(read: &CouncilRead, chain: &Chain) -> Option<(Header, Arc<CouncilState>)> {
+    let header = read.certified.header;
+    let state = read.certified.verify_unanchored(chain).and(read.verify_path()).ok()?;
+    (chain.in_epoch(header.epoch())?.epoch_id() == state.hand_over).then(|| (header, state.clone()))
 }
 
 /// The orders of the decrees that passed in those heights, in their order and with their epochs.

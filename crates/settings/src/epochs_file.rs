@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
-use tidewater_types::api::Epochs;
+use tidewater_types::api::{CouncilRead, Epochs};
 use tidewater_types::{
     Ancestry, Chain, Digest, Epoch, HandOver, MAX_VALIDATORS, ProofError, PublicKey, ValidatorId,
 };
@@ -187,6 +187,23 @@ impl NodeConfig {
             attempts.append(&mut serde_json::from_str(&read_text(&path)?).map_err(refuse)?);
         }
         Ok(attempts)
+    }
+
+    /// Durably keeps proof of what the council has decided, for a restart that loses those heights.
+    pub fn save_council(&self, council: &CouncilRead) -> Result<(), FileError> {
+        self.keep("council", |path| write(path, council))
+    }
+
+    /// The latest that was kept. It is not verified.
+    pub fn load_council(&self) -> Result<Option<CouncilRead>, FileError> {
+        let mut all: Vec<CouncilRead> = Vec::new();
+        for path in self.find("council")? {
+            let refuse = |why| EPOCHS.error(&path, format!("it is damaged ({why}); remove it"));
+            all.push(serde_json::from_str(&read_text(&path)?).map_err(refuse)?);
+        }
+        Ok(all
+            .into_iter()
+            .max_by_key(|it| (it.certified.header.epoch(), it.certified.header.height)))
     }
 
     /// Durably keeps the proofs against validators that have signed twins.

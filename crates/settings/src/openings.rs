@@ -3,12 +3,16 @@
 //! The genesis names each by its digest. An opening ends with a salt, which follows from everyone's
 //! accounts and their file's salt. So a validator can make every opening again, and a venue cannot
 //! test a guess at one.
+//!
+//! Before the salt comes what an earlier chain's council had decided, even if that is nothing. It is
+//! a comment, which an earlier release passes over. An opening that such a release made has none.
 
-use std::collections::BTreeMap;
-use std::io::{self, BufWriter, Write};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, BufWriter, Write};
 use std::path::Path;
 
-use tidewater_ledger::State;
+use tidewater_ledger::{Decision, State};
 use tidewater_types::state::{Meter, Profile, VenueState};
 use tidewater_types::{AccountId, Digest, Domain, Genesis, Seed, VenueId};
 
@@ -19,6 +23,7 @@ use super::accounts_file::{
 
 const SECRET: Domain = Domain::new("tidewater/openings");
 const SALT: Domain = Domain::new("tidewater/opening-salt");
+const DECIDED_MARK: &str = "# decided ";
 const MOST_THREADS: usize = 8;
 
 /// What one venue starts with.
@@ -55,6 +60,19 @@ impl Opening {
         let venue = VenueId(venue as u16);
         Ok(Some(Self { venue, accounts, ids: lines.venues.remove(&venue).unwrap_or_default() }))
     }
+
+    /// The decisions that the opening at `path` shows to be in force, unless it does not say.
+    pub fn load_decisions(path: &Path) -> Result<Option<Vec<Decision>>, FileError> {
+        let unreadable = |error| ACCOUNTS.error(path, error);
+        for line in BufReader::new(File::open(path).map_err(unreadable)?).lines() {
+            if let Some(json) = line.map_err(unreadable)?.strip_prefix(DECIDED_MARK) {
+                return serde_json::from_str(json)
+                    .map(Some)
+                    .map_err(|why| ACCOUNTS.error(path, why));
+            }
+        }
+        Ok(None)
+    }
 }
 
 /// Every venue's opening, as the state at height 0 gives it.
@@ -62,6 +80,8 @@ pub struct Openings<'a> {
     state: &'a State,
     kept: Vec<Vec<AccountId>>,
     secret: Digest,
+    /// `None` for the openings of an earlier release.
+    decisions: Option<Vec<Decision>>,
 }
 
 impl<'a> Openings<'a> {
@@ -77,7 +97,40 @@ impl<'a> Openings<'a> {
                 write_account(state, id, out).and_then(|()| out.write_all(b"\n"))
             })
         });
-        Self { state, kept, secret }
+        let mut decisions = state.council().map_or_else(Vec::new, |it| Decision::in_force(&[], it));
+        // The genesis has those.
+        decisions.retain(|it| !matches!(it, Decision::Asset(..)));
+        Self { state, kept, secret, decisions: Some(decisions) }
+    }
+
+    /// The same as an earlier release made them, and whether they then hide any decision.
+    pub fn without_decisions(self) -> (Self, bool) {
+        let hides = self.decisions.iter().flatten().any(|it| !Self::is_usual_hold(it));
+        (Self { decisions: None, ..self }, hides)
+    }
+
+    /// Every venue of a successor begins with such a one, and knows so.
+    fn is_usual_hold(decision: &Decision) -> bool {
+        matches!(decision, Decision::Held(hold) if hold.since.is_none())
+    }
+
+    /// All of them, but for the holds of venues that have no say over this one's accounts. A
+    /// successor holds every venue, and there may be thousands.
+    fn decisions_for(&self, venue: usize) -> Option<Vec<&Decision>> {
+        let all = self.decisions.as_ref()?;
+        let mut concerned = BTreeSet::from([VenueId(venue as u16)]);
+        if let Some(council) = self.state.council().filter(|it| !it.holds.is_empty()) {
+            for profile in self.kept[venue].iter().filter_map(|id| self.state.profiles().get(*id)) {
+                concerned.extend(profile.restriction.pledge().map(|it| it.venue));
+                concerned
+                    .extend(council.assets.get(profile.asset.index()).and_then(|it| it.issuer));
+            }
+        }
+        let concerns = |it: &&Decision| match it {
+            Decision::Held(hold) => concerned.contains(&hold.venue),
+            _ => true,
+        };
+        Some(all.iter().filter(concerns).collect())
     }
 
     /// Plain BLAKE3 of each venue's file, as `b3sum` prints it.
@@ -112,13 +165,16 @@ impl<'a> Openings<'a> {
             out.write_all(b",,\n")?;
         }
         write_nonces(venue, &self.state.venues()[venue], "", out)?;
+        if let Some(decisions) = self.decisions_for(venue) {
+            writeln!(out, "{DECIDED_MARK}{}", serde_json::to_string(&decisions)?)?;
+        }
         writeln!(out, "# salt {}", SALT.hash_value(&(self.secret, venue)))
     }
 }
 
 fn digest_of_file(path: &Path) -> Result<Digest, FileError> {
     let mut hasher = blake3::Hasher::new();
-    (std::fs::File::open(path).and_then(|file| hasher.update_reader(file).map(drop)))
+    (File::open(path).and_then(|file| hasher.update_reader(file).map(drop)))
         .map_err(|error| ACCOUNTS.error(path, error))?;
     Ok(Digest(hasher.finalize().into()))
 }

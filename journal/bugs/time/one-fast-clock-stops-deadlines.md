@@ -28,7 +28,7 @@ So no rule settles the good draft and refuses the late one. Only the good runs a
 `a_draft_that_is_first_sent_late_does_not_settle_after_a_minority_was_paused` demands the refusal, and a late payment cannot be undone, so the draft waits.
 It settles if the clock is corrected, or the fourth validator returns, before its deadline.
 
-A decree [now waits likewise](unheard-majority-revives-a-pledge.md), although its batch has no deadline of its own. So a clock that is fast by more than a decree has left keeps out a suspension too.
+A decree [now waits likewise](unheard-majority-revives-a-pledge.md), although its batch has no deadline of its own. So a clock that is fast by more than a decree has left keeps that out too. A suspension [has a century](a-fast-clock-keeps-out-a-suspension.md).
 
 ## The test
 In `crates/validator/tests/validator/clocks.rs`, `…stops_no_draft_that_is_good_by_every_clock` failed before. `one_fast_clock_beside_f_dead_stops_no_draft` and `a_clock_that_a_majority_has_seen_to_be_fast…` are expected to fail. So is `a_clock_that_is_a_year_fast_beside_f_dead_stops_no_decree`, in `backdating.rs`.

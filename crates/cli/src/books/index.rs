@@ -148,6 +148,7 @@ fn index_known_epochs(
     let booking =
         Some(Booking::after(keeper.last_certified().map(|last| last.header), keeper.booked()));
     let feed = Feed {
+        outwaits_a_stall: true,
         chain: chain.clone(),
         identity: identity.clone(),
         venue,
@@ -184,7 +185,7 @@ fn check_anchor(
     let leads_on = leads_on(chain, identity, &last);
     match (leads_on, history) {
         (Some(false), _) => Err(keeper.give_up(last.epoch()).into()),
-        (None, Some(folder)) if chain.anchor_needed(&last).is_none() => {
+        (None, Some(folder)) => {
             Reader::open(folder, chain.clone(), Some(last.height + 1))?.leads_on(last)
         }
         _ => Ok(leads_on.is_some()),

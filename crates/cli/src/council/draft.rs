@@ -17,6 +17,8 @@ use crate::files::unreadable;
 use crate::output::{Failure, Format};
 
 const WEEK_S: u64 = 7 * 24 * 60 * 60;
+/// A clock that has passed a decree's deadline can keep it out, and a suspension cannot wait.
+const CENTURY_S: u64 = 100 * 365 * 24 * 60 * 60;
 const EXAMPLES: &str = r#"{"suspend": {"venue": 7, "pledgees": "keep"}}, {"resume": 7}, {"asset": {"asset": 1, "kind": "security", "issuer": 0}} or {"list": {"name": "EUR", "decimals": 2, "venue": 0, "supply": 1000}}"#;
 
 #[derive(clap::Args)]
@@ -26,10 +28,10 @@ pub struct Options {
     /// Where to write the decree.
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
-    /// How long there is to sign the decree and hand it in [default: a week].
-    #[arg(long, value_name = "SECONDS", default_value_t = WEEK_S, hide_default_value = true)]
-    #[arg(value_parser = clap::value_parser!(u64).range(1..))]
-    valid_for: u64,
+    /// How long there is to sign the decree and hand it in [default: a week, or a century if it
+    /// only suspends].
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..))]
+    valid_for: Option<u64>,
     #[command(flatten)]
     genesis: Genesis,
     #[command(flatten)]
@@ -49,16 +51,18 @@ pub fn draft(options: &Options) -> Result<Review, Failure> {
     let (lines, orders): (Vec<_>, _) = read_orders(&options.orders, read)?.into_iter().unzip();
     let (chain, proof, _) = present(&options.genesis, &options.caller)?;
     let (state, Time { setbacks, ms }) = (&proof.proof.state, proof.certified.header.time());
-    let ms = ms.max(SystemTime::now().into()) + options.valid_for.saturating_mul(1000);
-    let decree = Decree {
+    let mut decree = Decree {
         chain: state.chain,
         serial: state.serial + 1,
         hand_over: state.hand_over,
-        deadline: Time { setbacks, ms },
+        deadline: Time { setbacks, ms: ms.max(SystemTime::now().into()) },
         orders,
         contributions,
         signatures: Vec::new(),
     };
+    let usual_s = if decree.only_suspends() { CENTURY_S } else { WEEK_S };
+    let life_ms = options.valid_for.unwrap_or(usual_s).saturating_mul(1000);
+    decree.deadline.ms = decree.deadline.ms + life_ms;
     let proposal = Proposal::new(chain, decree, proof).map_err(|Flaw { key, problem }| {
         let file = options.orders.display();
         let line = key.strip_prefix("orders.").and_then(|at| lines.get(at.parse::<usize>().ok()?));

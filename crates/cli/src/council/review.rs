@@ -106,7 +106,7 @@ impl fmt::Display for Review {
                     f,
                     "\nIt only suspends, so other decrees do not void it. Whoever has it can use it \
                      until it expires,\nunless the venue is suspended, resumed or given a new key \
-                     first, or a decree with no orders passes."
+                     first, a decree with no orders passes,\nor 16 epochs go by. So guard the signed file."
                 )?;
             }
             writeln!(f)?;

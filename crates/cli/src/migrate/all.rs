@@ -40,10 +40,10 @@ pub struct Options {
     /// A councillor's key file, if the chain has a council. Repeat it for each that must sign.
     #[arg(long, value_name = "FILE")]
     key: Vec<PathBuf>,
-    /// Vouch for those councillors that this decree, which they have signed, never took effect or
-    /// has been replaced since.
-    #[arg(long, value_name = "SERIAL", requires = "key")]
-    waive: Vec<u64>,
+    /// For those councillors, overrule the objection that a refusal has given this name. Repeat it
+    /// for each.
+    #[arg(long, value_name = "NAME", requires = "key")]
+    waive: Vec<String>,
     /// Go on although so few sign that liars among them could hide a payment.
     #[arg(long)]
     allow_absent: bool,
@@ -235,7 +235,7 @@ fn agree(options: &Options, homes: &[Home], unseated: &[Home]) -> Result<Proposa
     let seats = homes.iter().map(|it| (it, false)).chain(unseated.iter().map(|it| (it, true)));
     let reports = seats.map(|(home, has_no_seat)| {
         // One that has left may not know so.
-        let report = Report { has_no_seat, ..home.stopped.describe(asked, rand::random())? };
+        let report = Report { has_no_seat, ..home.describe(asked)? };
         if gives_up {
             first_hand.add(&report)?;
         }

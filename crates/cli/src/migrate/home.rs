@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tidewater_hand_over::StoppedValidator;
+use tidewater_hand_over::{Report, Reporting, StoppedValidator};
 use tidewater_node::store_options;
 use tidewater_settings::{KeyFile, OldConfig, load_chain, opening_state};
 use tidewater_store::{Folder, owner_of};
@@ -78,6 +78,12 @@ impl Home {
         let accounts = file.config.accounts_file.clone();
         let opening = move || opening_state(&chain, &accounts).map_err(|why| why.to_string());
         Self { file, stopped: StoppedValidator { disk, options, key, opening: Box::new(opening) } }
+    }
+
+    /// The folder's report, with what the validator has kept beside it.
+    pub fn describe(&self, asked: Reporting) -> Result<Report, Failure> {
+        let remembered = self.file.config.load_council()?;
+        Ok(Report { remembered, ..self.stopped.describe(asked, rand::random())? })
     }
 
     /// Adds the heights of an exported `history` that lead on from the folder's own.

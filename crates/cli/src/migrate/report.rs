@@ -76,7 +76,7 @@ pub fn run(options: &Options) -> Result<Summary, Failure> {
         REPORT.save(&options.out, || {
             options.history.iter().try_for_each(|it| home.take_history(it))?;
             let asked = Reporting { height, is_brief, keeps_token };
-            let report = home.stopped.describe(asked, rand::random())?;
+            let report = home.describe(asked)?;
             attempts.extend(options.attempt.clone().map(|name| (name, report.token)));
             if !attempts.is_empty() {
                 config.save_attempts(&attempts)?;

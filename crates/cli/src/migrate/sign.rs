@@ -33,10 +33,10 @@ pub struct Options {
     /// Sign although the plan undoes payments up to this height, which this validator holds.
     #[arg(long, value_name = "H", requires = "config")]
     discard_to: Option<u64>,
-    /// As a councillor, vouch that this decree, which you have signed, never took effect or has
-    /// been replaced since.
-    #[arg(long, value_name = "SERIAL", requires = "key")]
-    waive: Vec<u64>,
+    /// As a councillor, overrule the objection that a refusal has given this name. Repeat it for
+    /// each. It holds only for this plan.
+    #[arg(long, value_name = "NAME", requires = "key")]
+    waive: Vec<String>,
     #[command(flatten)]
     sent: Sent,
     /// Where to write the signed plan.
@@ -103,12 +103,12 @@ impl Options {
 pub fn approve(
     proposal: &mut Proposal,
     key: &Path,
-    waive: &[u64],
+    waive: &[String],
     chain: &Chain,
 ) -> Result<(u8, Approval), Failure> {
     let secret = KeyFile::load_for(key, chain)?;
     with_notes(key, chain, |notes| {
-        waive.iter().for_each(|serial| notes.waive(*serial));
+        waive.iter().for_each(|name| notes.waive(name.trim()));
         Ok(secret.signing(|it| proposal.approve(chain, it, notes))??)
     })
 }

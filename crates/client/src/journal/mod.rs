@@ -150,11 +150,20 @@ struct Places {
     given_up: Option<u64>,
 }
 
+/// An entry that has receipts.
+#[derive(Clone, Copy)]
+struct Receipts {
+    /// The `signed` entry that it refers to.
+    signed: Option<u64>,
+    /// Where the latest of them is.
+    latest: (Epoch, Height),
+}
+
 #[derive(Default)]
 struct Index {
     ids: BTreeMap<u64, Places>,
-    /// Every `answered` entry, by its id and offset, with the `signed` entry that it refers to.
-    answers: BTreeMap<(u64, u64), Option<u64>>,
+    /// By their ids and offsets.
+    answers: BTreeMap<(u64, u64), Receipts>,
     /// The `signed` entries that a later one has replaced. What they signed may still commit.
     replaced: BTreeSet<(u64, u64)>,
     /// Oldest first.
@@ -186,6 +195,7 @@ impl Index {
     }
 
     fn add(&mut self, id: u64, event: &Event, offset: u64) {
+        let latest = event.receipts().map(|(place, _)| place).max().unwrap_or_default();
         match event {
             Event::Signed(_) => {
                 let old = self.ids.insert(id, Places { signed: Some(offset), ..Places::default() });
@@ -193,15 +203,16 @@ impl Index {
             }
             &Event::CutOff(cut_off) => self.date(id, Dated::Signed, cut_off),
             &Event::CutOffOf(cycle, cut_off) => self.date(id, Dated::Named(cycle), cut_off),
-            Event::Received(_) => _ = self.answers.insert((id, offset), None),
+            Event::Received(_) => {
+                _ = self.answers.insert((id, offset), Receipts { signed: None, latest })
+            }
             Event::CutOffLost => _ = self.undated.insert(id),
             &Event::Closed(last) => self.closed.push(id..=last),
             Event::Erased(..) | Event::Refused(_) => {}
             Event::Answered(_) => {
                 let places = self.ids.entry(id).or_default();
-                self.answers.insert((id, offset), places.signed);
-                places.answered = Some(offset);
-                places.latest = event.receipts().map(|(place, _)| place).max().unwrap_or_default();
+                self.answers.insert((id, offset), Receipts { signed: places.signed, latest });
+                (places.answered, places.latest) = (Some(offset), latest);
             }
             Event::Forgotten => {
                 let signed = self.ids.remove(&id).and_then(|places| places.signed);
@@ -286,6 +297,13 @@ impl Journal {
         ended.chain(signed).chain(answered).max()
     }
 
+    /// The id of each entry that has receipts, in rising order, and where its latest one is.
+    pub fn receipts(&self) -> impl DoubleEndedIterator<Item = (u64, (Epoch, Height))> {
+        // An entry of no receipts has no place, and no height is 0.
+        let all = self.index.answers.iter().map(|(&(id, _), it)| (id, it.latest));
+        all.filter(|(_, (_, height))| *height > Height(0))
+    }
+
     /// Each finished id, with the epoch of its latest receipt.
     pub fn finished(&self) -> impl Iterator<Item = (u64, Epoch)> {
         let finished = self.index.ids.iter().filter(|(_, places)| places.answered.is_some());
@@ -296,7 +314,7 @@ impl Journal {
     pub fn read(&mut self, id: u64) -> Result<Recorded, JournalError> {
         let mut recorded = self.signed(id)?;
         let answers = self.index.answers.range((id, 0)..=(id, u64::MAX)).rev();
-        for (signed, answered) in Vec::from_iter(answers.map(|(key, &signed)| (signed, key.1))) {
+        for (signed, answered) in Vec::from_iter(answers.map(|(key, it)| (it.signed, key.1))) {
             recorded
                 .committed_batches
                 .extend(self.read_at(id, signed, Some(answered))?.committed_batches);

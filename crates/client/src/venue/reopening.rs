@@ -3,6 +3,8 @@
 //! A restart may have lost any batch, and the ledger cannot say which. So the venue names an id, N,
 //! that is above all that it has sent. Ids from N up are new. One below N may have been paid,
 //! refused or replaced in the lost heights, so only [its lost receipts](super::repeating) repeat it.
+//! A journal that has a receipt from before the restart, for an id from N up, proves N too low. For
+//! that journal, every id up to its highest such one is old as well.
 //!
 //! Invariant: no answer for an id below N invites the caller to send its lines under a new id.
 
@@ -11,7 +13,7 @@ use std::sync::Arc;
 
 use tidewater_types::api::{Answer, NonceRead};
 use tidewater_types::state::{Reopening, VenueState};
-use tidewater_types::{Chain, Header, Instruction, Nonce, Outcome, Transaction};
+use tidewater_types::{Chain, Epoch, Header, Instruction, Nonce, Outcome, Transaction};
 
 use super::Venue;
 use crate::id::check_id;
@@ -141,9 +143,19 @@ impl Venue {
             Some(Reopening::At(from)) => from,
             None => 0,
         };
+        let from = from.max(self.first_id_after(restart, &read.proof.leaf).await);
         *self.0.new_ids_from.lock().expect("no panic under the lock") =
             Some((chain.history(), from));
         Ok((id < from).then_some(read.proof.leaf))
+    }
+
+    /// The id above all for which the journal has a receipt from before `restart`. Those that the
+    /// ceiling has put out of reach do not count, as at a reopening.
+    async fn first_id_after(&self, restart: Epoch, leaf: &VenueState) -> u64 {
+        let journal = self.0.journal.lock().await;
+        let highest =
+            journal.receipts().rfind(|&(id, (epoch, _))| epoch < restart && leaf.reaches(id));
+        highest.map_or(0, |(id, _)| id + 1)
     }
 
     /// Whether `id` is an old one that was still unfinished at a restart, given the headers of what

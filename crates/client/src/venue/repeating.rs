@@ -92,7 +92,11 @@ impl Venue {
             Err(Error::OnHold(self.id()))
         } else if !payable().all(was_paid) {
             Err(Error::BeforeRestart(id))
-        } else if payable().any(moves_money) && !self.is_repeat_allowed(id, recorded, &chain) {
+        } else if !payable().any(moves_money) {
+            Ok(())
+        } else if Box::pin(self.follows_a_fork(&chain, &leaf.used)).await? {
+            Err(Error::BeforeRestart(id))
+        } else if !self.is_repeat_allowed(id, recorded, &chain) {
             Err(Error::RepeatNotAllowed(id))
         } else {
             Ok(())

@@ -24,7 +24,7 @@ pub use amendment::amend;
 pub use movement::for_each_movement;
 pub(crate) use net::joined_nets;
 pub use net::net;
-pub use standing::Standing;
+pub use standing::{Powers, Standing};
 pub(crate) use supply::change_supply;
 pub use transfer::{Directory, View, decide};
 

@@ -5,7 +5,11 @@
 //! account's profile and a batch's signers.
 
 use tidewater_types::state::{CouncilState, Pledge, Profile, Restriction, Stops, VenueSet};
-use tidewater_types::{AccountId, Administration, Failure, Rules, Signers, Timestamp, VenueId};
+use tidewater_types::{
+    AccountId, Administration, Failure, Genesis, Rules, Signers, Timestamp, VenueId,
+};
+
+use crate::Decision;
 
 /// What the rules need of a height's time and of the council's state.
 #[derive(Clone, Default)]
@@ -57,7 +61,49 @@ impl Bar {
     }
 }
 
+/// Who has a say over an account, apart from its mandates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Powers {
+    /// Its keeper's administrator, or else its keeper.
+    pub acting_keeper: VenueId,
+    /// Its pledge, unless that has run out. One that is void now counts again after a `resume`.
+    pub pledge: Option<Pledge>,
+    /// Whether its keeper or its asset's issuer is on hold.
+    pub is_held: bool,
+    /// Whether its keeper is suspended.
+    pub is_suspended: bool,
+    /// Whether its asset is halted.
+    pub is_halted: bool,
+    /// The venue that can freeze it, and halt its asset.
+    pub issuer: Option<VenueId>,
+}
+
 impl Standing {
+    /// That of a chain which begins with these `decisions` in force, at the time `now`.
+    pub fn founded(
+        genesis: &Genesis,
+        decisions: &[Decision],
+        now: Timestamp,
+    ) -> Result<Self, &'static str> {
+        let mut council = CouncilState::first(genesis, &vec![0; genesis.assets.len()]);
+        decisions.iter().try_for_each(|it| it.clone().carry_into(&mut council))?;
+        let mut standing = Self { now, ..Self::default() };
+        standing.follow(&council);
+        Ok(standing)
+    }
+
+    /// For one who reviews an account, by the same rules that judge its debits.
+    pub fn powers_over(&self, profile: &Profile) -> Powers {
+        Powers {
+            acting_keeper: self.acting_keeper(profile),
+            pledge: profile.restriction.pledge().filter(|it| !self.has_lapsed(profile, *it)),
+            is_held: self.is_held(profile),
+            is_suspended: self.suspended.contains(profile.venue),
+            is_halted: self.stops.halted_since(profile.asset).is_some(),
+            issuer: self.stops.issuer(profile.asset),
+        }
+    }
+
     pub(crate) fn follow(&mut self, council: &CouncilState) {
         self.rules = council.charter.rules();
         self.is_discreet = council.charter.is_private() && self.rules.keeps_reasons_private();

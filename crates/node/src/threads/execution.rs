@@ -8,6 +8,7 @@ use tidewater_api::LedgerNews;
 use tidewater_store::CheckpointWriter;
 use tidewater_validator::{CheckpointWrite, Execution, Job, Output};
 
+use super::decisions::Watcher;
 use super::timeline::Timeline;
 use super::{Inbox, Input};
 use crate::NodeError;
@@ -34,7 +35,7 @@ pub(crate) fn run(
     tasks: &Receiver<Task>,
     checkpoints: &SyncSender<CheckpointWrite>,
     ordering: &Inbox,
-    news: &LedgerNews,
+    (news, mut decisions): (&LedgerNews, Watcher),
     metrics: &Metrics,
 ) -> Result<(), NodeError> {
     news.update(&execution);
@@ -48,7 +49,9 @@ pub(crate) fn run(
                 }
                 let started = Instant::now();
                 timeline.began();
-                for output in execution.run(job) {
+                let outputs = execution.run(job);
+                decisions.look_at(&mut execution);
+                for output in outputs {
                     match output {
                         Output::Report(report) => {
                             timeline.reported(&report);

@@ -4,11 +4,12 @@
 //!  peers ◀─▶ ordering ─▶ log       ─▶ maintenance
 //!  API   ◀─▶          ─▶ execution ─▶ checkpoints
 //!                     ─▶ history
-//!                     ─▶ evidence
+//!                     ─▶ evidence, decisions
 //! ```
 //! Everything comes back to the ordering thread through its [`Inbox`].
 
 mod coalescing;
+pub(crate) mod decisions;
 pub(crate) mod evidence;
 pub(crate) mod execution;
 pub(crate) mod history;

@@ -17,6 +17,7 @@ use tidewater_types::{Batch, Chain, ValidatorId, Verified, Wire};
 use tidewater_validator::{Effect, Lane, Message, Status, Urgency};
 
 use super::coalescing::Coalescing;
+use super::decisions::Half;
 use super::history::{Asked, Errand};
 use super::inbox::Inputs;
 use super::log::LogQueue;
@@ -39,6 +40,7 @@ pub(crate) struct Outlets {
     pub execution: Sender<Task>,
     pub history: SyncSender<Asked>,
     pub evidence: Sender<Vec<tidewater_validator::Evidence>>,
+    pub decisions: Sender<Half>,
     pub recent: Recent,
     pub metrics: Arc<Metrics>,
 }
@@ -307,6 +309,7 @@ impl Outlets {
             }
             Effect::Certified { record, dropped } => {
                 self.metrics.certified(&record);
+                _ = self.decisions.send(Half::Certified(record.certified.clone()));
                 self.recent.push(Certified::new(record, dropped));
             }
             Effect::Halt(halt) => return Err(halt.into()),

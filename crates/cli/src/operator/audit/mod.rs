@@ -237,7 +237,7 @@ fn audit_files(
         progress.inc(1);
     }
     let header = auditor.last().expect("at least one height was asked for");
-    Ok(chain.anchor_needed(header).is_none() && reader.leads_on(*header)?)
+    reader.leads_on(*header)
 }
 
 async fn audit_validator<'a>(

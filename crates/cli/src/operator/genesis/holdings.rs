@@ -1,16 +1,19 @@
 //! What one venue holds at genesis, and every right that touches its accounts.
 //!
-//! It is read from the opening state, as validators build it, so it cannot differ from what they
-//! will enforce. Long lists of account numbers are cut short, but no right is ever left out.
+//! It is read from the opening state, as validators build it, and judged by the ledger's own
+//! [`Standing`], so it cannot differ from what they will enforce.
+//!
+//! Long lists of account numbers are cut short, but no right is ever left out.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::Serialize;
 use tidewater_ledger::State;
+use tidewater_ledger::rules::{Powers, Standing};
 use tidewater_settings::Opening;
 use tidewater_types::state::{Profile, VenueState};
-use tidewater_types::{AccountId, Asset, AssetId, Restriction, Timestamp, VenueId, amount};
+use tidewater_types::{AccountId, Asset, AssetId, Restriction, VenueId, amount};
 
 /// The most runs of a venue's own accounts that are shown one by one.
 const MOST_RUNS: usize = 20;
@@ -27,6 +30,9 @@ pub struct Holdings {
     rights_of_others: Vec<Finding>,
     /// Its own mandates, funders and restrictions.
     arrangements: Vec<Finding>,
+    /// Whether its opening is an earlier release's, which shows no administrator, halt or hold.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    may_lack_rights: bool,
     /// In JSON this is in its entry among the members.
     #[serde(skip)]
     ids: VenueState,
@@ -41,14 +47,18 @@ struct Run {
     balance: u64,
 }
 
-/// How some accounts are tied to a venue. Those up to `IdleFunder` are others' rights.
+/// How some accounts are tied to a venue. Those up to `Issuer` are others' rights.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 enum Tie {
+    /// The venue controls them in their keeper's place.
+    Administrator,
     /// The venue may take all that they hold.
     UnlimitedMandate,
     /// The venue alone may take all that they hold, until a time.
     Pledge,
+    /// They are pledged to the venue, and nobody can debit them until one side gives way.
+    DisputedPledge,
     /// The venue may take up to the room of its meters.
     CappedMandate,
     /// They fund an account that the venue may debit, so it reaches them by overdrawing that.
@@ -57,6 +67,14 @@ enum Tie {
     IdleMeter,
     /// An account of the venue's names them as its funder, but it has no mandate on them.
     IdleFunder,
+    /// The venue issues their asset, and has frozen them.
+    Frozen,
+    /// The venue issues their asset, which is halted.
+    Halted,
+    /// The venue issues their asset, and so can freeze them or halt it.
+    Issuer,
+    /// Their keeper is suspended.
+    Suspended,
     /// They draw on an account that the venue keeps.
     FundedBy,
     /// They name an account of the venue's as their funder, but lack the mandate to draw on it.
@@ -96,7 +114,7 @@ struct Survey<'a> {
     /// Any account's profile and balance, unless a private chain hides it.
     find: &'a dyn Fn(AccountId) -> Option<Row<'a>>,
     me: VenueId,
-    now: Timestamp,
+    standing: &'a Standing,
     found: BTreeMap<(Tie, VenueId, AssetId), Finding>,
     /// Ties to the reader's accounts as funders. Many accounts may name one funder, in any order.
     funders: BTreeSet<(AccountId, Tie, VenueId)>,
@@ -145,12 +163,31 @@ impl<'a> Survey<'a> {
             let kind = if funder.may_be_debited_by(me) { Tie::FundedBy } else { Tie::NotFundedBy };
             self.note(kind, funder.venue, id, None);
         }
+        let Powers { acting_keeper, pledge, is_held, is_suspended, is_halted, issuer } =
+            self.standing.powers_over(profile);
+        for (kind, venue, applies) in [
+            (Tie::Administrator, acting_keeper, acting_keeper != me),
+            (Tie::Frozen, issuer.unwrap_or(me), profile.frozen),
+            (Tie::Halted, issuer.unwrap_or(me), is_halted),
+            (Tie::Issuer, issuer.unwrap_or(me), issuer.is_some_and(|it| it != me)),
+            (Tie::Suspended, me, is_suspended),
+        ] {
+            if applies {
+                self.note(kind, venue, id, None);
+            }
+        }
         match profile.restriction {
             Restriction::None => {}
-            Restriction::Pledged(pledge) if pledge.has_lapsed_at(self.now) => {
-                self.note(Tie::LapsedPledge, pledge.venue, id, None);
+            Restriction::Pledged(recorded) => {
+                // The first height of a hold disputes a pledge whose time has passed.
+                let kind = match pledge {
+                    _ if recorded.disputed => Tie::DisputedPledge,
+                    Some(_) => Tie::Pledge,
+                    None if is_held => Tie::DisputedPledge,
+                    None => Tie::LapsedPledge,
+                };
+                self.note(kind, recorded.venue, id, None);
             }
-            Restriction::Pledged(pledge) => self.note(Tie::Pledge, pledge.venue, id, None),
             Restriction::Debits => self.note(Tie::NoDebits, me, id, None),
             Restriction::All => self.note(Tie::NoMovements, me, id, None),
         }
@@ -171,7 +208,8 @@ impl<'a> Survey<'a> {
         let is_own = |&funder: &AccountId| self.profile(funder).is_some_and(|it| it.venue == me);
         let Some(funder) = funded.funder.filter(is_own) else { return };
         if self.row(funder).0.may_be_debited_by(funded.venue) {
-            let debtors = funded.mandates.iter().chain([funded.venue]).filter(|&one| one != me);
+            let keepers = [funded.venue, self.standing.powers_over(funded).acting_keeper];
+            let debtors = funded.mandates.iter().chain(keepers).filter(|&one| one != me);
             self.funders.extend(debtors.map(|venue| (funder, Tie::Draw, venue)));
         } else {
             self.funders.insert((funder, Tie::IdleFunder, funded.venue));
@@ -180,32 +218,33 @@ impl<'a> Survey<'a> {
 }
 
 impl Holdings {
-    pub fn of(me: VenueId, state: &State) -> Self {
+    pub fn of(me: VenueId, state: &State, standing: &Standing) -> Self {
         let find = |id| Some((state.profiles().get(id)?, state.balance(id)));
         let all = (0..state.account_count()).map(AccountId);
-        Self::survey(me, all, &find, state.venues()[me.index()].clone())
+        Self::survey(me, all, &find, standing, state.venues()[me.index()].clone())
     }
 
     /// The same from one venue's own accounts. It shows every mandate on them, and no other venue
-    /// can draw on one without a mandate.
-    pub fn in_opening(Opening { venue, accounts, ids }: &Opening) -> Self {
+    /// can draw on one without a mandate. `is_told` if the opening gave the `standing`.
+    pub fn in_opening(
+        Opening { venue, accounts, ids }: &Opening,
+        standing: &Standing,
+        is_told: bool,
+    ) -> Self {
         let find = |id| accounts.get(&id).map(|(profile, balance)| (profile, *balance));
-        Self::survey(*venue, accounts.keys().copied(), &find, ids.clone())
+        let found = Self::survey(*venue, accounts.keys().copied(), &find, standing, ids.clone());
+        Self { may_lack_rights: !is_told, ..found }
     }
 
     fn survey<'a>(
         me: VenueId,
         all: impl Iterator<Item = AccountId>,
         find: &'a dyn Fn(AccountId) -> Option<Row<'a>>,
+        standing: &'a Standing,
         ids: VenueState,
     ) -> Self {
-        let mut survey = Survey {
-            now: std::time::SystemTime::now().into(),
-            find,
-            me,
-            found: BTreeMap::new(),
-            funders: BTreeSet::new(),
-        };
+        let mut survey =
+            Survey { standing, find, me, found: BTreeMap::new(), funders: BTreeSet::new() };
         let (mut accounts, mut more_accounts, mut previous) = (Vec::<Run>::new(), 0, None);
         for id in all {
             let (profile, balance) = survey.row(id);
@@ -232,9 +271,17 @@ impl Holdings {
         for (funder, kind, venue) in std::mem::take(&mut survey.funders) {
             survey.note(kind, venue, funder, None);
         }
-        let (rights_of_others, arrangements) =
-            survey.found.into_values().partition(|one| one.kind <= Tie::IdleFunder);
-        Self { accounts, more_accounts, rights_of_others, arrangements, ids }
+        let is_own_stop = |one: &Finding| one.kind >= Tie::Frozen && one.venue == me;
+        let is_others = |one: &Finding| one.kind <= Tie::Issuer && !is_own_stop(one);
+        let (rights_of_others, arrangements) = survey.found.into_values().partition(is_others);
+        Self {
+            accounts,
+            more_accounts,
+            rights_of_others,
+            arrangements,
+            may_lack_rights: false,
+            ids,
+        }
     }
 
     pub fn write(&self, f: &mut fmt::Formatter<'_>, assets: &[Asset]) -> fmt::Result {
@@ -251,7 +298,14 @@ impl Holdings {
             let more = self.more_accounts;
             writeln!(f, "  and {more} more. Compare them all with your books: pass --list FILE")?;
         }
-        if self.rights_of_others.is_empty() {
+        if self.may_lack_rights {
+            writeln!(
+                f,
+                "Your opening is an earlier release's, and DOES NOT SHOW whether another venue \
+                 administers your accounts,\nor a halt or a hold keeps a pledge in force. If this \
+                 chain has yet to start, DO NOT ACCEPT IT: have it assembled again."
+            )?;
+        } else if self.rights_of_others.is_empty() {
             writeln!(f, "No other venue has any right over your accounts.")?;
         }
         for (heading, findings) in [
@@ -295,6 +349,16 @@ impl Finding {
         let (room, them) = (asset.display(self.room), self.describe_accounts(asset));
         match self.kind {
             Tie::UnlimitedMandate => format!("venue {venue} can TAKE EVERYTHING from {them}"),
+            Tie::Administrator => {
+                format!("venue {venue} ADMINISTERS {them}, and can TAKE EVERYTHING from them")
+            }
+            Tie::DisputedPledge => format!(
+                "the pledge of {them} to venue {venue} is DISPUTED, so you cannot debit them"
+            ),
+            Tie::Frozen => format!("a FREEZE stops {them}, and keeps any pledge of them in force"),
+            Tie::Halted => format!("a HALT of their asset stops {them}"),
+            Tie::Issuer => format!("venue {venue} issues their asset, so it can FREEZE {them}"),
+            Tie::Suspended => format!("you are SUSPENDED, and cannot debit {them}"),
             Tie::CappedMandate => format!("venue {venue} can take up to {room} from {them}"),
             Tie::Draw => format!(
                 "venue {venue} can DRAW on {them}, the funder of an account that it may debit"
@@ -321,9 +385,7 @@ impl Finding {
             Tie::Pledge => {
                 format!("venue {venue} holds a PLEDGE of {them}, and alone may debit them")
             }
-            Tie::LapsedPledge => format!(
-                "the pledge of {them} to venue {venue} has LAPSED, or on a successor is DISPUTED"
-            ),
+            Tie::LapsedPledge => format!("the pledge of {them} to venue {venue} has LAPSED"),
             Tie::NoMovements => format!("debits and credits are refused on {them}"),
         }
     }

@@ -54,7 +54,7 @@ pub struct Summary {
     names: MemberNames,
     /// The suspensions and administrators that it starts with, from an earlier chain.
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    decided: Vec<Decision>,
+    pub decided: Vec<Decision>,
     pub you: Option<Member>,
 }
 

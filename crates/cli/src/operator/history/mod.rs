@@ -50,7 +50,8 @@ pub struct Export {
     #[arg(long, value_name = "HEIGHT", default_value_t = 1)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..))]
     from: u64,
-    /// Stops once it has passed this height, date or time, or `now`.
+    /// Stops once it has passed this height, date or time, or `now`. On a stalled chain, `now` saves
+    /// every height that there is, and fails as `not_current`.
     #[arg(long, value_name = "MOMENT")]
     until: Option<When>,
     /// Lets one venue's views follow whole heights. The folder can then be neither audited nor
@@ -126,6 +127,7 @@ fn export_known_epochs(
         identity: identity.clone(),
         first,
         until: options.until,
+        outwaits_a_stall: false,
         history: None,
         booking: None,
     };

@@ -117,9 +117,8 @@ async fn books_exports_and_cursors_drop_empty_heights_above_the_base_and_go_on()
         }
         stage.fails("audit --validator 0 --to-height 23", "false_log").await;
         let early = stage.succeeds("audit --history log --to-height 3").await;
-        assert_eq!(early["anchored"], !gives_up);
-        let export = stage.run("export-accounts early.csv --history log --to-height 3").await;
-        assert_eq!(export["error"]["code"].as_str(), gives_up.then_some("unanchored"));
+        assert_eq!(early["anchored"], true, "the files lead to its epoch's end");
+        stage.succeeds("export-accounts early.csv --history log --to-height 3").await;
         assert_eq!(stage.succeeds("statement 0 --cursor cursor --until 23").await["movements"], 4);
     }
 }

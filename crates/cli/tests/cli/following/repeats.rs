@@ -471,3 +471,64 @@ async fn a_held_venue_signs_nothing_until_it_has_reopened_above_all_its_ids() {
     kept.idle(1);
     assert_eq!(reopen(7, &[revoke(0)]).await, Err("bad_id"));
 }
+
+#[tokio::test]
+async fn a_journal_that_proves_n_too_low_repeats_nothing_unasked() {
+    let (stage, lost) = Stage::start().await;
+    let (venue, lines) = (stage.venue().await, [pay(0, 1, 5)]);
+    let (kept, highest) = (lost.fork_at(2), REOPENED_AT + 20);
+    settle(&venue, highest, &lines).await;
+    give_up(&stage, &kept, &venue, 7).await;
+    assert_eq!(refusal(&venue, highest, &lines).await, "repeat_not_allowed");
+    assert_eq!(refusal(&venue, highest - 1, &lines).await, "before_restart");
+    assert_eq!(balance(&kept, 0), 1000);
+    for id in [highest, highest + 1] {
+        assert_eq!(settle(&venue, id, &lines).await, ["ok"]);
+    }
+}
+
+/// The lost side withdrew the id 1, or saw it fail, and paid its line as the id 2. The kept side
+/// paid the id 1, and the plan shows no fork.
+#[tokio::test]
+async fn no_repeat_is_allowed_beside_a_lost_receipt_that_the_chain_contradicts() {
+    for (is_withdrawn, is_below_the_base) in [(true, false), (false, false), (false, true)] {
+        let (stage, lost) = Stage::start().await;
+        let (venue, line) = (stage.venue().await, pay(0, 1, 1500));
+        let (kept, funded) = (lost.fork_at(2), [pay(1, 0, 900), line.clone()]);
+        let id = if is_below_the_base { 3 } else { 1 };
+        kept.commit(id, &funded.clone().map(transaction)).idle(2);
+        if !is_below_the_base {
+            lost.idle(5);
+        }
+        match is_withdrawn {
+            true => assert!(in_time(venue.withdraw(1)).await.unwrap().is_empty()),
+            false => assert_eq!(settle(&venue, 1, &[line]).await, ["insufficient_funds"]),
+        }
+        lost.idle(5);
+        assert_eq!(settle(&venue, 2, &funded).await, ["ok"; 2]);
+
+        give_up(&stage, &kept, &venue, 7).await;
+        venue.allow_repeat(2).await.unwrap();
+        assert_eq!(refusal(&venue, 2, &funded).await, "before_restart");
+        assert_eq!(balance(&kept, 0), 400);
+    }
+}
+
+/// In the other of the two histories no journal was lost, and these ids are new.
+#[tokio::test]
+#[should_panic(expected = "known limit a-low-n-with-a-lost-journal")]
+async fn a_lost_id_above_n_is_not_taken_for_new_although_its_journal_is_lost_too() {
+    let (stage, lost) = Stage::start().await;
+    let (venue, kept) = (stage.venue().await, lost.fork_at(2));
+    let (first, again) = ([pay(0, 1, 1001)], [pay(1, 0, 1000), pay(0, 1, 1001)]);
+    assert_eq!(settle(&venue, REOPENED_AT + 1, &first).await, ["insufficient_funds"]);
+    assert_eq!(settle(&venue, REOPENED_AT + 2, &again).await, ["ok"; 2]);
+
+    let successor = with_another_journal(&stage).await;
+    give_up(&stage, &kept, &successor, 7).await;
+    _ = in_time(successor.settle(REOPENED_AT + 2, cycle(&again))).await;
+    kept.commit(3, &[transaction(pay(1, 0, 1001))]);
+    let before = balance(&kept, 0);
+    _ = in_time(successor.settle(REOPENED_AT + 1, cycle(&first))).await;
+    assert_eq!(balance(&kept, 0), before, "known limit a-low-n-with-a-lost-journal");
+}

@@ -1,0 +1,184 @@
+"""What the council has taken away stays away, and `genesis confirm` shows every power."""
+
+import csv
+import json
+import re
+import time
+from typing import Any
+
+import pytest
+
+from consortium import EVERYONE, until
+from disasters import Disaster, code
+from harbour import ASSETS, Harbour
+from test_epochs import AUDITOR, COUNCIL, OPENING, await_epoch
+
+SUSPEND = {"suspend": {"venue": 1, "pledgees": "block"}}
+LISTER = {"venue": 1, "prefix": "ELM-", "count": 100}
+
+
+def sign_decree(chain: Disaster, name: str, *orders: Any) -> Any:
+    review = chain.run("council", "draft", chain.write_lines("orders", list(orders)), "--out", name, *AUDITOR)
+    chain.run("council", "sign", name, *COUNCIL, "--agree", review["digest"], "--out", name)
+    return review
+
+
+def forget(chain: Disaster) -> None:
+    """Only the councillor's notes are left of the decrees."""
+    for file in chain.home.glob("v*/epochs.json.council"):
+        file.unlink()
+
+
+def waiver(answer: Any) -> list[str]:
+    return ["--waive", *re.findall(r"--waive ([^`]+)`", answer["error"]["message"])]
+
+
+def suspended(chain: Disaster) -> Any:
+    return json.loads((chain.home / "plan").read_text())["hand_over"]["plan"].get("suspends", [])
+
+
+def test_a_waiver_silences_one_objection_to_one_plan(disaster: Disaster) -> None:
+    """Three decrees of one serial are signed, and nobody can tell which has passed."""
+    chain = disaster
+    chain.settle(1)
+    chain.leave_behind(3)
+    chain.run("keygen", "venue", "new")
+    sign_decree(chain, "spare", {"suspend": {"venue": 2, "pledgees": "block"}})
+    sign_decree(chain, "twin", SUSPEND)
+    sign_decree(chain, "used", SUSPEND, {"rekey": 1, "files": ["new/venue.toml"]})
+    chain.lose([])
+    chain.report(EVERYONE)
+    chain.draft()
+    assert code(chain.call("--waive", 1)) == "bad_orders"
+
+    flags: list[str] = []
+    while code(answer := chain.call(*flags)) != "ok":
+        flags += waiver(answer)
+        assert len(flags) <= 10
+    subjects = [name.rsplit("-", 1)[0] for name in flags[1::2]]
+    assert subjects == ["epoch", "suspension-2", "suspension-1", "suspension-1", "key-1"]
+    assert code(chain.call()) == "ok"
+
+    # The plan is abandoned, and any of those suspensions could then still pass.
+    chain.draft("--orders", chain.write_lines("orders", [{"set": {"checkpoint_heights": 512}}]))
+    assert code(chain.call(*flags[:2])) == "bad_orders"
+
+
+def test_waiving_a_later_suspension_does_not_forget_an_earlier_one(disaster: Disaster) -> None:
+    chain = disaster
+    chain.settle(1)
+    chain.leave_behind(3)
+    chain.decree([SUSPEND])
+    sign_decree(chain, "unused", {"suspend": {"venue": 1, "pledgees": "keep"}})
+    chain.lose([0, 1, 2])
+    forget(chain)
+    chain.report(EVERYONE)
+    chain.draft()
+    assert "decree 1," in chain.call(*waiver(chain.call()))["error"]["message"]
+
+
+def test_a_suspension_outlives_its_heights_and_the_council_that_passed_it(disaster: Disaster) -> None:
+    chain = disaster
+    chain.settle(1)
+    chain.leave_behind(3)
+    chain.decree([SUSPEND])
+    chain.run("keygen", "councillor", "heir")
+    chain.decree([{"council": {"threshold": 1, "size": 1}, "files": ["heir/councillor.toml"]}])
+    await_epoch(chain, 1)
+    (chain.home / "chair").rename(chain.home / "former")
+    (chain.home / "heir").rename(chain.home / "chair")
+    saved = chain.home / "v0/epochs.json.council"
+    until("it has saved the new council", lambda: saved.exists() and '"epoch":1' in saved.read_text())
+    chain.lose([0, 1, 2])
+    chain.catch_up_on_epochs([3])
+
+    remembered = saved.read_bytes()
+    forget(chain)
+    chain.report(EVERYONE)
+    chain.draft()
+    assert waiver(chain.call()) == ["--waive", "council-1"]
+
+    saved.write_bytes(remembered)
+    chain.report(EVERYONE)
+    chain.draft()
+    assert code(chain.call()) == "ok"
+    chain.finish()
+    assert code(chain.attempt("reopen", *chain.desk(1, 100))) == "suspended"
+
+
+@pytest.mark.parametrize(
+    "change", [LISTER | {"count": 0}, LISTER | {"prefix": "ELM-A"}], ids=["ended", "narrowed"]
+)
+def test_a_restart_gives_no_right_to_list_back(disaster: Disaster, change: Any) -> None:
+    chain = disaster
+    chain.decree([{"allow_listing": LISTER}])
+    chain.leave_behind(3)
+    chain.decree([{"allow_listing": change}])
+    chain.leave_behind(0)
+    chain.lose([1, 2])
+    base = chain.run("migrate", "report", "--config", "v3/config.toml", "--out", "report")["height"]
+    chain.report(EVERYONE)
+    chain.draft("--height", base)
+    assert suspended(chain) == [1]
+
+    chain.lose([0])
+    forget(chain)
+    chain.report(EVERYONE)
+    chain.draft()
+    assert waiver(chain.call())[1].startswith("lister-1-")
+
+
+def test_a_lister_that_only_used_its_right_in_the_lost_heights_is_not_suspended(disaster: Disaster) -> None:
+    chain = disaster
+    chain.decree([{"allow_listing": LISTER | {"count": 1}}])
+    chain.leave_behind(3)
+    chain.outcomes(1, [{"list": {"name": "ELM-1", "decimals": 2, "kind": "security"}}])
+    chain.leave_behind(0)
+    chain.lose([1, 2])
+    base = chain.run("migrate", "report", "--config", "v3/config.toml", "--out", "report")["height"]
+    chain.report(EVERYONE)
+    assert chain.draft("--height", base)["leaves_out"]
+    assert (suspended(chain), code(chain.call())) == ([], "ok")
+
+
+def test_a_suspension_that_was_signed_in_advance_passes_after_an_unseat(disaster: Disaster) -> None:
+    chain = disaster
+    review = sign_decree(chain, "standing", SUSPEND)
+    # A clock must pass the deadline to keep it out.
+    assert int(review["deadline"][1]) / 1000 > time.time() + 99 * 365 * 86400
+    chain.swap(old=0, new=4)
+    chain.run("council", "review", "standing", *chain.known())
+    chain.run("council", "submit", "standing", *chain.desk(0), *chain.known())
+    assert code(chain.payment(1)) == "suspended"
+
+
+ADMINISTERED = [{"suspended": {"venue": 1, "key": None}}, {"administered": {"venue": 1, "by": 0}}]
+
+
+@pytest.mark.parametrize("is_private", [True, False], ids=["private", "open"])
+@pytest.mark.parametrize(
+    ("restriction", "decided", "kinds"),
+    [
+        ("pledged 0 1", [], []),
+        ("", ADMINISTERED, ["administrator"]),
+        ("frozen pledged 0 1", [], ["pledge", "frozen"]),
+        ("pledged 0 1", [{"halted": [0, 0]}], ["pledge", "halted"]),
+        ("pledged 0 1", [{"held": {"venue": 2, "since": None}}], ["disputed_pledge"]),
+    ],
+    ids=["lapsed", "administered", "frozen", "halted", "held"],
+)
+def test_confirm_shows_every_power_over_a_venues_account(
+    empty: Harbour, is_private: bool, restriction: str, decided: list[Any], kinds: list[str]
+) -> None:
+    with open(empty.home / "accounts.csv", "w", newline="") as file:
+        rows = csv.writer(file)
+        rows.writerow(["account", "asset", "venue", "balance", "restriction", "decided"])
+        rows.writerows([[0, 0, 0, 0, "", ""], [1, 0, 1, 500, restriction, ""]])
+        rows.writerows([""] * 5 + [json.dumps(it)] for it in decided)
+    empty.assemble(ASSETS, "--accounts", "accounts.csv", *["--private"] * is_private)
+    own = "openings/venue-1.csv" if is_private else "accounts.csv"
+    confirm = ["genesis", "confirm", "genesis.toml", "--contribution", "w1/venue.toml", "--accounts", own]
+    assert [it["kind"] for it in empty.run(*confirm)["you"]["rights_of_others"]] == [*kinds, "issuer"]
+    assert "No other venue" not in empty.words(*confirm)
+    if is_private:
+        empty.run("genesis", "confirm", "genesis.toml", *OPENING)

@@ -1,0 +1,295 @@
+//! What a councillor remembers of its signatures, and what that makes it demand of a restart.
+//!
+//! The reports may show nothing of a decree whose height is lost. So each right that a decree ends
+//! gets a note, and each note that a plan does not honour is an [`Objection`] with its own name.
+//!
+//! Invariant: a waiver silences one objection, to one plan.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tidewater_types::state::CouncilState;
+use tidewater_types::{Chain, Decree, Digest, Epoch, Header, Order, Pledgees, Suspension, VenueId};
+
+use crate::offices::Tenure;
+use crate::orders::{key_stopped_by, state_in};
+use crate::pool::Pool;
+use crate::suspensions::{Suspensions, proved};
+use crate::{Proposal, Refusal};
+
+/// What one councillor has signed on one chain. It must be saved before a signature is shown.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Notes {
+    /// The plan that it has picked, by the digest of the hand-over or the genesis before it.
+    pub(crate) plans: BTreeMap<Digest, Digest>,
+    /// The suspensions that it has signed, and has not agreed to lift since.
+    suspensions: Vec<Note<Suspended>>,
+    /// What it has agreed to for any office.
+    #[serde(default)]
+    appointments: Vec<Note<Tenure>>,
+    /// The venues whose keys it has agreed to replace or remove.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    keys: Vec<Note<Stopped>>,
+    /// The epoch and the serial of each decree that it has signed to change the charter.
+    #[serde(default)]
+    endings: BTreeSet<(Epoch, u64)>,
+    /// The names of the objections that it has waived, by the plan's digest.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    waived: BTreeMap<Digest, BTreeSet<String>>,
+    /// Those that it waives for the next plan that it is shown.
+    #[serde(skip)]
+    waiving: BTreeSet<String>,
+}
+
+/// One thing that a decree does, if it passes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Note<T> {
+    #[serde(flatten)]
+    what: T,
+    epoch: Epoch,
+    serial: u64,
+    /// Several decrees may have one serial. An earlier release did not note which.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    decree: Option<Digest>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Suspended {
+    order: Suspension,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Stopped {
+    venue: VenueId,
+}
+
+/// A reason to refuse a plan, which only the councillor's own word can overrule.
+struct Objection {
+    name: String,
+    /// The serial of its decree, if it is about one.
+    serial: Option<u64>,
+    /// Whether it falls if that decree began no epoch.
+    is_of_the_charter: bool,
+    refusal: Refusal,
+}
+
+impl<T> Note<T> {
+    fn place(&self) -> (Epoch, u64) {
+        (self.epoch, self.serial)
+    }
+
+    /// It ends with the start of the digest that `council review` shows.
+    fn name(&self, subject: &str) -> String {
+        match self.decree {
+            Some(digest) => format!("{subject}-{}", &digest.to_string()[..12]),
+            None => format!("{subject}-{}.{}", self.epoch, self.serial),
+        }
+    }
+}
+
+fn note<T: PartialEq>(notes: &mut Vec<Note<T>>, what: T, decree: &Decree, epoch: Epoch) {
+    let new = Note { what, epoch, serial: decree.serial, decree: Some(decree.digest()) };
+    if !notes.contains(&new) {
+        notes.push(new);
+    }
+}
+
+/// The objections of the latest notes on each subject. Which decree of a serial passed is unknown,
+/// so all of those count. A note that is waived never took effect, so the one before it counts too.
+fn of_the_latest<'a, T: 'a>(
+    notes: impl Iterator<Item = &'a Note<T>>,
+    waived: &BTreeSet<String>,
+    subject: impl Fn(&T) -> String,
+    object: impl Fn(&Note<T>, String) -> Option<Refusal>,
+) -> Vec<Objection> {
+    let named = notes.map(|it| (it, it.name(&subject(&it.what))));
+    let standing = Vec::from_iter(named.filter(|(_, name)| !waived.contains(name)));
+    let mut latest = BTreeMap::new();
+    for (it, _) in &standing {
+        let place = latest.entry(subject(&it.what)).or_insert(it.place());
+        *place = it.place().max(*place);
+    }
+    let objection = |(it, name): (&Note<T>, String)| {
+        let refusal =
+            object(it, name.clone()).filter(|_| latest[&subject(&it.what)] == it.place())?;
+        let is_of_the_charter = matches!(refusal, Refusal::RestoresKey { .. });
+        Some(Objection { name, serial: Some(it.serial), is_of_the_charter, refusal })
+    };
+    standing.into_iter().filter_map(objection).collect()
+}
+
+impl Notes {
+    /// Notes a decree of this `epoch` that the councillor signs.
+    pub fn add_decree(&mut self, decree: &Decree, epoch: Epoch) {
+        self.endings.extend(decree.changes_charter().then_some((epoch, decree.serial)));
+        for order in &decree.orders {
+            if let Some(tenure) = Tenure::given_by(order) {
+                // A later order of the same decree replaces it.
+                let digest = Some(decree.digest());
+                self.appointments
+                    .retain(|it| (it.what.office, it.decree) != (tenure.office, digest));
+                note(&mut self.appointments, tenure, decree, epoch);
+            }
+            if let Some(venue) = key_stopped_by(order) {
+                note(&mut self.keys, Stopped { venue }, decree, epoch);
+            }
+            match *order {
+                Order::Suspend(order) => {
+                    note(&mut self.suspensions, Suspended { order }, decree, epoch);
+                }
+                Order::Resume(venue) => self.suspensions.retain(|it| {
+                    it.what.order.venue != venue || it.place() >= (epoch, decree.serial)
+                }),
+                _ => {}
+            }
+        }
+    }
+
+    /// Overrules the objection with this name to the next plan, on the councillor's word that its
+    /// decree never took effect, or that a later one has replaced it.
+    ///
+    /// A decree's serial stands for its objections about a new epoch. If there are none, it stands
+    /// for its only objection.
+    pub fn waive(&mut self, name: impl ToString) {
+        self.waiving.insert(name.to_string());
+    }
+
+    /// Refuses a plan under which somebody could act whom a decree has stopped.
+    pub(crate) fn check_decrees(
+        &mut self,
+        proposal: &Proposal,
+        ending: &Chain,
+    ) -> Result<(), Refusal> {
+        let (plan, asked) = (proposal.plan(), std::mem::take(&mut self.waiving));
+        if !plan.gives_up {
+            return Ok(());
+        }
+        let mut waived = self.waived.get(&plan.digest()).cloned().unwrap_or_default();
+        let (serials, names): (Vec<_>, Vec<_>) =
+            asked.into_iter().partition(|it| it.parse::<u64>().is_ok());
+        // A command that is repeated must not waive the next objection of the same serial.
+        let bare = self.objections(proposal, ending, &BTreeSet::new())?;
+        for serial in serials.iter().map(|it| it.parse().ok()) {
+            let all = Vec::from_iter(bare.iter().filter(|it| it.serial == serial));
+            let meant = all.iter().filter(|it| it.is_of_the_charter || all.len() == 1);
+            waived.extend(meant.map(|it| it.name.clone()));
+        }
+        waived.extend(names);
+        if let Some(first) = self.objections(proposal, ending, &waived)?.into_iter().next() {
+            return Err(first.refusal);
+        }
+        if !waived.is_empty() {
+            self.waived.insert(plan.digest(), waived);
+        }
+        Ok(())
+    }
+
+    fn objections(
+        &self,
+        proposal: &Proposal,
+        ending: &Chain,
+        waived: &BTreeSet<String>,
+    ) -> Result<Vec<Objection>, Refusal> {
+        let (plan, at_base) = (proposal.plan(), proposal.council_at_base());
+        let after = state_in(ending, at_base)?.after_hand_over(plan)?;
+        // The base's serial shows nothing: a fork that nobody has reported uses serials again.
+        let may_be_lost = |epoch: Epoch| epoch >= plan.base.epoch();
+        let has_new_key = |venue: VenueId, epoch| {
+            let key = plan.charter.venues.get(venue.index()).map(|it| &it.key);
+            ending.in_epoch(epoch).is_some_and(|it| it.venue_key(venue) != key)
+        };
+
+        let endings = self.endings.iter().filter(|(epoch, _)| *epoch == ending.epoch());
+        let mut all = Vec::from_iter(endings.map(|&(_, serial)| {
+            let name = format!("epoch-{serial}");
+            let refusal = Refusal::MayHaveBegun { serial, name: name.clone() };
+            Objection { name, serial: Some(serial), is_of_the_charter: true, refusal }
+        }));
+        all.retain(|it| !waived.contains(&it.name));
+
+        // One of an earlier epoch may have passed only after the base, unless that is proved to
+        // have ended it.
+        let was_waiting = |it: &Note<Suspended>| match at_base {
+            Some(base) => base.could_suspend(it.what.order.venue, it.epoch, it.serial),
+            None => ending.charter().rules().keeps_signed_suspensions(),
+        };
+        let lost = self.suspensions.iter().filter(|it| may_be_lost(it.epoch) || was_waiting(it));
+        let subject = |it: &Suspended| format!("suspension-{}", it.order.venue);
+        all.extend(of_the_latest(lost, waived, subject, |it, name| {
+            let Suspension { venue, pledgees } = it.what.order;
+            let is_kept = after.suspended.contains(venue)
+                && (has_new_key(venue, it.epoch) || after.suspended_keys.contains(venue))
+                && (pledgees == Pledgees::Keep || !after.honours_pledges.contains(venue));
+            (!is_kept).then_some(Refusal::DropsSuspension { venue, serial: it.serial, name })
+        }));
+
+        let lost = self.appointments.iter().filter(|it| may_be_lost(it.epoch));
+        all.extend(of_the_latest(
+            lost,
+            waived,
+            |it| it.office.name(),
+            |it, name| {
+                let former = it.what.exceeded_in(&after);
+                let (office, venue) = (it.what.office.in_words(), at_base.and(former));
+                (at_base.is_none() || former.is_some_and(|venue| after.has_working_key(venue)))
+                    .then_some(Refusal::RestoresOffice { office, venue, serial: it.serial, name })
+            },
+        ));
+
+        // The hand-over that ended an earlier epoch has said what became of its keys.
+        let lost = self.keys.iter().filter(|it| it.epoch == ending.epoch());
+        all.extend(of_the_latest(
+            lost,
+            waived,
+            |it| format!("key-{}", it.venue),
+            |it, name| {
+                let venue = it.what.venue;
+                (after.has_working_key(venue) && !has_new_key(venue, it.epoch))
+                    .then_some(Refusal::RestoresKey { venue, serial: it.serial, name })
+            },
+        ));
+
+        all.extend(
+            former_council(proposal, ending, at_base)?.filter(|it| !waived.contains(&it.name)),
+        );
+        Ok(all)
+    }
+}
+
+/// Any two majorities of one council share a councillor, whose notes then speak. Those of two
+/// councils need not. So a plan that loses a former council's heights must prove what that had
+/// decided by its end, and repeat it.
+fn former_council(
+    proposal: &Proposal,
+    ending: &Chain,
+    at_base: Option<&CouncilState>,
+) -> Result<Option<Objection>, Refusal> {
+    let plan = proposal.plan();
+    let lost = Vec::from_iter(proposal.lost_council.iter().filter_map(|it| proved(it, ending)));
+    if !lost.is_empty() {
+        Suspensions::undone(ending, (&plan.base, at_base), &Pool::default(), &lost, |_| true)
+            .check(plan)?;
+    }
+    let council_in = |epoch| {
+        let chain = ending.in_epoch(epoch).expect("earlier epochs are known");
+        (chain.charter().threshold, chain.charter().councillors.clone())
+    };
+    let replaces_the_council = |epoch: Epoch| {
+        let former = council_in(epoch - 1);
+        former.0 > 0 && former != council_in(epoch)
+    };
+    let mut plans = ending.hand_overs().into_iter().take(ending.epoch().0 as usize);
+    let Some(last) = plans.rfind(|it| replaces_the_council(it.plan.epoch())) else {
+        return Ok(None);
+    };
+    let (end, epoch) = (last.plan.base, last.plan.epoch());
+    let is_proved = |(header, _): &(Header, _)| {
+        header.epoch() >= epoch || header.next_position() >= end.next_position()
+    };
+    let is_lost = plan.base.epoch() < epoch && plan.base.next_position() < end.next_position();
+    let name = format!("council-{epoch}");
+    let refusal = Refusal::FormerCouncil { epoch, name: name.clone() };
+    let objection = Objection { name, serial: None, is_of_the_charter: false, refusal };
+    Ok((is_lost && !lost.iter().any(is_proved)).then_some(objection))
+}
