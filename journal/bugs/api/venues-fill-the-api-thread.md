@@ -32,6 +32,9 @@ The lab's `pests` at 4 validators, with seed 9921, then met all of its aims, and
 In `crates/api/src/quota/tests.rs`: `three_venues_cannot_have_all_of_the_thread_that_serves_connections`, `busy_venues_divide_part_of_the_thread_and_one_that_needs_less_never_waits`,
 `a_task_is_charged_for_its_time_on_the_thread_and_the_next_job_waits_for_that` and `handshakes_from_ever_new_addresses_leave_most_of_the_thread_free`. They use a paused clock, and send no frames.
 
+## What came later
+Holding venues back for these debts [shut an honest one out](an-auction-leaves-the-api-in-debt.md), so [turns and the quiet thread replaced it](../../decisions/601-no-waiting-for-an-idle-thread.md), and the first three tests.
+
 ## What is left
 A payment's wait stayed within 1.25 times the usual. A read's did not: it still takes some milliseconds, which is [an open bug](reads-wait-beside-hostile-venues.md).
 Handshakes and strangers are outside the 40%, under their own rates. The handshakes above took 38% of the thread, and [both attacks together](../../reviews/attacking-the-fixes-against-exhaustion.md) 84%.

@@ -7,9 +7,7 @@ use tidewater_types::api::MAX_REQUEST_BYTES;
 use tokio::task::JoinSet;
 
 use super::*;
-use crate::limits::{
-    ARRIVAL_WEIGHT, ARRIVALS, MEMBERS, STRANGERS, THREAD_FRACTION, weight_of_time,
-};
+use crate::limits::{ARRIVAL_WEIGHT, ARRIVALS, MEMBERS, STRANGERS, weight_of_time};
 
 fn members() -> Arc<Class> {
     Class::new(MEMBERS, [(VenueId(9), 3)].into())
@@ -208,58 +206,68 @@ async fn parties_that_have_gone_are_forgotten() {
     assert_eq!(class.books.lock().unwrap().tabs.len(), 1);
 }
 
-/// Every connection is served by one thread. Each venue here is charged for a third of it, as for frames that ask nothing.
+/// Together they need half of a thread, and each needs more than 40% divided by their number.
 #[tokio::test(start_paused = true)]
-async fn three_venues_cannot_have_all_of_the_thread_that_serves_connections() {
-    const STEP: Duration = Duration::from_millis(30);
-    let (class, mut was_held_back) = (members(), false);
-    let floods = [0, 1, 2].map(|number| class.quota(venue(number)));
-    for _ in 0..1000 {
-        floods.iter().for_each(|flood| flood.spend_time(STEP / 3));
-        was_held_back |= floods.iter().any(|flood| flood.in_debt_until().is_some());
+async fn a_crowd_that_leaves_the_threads_half_idle_holds_back_neither_itself_nor_a_large_venue() {
+    const STEP: Duration = Duration::from_millis(10);
+    let class = members();
+    let (large, mut crowd) = (class.quota(venue(0)), (10..2010).cycle());
+    for step in 0..2000 {
+        for small in crowd.by_ref().take(10).map(|number| class.quota(venue(number))) {
+            small.spend_time(STEP / 20);
+            assert!(small.in_debt_until().is_none());
+        }
+        large.spend_time(STEP / 100);
+        assert!(large.in_debt_until().is_none(), "it is not heard after {:?}", step * STEP);
+        assert!(large.jobs_repaid().now_or_never().is_some());
         tokio::time::advance(STEP).await;
     }
-    assert!(was_held_back);
 }
 
+/// Each step earns a share far less than a nanosecond, which must not be rounded away.
 #[tokio::test(start_paused = true)]
-async fn busy_venues_divide_part_of_the_thread_and_one_that_needs_less_never_waits() {
+async fn the_largest_crowd_is_quiet_again_once_its_burst_is_repaid() {
+    let (mut thread, burst) = (Thread::new(), Duration::from_micros(10));
+    (1..=u16::MAX).for_each(|number| _ = thread.charge(venue(number), 1, burst));
+    assert!(thread.charge(venue(0), 1, QUIET_BURST + burst / 2).is_some());
+    for _ in 0..20_000 {
+        tokio::time::advance(Duration::from_micros(50)).await;
+        thread.charge(venue(0), 1, Duration::ZERO);
+    }
+    assert!(thread.charge(venue(0), 1, Duration::ZERO).is_none());
+}
+
+/// Each flood takes a third of a thread, as for frames that ask nothing.
+#[tokio::test(start_paused = true)]
+async fn floods_leave_the_quiet_thread_to_a_venue_that_needs_less_than_its_part() {
     const STEP: Duration = Duration::from_millis(1);
     for floods in [1, 3, 30] {
-        let (class, mut steps) = (members(), vec![0.0; floods]);
+        let class = members();
         let honest = class.quota(venue(0));
+        let floods = Vec::from_iter((10..10 + floods).map(|number| class.quota(venue(number))));
         for millis in 0..20_000 {
-            for (number, steps) in (10..).zip(&mut steps) {
-                let flood = class.quota(venue(number));
-                if flood.in_debt_until().is_none() {
-                    flood.spend_time(STEP);
-                    *steps += f64::from(millis >= 10_000);
-                }
-            }
-            // An upload now and then, and reads in between.
+            floods.iter().for_each(|flood| flood.spend_time(STEP / 3));
             if millis % 100 == 0 {
-                honest.spend_time(if millis % 5000 == 0 { 20 * STEP } else { STEP / 5 });
+                honest.spend_time(STEP / 5);
             }
-            assert!(honest.in_debt_until().is_none(), "beside {floods}, at {millis} ms");
+            assert!(honest.is_quiet(), "beside {}, at {millis} ms", floods.len());
+            assert!(millis < 20 || !floods.iter().any(Quota::is_quiet));
             tokio::time::advance(STEP).await;
         }
-        let due = 10_000.0 * THREAD_FRACTION / floods as f64;
-        assert!(steps.iter().all(|it| (0.95..1.02).contains(&(it / due))), "{steps:?}");
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_task_is_charged_for_its_time_on_the_thread_and_the_next_job_waits_for_that() {
-    let (quota, started) = (members().quota(venue(0)), Instant::now());
+async fn a_task_is_charged_for_its_time_on_the_thread() {
+    let quota = members().quota(venue(0));
     let spin = async {
         let mut spun = Duration::ZERO;
-        while spun < 3 * THREAD_BURST {
+        while spun < 3 * QUIET_BURST {
             spun += time_of(|| (0..100_000).map(std::hint::black_box).max()).1;
         }
     };
     quota.clone().timed(spin).await;
-    quota.work(0, || ((), 0)).await;
-    assert!(started.elapsed() >= THREAD_BURST);
+    assert!(!quota.is_quiet());
 }
 
 /// Gives a party so many tasks, each of whose `steps` counts for a millisecond and is noted in `taken`.

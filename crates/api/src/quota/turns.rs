@@ -26,13 +26,24 @@ pub(crate) struct Ticket(u64);
 pub(super) struct Turns {
     /// How much of the present slice is gone.
     used: Duration,
-    waiting: HashMap<Party, BTreeMap<Ticket, Waker>>,
+    waiting: HashMap<Party, Tasks>,
+    /// The same parties, in the order in which they are called.
+    line: BTreeMap<Rank, Party>,
     /// The virtual time at which each party's last step ended.
     finished: HashMap<Party, Duration>,
     /// The latest virtual time at which a step began.
     now: Duration,
     tickets: u64,
     has_caller: bool,
+}
+
+/// When a party's last step ended, and when it joined the line.
+type Rank = (Duration, Ticket);
+
+/// One party's tasks that wait. There is one at least.
+struct Tasks {
+    rank: Rank,
+    wakers: BTreeMap<Ticket, Waker>,
 }
 
 pub(super) enum Turn {
@@ -45,7 +56,8 @@ pub(super) enum Turn {
 impl Turns {
     /// Says whether a task may take a step, and otherwise puts it in line.
     pub fn ask(&mut self, party: Party, ticket: &mut Option<Ticket>, waker: &Waker) -> Turn {
-        let waits = |ticket| self.waiting.get(&party).is_some_and(|it| it.contains_key(&ticket));
+        let waits =
+            |ticket| self.waiting.get(&party).is_some_and(|it| it.wakers.contains_key(&ticket));
         let is_called = ticket.is_some_and(|ticket| !waits(ticket));
         if self.used < SLICE && (is_called || self.waiting.is_empty()) {
             *ticket = None;
@@ -53,7 +65,13 @@ impl Turns {
         }
         self.tickets += 1;
         let ticket = *ticket.get_or_insert(Ticket(self.tickets));
-        self.waiting.entry(party).or_default().insert(ticket, waker.clone());
+        let tasks = self.waiting.entry(party).or_insert_with(|| {
+            let rank =
+                (self.finished.get(&party).copied().unwrap_or_default(), Ticket(self.tickets));
+            self.line.insert(rank, party);
+            Tasks { rank, wakers: BTreeMap::new() }
+        });
+        tasks.wakers.insert(ticket, waker.clone());
         if std::mem::replace(&mut self.has_caller, true) { Turn::Later } else { Turn::NeedsCaller }
     }
 
@@ -63,20 +81,30 @@ impl Turns {
         let finished = self.finished.entry(party).or_default();
         let began = self.now.saturating_sub(SLICE).max(*finished);
         *finished = began + time / share;
+        if let Some(Tasks { rank, .. }) = self.waiting.get_mut(&party) {
+            self.line.remove(rank);
+            rank.0 = *finished;
+            self.line.insert(*rank, party);
+        }
         self.now = self.now.max(began);
         self.used += time;
     }
 
     /// Begins a slice, and gives the tasks to wake for it. If there are none, the caller must end.
     pub fn call(&mut self) -> Vec<Waker> {
-        let mut lines = Vec::from_iter(&mut self.waiting);
-        lines.sort_by_cached_key(|(party, _)| self.finished.get(party).copied());
-        let in_order =
-            lines.into_iter().flat_map(|(_, line)| std::iter::from_fn(|| line.pop_first()));
-        let called = Vec::from_iter(in_order.take(CALLED_AT_ONCE).map(|(_, waker)| waker));
-        self.waiting.retain(|_, line| !line.is_empty());
+        let called = Vec::from_iter(std::iter::from_fn(|| self.next()).take(CALLED_AT_ONCE));
         self.used = Duration::ZERO;
         self.has_caller = !called.is_empty();
         called
+    }
+
+    fn next(&mut self) -> Option<Waker> {
+        let first = self.line.first_entry()?;
+        let tasks = self.waiting.get_mut(first.get()).expect("a party in line has tasks");
+        let (_, waker) = tasks.wakers.pop_first().expect("there is one at least");
+        if tasks.wakers.is_empty() {
+            self.waiting.remove(&first.remove());
+        }
+        Some(waker)
     }
 }
