@@ -11,8 +11,11 @@
 //! the hold ends. That is how a venue gets past a validator that censors it, at no cost in bandwidth
 //! when none does.
 //!
-//! Others can renew each of those waits for ever. So one batch of a line in 64 rounds is **forced**: if the oldest has
-//! waited for that long it goes first, although its hold has started again or its venue is over the limit.
+//! Others can renew each of those waits for ever. So a line's oldest batch is **overdue** after 64
+//! rounds, and its hold then starts again no more. It is also **forced**: it goes first, although its
+//! venue is over the limit. A line has one such batch in 64 rounds. Forced batches go in the order in
+//! which they began to wait, and make up a quarter at most of what is under way, so that a crowd of
+//! long lines does not end the fair order. No venue's number decides its turn.
 //!
 //! Peers may hold up a parcel for one of its batches. So each [sort](super::kinds) goes in its own parcels, by turns.
 //!
@@ -57,6 +60,9 @@ const USUAL_WEIGHT: usize = 50;
 /// An early batch takes its turn as if its venue had had so many times as much carried. If it went
 /// before others that can run at once, execution would idle, and then get whole cycles in one height.
 const EARLY_TIMES: usize = 4;
+/// A batch is forced only while forced ones are at most one part in this many of our weight under
+/// way, or weigh no more than the least parcel.
+const FORCED_ONE_IN: usize = 4;
 
 #[derive(Clone, Copy)]
 enum Stage {
@@ -85,6 +91,8 @@ struct Entry {
     stage: Stage,
     /// The graph's round when it was submitted.
     came_in: Round,
+    /// Whether it was forced when it was last carried.
+    was_forced: bool,
     /// When we were asked to carry it, if its wait can be a [`stall`].
     waits_since: Option<Duration>,
 }
@@ -132,7 +140,7 @@ struct Line {
     limited_at: Duration,
     /// It is not scanned again before this.
     rests_until: Duration,
-    /// The graph's round when it last had a batch forced.
+    /// The graph's round when it last had an overdue batch carried.
     forced_in: Round,
     /// When a batch of its venue was last ordered, for [`stall`].
     ordered_at: Duration,
@@ -148,8 +156,21 @@ struct Offer {
     waiting: usize,
     /// The weight that it has in our parcels already.
     under_way: usize,
-    /// Whether the first that is due is forced.
+    /// The part of that which was forced.
+    forced: usize,
+    /// The arrival of the batch that is overdue.
+    overdue: Option<u64>,
+    /// Whether that batch is the first that is due, and is to be forced.
     is_forced: bool,
+}
+
+/// Where an offer's first batch comes among those of its sort.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    /// The round since which it has waited.
+    Forced(Round),
+    /// Its [place](RateLimiter::place).
+    Fair(usize),
 }
 
 pub(crate) struct Queue {
@@ -259,7 +280,16 @@ impl Queue {
         let (came_in, deadline) = (self.round, self.sorter.deadline(&batch));
         let cost = self.limiter.cost_of(&batch);
         let is_early = batch.terms().after.is_some();
-        let entry = Entry { batch, cost, is_early, deadline, stage, came_in, waits_since: None };
+        let entry = Entry {
+            batch,
+            cost,
+            is_early,
+            deadline,
+            stage,
+            came_in,
+            was_forced: false,
+            waits_since: None,
+        };
         line.entries.insert(self.arrivals, entry);
         Ok(())
     }
@@ -336,10 +366,17 @@ impl Queue {
         let mut offers = self.offers(lapsed, &elsewhere, clock);
         let turn = |limiter: &RateLimiter, chains: &Chains, venue, line: &Line, offer: &Offer| {
             let &((sorts_turn, _), arrival, weight) = offer.due.front()?;
-            let times = if line.entries[&arrival].depth(chains) > 0 { EARLY_TIMES } else { 1 };
-            let place = if offer.is_forced { 0 } else { times * limiter.place(venue, weight) };
-            Some(Reverse((sorts_turn, place, venue)))
+            let entry = &line.entries[&arrival];
+            let times = if entry.depth(chains) > 0 { EARLY_TIMES } else { 1 };
+            let rank = match offer.is_forced {
+                true => Rank::Forced(line.waiting_since(entry)),
+                false => Rank::Fair(times * limiter.place(venue, weight)),
+            };
+            Some(Reverse((sorts_turn, rank, arrival, venue)))
         };
+        let under_way: usize = offers.values().map(|offer| offer.under_way).sum();
+        let mut forced: usize = offers.values().map(|offer| offer.forced).sum();
+        let most_forced = (under_way / FORCED_ONE_IN).max(LEAST_PARCEL_CHARGE);
         let mut turns: BinaryHeap<_> = offers
             .iter()
             .filter_map(|(&venue, offer)| {
@@ -350,6 +387,12 @@ impl Queue {
         while let Some(Reverse((.., venue))) = turns.pop() {
             let line = self.lines.get_mut(&venue).expect("it made an offer");
             let offer = offers.get_mut(&venue).expect("it has a turn");
+            if offer.is_forced && forced > most_forced {
+                offer.is_forced = false;
+                offer.due.make_contiguous().sort_unstable();
+                turns.extend(turn(&self.limiter, &self.chains, venue, line, offer));
+                continue;
+            }
             let ((_, arrival, weight), left) =
                 (offer.due[0], capacity.weight.saturating_sub(packed));
             let (cost, depth) =
@@ -404,7 +447,9 @@ impl Queue {
                 continue;
             }
             entry.stage = Stage::Carried(slot.round);
-            if std::mem::take(&mut offer.is_forced) {
+            entry.was_forced = std::mem::take(&mut offer.is_forced);
+            forced += if entry.was_forced { weight } else { 0 };
+            if offer.overdue == Some(arrival) {
                 line.forced_in = self.round;
             }
             capacity.bytes = capacity.bytes.saturating_sub(entry.batch.bytes().len());
@@ -450,8 +495,8 @@ impl Queue {
                 line.rests_until = clock + REST_FOR_AN_ENTRY * line.entries.len() as u32;
             }
             let now = (self.round, clock);
-            let forced = line.forced(now, lapsed, &self.limiter, &elsewhere);
-            offer.is_forced = forced.is_some();
+            offer.overdue = line.overdue(now, lapsed, &self.limiter, &elsewhere);
+            offer.is_forced = offer.overdue.is_some();
             let rounds_in_a_queue = match self.limiter.is_bursting(venue) {
                 _ if is_crowded && line.weight >= LEAST_WEIGHT_TO_WAIT => ROUNDS_IN_A_CROWD,
                 true => ROUNDS_IN_A_BURST,
@@ -459,11 +504,11 @@ impl Queue {
             };
             let reach = LazyCell::new(|| self.limiter.reach(venue));
             for (&arrival, entry) in &mut line.entries {
-                if forced == Some(arrival) {
+                if offer.overdue == Some(arrival) {
                     continue;
                 }
                 let depth = entry.depth(&self.chains);
-                let Entry { batch, deadline, stage, came_in, .. } = entry;
+                let Entry { batch, deadline, stage, came_in, was_forced, .. } = entry;
                 // While we hold the batch back, one of the venue's standbys may carry it. So from now
                 // on we check for that before carrying it ourselves.
                 if matches!(stage, Stage::Ready) && line.held_back_since.is_some() {
@@ -475,6 +520,7 @@ impl Queue {
                     Stage::Carried(at) if at <= lapsed => Some(clock),
                     Stage::Carried(_) => {
                         offer.under_way += weight_of(batch);
+                        offer.forced += if *was_forced { weight_of(batch) } else { 0 };
                         None
                     }
                     Stage::StandingBy { .. } if may_be_queued && stage.is_standby() => None,
@@ -500,8 +546,11 @@ impl Queue {
                 }
             }
             offer.due.make_contiguous().sort_unstable();
-            if let Some(arrival) = forced {
-                offer.due.push_front(((0, 0), arrival, weight_of(&line.entries[&arrival].batch)));
+            if let Some(arrival) = offer.overdue {
+                let entry = &line.entries[&arrival];
+                let turn = self.sorter.turn(self.sorter.sort(venue, entry.deadline));
+                let depth = entry.depth(&self.chains);
+                offer.due.push_front(((turn, depth), arrival, weight_of(&entry.batch)));
             }
             offer.waiting = offer.due.iter().map(|&(.., weight)| weight).sum();
             if offer.due.is_empty() {
@@ -553,15 +602,20 @@ impl Queue {
 }
 
 impl Line {
-    /// The arrival of the oldest batch that still needs carrying, if it is time to force that.
-    fn forced(
+    /// The round from which an entry's wait to be forced counts.
+    fn waiting_since(&self, entry: &Entry) -> Round {
+        entry.came_in.max(self.forced_in)
+    }
+
+    /// The arrival of the oldest batch that still needs carrying, if that is overdue.
+    fn overdue(
         &self,
         (round, clock): (Round, Duration),
         lapsed: Round,
         limiter: &RateLimiter,
         elsewhere: impl Fn(&Batch) -> Elsewhere,
     ) -> Option<u64> {
-        let waited = |entry: &Entry| round.since(entry.came_in.max(self.forced_in));
+        let waited = |entry: &Entry| round.since(self.waiting_since(entry));
         let is_needed = |entry: &Entry| {
             let is_due = match entry.stage {
                 Stage::Ready => true,

@@ -212,6 +212,54 @@ fn a_venue_that_is_over_its_limit_has_one_batch_forced_in_64_rounds_and_a_heavy_
     }
 }
 
+/// 300 venues have long lines, and one more pays a line whenever its last is ordered. The uplink
+/// takes two batches in a round, and each is ordered five rounds later. Gives how many batches each
+/// of the crowd had carried, and the small venue's longest wait in rounds.
+fn crowded_burst(small: u16) -> (Vec<usize>, u64) {
+    const CROWD: u16 = 300;
+    let (mut queue, mut under_way) = (queue(), VecDeque::new());
+    let long = |venue, nth: u64| sized(venue, 1000 + nth * 1024, 1024);
+    let mut carried = BTreeMap::from_iter((0..=CROWD).filter(|&it| it != small).map(|it| (it, 0)));
+    for (&venue, nth) in carried.keys().flat_map(|venue| (0..6).map(move |nth| (venue, nth))) {
+        assert!(submit(&mut queue, &long(venue, nth), 0));
+    }
+    let capacity = Capacity { bytes: long(0, 0).bytes().len() + 100, ..AMPLE };
+    let (mut asked_in, mut longest) = (None, 0);
+    for round in 1..=600 {
+        let now = ms(100 * round);
+        queue.enter(Round(round), now);
+        if round % 20 == 0 && asked_in.is_none() {
+            assert!(submit_at(&mut queue, &batch(small, round), 0, 100 * round));
+            asked_in = Some(round);
+        }
+        let parcel = queue.pack(slot(round, 0), Round(0), capacity, |_| Elsewhere::Unseen, now);
+        for batch in &parcel {
+            match carried.get_mut(&batch.terms().venue.0) {
+                Some(count) => *count += 1,
+                None => asked_in = None,
+            }
+        }
+        longest = longest.max(asked_in.map_or(0, |asked_in| round - asked_in));
+        under_way.push_back((round, parcel));
+        if let Some((sent_in, parcel)) = under_way.pop_front_if(|(it, _)| *it + 5 <= round) {
+            parcel.iter().for_each(|batch| queue.ordered(batch, now));
+            queue.limiter.ordered(slot(sent_in, 0), Height(round));
+            queue.limiter.certified(Height(round), Round(0), now);
+        }
+    }
+    (carried.into_values().collect(), longest)
+}
+
+#[test]
+fn in_a_burst_of_hundreds_of_venues_no_venues_number_decides_its_turn() {
+    for small in [0, 300] {
+        let (carried, longest_wait) = crowded_burst(small);
+        assert!(longest_wait <= 2, "venue {small} waited {longest_wait} rounds");
+        let (least, most) = (carried.iter().min().unwrap(), carried.iter().max().unwrap());
+        assert!(*least > 0 && most - least <= 2, "{carried:?}");
+    }
+}
+
 #[test]
 fn a_batch_is_not_forced_before_its_first_hold_ends_or_once_it_is_safe() {
     let mut queue = queue();

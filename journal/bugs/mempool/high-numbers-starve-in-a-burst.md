@@ -1,0 +1,20 @@
+# In a burst of many venues, those with high numbers got nothing ordered
+
+**State:** mended
+**Cost:** availability: beside hundreds of long lines, a batch that only forcing can move waits its turn among them, and not just 64 rounds
+
+## How it showed
+In an independent test of the limits, 600 honest venues each sent 1.5 MB to four validators at once. Venue 600 paid a line a second, and none of those committed for 25 to 27 s, while the chain made 500 heights. For 15 s no venue above 490 had anything carried. As venue 0 it waited up to 13 s.
+
+## The cause
+A line whose oldest batch has waited 64 rounds has that batch forced. Forced batches went first, and ties went by the venue's number. That was limited for each venue, and not for all together. So with hundreds of long lines they filled every parcel, the fair order was never reached, and the low numbers were forced again before the high ones had had a turn.
+
+## The fix
+Forced batches go in the order in which they began to wait, and every tie goes by arrival. They may be a quarter of what the carrier has under way, and one is always allowed. A bound on each parcel would not do, since a full carrier's parcel often holds one batch. A batch for which that leaves no room takes its fair turn, and its hold does not start again.
+
+A first try also allowed a quarter of what execution has room for. That is far more than a carrier's window or uplink takes, and in the test the small venue still waited 173 rounds.
+
+A forced batch also keeps to its sort's turn now. Otherwise one would have begun every parcel, and kept out batches of any other sort.
+
+## The test
+`in_a_burst_of_hundreds_of_venues_no_venues_number_decides_its_turn`, in `crates/validator/src/data/mempool/queue/tests.rs`, counts rounds and turns.
