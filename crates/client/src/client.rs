@@ -24,6 +24,7 @@ use crate::link::Link;
 use crate::outflow::Outflow;
 use crate::remote::GRACE;
 use crate::routing::{Order, Ranking};
+use crate::sender::LeafWatch;
 use crate::window::SendWindow;
 use crate::witness::{Witnesses, place};
 use crate::{Distance, Error, Fault, Log, LogStart, Observation, Options, Remote, Views, survey};
@@ -51,6 +52,7 @@ pub(crate) struct Shared {
     /// Tells whoever waits that a validator has gone down, come back, or been measured.
     pub(crate) health_news: watch::Sender<()>,
     window: SendWindow,
+    pub(crate) leaves: LeafWatch,
     certificates: Certificates,
     witnesses: Witnesses,
     following: Following,
@@ -121,6 +123,7 @@ impl Client {
             options,
             links,
             window: SendWindow::default(),
+            leaves: LeafWatch::default(),
             certificates: Certificates::default(),
             witnesses: Witnesses::default(),
             following: Following::default(),

@@ -17,7 +17,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tidewater_types::api::{Answer, ApiError, Code, Progress, Reply, Signer};
 use tidewater_types::{Batch, DropReason, ValidatorId, ValidatorSet, VenueId};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until};
 
 use crate::denials::{Denials, WAIT_FOR_THE_REST};
@@ -36,6 +36,8 @@ pub(crate) const WAIT: Duration = Duration::from_secs(10);
 pub(crate) struct News {
     /// A batch is said to be dropped.
     pub dropped: Notify,
+    /// Whether the venue's leaf has lately shown that the ledger has no room for any of them.
+    pub lacks_room: watch::Sender<bool>,
     /// Another batch is proved to have taken a batch's nonce.
     pub superseded: Notify,
     /// Who is told when a part comes back with a receipt.

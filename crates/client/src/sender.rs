@@ -20,7 +20,7 @@ use tidewater_types::{
 };
 
 pub(crate) use self::course::Course;
-pub(crate) use self::obstacle::{is_due, missing};
+pub(crate) use self::obstacle::{LeafWatch, is_due, missing};
 pub(crate) use self::signatory::Signatory;
 use crate::{Client, Cycle, DraftError, Error, Observation, Options, Settled};
 

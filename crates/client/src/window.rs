@@ -1,16 +1,24 @@
 //! Where parts wait for room within the client's [`Limits`]. Within a lane, cycles take turns.
+//!
+//! The ledger remembers only [`MAX_OPEN_CYCLES`] partly paid cycles of a venue, and drops the parts
+//! of any more. So only some cycles of several batches take turns, and the rest wait unsent.
 
 use std::ops::Deref;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-use tokio::sync::Notify;
+use tidewater_types::protocol::MAX_OPEN_CYCLES;
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
 use crate::pacing::{Lease, Limits, Mark, Offer};
 
-#[derive(Default)]
+/// Both lanes together leave half to the venue's other clients, and to cycles that were abandoned.
+const OPEN_IN_A_LANE: usize = MAX_OPEN_CYCLES / 4;
+
 pub(crate) struct SendWindow {
+    /// In each lane, a permit for each cycle that may be partly paid.
+    open: [Semaphore; 2],
     /// In each lane, the part that is next holds this.
     lines: [tokio::sync::Mutex<()>; 2],
     freed: Notify,
@@ -23,7 +31,23 @@ pub(crate) struct Pass<'a> {
     lease: Lease,
 }
 
+impl Default for SendWindow {
+    fn default() -> Self {
+        Self {
+            open: [OPEN_IN_A_LANE; 2].map(Semaphore::new),
+            lines: Default::default(),
+            freed: Notify::new(),
+            limits: Mutex::default(),
+        }
+    }
+}
+
 impl SendWindow {
+    /// Waits until one more cycle of `lane` may be partly paid.
+    pub async fn open(&self, lane: usize) -> SemaphorePermit<'_> {
+        self.open[lane].acquire().await.expect("it is never closed")
+    }
+
     /// Waits until the limits admit some of an offer.
     pub async fn admit(&self, offer: Offer<'_>) -> Pass<'_> {
         let line = &self.lines[offer.lane()];

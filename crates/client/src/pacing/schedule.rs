@@ -63,6 +63,12 @@ impl Schedule {
         }
     }
 
+    /// Its lane, if the ledger has to remember the cycle as partly paid.
+    pub(crate) fn lane_while_open(&self) -> Option<usize> {
+        let opens = self.batches.len() > 1 && self.batches[0].part().is_some();
+        self.offer().filter(|_| opens).map(|offer| offer.lane())
+    }
+
     /// The batches that may go now, if the window has room.
     pub fn offer(&self) -> Option<Offer<'_>> {
         let next = self.waiting.front()?;

@@ -33,12 +33,31 @@ impl Client {
         let any_lasts = batches.iter().any(lasts);
         tokio::select! {
             settled = self.in_one_history(|| self.deliver_all(batches, course)) => settled,
-            obstacle = self.obstacle(batches, &course.news.dropped), if any_lasts => Err(obstacle),
+            obstacle = self.obstacle(batches, &course.news), if any_lasts => Err(obstacle),
         }
     }
 
     /// Gets the final answer of every batch of one cycle, in order.
+    ///
+    /// While the ledger has no room for the cycle, it sends nothing and holds no place in the window.
+    /// Only the cycles that are partly paid can make room, and they need those places.
     pub(crate) async fn deliver_all(
+        &self,
+        batches: &[Batch],
+        course: &Course<'_>,
+    ) -> Result<Vec<Settled>, Error> {
+        let mut lacks_room = course.news.lacks_room.subscribe();
+        loop {
+            _ = lacks_room.wait_for(|&lacks| !lacks).await;
+            tokio::select! {
+                biased;
+                settled = self.send_through_window(batches, course) => return settled,
+                _ = lacks_room.wait_for(|&lacks| lacks) => {}
+            }
+        }
+    }
+
+    async fn send_through_window(
         &self,
         batches: &[Batch],
         course: &Course<'_>,
@@ -48,6 +67,8 @@ impl Client {
         let is_own = |batch: &Batch| Some(batch.terms().venue) == self.venue();
         let may_name = !self.chain().latest().is_private() || batches.iter().all(is_own);
         let mut schedule = Schedule::new(batches, &self.order(), course.via, standbys, may_name);
+        let open = schedule.lane_while_open().map(|lane| self.window().open(lane));
+        let _open = OptionFuture::from(open).await;
         let slices = batches.iter().filter(|batch| batch.slice().is_some()).count();
         let uploads = &Arc::new(Slices::new(slices));
         let (mut under_way, mut answers) = (FuturesUnordered::new(), vec![None; batches.len()]);

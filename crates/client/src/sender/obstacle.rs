@@ -3,12 +3,18 @@
 //! A dropped batch with no deadline never gets a final answer, so only the venue's leaf can end the
 //! wait. Such a batch stays payable, and commits if the obstacle goes and anyone sends it again.
 
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
+use tidewater_types::api::NonceRead;
 use tidewater_types::state::VenueState;
-use tidewater_types::{Batch, Time};
-use tokio::sync::Notify;
+use tidewater_types::{Batch, Nonce, Time, Timestamp, VenueId};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep_until};
 
+use crate::delivery::News;
 use crate::present::WIDELY_ONE_IN;
 use crate::{Client, Error};
 
@@ -16,35 +22,96 @@ use crate::{Client, Error};
 const WATCH_EVERY: Duration = Duration::from_millis(500);
 /// An obstacle that lasts for less than this may be there only because other batches are on their way.
 const LASTS_MS: u64 = 5000;
+/// The most that the time between two reads counts for. In a stall of the chain no obstacle can go.
+const LONGEST_STEP_MS: u64 = 2000;
+
+/// A client's last read of each venue's leaf, which all its dropped cycles share. A thousand of them then ask
+/// no more than one does.
+#[derive(Default)]
+pub(crate) struct LeafWatch(Mutex<BTreeMap<VenueId, Arc<Mutex<Option<Look>>>>>);
+
+struct Look {
+    is_wide: bool,
+    began_at: Instant,
+    read: Option<Arc<NonceRead>>,
+}
+
+/// How long an obstacle has lasted by the chain's time, while no partly paid cycle has got further.
+struct Lasting {
+    seen_at: Timestamp,
+    for_ms: u64,
+    partly_paid: Vec<RangeInclusive<Nonce>>,
+}
+
+impl Lasting {
+    fn after(before: Option<Self>, leaf: &VenueState, now: Timestamp) -> Self {
+        let is_open = |nonce: &Nonce| leaf.open_cycle(nonce.cycle()).is_some();
+        let runs = leaf.used.runs().filter(|run| is_open(run.start()) || is_open(run.end()));
+        let partly_paid = Vec::from_iter(runs);
+        match before.filter(|before| before.partly_paid == partly_paid) {
+            Some(Self { seen_at, for_ms, .. }) => {
+                let for_ms = for_ms + now.since(seen_at).min(LONGEST_STEP_MS);
+                Self { seen_at: now, for_ms, partly_paid }
+            }
+            None => Self { seen_at: now, for_ms: 0, partly_paid },
+        }
+    }
+}
 
 impl Client {
-    /// Waits for that proof about the batches of the first one's venue.
-    pub(crate) async fn obstacle(&self, batches: &[Batch], dropped: &Notify) -> Error {
-        dropped.notified().await;
+    /// Waits for that proof about the batches of the first one's venue. Meanwhile it tells `news`
+    /// whether the ledger has room for them.
+    pub(crate) async fn obstacle(&self, batches: &[Batch], news: &News) -> Error {
+        news.dropped.notified().await;
         let venue = batches[0].terms().venue;
         let batches =
             Vec::from_iter(batches.iter().filter(|it| it.terms().venue == venue).cloned());
-        let (mut since, mut asked) = (None, 0);
+        let (mut lasting, mut asked) = (None, 0);
         loop {
             // A liar could show a leaf that was full long ago, or one that had room.
             asked += 1;
-            let read = match since {
-                None if asked % WIDELY_ONE_IN != 0 => self.nonce_read(venue).await,
-                _ => self.latest_nonce_read(venue).await,
+            let is_wide = lasting.is_some() || asked % WIDELY_ONE_IN == 0;
+            let Some(read) = self.next_leaf(venue, is_wide).await else {
+                news.lacks_room.send_replace(false);
+                continue;
             };
-            if let Ok(read) = read {
-                let time = read.certified.header.time();
-                match obstacle_in(&read.proof.leaf, &batches) {
-                    Some(never @ (Error::IdReused(_) | Error::Superseded(_))) => return never,
-                    // A near validator's leaf may be from before a raise, so look once more.
-                    Some(never @ Error::AboveCeiling { .. }) if since.is_some() => return never,
-                    Some(other) if time >= *since.get_or_insert(time) + LASTS_MS => return other,
-                    Some(_) => {}
-                    None => since = None,
+            let obstacle = obstacle_in(&read.proof.leaf, &batches);
+            news.lacks_room
+                .send_replace(is_wide && matches!(obstacle, Some(Error::TooManyRuns(_))));
+            match obstacle {
+                Some(never @ (Error::IdReused(_) | Error::Superseded(_))) => return never,
+                // A near validator's leaf may be from before a raise, so look once more.
+                Some(never @ Error::AboveCeiling { .. }) if lasting.is_some() => return never,
+                Some(other) => {
+                    let now = read.certified.header.time().ms;
+                    let so_far = Lasting::after(lasting, &read.proof.leaf, now);
+                    if so_far.for_ms >= LASTS_MS {
+                        return other;
+                    }
+                    lasting = Some(so_far);
                 }
+                None => lasting = None,
             }
-            tokio::time::sleep(WATCH_EVERY).await;
         }
+    }
+
+    /// A read of the leaf that began after this call, at `f + 1` validators if it `is_wide`.
+    async fn next_leaf(&self, venue: VenueId, is_wide: bool) -> Option<Arc<NonceRead>> {
+        let asked_at = Instant::now();
+        let last = self.0.leaves.0.lock().await.entry(venue).or_default().clone();
+        let mut last = last.lock().await;
+        if let Some(look) = last.as_ref().filter(|it| it.is_wide >= is_wide) {
+            if look.began_at > asked_at {
+                return look.read.clone();
+            }
+            sleep_until(look.began_at + WATCH_EVERY).await;
+        }
+        let began_at = Instant::now();
+        let read = match is_wide {
+            true => self.latest_nonce_read(venue).await,
+            false => self.nonce_read(venue).await,
+        };
+        last.insert(Look { is_wide, began_at, read: read.ok().map(Arc::new) }).read.clone()
     }
 }
 

@@ -9,6 +9,7 @@ mod cosigning;
 mod fairness;
 mod health;
 mod journal;
+mod many_cycles;
 mod metrics;
 mod network;
 mod order;
