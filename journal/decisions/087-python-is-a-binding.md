@@ -97,7 +97,7 @@ Tests of the package that are not listed here are unchanged but for the words of
 | `test_vectors.py`: the genesis, members, dates, cuts, certificates, replies and state proofs | Rust's own tests of the same vectors, and `crates/cli/tests/files.rs`. `test_ceremony.py` still has the package refuse bad genesis files. |
 | `test_vectors.py`: 4 that false draws, meters and records are cheap to refuse | Gone with the skimming that Python's speed needed. `a_liar_cannot_make_a_client_hold_much_more_than_a_true_answer_takes` bounds a false answer. |
 | `test_rude_liars.py`: a false TLS record | The same, now around a whole `settle`. |
-| … a host that cannot be dialled; a response that is mostly not its body | `a_validator_whose_host_cannot_be_dialled_is_only_down`; `crates/client/tests/rude_validators.rs` |
+| … a host that cannot be dialled; a response that is mostly not its body | `a_validator_whose_host_cannot_be_dialled_is_only_down`; `crates/client/tests/rude_validators/main.rs` |
 | `test_access.py`: a validator without the genesis's key | `tls_refuses_another_validator_at_the_address_and_the_same_key_on_another_chain` |
 | … credentials that are stale twice running | `test_credentials_that_are_stale_again_and_again…`, through a proxy |
 | `test_ids.py`: 3 among 150 validators, and a near liar that gets every search | `test_large_committee.py`, against 150 imitated servers in place of patched methods. `the_nearest_validator_cannot_hold_the_log_back_by_trickling_it` has the near liar. |

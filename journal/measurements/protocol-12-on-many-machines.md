@@ -83,4 +83,4 @@ In this workload the 2,000 venues send at one instant, and most had been idle. *
 - The 19 validators that we looked at logged no stall. Those in Tokyo had 3.6 GB in use on their machines, and one in Virginia used under half a core.
 
 Our guess is a loop in the clients: one that is not answered in time turns to more validators, and each new handshake makes its machine slower. Real venues would not share a machine by 125, but validators would still take all of those handshakes.
-The next run should give the venues eight times the machines, and write a timeline.
+[Later runs](why-the-national-auction-collapsed.md) found the loop. They also show that we misread the connections: a client keeps one to every validator by design, and the two machines with 990 had dropped their clients.

@@ -98,11 +98,20 @@ impl Following {
 
 /// Renews the lease until the client is dropped.
 pub(crate) async fn keep_confirming(client: Weak<Shared>) {
+    let mut after_failure = LEAST_INTERVAL;
     while let Some(client) = client.upgrade().map(Client) {
         client.canvass_if(|following| following.until_renewal().is_zero()).await;
-        let pause = client.following().until_renewal();
+        let mut pause = client.following().until_renewal();
+        // A canvass that finds no quorum costs no less, so in the end those are no more frequent.
+        if client.following().is_confirmed() {
+            after_failure = LEAST_INTERVAL;
+        } else {
+            pause = pause.max(after_failure);
+            after_failure = (2 * after_failure).min(CONFIRMED_FOR / 2);
+        }
         drop(client);
-        sleep(pause).await;
+        // Venues that wait out one stall would otherwise canvass together for ever.
+        sleep(pause.mul_f64(1.0 + rand::random::<f64>() / 4.0)).await;
     }
 }
 

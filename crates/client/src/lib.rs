@@ -33,6 +33,7 @@
 
 mod ancestries;
 mod ancestry;
+mod backoff;
 mod belief;
 mod certificates;
 mod class;
@@ -45,6 +46,7 @@ mod cycle;
 mod delay;
 mod delivery;
 mod denials;
+mod dialler;
 mod draft;
 mod epochs;
 mod error;

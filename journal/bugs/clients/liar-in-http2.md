@@ -27,7 +27,7 @@ The libraries drop or keep such things by themselves, and never show them to the
 - A refusal's words are cut short, and anything but plain ASCII becomes `?`.
 
 ## The test
-The five of `crates/client/tests/rude_validators.rs`, one for each row, and `test_a_response_that_is_mostly_not_its_body_is_given_up_early` in `sdk/python/tests/test_rude_liars.py`.
+The five of `crates/client/tests/rude_validators/main.rs`, one for each row, and `test_a_response_that_is_mostly_not_its_body_is_given_up_early` in `sdk/python/tests/test_rude_liars.py`.
 
 ## What is left
 Body frames earn their bytes even on a stream that was cancelled, so a liar can still use the client's bandwidth, 16 KiB at a turn. The bounds are for each validator, and so 49 liars have 49 times as much.

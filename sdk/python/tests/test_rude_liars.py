@@ -1,6 +1,6 @@
 """One validator of four lies below HTTP. That is its own fault, and must end no call.
 
-The library's `rude_validators.rs` has those that lie in HTTP/2 itself.
+The library's `rude_validators` has those that lie in HTTP/2 itself.
 """
 
 import asyncio

@@ -12,7 +12,6 @@ use tokio::task::{JoinSet, unconstrained};
 
 use super::*;
 use crate::fixture::{chain, key};
-use crate::limits::THREAD_BURST;
 use crate::quota::time_of;
 
 pub(super) const LOCAL: Ipv4Addr = Ipv4Addr::LOCALHOST;
@@ -310,10 +309,10 @@ async fn a_connections_time_also_counts_against_the_thread_that_all_venues_share
     let server = server();
     let session = Session::new(server.clone(), Party::at(REMOTE.into()));
     let (venue, mut spun) = (identify_venue(&session), Duration::ZERO);
-    while spun <= THREAD_BURST {
+    while spun <= 2 * QUIET_BURST {
         spun += session.timed(|| time_of(|| (0..100_000).map(std::hint::black_box).max()).1);
     }
-    assert!(venue.in_debt_until().is_some());
+    assert!(!venue.is_quiet());
 }
 
 #[tokio::test]
@@ -353,10 +352,10 @@ async fn a_busy_venues_read_does_not_wait_for_all_of_anothers_connections() {
         ask(&mut socket, "").await;
         sockets.push(socket);
     }
-    // Both are then busy for seconds, but soon out of debt.
-    server.quota(honest).spend_time(THREAD_BURST);
-    server.quota(hostile).spend_time(2 * THREAD_BURST);
-    sleep(10 * THREAD_BURST).await;
+    // Both are then busy for seconds.
+    server.quota(honest).spend_time(Duration::from_millis(50));
+    server.quota(hostile).spend_time(Duration::from_millis(100));
+    sleep(Duration::from_millis(500)).await;
     served.lock().unwrap().clear();
 
     join_all(sockets.iter_mut().map(|socket| unconstrained(ask(socket, "")))).await;
@@ -443,7 +442,7 @@ async fn a_flood_of_connections_leaves_descriptors_for_the_peer_port_and_the_log
 }
 
 #[tokio::test]
-async fn two_thousand_venues_and_their_readers_can_dial_at_once_and_stay_connected() {
+async fn all_the_clients_of_two_thousand_venues_can_dial_at_once_and_stay_connected() {
     const VENUES: u16 = 2000;
     let seed = |venue: u16| std::array::from_fn(|at| [venue % 256, venue / 256, 200][at % 3] as u8);
     let venues = (0..VENUES).map(|venue| SecretKey::from_seed(seed(venue)).public()).collect();
@@ -451,7 +450,8 @@ async fn two_thousand_venues_and_their_readers_can_dial_at_once_and_stay_connect
         Arc::new(Chain::new(Genesis { venues, ..chain("ours").genesis().clone() }).unwrap());
     let server = Server::within(524_288, &NodeConfig::default(), &chain, ValidatorId(0), &key(9));
     let server = server.unwrap();
-    let parties = (0..VENUES).map(VenueId).flat_map(|id| [Party::Venue(id), Party::Reader(id)]);
+    let parties =
+        (0..VENUES).map(VenueId).flat_map(|id| [Party::Venue(id), Party::Reader(id)].repeat(2));
     let dial = |_| Session::new(server.clone(), Party::at(LOCAL.into()));
     let sessions = Vec::from_iter(parties.clone().map(dial));
     join_all(sessions.iter().map(|session| session.spoke())).await;

@@ -12,7 +12,8 @@ use std::sync::Arc;
 
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose, PKCS_ED25519, PublicKeyData, SignatureAlgorithm, SigningKey,
+    Issuer, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PKCS_ED25519, PublicKeyData,
+    SignatureAlgorithm, SigningKey,
 };
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
@@ -86,7 +87,8 @@ pub(super) fn acceptor(
     Ok(Arc::new(tls).into())
 }
 
-/// Two certificates for one fresh key: by the genesis key, and by itself.
+/// Two certificates for fresh keys: one by the genesis key, and one by itself. Whoever can verify the
+/// first knows Ed25519, which keeps handshakes cheap at both ends.
 fn issue(
     chain: &Chain,
     id: ValidatorId,
@@ -103,12 +105,17 @@ fn issue(
 
     let genesis_key =
         KeyPair::from_pkcs8_der_and_sign_algo(&key.expose_pkcs8().into(), &PKCS_ED25519)?;
-    let (issuer, fresh) = (Issuer::new(authority(chain), genesis_key), KeyPair::generate()?);
-    let certified = |certificate: rcgen::Certificate| {
+    let issuer = Issuer::new(authority(chain), genesis_key);
+    let certified = |certificate: rcgen::Certificate, fresh: &KeyPair| {
         let secret = PrivatePkcs8KeyDer::from(fresh.serialize_der()).into();
         CertifiedKey::from_der(vec![certificate.into()], secret, provider).map(Arc::new)
     };
-    Ok([certified(terms.signed_by(&fresh, &issuer)?)?, certified(terms.self_signed(&fresh)?)?])
+    let for_venues = KeyPair::generate_for(&PKCS_ED25519)?;
+    let for_browsers = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
+    Ok([
+        certified(terms.signed_by(&for_venues, &issuer)?, &for_venues)?,
+        certified(terms.self_signed(&for_browsers)?, &for_browsers)?,
+    ])
 }
 
 fn load(

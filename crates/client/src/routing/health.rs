@@ -20,7 +20,7 @@ use std::time::Duration;
 use tidewater_types::{MAX_VALIDATORS, ValidatorId, ValidatorSet};
 use tokio::time::Instant;
 
-/// After this long the caller gives a check up, and reports it [unanswered](Health::unanswered).
+/// After this long a validator is down, whatever else might explain its silence.
 pub const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 /// The gap between two checks of the rotation. If one region in eight goes dark, the rotation
 /// meets it in about eight of these.

@@ -1,5 +1,7 @@
 //! A validator that lies in HTTP/2 itself. What it can make the client read, hold or keep open is bounded.
 
+mod dials;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -73,26 +75,32 @@ impl Peer {
     }
 }
 
-/// A chain of one validator, a batch for it, and where that validator listens.
-async fn chain() -> (Arc<Chain>, Batch, TcpListener) {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let [validator, venue] = [1, 2].map(|seed| SecretKey::from_seed([seed; 32]));
+/// A chain of one venue, and of validators with these URLs.
+fn chain_at(urls: Vec<String>) -> Arc<Chain> {
+    let entry = |(api, seed): (String, u8)| ValidatorEntry {
+        key: SecretKey::from_seed([seed; 32]).public(),
+        address: format!("127.0.0.1:{seed}"),
+        api,
+    };
     let genesis = Genesis {
         name: "rude".into(),
         test: true,
         open_quota: 0,
         assets: vec!["USD".into()],
-        venues: vec![venue.public()],
+        venues: vec![SecretKey::from_seed([2; 32]).public()],
         protocol: Protocol::default(),
-        validators: vec![ValidatorEntry {
-            key: validator.public(),
-            address: "127.0.0.1:1".into(),
-            api: format!("http://{}", listener.local_addr().unwrap()),
-        }],
+        validators: urls.into_iter().zip(3..).map(entry).collect(),
         accounts: Vec::new(),
         ..Genesis::default()
     };
-    let chain = Arc::new(Chain::new(genesis).unwrap());
+    Arc::new(Chain::new(genesis).unwrap())
+}
+
+/// A chain of one validator, a batch for it, and where that validator listens.
+async fn chain() -> (Arc<Chain>, Batch, TcpListener) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let chain = chain_at(vec![format!("http://{}", listener.local_addr().unwrap())]);
+    let venue = SecretKey::from_seed([2; 32]);
     let terms = BatchTerms {
         chain: chain.id(),
         venue: VenueId(0),
