@@ -2,6 +2,9 @@
 //!
 //! A member is always given a height, however full the pool is. So that this costs little, nothing of a
 //! height is kept but the one piece that its reader has yet to take. The height is read again for the next.
+//!
+//! A venue's view can be hundreds of times the size of its height. So no more of it is ever made than one
+//! piece needs, and a piece's memory is charged before it is made.
 
 use std::io;
 use std::sync::Arc;
@@ -13,15 +16,18 @@ use serde::Serialize;
 use tidewater_types::api::BatchJson;
 use tidewater_types::{
     BatchResult, CertifiedHeader, Decree, Height, HeightRecord, Keepers, Line, MerklePath, Outcome,
-    Salt, VenueId, View, Wire,
+    Salt, Stretches, VenueId, View, Wanted, Wire,
 };
 use tokio::sync::oneshot;
 
 use super::extract::Format;
 use super::history::weight_of_height;
-use super::limits::{Pool, least_piece_bytes};
+use super::limits::{Pool, SMALL_RESPONSE_BYTES, least_piece_bytes};
 use super::quota::{Held, Quota, guarded};
 use super::{Api, Certified, Refusal};
+
+/// The most of a view that is made at once, whoever asks.
+const MOST_VIEW_BYTES: usize = 16 << 20;
 
 /// A place in a height's encoding: so many bytes into one of its [parts](put_part).
 type Mark = (usize, usize);
@@ -59,12 +65,19 @@ impl Piece {
     ) -> (Result<Self, Refusal>, usize) {
         let record = &certified.record;
         let least = least_piece_bytes(weight_of_height(record));
-        let room = 1 << quota.room_for_a_piece().max(least).ilog2();
+        let most = if lens.is_some() { MOST_VIEW_BYTES } else { usize::MAX };
+        let room = 1 << quota.room_for_a_piece().max(least).min(most).ilog2();
+        let held = quota.hold(Pool::ResponseBytes, room.min(MOST_VIEW_BYTES));
+        // A party that has had its share of that memory still gets a small height.
+        let room = if held.is_ok() { room } else { SMALL_RESPONSE_BYTES };
         let (bytes, next, weight) = cut(certified, lens.as_ref(), format, (0, 0), room);
-        let whole = |bytes| Self { bytes, rest: None };
-        let piece = match next {
-            None if format == Format::Binary => quota.hold_response(bytes.into()).map(whole),
-            _ => quota.hold(Pool::ResponseBytes, bytes.capacity()).map(|held| {
+        let is_small = next.is_none() && bytes.len() <= SMALL_RESPONSE_BYTES;
+        let piece = match held {
+            _ if is_small && format == Format::Binary => {
+                quota.hold_response(bytes.into()).map(|bytes| Self { bytes, rest: None })
+            }
+            held => held.map(|mut held| {
+                held.settle_at(bytes.capacity());
                 let (height, held) = (record.height(), Arc::new(held));
                 Rest { height, lens, format, from: (0, 0), room, held }.piece(bytes, next)
             }),
@@ -115,23 +128,37 @@ fn cut(
     let Some(Lens { venue, keepers }) = lens else {
         let parts = record.batches.len() + record.results.len() + 3;
         let put = |index, out: &mut Vec<u8>| put_part(record, format, index, out);
-        let (piece, next, written) = cut_parts(parts, put, format, from, room);
+        let (piece, next, written) = cut_parts((parts, 0), put, format, from, room);
         return (
             piece,
             next,
             if format == Format::Json { written } else { weight_of_frame(record) },
         );
     };
-    let view = record.view(*venue, certified.tree(), keepers);
-    let search = if view.lines.is_empty() { 0 } else { weight_of_height(record) / 8 };
-    let put = |index, out: &mut Vec<u8>| put_view_part(&view, format, index, out);
-    let (piece, next, written) = cut_parts(2, put, format, from, room);
+    // One part begins the view, and three more begin its lists. Each batch and result is a part.
+    let first_stretch = 4 + 2 * record.batches.len();
+    let wanted = Wanted {
+        from: from.0.saturating_sub(first_stretch),
+        further_bytes: room,
+        stand_alone: format == Format::Json,
+    };
+    let (view, stretches) = record.view_in_stretches(*venue, certified.tree(), keepers, wanted);
+    let search = if stretches.count == 0 { 0 } else { weight_of_height(record) / 8 };
+    let search = search + stretches.all_bytes / 16;
+    let unwritten = stretches.all_bytes - stretches.kept.iter().map(Bytes::len).sum::<usize>();
+    // If the last stretch is not among those kept, they overfill the piece before this many parts.
+    let parts = first_stretch + wanted.from + stretches.kept.len() + 1;
+    let in_parts =
+        ViewParts { view, stretches, first_kept: wanted.from, slots: record.batches.len() };
+    let put = |index, out: &mut Vec<u8>| in_parts.put(format, index, out);
+    let (piece, next, written) = cut_parts((parts, unwritten), put, format, from, room);
     (piece, next, search + if format == Format::Json { written } else { written / 16 })
 }
 
-/// The same for an encoding in so many `parts`, with how many bytes had to be written.
+/// The same for an encoding in so many `parts`, with how many bytes had to be written. A frame has so
+/// many `unwritten` bytes after those parts.
 fn cut_parts(
-    parts: usize,
+    (parts, unwritten): (usize, usize),
     put_part: impl Fn(usize, &mut Vec<u8>),
     format: Format,
     (first, mut skip): Mark,
@@ -157,7 +184,7 @@ fn cut_parts(
         }
     }
     if needs_length {
-        piece[..4].copy_from_slice(&(written as u32 - 4).to_le_bytes());
+        piece[..4].copy_from_slice(&((written + unwritten) as u32 - 4).to_le_bytes());
     }
     (piece, next, written)
 }
@@ -167,7 +194,7 @@ fn put_json(before: &str, value: &impl Serialize, out: &mut Vec<u8>) {
     serde_json::to_writer(out, value).expect("every key in our JSON is a string");
 }
 
-/// The JSON of the log and of views is written in pieces, by [`put_part`] and [`put_view_part`]. These
+/// The JSON of the log and of views is written in pieces, by [`put_part`] and [`ViewParts`]. These
 /// four types say what they write.
 #[derive(JsonSchema)]
 #[schemars(description = "Consecutive heights.")]
@@ -217,42 +244,82 @@ enum ViewJson {
     },
 }
 
-/// A view has two parts: up to the end of its certificate, and the rest.
-fn put_view_part(view: &View, format: Format, index: usize, out: &mut Vec<u8>) {
-    let View { certified, venue, salt, path, batches, results, decrees, .. } = view;
-    match (format, index) {
-        (Format::Binary, 0) => {
-            out.extend([0; 4]);
-            view.put_head(out);
+/// A view, with only the lines that one piece needs.
+struct ViewParts {
+    view: View,
+    stretches: Stretches,
+    first_kept: usize,
+    /// How many parts there are for batches, and again for results. Those that it lacks are empty.
+    slots: usize,
+}
+
+impl ViewParts {
+    /// The parts are: up to the end of the certificate, up to the batches, each batch, what comes
+    /// between, each result, up to the lines, each stretch of lines, and the end.
+    fn put(&self, format: Format, index: usize, out: &mut Vec<u8>) {
+        let View { certified, venue, salt, path, batches, results, decrees, .. } = &self.view;
+        let (between, before_lines) = (2 + self.slots, 3 + 2 * self.slots);
+        let batch = index.checked_sub(2).and_then(|nth| Some((nth, batches.get(nth)?)));
+        let result = index.checked_sub(between + 1).and_then(|nth| Some((nth, results.get(nth)?)));
+        match (format, batch, result) {
+            _ if index > before_lines => self.put_stretch(format, index - before_lines - 1, out),
+            (Format::Binary, Some((_, batch)), _) => batch.put(out),
+            (Format::Binary, _, Some((_, result))) => result.put(out),
+            (Format::Binary, ..) if index == 0 => {
+                out.extend([0; 4]);
+                self.view.put_head(out);
+            }
+            (Format::Binary, ..) if index == 1 => {
+                (*venue, *salt).put(out);
+                path.put(out);
+                batches.len().put(out);
+            }
+            (Format::Binary, ..) if index == between => results.len().put(out),
+            (Format::Binary, ..) if index == before_lines => {
+                decrees.put(out);
+                self.stretches.all_bytes.put(out);
+            }
+            (Format::Json, Some((nth, it)), _) => put_json(comma(nth), &BatchJson::from(it), out),
+            (Format::Json, _, Some((nth, result))) => put_json(comma(nth), result, out),
+            (Format::Json, ..) if index == 0 => put_json(r#"{"certified":"#, certified, out),
+            (Format::Json, ..) if index == 1 => {
+                put_json(r#","venue":"#, venue, out);
+                put_json(r#","salt":"#, salt, out);
+                put_json(r#","path":"#, path, out);
+                out.extend(br#","batches":["#);
+            }
+            (Format::Json, ..) if index == between => out.extend(br#"],"results":["#),
+            (Format::Json, ..) if index == before_lines => {
+                put_json(r#"],"decrees":"#, decrees, out);
+                out.extend(br#","lines":["#);
+            }
+            _ => {}
         }
-        (Format::Binary, _) => view.put_body(out),
-        (Format::Json, 0) => put_json(r#"{"certified":"#, certified, out),
-        (Format::Json, _) => {
-            put_json(r#","venue":"#, venue, out);
-            put_json(r#","salt":"#, salt, out);
-            put_json(r#","path":"#, path, out);
-            put_json(r#","batches":"#, &Each(|| batches.iter().map(BatchJson::from)), out);
-            put_json(r#","results":"#, results, out);
-            put_json(r#","decrees":"#, decrees, out);
-            put_json(r#","lines":"#, &Each(|| view.lines()), out);
-            out.push(b'}');
+    }
+
+    fn put_stretch(&self, format: Format, nth: usize, out: &mut Vec<u8>) {
+        match (format, self.stretches.kept.get(nth - self.first_kept)) {
+            (Format::Binary, Some(stretch)) => out.extend_from_slice(stretch),
+            (Format::Binary, None) => {}
+            (Format::Json, Some(stretch)) => {
+                for (at, line) in self.view.lines_in(stretch).enumerate() {
+                    put_json(comma(nth + at), &line, out);
+                }
+            }
+            (Format::Json, None) => out.extend(b"]}"),
         }
     }
 }
 
-/// A list whose items are made one at a time.
-struct Each<F>(F);
-
-impl<F: Fn() -> I, I: Iterator<Item: Serialize>> Serialize for Each<F> {
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(self.0())
-    }
+/// What goes before an item of a list.
+fn comma(nth: usize) -> &'static str {
+    if nth == 0 { "" } else { "," }
 }
 
 /// The parts are a height's beginning, each batch, what comes between, each result, and its end.
 fn put_part(record: &HeightRecord, format: Format, index: usize, out: &mut Vec<u8>) {
     let HeightRecord { certified, resume, batches, results } = record;
-    let (between, comma) = (1 + batches.len(), |nth| if nth == 0 { "" } else { "," });
+    let between = 1 + batches.len();
     let batch = index.checked_sub(1).and_then(|nth| Some((nth, batches.get(nth)?)));
     let result = index.checked_sub(between + 1).and_then(|nth| Some((nth, results.get(nth)?)));
     match (format, batch, result) {
@@ -290,16 +357,18 @@ mod tests {
     use crate::party::Party;
     use crate::quota::Class;
 
+    fn blank<T: Wire>() -> T {
+        Reader::new(&vec![0; 512].into()).take().unwrap()
+    }
+
     /// A height of so many batches, each of one `settle` with so many postings.
     fn record(batches: usize, postings: u32) -> Certified {
-        fn blank<T: Wire>() -> T {
-            Reader::new(&vec![0; 512].into()).take().unwrap()
-        }
         let posting = |account| Posting { account: AccountId(account), delta: i64::MAX };
         let (chain, settle) =
             (chain("a"), Transaction::Settle((0..postings).map(posting).collect()));
         let terms = BatchTerms { chain: chain.id(), ..BatchTerms::default() };
-        let batch = Batch::sign(&chain, &key(0), terms, &[settle]).unwrap();
+        let line = Instruction { transaction: settle, reference: Reference::new("trade 7").ok() };
+        let batch = Batch::sign(&chain, &key(0), terms, &[line]).unwrap();
         let result = BatchResult {
             batch: batch.digest(),
             venue: VenueId(0),
@@ -315,20 +384,22 @@ mod tests {
         Certified::new(record.into(), Vec::new())
     }
 
+    fn joined(height: &Certified, lens: Option<&Lens>, format: Format, room: usize) -> Vec<u8> {
+        let (mut all, mut next) = (Vec::new(), Some((0, 0)));
+        while let Some(from) = next {
+            let (piece, after, _) = cut(height, lens, format, from, room);
+            assert!(from == (0, 0) || (1..=room).contains(&piece.len()));
+            all.extend(piece);
+            next = after;
+        }
+        all
+    }
+
     #[test]
     fn pieces_of_any_size_add_up_to_the_height() {
         let records = [0, 1, 3].map(|batches| record(batches, 3));
         for (record, room) in records.iter().flat_map(|it| (1..400).map(move |room| (it, room))) {
-            let joined = |format| {
-                let (mut all, mut next) = (Vec::new(), Some((0, 0)));
-                while let Some(from) = next {
-                    let (piece, after, _) = cut(record, None, format, from, room);
-                    assert!(from == (0, 0) || (1..=room).contains(&piece.len()));
-                    all.extend(piece);
-                    next = after;
-                }
-                all
-            };
+            let joined = |format| joined(record, None, format, room);
             let (record, mut frame) = (&record.record, Vec::new());
             put_frame(record, &mut frame);
             assert_eq!(joined(Format::Binary), frame);
@@ -341,6 +412,57 @@ mod tests {
             });
             assert_eq!(serde_json::from_slice::<Value>(&joined(Format::Json)).unwrap(), whole);
         }
+    }
+
+    /// The same as a private height, in which venue 0 keeps three accounts in four, and its lens.
+    fn private(batches: usize, postings: u32) -> (Certified, Lens) {
+        let (mut record, mut keepers) =
+            (HeightRecord::clone(&record(batches, postings).record), Keepers::default());
+        let mut more = keepers.extend();
+        (0..postings).for_each(|at| more.push(1, (VenueId((at % 4 / 3) as u16), AssetId(0)), true));
+        drop(more);
+        let views = view_digests(&record.batches, &record.results, &keepers, 2);
+        let secrets = Secrets { seed: blank(), venues: 2, views, answers: Vec::new() };
+        record.resume = secrets.add_to_resume(&record.resume);
+        let lens = Lens { venue: VenueId(0), keepers: keepers.into() };
+        (Certified::new(record.into(), Vec::new()), lens)
+    }
+
+    #[test]
+    fn pieces_of_any_size_add_up_to_the_view() {
+        for (batches, postings, venue) in
+            [(0, 2, 0), (1, 2, 0), (3, 500, 0), (2, 512, 1), (1, 2, 1)]
+        {
+            let (certified, lens) = private(batches, postings);
+            let lens = Lens { venue: VenueId(venue), ..lens };
+            let view = certified.record.view(lens.venue, certified.tree(), &lens.keepers);
+            let mut frame = Vec::new();
+            put_frame(&Seen::<HeightRecord>::Part(view.clone()), &mut frame);
+            let whole = json!({
+                "certified": view.certified, "venue": view.venue, "salt": view.salt, "path": view.path,
+                "batches": Vec::from_iter(view.batches.iter().map(BatchJson::from)),
+                "results": view.results, "decrees": view.decrees, "lines": Vec::from_iter(view.lines()),
+            });
+            for room in [97, 1000, 5376, 5377, 20_000, 1 << 20] {
+                assert_eq!(joined(&certified, Some(&lens), Format::Binary, room), frame);
+                let json = joined(&certified, Some(&lens), Format::Json, room);
+                assert_eq!(serde_json::from_slice::<Value>(&json).unwrap(), whole);
+            }
+        }
+    }
+
+    /// A piece of JSON weighs the bytes that were written for it, and the search for its lines.
+    #[test]
+    fn little_more_of_a_large_view_is_written_than_the_piece_that_is_asked_for() {
+        const ROOM: usize = 1 << 20;
+        let (certified, lens) = private(40, 8000);
+        let (mut from, mut all_bytes) = (Some((0, 0)), 0);
+        while let Some(mark) = from {
+            let (piece, next, weight) = cut(&certified, Some(&lens), Format::Json, mark, ROOM);
+            assert!(piece.len() <= ROOM && weight < 3 * ROOM, "{weight}");
+            (from, all_bytes) = (next, all_bytes + piece.len());
+        }
+        assert!(all_bytes > 30 * ROOM);
     }
 
     /// Each venue and its readers ask for a height that is over 20 MB in JSON, and read none of it.

@@ -88,6 +88,11 @@ impl LineWriter {
         }
     }
 
+    /// Has the next line spell out its reference, so that it can be decoded without those before it.
+    pub fn forget_reference(&mut self) {
+        self.referenced = None;
+    }
+
     fn put_names(&mut self, Origin { offset, net, trade, reference, .. }: Origin<'_>) {
         let flags = self.bytes.len() - 1;
         if net.is_some() && std::mem::replace(&mut self.last_net, net) == net {

@@ -1,6 +1,8 @@
 //! Making views, in one pass over a height's postings: every venue's digest as the height is
 //! executed, and one venue's contents when it asks.
 
+use bytes::Bytes;
+
 use super::lines::{LineWriter, Origin};
 use super::{Contents, Keepers, Passed, View, put_signed};
 use crate::instruction::take_reference;
@@ -12,6 +14,31 @@ use crate::{
 
 /// A venue's lines are hashed once they come to this much, so a huge view is never held whole.
 const HASHED_TOGETHER_BYTES: usize = 16 << 10;
+
+/// How many lines make one of a view's [`Stretches`].
+const LINES_IN_A_STRETCH: usize = 256;
+
+/// Some of a view's encoded lines. All of them can take hundreds of megabytes.
+#[derive(Default)]
+pub struct Stretches {
+    /// Those that were asked for, in order.
+    pub kept: Vec<Bytes>,
+    /// How many the whole view has.
+    pub count: usize,
+    /// The bytes of all of those.
+    pub all_bytes: usize,
+}
+
+/// Which [`Stretches`] are wanted.
+#[derive(Clone, Copy)]
+pub struct Wanted {
+    /// The first.
+    pub from: usize,
+    /// Those that follow it are kept until they have more bytes than this.
+    pub further_bytes: usize,
+    /// Whether each must decode by itself. They then no longer add up to [`View::lines`].
+    pub stand_alone: bool,
+}
 
 /// Each result of an executed height, with its batch.
 pub fn committed<'a>(
@@ -68,26 +95,59 @@ impl HeightRecord {
     /// A venue's view of this height, which is of a private epoch. `tree` is its [`Self::tree`],
     /// and `keepers` has every account that it moves.
     pub fn view(&self, venue: VenueId, tree: &MerkleTree, keepers: &Keepers) -> View {
+        let all = Wanted { from: 0, further_bytes: usize::MAX, stand_alone: false };
+        let (view, lines) = self.view_in_stretches(venue, tree, keepers, all);
+        View { lines: lines.kept.concat().into(), ..view }
+    }
+
+    /// The same with no lines in it, and beside it those that are `wanted`.
+    pub fn view_in_stretches(
+        &self,
+        venue: VenueId,
+        tree: &MerkleTree,
+        keepers: &Keepers,
+        wanted: Wanted,
+    ) -> (View, Stretches) {
         let Self { certified, batches, results, .. } = self;
-        let mut view = View::empty(certified.clone(), venue);
+        let (mut view, mut stretches) =
+            (View::empty(certified.clone(), venue), Stretches::default());
         let Some(secrets) = self.secrets().filter(|secrets| venue.index() < secrets.venues) else {
-            return view;
+            return (view, stretches);
         };
         view.salt = secrets.seed.salt(Salted::View(venue));
         view.path = tree.path(results.len() + venue.index());
         if secrets.views.iter().all(|&(other, _)| other != venue) {
-            return view;
+            return (view, stretches);
         }
         let signed = committed(batches, results).filter(|it| it.0.signers().contains(venue));
         (view.batches, view.results) = signed.map(|it| (it.0.clone(), it.1.clone())).unzip();
-        let mut lines = LineWriter::default();
+        let (mut lines, mut count, mut further_bytes) = (LineWriter::default(), 0, 0);
+        let mut end_stretch = |lines: &mut LineWriter| {
+            if stretches.count >= wanted.from && further_bytes <= wanted.further_bytes {
+                further_bytes += if stretches.kept.is_empty() { 0 } else { lines.bytes.len() };
+                stretches.kept.push(Bytes::copy_from_slice(&lines.bytes));
+            }
+            stretches.count += 1;
+            stretches.all_bytes += lines.bytes.len();
+            lines.bytes.clear();
+            if wanted.stand_alone {
+                lines.forget_reference();
+            }
+        };
         for_each_line(batches, results, |origin, account, delta, cause| {
             let (keeper, asset) = keepers.get(account);
             if keeper == venue {
                 lines.put(origin, (account, asset), delta, cause);
+                count += 1;
+                if count % LINES_IN_A_STRETCH == 0 {
+                    end_stretch(&mut lines);
+                }
             }
         });
-        View { lines: lines.bytes.into(), decrees: decrees(batches, results), ..view }
+        if !lines.bytes.is_empty() {
+            end_stretch(&mut lines);
+        }
+        (View { decrees: decrees(batches, results), ..view }, stretches)
     }
 }
 

@@ -14,7 +14,7 @@ use bytes::Bytes;
 
 pub use self::keepers::{Keepers, MoreKeepers};
 pub use self::lines::Line;
-pub use self::making::{committed, view_digests};
+pub use self::making::{Stretches, Wanted, committed, view_digests};
 use crate::{
     Batch, BatchResult, CertifiedHeader, Chain, DecodeError, Decree, Digest, Domain, Header,
     Height, HeightRecord, MerklePath, Outcome, Proof, ProofError, Reader, Salt, Salted, Seed,
@@ -48,7 +48,12 @@ pub struct View {
 impl Wire for View {
     fn put(&self, out: &mut Vec<u8>) {
         self.certified.put(out);
-        self.put_body(out);
+        (self.venue, self.salt).put(out);
+        self.path.put(out);
+        self.batches.put(out);
+        self.results.put(out);
+        self.decrees.put(out);
+        self.lines.put(out);
     }
 
     fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
@@ -81,16 +86,6 @@ impl View {
         self.certified.put(out);
     }
 
-    /// Writes the rest, which is the same at every validator.
-    pub fn put_body(&self, out: &mut Vec<u8>) {
-        (self.venue, self.salt).put(out);
-        self.path.put(out);
-        self.batches.put(out);
-        self.results.put(out);
-        self.decrees.put(out);
-        self.lines.put(out);
-    }
-
     fn empty(certified: Arc<CertifiedHeader>, venue: VenueId) -> Self {
         let (salt, path, lines) = (Salt::default(), MerklePath::default(), Bytes::new());
         Self {
@@ -107,7 +102,12 @@ impl View {
 
     /// Every movement on the venue's accounts, whoever signed for it. The view has been verified.
     pub fn lines(&self) -> impl Iterator<Item = Line> {
-        let lines = lines::decode(&self.lines, self.certified.header.first_position);
+        self.lines_in(&self.lines)
+    }
+
+    /// The lines of one of its [`Stretches`] that stands alone.
+    pub fn lines_in(&self, stretch: &Bytes) -> impl Iterator<Item = Line> {
+        let lines = lines::decode(stretch, self.certified.header.first_position);
         lines.map(|line| line.expect("a verified view's lines decode"))
     }
 
