@@ -36,19 +36,24 @@ struct Link {
 }
 
 #[derive(Default, PartialEq)]
-pub(super) struct Early(BTreeMap<Key, Link>);
+pub(super) struct Early {
+    links: BTreeMap<Key, Link>,
+    /// The digest of each slice in those. A slice does not show its link's key.
+    slices: HashSet<Digest>,
+}
 
 impl Early {
     pub fn batches(&self) -> impl Iterator<Item = &Batch> {
-        self.0.values().flat_map(|link| &link.batches)
+        self.links.values().flat_map(|link| &link.batches)
     }
 
     pub fn holds(&self, batch: &Batch) -> bool {
         let (venue, digest) = (batch.terms().venue, batch.digest());
         match batch.slice() {
-            None => batch.terms().after.is_some_and(|it| self.0.contains_key(&(venue, it, digest))),
-            Some(_) => (self.0.range(keys(venue, ALL_NONCES)))
-                .any(|(_, link)| link.batches.iter().any(|it| it.digest() == digest)),
+            None => {
+                batch.terms().after.is_some_and(|it| self.links.contains_key(&(venue, it, digest)))
+            }
+            Some(_) => self.slices.contains(&digest),
         }
     }
 
@@ -57,7 +62,7 @@ impl Early {
     pub fn complete(&self, ordered: Vec<Batch>, state: &State, now: Time) -> Vec<Batch> {
         let is_chained = |batch: &Batch| batch.terms().after.is_some();
         if !state.rules().keeps_early_batches()
-            || self.0.is_empty() && !ordered.iter().any(is_chained)
+            || self.links.is_empty() && !ordered.iter().any(is_chained)
         {
             return ordered;
         }
@@ -78,7 +83,7 @@ impl Early {
                 }
                 for keys in link.iter().flat_map(released_by) {
                     let here = BTreeMap::from_iter(put_off.extract_if(keys.clone(), |_, _| true));
-                    let waited = self.0.range(keys).filter(|(key, link)| {
+                    let waited = self.links.range(keys).filter(|(key, link)| {
                         !here.contains_key(key) && link.may_be_released(vouched_until, state, now)
                     });
                     due.extend(waited.map(|(_, link)| (&link.batches[..], vouched_until)));
@@ -99,7 +104,7 @@ impl Early {
         now: Time,
         height: Height,
     ) -> Vec<Batch> {
-        if self.0.is_empty() {
+        if self.links.is_empty() {
             return Vec::new();
         }
         let (mut trial, mut firsts) = (Trial::new(state, now), HashSet::new());
@@ -107,7 +112,7 @@ impl Early {
             trial.admits(link);
             firsts.extend(is_whole(link).then(|| link[0].digest()));
         }
-        let unlisted = self.0.values().filter(|it| !firsts.contains(&it.batches[0].digest()));
+        let unlisted = self.links.values().filter(|it| !firsts.contains(&it.batches[0].digest()));
         let waiting = unlisted.filter(|Link { batches, until, .. }| {
             *until > height && awaited(batches, trial.used_by(&batches[0]), state, now).is_some()
         });
@@ -131,7 +136,7 @@ impl Early {
                 .filter_map(|link| Some((key(link)?, link)))
                 .filter(|(_, link)| is_only_early(link, state)),
         );
-        if !state.rules().keeps_early_batches() || self.0.is_empty() && listed.is_empty() {
+        if !state.rules().keeps_early_batches() || self.links.is_empty() && listed.is_empty() {
             return Vec::new();
         }
         let is_checkpoint = is_checkpoint();
@@ -140,15 +145,17 @@ impl Early {
         let until = height + (EARLY_HEIGHTS - passed);
         let is_over =
             |link: &Link| is_checkpoint || link.until <= height || key(&link.batches).is_none();
-        let mut let_go = Vec::from_iter(self.0.extract_if(.., |_, it| is_over(it)).map(|it| it.1));
+        let mut let_go =
+            Vec::from_iter(self.links.extract_if(.., |_, it| is_over(it)).map(|it| it.1));
         for (key, link) in listed {
-            self.0.entry(key).or_insert_with(|| Link {
+            self.links.entry(key).or_insert_with(|| Link {
                 batches: link.iter().map(Batch::detached).collect(),
                 weight: link.iter().map(|it| weight_of(it).max(LEAST_EARLY_WEIGHT)).sum(),
                 until,
             });
         }
         let_go.extend(self.trim());
+        self.index_slices();
 
         let has_no_answer = |batch: &&Batch| {
             !batch.terms().has_expired_at(block.time)
@@ -158,8 +165,14 @@ impl Early {
     }
 
     pub fn retain(&mut self, stays: impl Fn(&Batch) -> bool) -> Vec<Batch> {
-        let let_go = self.0.extract_if(.., |_, link| !link.batches.iter().all(&stays));
-        let_go.flat_map(|(_, link)| link.batches).collect()
+        let let_go = self.links.extract_if(.., |_, link| !link.batches.iter().all(&stays));
+        let let_go = let_go.flat_map(|(_, link)| link.batches).collect();
+        self.index_slices();
+        let_go
+    }
+
+    fn index_slices(&mut self) {
+        self.slices = self.batches().filter(|it| it.slice().is_some()).map(Batch::digest).collect();
     }
 
     /// Takes out the links for which there is no room.
@@ -173,17 +186,17 @@ impl Early {
                 *weight > MAX_NET_WEIGHT
             }
         };
-        let mut taken = Vec::from_iter(self.0.extract_if(.., is_too_much).map(|it| it.1));
+        let mut taken = Vec::from_iter(self.links.extract_if(.., is_too_much).map(|it| it.1));
 
         let mut weights = BTreeMap::<VenueId, usize>::new();
-        self.0.iter().for_each(|(key, link)| *weights.entry(key.0).or_default() += link.weight);
+        self.links.iter().for_each(|(key, link)| *weights.entry(key.0).or_default() += link.weight);
         let mut all: usize = weights.values().sum();
         let mut fullest = BinaryHeap::from_iter(weights.into_iter().map(|(id, held)| (held, id)));
         while all > EARLY_WEIGHT {
             let (held, venue) = fullest.pop().expect("some venue has that weight");
-            let mut links = self.0.range(keys(venue, ALL_NONCES));
+            let mut links = self.links.range(keys(venue, ALL_NONCES));
             let last = *links.next_back().expect("it has that weight").0;
-            let link = self.0.remove(&last).expect("it was just found");
+            let link = self.links.remove(&last).expect("it was just found");
             all -= link.weight;
             fullest.push((held - link.weight, venue));
             taken.push(link);
@@ -229,4 +242,46 @@ fn released_by(batch: &Batch) -> impl Iterator<Item = RangeInclusive<Key>> {
 
 fn keys(venue: VenueId, nonces: RangeInclusive<Nonce>) -> RangeInclusive<Key> {
     (venue, *nonces.start(), Digest([0; 32]))..=(venue, *nonces.end(), Digest([u8::MAX; 32]))
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_types::*;
+
+    use super::*;
+
+    /// It finds a slice without a look at any link, so the links can be taken away.
+    #[test]
+    fn finding_a_slice_takes_no_work_for_each_batch_that_waits() {
+        let key = SecretKey::from_seed([1; 32]);
+        let entry = ValidatorEntry { key: key.public(), address: "".into(), api: "".into() };
+        let file = LedgerFile {
+            venues: 1,
+            assets: vec!["USD".into()],
+            open_quota: None,
+            accounts: vec![],
+        };
+        let chain =
+            Chain::new(file.test_genesis("early", vec![key.public()], vec![entry])).unwrap();
+        let postings =
+            [(0, -1), (1, 1)].map(|(at, delta)| Posting { account: AccountId(at), delta });
+        let net = Net::try_from(vec![Instruction::from(Transaction::Settle(postings.into()))]);
+        let lines = [Instruction::from(Transaction::from(net.unwrap()))];
+        let [waits, other] = [5, 6].map(|nonce| {
+            let (first_nonce, after) = (Nonce(nonce), Some(Nonce(1)));
+            let terms = BatchTerms { chain: chain.id(), first_nonce, after, ..Default::default() };
+            let place = (None, Some(Slice { index: 0, count: 1 }));
+            Batch::of_slice(0, &chain, &key, terms, place, &[], &lines).unwrap()
+        });
+        let link = Link { batches: vec![waits.clone()], weight: 0, until: Height(9) };
+        let mut early = Early::default();
+        early.links.insert((VenueId(0), Nonce(1), waits.digest()), link);
+        early.retain(|_| true);
+        let links = std::mem::take(&mut early.links);
+        assert!(early.holds(&waits) && !early.holds(&other));
+
+        early.links = links;
+        early.retain(|_| false);
+        assert!(!early.holds(&waits));
+    }
 }
