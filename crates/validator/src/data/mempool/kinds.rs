@@ -51,6 +51,12 @@ impl Sorter {
         Self { latest: Timestamp(0), turns, apart_until: BTreeMap::new() }
     }
 
+    /// Keeps apart those whom the `last` epoch's did. That `ended_in` a round, and rounds begin again.
+    pub(super) fn succeed(&mut self, last: Self, ended_in: Round) {
+        let left = |(venue, until): (VenueId, Round)| (venue, Round(until.since(ended_in)));
+        self.apart_until = last.apart_until.into_iter().map(left).collect();
+    }
+
     pub(super) fn set_apart(&mut self, venue: VenueId, round: Round) {
         self.apart_until.insert(venue, round + APART_ROUNDS);
     }

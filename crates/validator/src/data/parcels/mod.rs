@@ -130,9 +130,15 @@ impl Parcels {
         }
     }
 
-    /// The batches that have yet to be ordered, each with the hold that it was submitted with.
-    pub(crate) fn into_queued(self) -> impl Iterator<Item = (Verified<Batch>, Duration)> {
-        self.queue.into_batches()
+    /// Begins anew in the epoch of `config`, but for what is known of prices and venues. Gives the
+    /// batches that have yet to be ordered, each with the hold that it was submitted with.
+    pub(crate) fn enter_epoch(
+        &mut self,
+        config: &Config,
+        now: Duration,
+    ) -> Vec<(Verified<Batch>, Duration)> {
+        let ended = std::mem::replace(self, Self::new(config, Vec::new(), now));
+        self.queue.succeed(ended.queue).collect()
     }
 
     pub(crate) fn deadline(&self) -> Option<Duration> {

@@ -234,6 +234,41 @@ fn parcels_of_first() -> (Parcels, Context) {
 }
 
 #[test]
+fn prices_and_what_is_known_of_a_venue_outlast_a_change_of_epoch() {
+    use tidewater_types::{AccountRange, AssetId, Genesis, Height, VenueId};
+    let (config, venue, (mut parcels, _)) = (config(7), VenueId(0), parcels_of_first());
+    let range = |count, funder| AccountRange {
+        count,
+        asset: AssetId(0),
+        venue,
+        balance: 0,
+        mandates: None,
+        funder,
+    };
+    let funded = (0..6000).map(|at| range(1, Some(AccountId(at))));
+    let accounts = [range(6000, None)].into_iter().chain(funded).collect();
+    let mut state =
+        tidewater_ledger::State::genesis(&Genesis { accounts, ..config.chain.genesis().clone() });
+    state.root();
+    parcels.change_tariff(state.tariff_change().unwrap());
+    let (limiter, terms) = (&mut parcels.queue.limiter, *batch(&config.chain, 0, 2).terms());
+    limiter.charge(slot(1, 1), venue, MIB);
+    limiter.ordered(slot(1, 1), Height(1));
+    limiter.certified(Height(1), Round(0), Duration::ZERO);
+    parcels.queue.set_apart(venue);
+
+    let amendment = [Transaction::Funder { account: AccountId(9000), from: None }];
+    let dear = Batch::sign(&config.chain, &key(0), terms, &amendment).unwrap();
+    let known = |Parcels { queue, .. }: &Parcels| {
+        (queue.limiter.cost_of(&dear), queue.limiter.carried(venue), queue.sorter.is_apart(venue))
+    };
+    let before = known(&parcels);
+    assert!(before.0 > weight_of(&dear) && before.1 > 0 && before.2, "{before:?}");
+    parcels.enter_epoch(&config, Duration::ZERO);
+    assert_eq!(known(&parcels), before);
+}
+
+#[test]
 fn no_more_than_twice_a_carriers_window_is_fetched_early_and_nothing_once_it_is_collected() {
     let (mut parcels, _) = parcels_of_first();
     let heavy = |round| ParcelId { weight: MAX_PARCEL_WEIGHT, ..ParcelId::before(slot(round, 1)) };

@@ -228,9 +228,15 @@ impl Queue {
         self.weight
     }
 
-    /// Every batch with its hold, in each venue's order.
-    pub(crate) fn into_batches(self) -> impl Iterator<Item = (Verified<Batch>, Duration)> {
-        let entries = self.lines.into_values().flat_map(|line| line.entries.into_values());
+    /// Takes over what the `last` epoch's queue knew. Gives its batches with their holds, in each
+    /// venue's order.
+    pub(crate) fn succeed(
+        &mut self,
+        last: Self,
+    ) -> impl Iterator<Item = (Verified<Batch>, Duration)> + use<> {
+        self.limiter.succeed(last.limiter);
+        self.sorter.succeed(last.sorter, last.round);
+        let entries = last.lines.into_values().flat_map(|line| line.entries.into_values());
         entries.map(|entry| match entry.stage {
             Stage::StandingBy { hold, .. } => (entry.batch, hold),
             Stage::Ready | Stage::Carried(_) => (entry.batch, Duration::ZERO),

@@ -16,7 +16,7 @@
 
 use tidewater_types::VenueId;
 
-use super::RateLimiter;
+use super::{RateLimiter, Weight};
 
 /// A venue may have one part in this many of what is left of the reserve.
 const RESERVE_PARTS: usize = 4;
@@ -25,7 +25,7 @@ impl RateLimiter {
     /// How [deep](crate::data::mempool::chains) a venue's batch may be: the room that others leave.
     /// That bounds what the ledger can later run at once.
     pub(crate) fn reach(&self, venue: VenueId) -> usize {
-        let (all, ours) = self.weights_under_way();
+        let Weight { all, ours } = self.under_way;
         let others = (all - self.usage(venue).under_way.all).min(self.validators * ours);
         self.speed.busy_weight().saturating_sub(others)
     }
@@ -33,7 +33,7 @@ impl RateLimiter {
     /// Whether execution has room for a batch that costs `weight`, of a venue with `waiting` due.
     pub(super) fn has_room(&self, venue: VenueId, weight: usize, waiting: usize) -> bool {
         let busy = self.speed.busy_weight();
-        let (checked, ours) = self.weights_under_way();
+        let Weight { all: checked, ours } = self.under_way;
         let all = checked + self.unchecked;
         let trusted = |total: usize| total.min(self.validators * ours);
 

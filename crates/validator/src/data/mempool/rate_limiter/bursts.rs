@@ -41,6 +41,11 @@ impl Bursts {
         Self { whole, our_part, uses: BTreeMap::new() }
     }
 
+    /// Takes over what was spent in the `last` epoch.
+    pub fn succeed(&mut self, last: Self) {
+        self.uses = last.uses;
+    }
+
     /// What it adds to the limit of a venue that has this `backlog` here, and how much of the venue's
     /// past it has paid for. If every carrier may have as much, and the whole allowance would not clear
     /// that, it is a flood and gets nothing.

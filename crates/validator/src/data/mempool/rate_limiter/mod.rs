@@ -95,6 +95,10 @@ pub(crate) struct RateLimiter {
     /// The weight of our parcels in this round, and in the one before.
     just_carried: [usize; 2],
     venues: BTreeMap<VenueId, Usage>,
+    /// The sums over all of those of their weight under way, and of what each [lends](Self::lent_by).
+    /// A crowd's batches are judged one by one, so judging must not go through the crowd.
+    under_way: Weight,
+    lent: [usize; 2],
     pub(crate) tariff: Tariff,
     /// Every venue's weight under way is the sum of its charges here.
     parcels: BTreeMap<Slot, UnderWay>,
@@ -142,9 +146,23 @@ impl RateLimiter {
             speed: Speed::new(&config.tuning),
             just_carried: [0; 2],
             venues: BTreeMap::new(),
+            under_way: Weight::default(),
+            lent: [0; 2],
             tariff: Tariff::default(),
             parcels: BTreeMap::new(),
         }
+    }
+
+    /// Takes over the prices, the speed and each venue's past from the `last` epoch's. What was under
+    /// way there is over, and rounds begin again.
+    pub(super) fn succeed(&mut self, last: Self) {
+        (self.tariff, self.speed, self.certified_at) = (last.tariff, last.speed, last.certified_at);
+        self.bursts.succeed(last.bursts);
+        self.venues = last.venues;
+        self.venues.values_mut().for_each(|usage| usage.under_way = Weight::default());
+        let left = |(venue, until): (VenueId, Round)| (venue, Round(until.since(last.round)));
+        self.wary_until = last.wary_until.into_iter().map(left).collect();
+        self.sum_up();
     }
 
     /// How many ordinary venues the operator counts this one as.
@@ -169,20 +187,12 @@ impl RateLimiter {
             return false;
         }
         let (own, share) = (self.usage(venue), self.share(venue));
-        let others = || self.venues.iter().filter(|(other, _)| **other != venue);
-        // Without this cap, two venues that flood would raise each other's limit without end.
-        let cap = |other| self.window / 2 * self.share(other);
-        let counted = |(&id, usage): (&VenueId, &Usage)| match usage.lately.all {
-            flood if flood > cap(id) && self.is_peer_catching_up => 0,
-            lately => lately.min(cap(id)),
-        };
-        let others_lately: usize = others().map(counted).sum();
+        let case = usize::from(self.is_peer_catching_up);
+        let others_lately = self.lent[case] - self.lent_by(venue, &own)[case];
         let limit = self.window + others_lately;
 
         let alike = self.carriers_alike(&own, waiting, limit * share);
         let supposed = |usage: &Usage| usage.under_way.all.max(alike * usage.under_way.ours);
-        let as_much = |other| (own.under_way.all + waiting) * self.share(other) / share;
-        let ahead: usize = others().map(|(&id, usage)| supposed(usage).min(as_much(id))).sum();
         let batch = self.guess(venue, alike * weight.max(LEAST_PARCEL_CHARGE));
         let (extra, paid) = self.bursts.grant(venue, own.under_way.ours + waiting);
         let unpaid = own.lately.all.saturating_sub(paid);
@@ -190,7 +200,36 @@ impl RateLimiter {
             true => (0, own.lately.all),
             false => (extra, unpaid.min(OWN_PAST_TIMES * others_lately)),
         };
-        (supposed(&own) + batch + past) / share + ahead < limit + extra
+        let left = (limit + extra).saturating_sub((supposed(&own) + batch + past) / share);
+
+        let as_much = |shares| (own.under_way.all + waiting).saturating_mul(shares) / share;
+        let shares = self.venues.len() + self.shares.values().sum::<u32>() as usize;
+        let at_most = (self.under_way.all + alike * self.under_way.ours).min(as_much(shares));
+        // Only a venue that is near its limit needs the exact weight ahead of it.
+        left > at_most
+            || left > 0 && {
+                let others = self.venues.iter().filter(|(other, _)| **other != venue);
+                let ahead = others.map(|(&id, usage)| supposed(usage).min(as_much(self.share(id))));
+                ahead.sum::<usize>() < left
+            }
+    }
+
+    /// What a venue's past adds to others' limits: usually, and while a peer is catching up.
+    fn lent_by(&self, venue: VenueId, usage: &Usage) -> [usize; 2] {
+        // Without this cap, two venues that flood would raise each other's limit without end.
+        let (lately, cap) = (usage.lately.all, self.window / 2 * self.share(venue));
+        if lately > cap { [cap, 0] } else { [lately; 2] }
+    }
+
+    fn sum_up(&mut self) {
+        let (mut under_way, mut lent) = (Weight::default(), [0; 2]);
+        for (&venue, usage) in &self.venues {
+            under_way.all += usage.under_way.all;
+            under_way.ours += usage.under_way.ours;
+            let [usually, catching_up] = self.lent_by(venue, usage);
+            lent = [lent[0] + usually, lent[1] + catching_up];
+        }
+        (self.under_way, self.lent) = (under_way, lent);
     }
 
     /// Notes that a venue's batch was not [allowed](Self::allows).
@@ -240,6 +279,7 @@ impl RateLimiter {
         } else {
             *parcel.charges.entry(venue).or_default() += weight;
             self.venues.entry(venue).or_default().under_way.all += weight;
+            self.under_way.all += weight;
         }
     }
 
@@ -250,6 +290,7 @@ impl RateLimiter {
         self.charge(slot, venue, weight);
         self.just_carried[0] += weight;
         self.venues.entry(venue).or_default().under_way.ours += weight;
+        self.under_way.ours += weight;
     }
 
     /// Notes that the parcel of `slot` is sure to be ordered.
@@ -259,6 +300,7 @@ impl RateLimiter {
         for (venue, weight) in std::mem::take(&mut parcel.deferred) {
             *parcel.charges.entry(venue).or_default() += weight;
             self.venues.entry(venue).or_default().under_way.all += weight;
+            self.under_way.all += weight;
         }
     }
 
@@ -312,7 +354,7 @@ impl RateLimiter {
         };
         self.defer_for_overdue(collected);
         let busy = self.busy_venues();
-        let has_room = self.weights_under_way().0 < self.speed.busy_weight() / 2;
+        let has_room = self.under_way.all < self.speed.busy_weight() / 2;
         self.held_back.retain(|venue, (_, until)| {
             has_room && !busy.contains(venue) && self.round < *until + ROUNDS_TO_BE_SURE
         });
@@ -332,6 +374,7 @@ impl RateLimiter {
                 *lately = Weight { all: lately.all + weight, ours: lately.ours + ours };
             }
         }
+        self.sum_up();
     }
 
     /// Grows wary of the venues in overdue and lapsed parcels, and takes back their unsure charges.
@@ -350,6 +393,7 @@ impl RateLimiter {
             for (venue, weight) in parcel.charges.extract_if(.., is_doubted) {
                 *parcel.deferred.entry(venue).or_default() += weight;
                 self.venues.entry(venue).or_default().under_way.all -= weight;
+                self.under_way.all -= weight;
             }
         }
     }
@@ -376,12 +420,6 @@ impl RateLimiter {
             venue,
             most >> (waited / ROUNDS_TO_HALVE).min(self.validators.ilog2().into()),
         )
-    }
-
-    /// All venues' weight under way, and the part of it that is in our parcels.
-    fn weights_under_way(&self) -> (usize, usize) {
-        let each = self.venues.values().map(|usage| usage.under_way);
-        each.fold((0, 0), |(all, ours), it| (all + it.all, ours + it.ours))
     }
 
     /// Less than `whole`. It is drawn anew, so that no carrier is always last, as soon as the
