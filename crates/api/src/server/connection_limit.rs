@@ -7,7 +7,8 @@
 //! Those that it has just admitted have at most the other half, so no arrival need cut one of them short.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -36,9 +37,9 @@ struct Taken {
     by_party: HashMap<Party, Slots>,
     count: usize,
     arrivals: u64,
-    /// Each member's addresses, the latest first, and all of them together.
+    /// Each member's addresses, the latest first, and how many members have each address.
     addresses: HashMap<Party, VecDeque<Party>>,
-    familiar: HashSet<Party>,
+    familiar: HashMap<Party, usize>,
 }
 
 /// One party's connections.
@@ -92,7 +93,7 @@ impl ConnectionLimit {
     pub fn take(self: &Arc<Self>, party: Party, evict: Arc<Notify>) -> Slot {
         let mut taken = self.lock();
         (taken.arrivals, taken.count) = (taken.arrivals + 1, taken.count + 1);
-        let spared = if taken.familiar.contains(&party) { SPARED_CONNECTIONS } else { 0 };
+        let spared = if taken.familiar.contains_key(&party) { SPARED_CONNECTIONS } else { 0 };
         let number = taken.arrivals;
         let none = Slots { open: BTreeMap::new(), spared, since: (Instant::now(), number) };
         let own = taken.by_party.entry(party).or_insert(none);
@@ -110,7 +111,7 @@ impl ConnectionLimit {
     pub async fn room_for(&self, party: Party, own_turn: impl Future) {
         let is_exempt = |taken: &Taken| {
             // One that has a connection already makes room by losing its own.
-            taken.familiar.contains(&party) || taken.by_party.contains_key(&party)
+            taken.familiar.contains_key(&party) || taken.by_party.contains_key(&party)
         };
         if is_exempt(&self.lock()) || (self.line.is_empty() && self.full_until().is_none()) {
             return;
@@ -129,6 +130,9 @@ impl ConnectionLimit {
 
     fn full_until(&self) -> Option<Instant> {
         let (taken, now) = (self.lock(), Instant::now());
+        if 2 * (taken.by_party.len() + 1) <= self.most {
+            return None;
+        }
         let unspared = taken.by_party.values().filter(|slots| slots.spared == 0);
         let ends = unspared.map(|slots| slots.since.0 + TENURE).filter(|&end| end > now);
         ends.clone().min().filter(|_| 2 * (ends.count() + 1) > self.most)
@@ -140,9 +144,13 @@ impl ConnectionLimit {
         let own = taken.addresses.entry(member).or_default();
         let known = own.iter().position(|&known| known == address).and_then(|at| own.remove(at));
         own.push_front(address);
-        own.truncate(ADDRESSES_OF_A_MEMBER);
-        if known.is_none() {
-            taken.familiar = taken.addresses.values().flatten().copied().collect();
+        let forgotten = own.remove(ADDRESSES_OF_A_MEMBER);
+        *taken.familiar.entry(address).or_default() += usize::from(known.is_none());
+        if let Some(Entry::Occupied(mut members)) = forgotten.map(|it| taken.familiar.entry(it)) {
+            *members.get_mut() -= 1;
+            if *members.get() == 0 {
+                members.remove();
+            }
         }
     }
 
