@@ -15,7 +15,7 @@ use tidewater_types::{
     Batch, Chain, Digest, HandOver, Height, IncompatiblePeer, Question, SecretKey, ValidatorId,
     Verified,
 };
-use tidewater_validator::{Execution, Look, QueueFull, Status, Watch, Witness};
+use tidewater_validator::{Asker, Execution, Look, QueueFull, Status, Watch, Witness};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::{LedgerNews, Recent};
@@ -74,7 +74,7 @@ pub trait Backend: Send + Sync {
     fn look(&self, batches: Vec<Awaited>, watch: Watch, reply: Reply<Look>);
 
     /// Has the ordering thread put a question in a note. It replies whether it had room.
-    fn ask(&self, question: Question, reply: Reply<bool>);
+    fn ask(&self, asker: Asker, question: Question, reply: Reply<bool>);
 
     /// What the execution thread has left for the API.
     fn ledger(&self) -> &LedgerNews;
@@ -185,8 +185,9 @@ impl Handle {
     }
 
     /// Queues a question, to be ordered and answered by every validator.
-    pub(crate) async fn ask(&self, question: Question) -> Result<(), Refusal> {
-        let is_queued = call(&self.0.ordering_calls, |reply| self.0.backend.ask(question, reply));
+    pub(crate) async fn ask(&self, asker: Asker, question: Question) -> Result<(), Refusal> {
+        let is_queued =
+            call(&self.0.ordering_calls, |reply| self.0.backend.ask(asker, question, reply));
         let problem = "too many of your questions are waiting; ask for less, or ask another";
         is_queued.await?.then_some(()).ok_or_else(|| Refusal::new(Code::RetryLater, problem))
     }

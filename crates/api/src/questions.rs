@@ -1,8 +1,10 @@
 //! Proved reads of an account by a venue of a private chain, each of which takes one commit.
 
 use tidewater_types::{Answered, Question};
+use tidewater_validator::Asker;
 use tokio::time::timeout;
 
+use super::party::Party;
 use super::{Api, Refusal};
 
 /// About what it takes to answer a question about one account, and about a page.
@@ -18,9 +20,14 @@ impl Api {
         let weight = if question.kind.is_large() { PAGE_WEIGHT } else { ACCOUNT_WEIGHT };
         let price = PRICE_FOR_EACH_VALIDATOR * self.node.chain().latest().committee().size();
         self.quota.work(0, move || ((), weight * price)).await;
+        let asker = match self.quota.party() {
+            Party::Venue(venue) => Asker::Venue(venue),
+            Party::Reader(venue) => Asker::Reader(venue),
+            Party::Auditor(_) | Party::Operator | Party::Stranger(_) => Asker::Other,
+        };
         let answer = self.node.ledger().answer(question);
         let answered = async {
-            self.node.ask(question).await?;
+            self.node.ask(asker, question).await?;
             let (height, answer) = answer.await;
             self.node.recent().reached(height).await;
             let certified = self.height(height).await;

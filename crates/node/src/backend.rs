@@ -8,7 +8,7 @@ use tidewater_api::{Backend, LedgerNews, Reply, Vitals};
 use tidewater_store::StoreReader;
 use tidewater_types::api::Awaited;
 use tidewater_types::{Batch, HandOver, IncompatiblePeer, Question, Verified};
-use tidewater_validator::{Execution, Look, QueueFull, Status, Watch, Witness};
+use tidewater_validator::{Asker, Execution, Look, QueueFull, Status, Watch, Witness};
 
 use crate::metrics::Metrics;
 use crate::threads::{Inbox, Input, Task};
@@ -35,8 +35,8 @@ impl Backend for Threads {
         self.ordering.send(Input::Look(batches, watch, reply));
     }
 
-    fn ask(&self, question: Question, reply: Reply<bool>) {
-        self.ordering.send(Input::Ask(question, reply));
+    fn ask(&self, asker: Asker, question: Question, reply: Reply<bool>) {
+        self.ordering.send(Input::Ask(asker, question, reply));
     }
 
     fn ledger(&self) -> &LedgerNews {

@@ -8,7 +8,8 @@ use bytes::Bytes;
 use tidewater_types::api::Awaited;
 use tidewater_types::{Batch, Height, HeightRecord, Question, ValidatorId, Verified};
 use tidewater_validator::{
-    Effect, Look, Now, QueueFull, ReadIndex, Report, Status, Synced, Validator, Watch, Witness,
+    Asker, Effect, Look, Now, QueueFull, ReadIndex, Report, Status, Synced, Validator, Watch,
+    Witness,
 };
 
 /// What the ordering thread drives: a [`Validator`], or something wrapped around one.
@@ -30,7 +31,7 @@ pub trait Participant {
     /// See [`Validator::look`].
     fn look(&self, batches: &[Awaited], watch: Watch) -> Look;
     /// See [`Validator::ask`].
-    fn ask(&mut self, question: Question) -> bool;
+    fn ask(&mut self, asker: Asker, question: Question) -> bool;
     /// See [`Validator::stop_waiting`].
     fn stop_waiting(&mut self);
     /// See [`Validator::mend`].
@@ -82,8 +83,8 @@ impl Participant for Validator {
         self.look(batches, watch)
     }
 
-    fn ask(&mut self, question: Question) -> bool {
-        self.ask(question)
+    fn ask(&mut self, asker: Asker, question: Question) -> bool {
+        self.ask(asker, question)
     }
 
     fn stop_waiting(&mut self) {

@@ -24,7 +24,7 @@ struct Idle(LedgerNews);
 impl Backend for Idle {
     fn submit(&self, _: Vec<Verified<Batch>>, _: Duration, _: Reply<Vec<Result<(), QueueFull>>>) {}
     fn look(&self, _: Vec<Awaited>, _: Watch, _: Reply<Look>) {}
-    fn ask(&self, _: Question, _: Reply<bool>) {}
+    fn ask(&self, _: tidewater_validator::Asker, _: Question, _: Reply<bool>) {}
     fn witness(&self, _: Witness, _: Reply<()>) {}
     fn stop_for_rival(&self, _: Arc<HandOver>) {}
     fn status(&self, _: Reply<Arc<Status>>) {}

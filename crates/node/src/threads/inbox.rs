@@ -16,7 +16,7 @@ use tidewater_types::api::Awaited;
 use tidewater_types::{
     Batch, Chain, HandOver, Height, HeightRecord, Question, ValidatorId, Verified,
 };
-use tidewater_validator::{Look, QueueFull, Report, Status, Synced, Watch, Witness};
+use tidewater_validator::{Asker, Look, QueueFull, Report, Status, Synced, Watch, Witness};
 
 pub(crate) enum Input {
     Synced(Synced),
@@ -35,7 +35,7 @@ pub(crate) enum Input {
         reply: Reply<Vec<Result<(), QueueFull>>>,
     },
     Look(Vec<Awaited>, Watch, Reply<Look>),
-    Ask(Question, Reply<bool>),
+    Ask(Asker, Question, Reply<bool>),
     Status(Reply<Arc<Status>>),
     /// The same chain, with the addresses that its genesis file now has.
     Readdress(Box<Chain>),

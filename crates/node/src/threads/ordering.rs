@@ -239,7 +239,7 @@ impl<P: Participant> Driver<P> {
                 reply.send(batches.into_iter().map(submit).collect());
             }
             Input::Look(batches, watch, reply) => reply.send(self.validator.look(&batches, watch)),
-            Input::Ask(question, reply) => reply.send(self.validator.ask(question)),
+            Input::Ask(asker, question, reply) => reply.send(self.validator.ask(asker, question)),
             Input::Served(peer, answer) => {
                 self.outlets.mesh.offer(peer, answer, Lane::History, now)
             }

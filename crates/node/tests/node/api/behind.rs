@@ -11,7 +11,7 @@ use tidewater_types::api::Identity;
 use tidewater_types::{
     Batch, HandOver, IncompatiblePeer, Question, SecretKey, ValidatorId, Verified,
 };
-use tidewater_validator::{Execution, Look, QueueFull, Status, Watch, Witness};
+use tidewater_validator::{Asker, Execution, Look, QueueFull, Status, Watch, Witness};
 use tokio::net::{TcpListener, TcpStream};
 
 use super::network::*;
@@ -25,7 +25,7 @@ impl Backend for Stuck {
     }
     fn submit(&self, _: Vec<Verified<Batch>>, _: Duration, _: Reply<Vec<Result<(), QueueFull>>>) {}
     fn look(&self, _: Vec<Awaited>, _: Watch, _: Reply<Look>) {}
-    fn ask(&self, _: Question, _: Reply<bool>) {}
+    fn ask(&self, _: Asker, _: Question, _: Reply<bool>) {}
     fn witness(&self, _: Witness, _: Reply<()>) {}
     fn stop_for_rival(&self, _: Arc<HandOver>) {}
     fn status(&self, _: Reply<Arc<Status>>) {}
