@@ -16,5 +16,7 @@ A first try also allowed a quarter of what execution has room for. That is far m
 
 A forced batch also keeps to its sort's turn now. Otherwise one would have begun every parcel, and kept out batches of any other sort.
 
+Among equal venues the fair order is a lottery once their past has faded, which takes about 2.6 s. Forcing puts a floor under it. In the test, where a turn comes every 150 rounds, each venue had 3 to 6.
+
 ## The test
 `in_a_burst_of_hundreds_of_venues_no_venues_number_decides_its_turn`, in `crates/validator/src/data/mempool/queue/tests.rs`, counts rounds and turns.

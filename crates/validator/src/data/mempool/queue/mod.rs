@@ -91,8 +91,8 @@ struct Entry {
     stage: Stage,
     /// The graph's round when it was submitted.
     came_in: Round,
-    /// Whether it was forced when it was last carried.
-    was_forced: bool,
+    /// The round in which it was last carried, if it was forced.
+    forced_in: Option<Round>,
     /// When we were asked to carry it, if its wait can be a [`stall`].
     waits_since: Option<Duration>,
 }
@@ -293,7 +293,7 @@ impl Queue {
             deadline,
             stage,
             came_in,
-            was_forced: false,
+            forced_in: None,
             waits_since: None,
         };
         line.entries.insert(self.arrivals, entry);
@@ -453,8 +453,8 @@ impl Queue {
                 continue;
             }
             entry.stage = Stage::Carried(slot.round);
-            entry.was_forced = std::mem::take(&mut offer.is_forced);
-            forced += if entry.was_forced { weight } else { 0 };
+            entry.forced_in = std::mem::take(&mut offer.is_forced).then_some(self.round);
+            forced += if entry.forced_in.is_some() { weight } else { 0 };
             if offer.overdue == Some(arrival) {
                 line.forced_in = self.round;
             }
@@ -514,7 +514,7 @@ impl Queue {
                     continue;
                 }
                 let depth = entry.depth(&self.chains);
-                let Entry { batch, deadline, stage, came_in, was_forced, .. } = entry;
+                let Entry { batch, deadline, stage, came_in, forced_in, .. } = entry;
                 // While we hold the batch back, one of the venue's standbys may carry it. So from now
                 // on we check for that before carrying it ourselves.
                 if matches!(stage, Stage::Ready) && line.held_back_since.is_some() {
@@ -526,7 +526,9 @@ impl Queue {
                     Stage::Carried(at) if at <= lapsed => Some(clock),
                     Stage::Carried(_) => {
                         offer.under_way += weight_of(batch);
-                        offer.forced += if *was_forced { weight_of(batch) } else { 0 };
+                        // A parcel that is held up must not end all forcing.
+                        let counts = forced_in.is_some_and(|at| self.round < at + ROUNDS_TO_FORCE);
+                        offer.forced += if counts { weight_of(batch) } else { 0 };
                         None
                     }
                     Stage::StandingBy { .. } if may_be_queued && stage.is_standby() => None,
