@@ -209,7 +209,7 @@ class Desk:
                 signed = await self.cosign(job, job.offers[under])
             except RefusedError as refusal:
                 # Only a journal that has the trade's receipt refuses, as `repeat` then sees.
-                if refusal.args[0] != "bad_draft":
+                if refusal.args[0] != "id_in_use":
                     raise
                 return
             if await self.is_used(job):

@@ -9,7 +9,7 @@ use std::{io, mem};
 
 use tidewater_types::state::Profile;
 use tidewater_types::{
-    AccountId, CertifiedHeader, Chain, Digest, Epoch, Header, Height, HeightRecord, Seen,
+    AccountId, Asset, CertifiedHeader, Chain, Digest, Epoch, Header, Height, HeightRecord, Seen,
     Timestamp, VenueId,
 };
 
@@ -19,7 +19,9 @@ use crate::notes::Notes;
 use crate::rows::Rows;
 use crate::summary::Summary;
 use crate::upgrade::upgrade;
-use crate::{Books, Error, Leap, Location, Moment, Time, hand_overs, schema, wholeness};
+use crate::{
+    Books, Error, Leap, Location, Moment, Time, earlier_assets, hand_overs, schema, wholeness,
+};
 
 /// Balances are brought forward once there have been this many rows for each account. That bounds
 /// both what they add to the books, and the entries that must be read to find a balance.
@@ -140,6 +142,26 @@ impl Bookkeeper {
         notes.has_met_fork = true;
         notes.write(&mut *database)?;
         database.run("COMMIT")
+    }
+
+    /// Whether they need the chain's assets from a proof, since a private chain admitted their venue.
+    pub fn lacks_earlier_assets(&mut self) -> Result<bool, Error> {
+        let Some(height) = self.last_unseen_height() else { return Ok(false) };
+        self.database.begin()?;
+        let are_entered = earlier_assets::are_entered(&mut *self.database, height)?;
+        self.database.run("COMMIT").map(|()| !are_entered)
+    }
+
+    /// Takes those, as they are proved at some height since the admission.
+    pub fn enter_earlier_assets(&mut self, assets: &[Asset]) -> Result<(), Error> {
+        let Some(height) = self.last_unseen_height() else { return Ok(()) };
+        self.database.begin()?;
+        earlier_assets::enter(&mut *self.database, assets, height)?;
+        self.database.run("COMMIT")
+    }
+
+    fn last_unseen_height(&self) -> Option<Height> {
+        earlier_assets::last_unseen_height(&self.chain, self.summary.venue?)
     }
 
     /// Notes that the next height comes from the validators, and so is of the side that goes on.

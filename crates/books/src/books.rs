@@ -155,7 +155,18 @@ impl Books {
     pub fn account(&mut self, id: AccountId) -> Result<Option<(VenueId, AssetId)>, Error> {
         let sql = "SELECT venue, asset FROM accounts WHERE account = $1";
         let found = self.database.one(sql, &row![id.0])?;
-        Ok(found.map(|row| (VenueId(row[0].unsigned() as u16), AssetId(row[1].unsigned() as u16))))
+        let Some(row) = found else { return Ok(None) };
+        let asset = AssetId(row[1].unsigned() as u16);
+        self.require_asset(asset)?;
+        Ok(Some((VenueId(row[0].unsigned() as u16), asset)))
+    }
+
+    /// Makes sure that [`Self::assets`] has an account's asset, which may be newer than that list.
+    fn require_asset(&mut self, asset: AssetId) -> Result<(), Error> {
+        if asset.index() >= self.assets.len() {
+            self.assets = read_assets(&mut *self.database, &self.summary, self.summary.height)?;
+        }
+        self.assets.get(asset.index()).map(drop).ok_or(Error::LacksAssets)
     }
 
     /// Whether the books can tell that the chain has this venue.
@@ -229,6 +240,7 @@ impl Books {
             balances.keep(account, 0);
             Ok(())
         })?;
+        holdings.iter().try_for_each(|holding| self.require_asset(holding.asset))?;
         holdings.sort_unstable_by_key(|holding| holding.account);
         balances.load(&mut *self.database, cut)?;
         for (holding, (_, balance)) in holdings.iter_mut().zip(balances.iter()) {
@@ -263,7 +275,11 @@ pub(crate) fn read_assets(
     height: Height,
 ) -> Result<Vec<Asset>, Error> {
     const KINDS: &str = "SELECT asset, kind FROM asset_kinds WHERE height <= $1 ORDER BY height";
-    let rows = database.all("SELECT name, decimals FROM assets ORDER BY asset", &[])?;
+    let rows = database.all("SELECT name, decimals, asset FROM assets ORDER BY asset", &[])?;
+    if rows.last().is_some_and(|last| last[2].unsigned() >= rows.len() as u64) {
+        let gap = || Error::Damaged("the table `assets` has a gap".into());
+        return Err(summary.venue.map_or_else(gap, |_| Error::LacksAssets));
+    }
     let asset =
         |row: &Vec<Value>| Asset { decimals: row[1].unsigned() as u8, ..row[0].text().into() };
     let mut assets = Vec::from_iter(rows.iter().map(asset));

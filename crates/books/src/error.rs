@@ -128,6 +128,12 @@ pub enum Error {
     /// They lack a table that the question needs.
     #[error("these books are of an earlier version; run this release's `tidewater index` on them")]
     Outdated,
+    /// They were made without the assets that a private chain listed before it admitted their venue.
+    #[error(
+        "these books lack assets that were listed before their venue was admitted; run this \
+         release's `tidewater index` on them, with validators in reach"
+    )]
+    LacksAssets,
     /// The books have no such account.
     #[error("account {0} is not in these books")]
     UnknownAccount(AccountId),
@@ -160,7 +166,9 @@ impl Error {
             Self::BadLocation | Self::NotUnicode => "bad_books",
             Self::Locked => "books_locked",
             Self::Missing => "no_books",
-            Self::Other(_) | Self::OtherVenue(_) | Self::Outdated => "other_books",
+            Self::Other(_) | Self::OtherVenue(_) | Self::Outdated | Self::LacksAssets => {
+                "other_books"
+            }
             Self::Opening(_) => "bad_accounts_file",
             Self::Forked(_) | Self::MetFork(_) | Self::LostSide(_) | Self::OtherHistory(_) => {
                 "forked"

@@ -13,6 +13,7 @@ pub mod camt;
 mod crossed;
 mod cuts;
 mod database;
+mod earlier_assets;
 mod error;
 mod failures;
 mod hand_overs;

@@ -291,6 +291,14 @@ impl Rows {
 
     /// Writes them within the caller's transaction.
     pub fn write(mut self, database: &mut dyn Database, period: u64) -> Result<(), Error> {
+        // An admitted venue's books may have these from a proof already.
+        for [asset, ..] in &self.assets {
+            database.all("DELETE FROM assets WHERE asset = $1", std::slice::from_ref(asset))?;
+        }
+        for (asset, height) in self.asset_kinds.keys() {
+            let sql = "DELETE FROM asset_kinds WHERE asset = $1 AND height = $2";
+            database.all(sql, &row![asset.0, height.0])?;
+        }
         database.insert("assets", &self.assets)?;
         let kinds = self.asset_kinds.iter();
         let kinds =

@@ -98,7 +98,9 @@ impl DraftError {
                     | BatchError::BadSignature(_)
             ),
             Self::FalseAccount(_, why) | Self::FalseTime(why) => why.hand_over_code().is_some(),
-            Self::FalseEpochs(_) | Self::TooLongByOwnClock { .. } | Self::AnotherBatch => true,
+            Self::FalseEpochs(_) | Self::TooLongByOwnClock { .. } => true,
+            // The id has been signed for, so nothing may suggest that the trade is over.
+            Self::AnotherBatch | Self::Renewal | Self::Ended(_) => true,
             Self::NotAsked(_)
             | Self::OtherId(_)
             | Self::TooLong { .. }
@@ -106,9 +108,7 @@ impl DraftError {
             | Self::OtherSetbacks
             | Self::Protocol9
             | Self::BeforeHandOver
-            | Self::Waits(_)
-            | Self::Renewal
-            | Self::Ended(_) => false,
+            | Self::Waits(_) => false,
         }
     }
 }

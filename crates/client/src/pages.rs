@@ -30,6 +30,8 @@ impl Reads<'_> {
     /// Every account of up to 64 pages, all at one height. A venue of a private chain gets only its
     /// own, and may have at most 1,024 from the first of those pages to the last.
     pub async fn pages(self, pages: &[u32]) -> Result<Proved<BTreeMap<AccountId, Account>>, Error> {
+        // A chain that has gone private is asked in another way.
+        self.client.follow_epochs().await?;
         let too_many = Error::BadPages(pages.len());
         if !(1..=PagesProof::MAX_PAGES).contains(&pages.len()) {
             return Err(too_many);

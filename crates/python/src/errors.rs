@@ -69,6 +69,7 @@ fn of_library(error: &Error) -> PyErr {
         Error::NotAdmitted(_) | Error::Unmigrated => "NotAdmittedError",
         Error::Unanswered { .. } | Error::NoQuorum(_) => "UnansweredError",
         Error::WrongKey(_) | Error::OtherIdentity => "WrongKeyError",
+        Error::BadDraft(_) if error.code() == "id_in_use" => "DraftIdInUseError",
         Error::BadUrl(..)
         | Error::UnknownKey
         | Error::UnknownVenue(_)

@@ -1,8 +1,9 @@
 //! The genesis and keys, read as the commands read them.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use pyo3::prelude::*;
@@ -10,11 +11,11 @@ use pyo3::types::PyTuple;
 use tidewater_client::{Client, Options, venue_of};
 use tidewater_settings::{FileError, KeyFile, KeyUse, load_chain, load_epochs};
 use tidewater_types::api::Identity;
-use tidewater_types::{Chain, Digest, SecretKey, VenueId};
+use tidewater_types::{Asset, Chain, Digest, SecretKey, VenueId};
 use tokio::time::timeout;
 
 use crate::arguments::Number;
-use crate::calls::runtime;
+use crate::calls::{lock, runtime};
 use crate::errors::{Problem, invalid};
 use crate::values::Object;
 
@@ -34,7 +35,11 @@ fn load<T: Send>(
 
 /// A chain's id, keys and validators. Confirm `chain.hex()` with its operators once.
 #[pyclass(frozen, module = "tidewater")]
-pub struct Genesis(pub Arc<Chain>);
+pub struct Genesis(pub Arc<Chain>, Listed);
+
+/// The decimals of the assets that clients have read, by history and number. The interpreter's lock
+/// keeps a fork from finding the mutex held.
+type Listed = Mutex<BTreeMap<(Digest, u16), u8>>;
 
 #[pymethods]
 impl Genesis {
@@ -51,7 +56,7 @@ impl Genesis {
         let chain = load(py, &path, load_chain)?;
         trust.into_iter().for_each(|digest| chain.trust(Digest(digest)));
         epochs.iter().try_for_each(|file| load(py, file, |file| load_epochs(file, &chain)))?;
-        Ok(Self(chain.into()))
+        Ok(Self(chain.into(), Listed::default()))
     }
 
     /// The newest epoch whose hand-over has been verified, by anything that was given this genesis.
@@ -106,12 +111,24 @@ impl Genesis {
         self.0.committee().quorum()
     }
 
-    /// An amount of the smallest unit, with its point put in.
+    /// An amount of the smallest unit, with its point put in. An asset that was listed later must
+    /// first be read, by `client.asset`.
     fn decimal<'py>(&self, py: Python<'py>, asset: Number<u16>, amount: i128) -> Object<'py> {
-        let known = self.0.genesis().assets.get(usize::from(asset.0));
-        let refuse =
-            || invalid("unknown_asset", format!("asset {} is not in the genesis", asset.0));
-        py.import("decimal")?.call_method1("Decimal", (known.ok_or_else(refuse)?.decimal(amount),))
+        let Number(number) = asset;
+        let founding = self.0.genesis().assets.get(usize::from(number)).map(|it| it.decimals);
+        let listed = || lock(&self.1).get(&(self.0.latest().history(), number)).copied();
+        let decimals = founding.or_else(listed).ok_or_else(|| {
+            let why = format!(
+                "asset {number} is not in the genesis; first read `client.asset({number})`"
+            );
+            invalid("unknown_asset", why)
+        })?;
+        let text = Asset { decimals, .."".into() }.decimal(amount);
+        py.import("decimal")?.call_method1("Decimal", (text,))
+    }
+
+    fn _learn_asset(&self, asset: Number<u16>, decimals: u8) {
+        lock(&self.1).insert((self.0.latest().history(), asset.0), decimals);
     }
 }
 

@@ -9,14 +9,16 @@ use std::{fmt, io};
 
 use serde::Serialize;
 use tidewater_books::{Bookkeeper, Books, Moment, Settings, numbered};
+use tidewater_client::Error;
 use tidewater_node::Accounts;
 use tidewater_settings::Opening;
 use tidewater_types::api::Identity;
-use tidewater_types::{CertifiedHeader, Chain, HandOver, Height, Seen, Timestamp};
+use tidewater_types::state::AssetState;
+use tidewater_types::{Asset, CertifiedHeader, Chain, HandOver, Height, Seen, Timestamp};
 
 use super::Where;
 use crate::booking::Booking;
-use crate::chain::{Caller, Genesis, leads_on};
+use crate::chain::{Caller, Genesis, block_on, client_of, leads_on};
 use crate::feed::{Feed, across_hand_overs};
 use crate::following::Metrics;
 use crate::history_folder::{Reader, follow_epochs};
@@ -144,6 +146,16 @@ fn index_known_epochs(
         Bookkeeper::open_numbered(&options.books.location, &chain, settings, opening)
     })?;
     tracing::info!(height = %keeper.height(), "opened the books");
+    if keeper.lacks_earlier_assets()? {
+        match proved_assets(&chain, identity.clone(), options.history.is_none()) {
+            Ok(assets) => keeper.enter_earlier_assets(&assets)?,
+            // Whole heights have every listing, and books that lack one say so when they are asked.
+            Err(why) if options.history.is_some() => {
+                tracing::warn!("no earlier assets could be learnt: {}", why.message);
+            }
+            Err(why) => return Err(why),
+        }
+    }
     let (first, history) = (keeper.height() + 1, options.history.clone());
     let booking =
         Some(Booking::after(keeper.last_certified().map(|last| last.header), keeper.booked()));
@@ -166,6 +178,27 @@ fn index_known_epochs(
     let height = keeper.height();
     let leads_on = check_anchor(keeper, &chain, identity, options.history.as_deref())?;
     Ok(Ending { height, anchored: leads_on && is_confirmed })
+}
+
+/// The chain's assets, at a height of the newest known epoch. If it `waits`, that outlasts an outage.
+fn proved_assets(
+    chain: &Arc<Chain>,
+    identity: Option<Identity>,
+    waits: bool,
+) -> Result<Vec<Asset>, Failure> {
+    block_on(async {
+        let client = client_of(chain, identity)?;
+        if !waits {
+            // With no network this fails at once, where a read would go on trying.
+            client.ask_for_hand_overs().await?;
+        }
+        loop {
+            match client.at_least(chain.latest().base_height() + 1).assets().await {
+                Err(silence @ Error::Unanswered { .. }) if waits => tracing::warn!("{silence}"),
+                read => return Ok(read?.value.iter().map(AssetState::asset).collect()),
+            }
+        }
+    })
 }
 
 /// Books that stop short of a base have not met the height that would show them to be on the lost

@@ -14,7 +14,7 @@ use super::Shared;
 use super::reply::{Body, Input, to_the_end, unless_lost};
 use crate::output::Failure;
 use crate::venue::cosign::review::Review;
-use crate::venue::cosign::{EXPIRED, parse_cosigner};
+use crate::venue::cosign::{EXPIRED, describe, parse_cosigner};
 use crate::venue::desk::Open;
 use crate::venue::submit::Fate;
 
@@ -65,7 +65,12 @@ pub async fn draft(gateway: Shared, open: Open, input: Input<Offer>) -> Result<B
 
 pub async fn review(gateway: Shared, Body(body): Body) -> Result<Json<Review>, Failure> {
     let (chain, reader) = (gateway.client.chain().clone(), gateway.id);
-    Ok(Json(Review::new(&decode(&body)?, chain, reader).map_err(Error::from)?))
+    let mut review = Review::new(&decode(&body)?, chain, reader).map_err(Error::from)?;
+    // A private chain's draft proves only its drafter's accounts.
+    if gateway.client.confined_to().is_some() && !review.undescribed().is_empty() {
+        describe(&mut review, &gateway.client).await?;
+    }
+    Ok(Json(review))
 }
 
 pub async fn sign(open: Open, input: Input<Agreement>) -> Result<Bytes, Failure> {

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use serde::Serialize;
 use tidewater_api::authority_pem;
 use tidewater_client::tls::expose_pem;
+use tidewater_client::{Error, venue_of};
 use tidewater_node::{KeyFile, KeyUse, wall_clock};
 use tidewater_settings::FileKind;
 use tidewater_types::api::{Delegation, Identity};
@@ -115,7 +116,11 @@ fn make_read_key(options: &DelegateOptions) -> Result<Delegated, Failure> {
     // A give-up ends the read keys that do not name it.
     let current = crate::chain::block_on(async {
         let client = crate::chain::client_of(&chain, identity)?;
+        if let Err(refused @ Error::NotAdmitted(_)) = client.ask_for_hand_overs().await {
+            return Err(refused.into());
+        }
         client.follow_epochs().await?;
+        venue_of(&chain, &key.public())?;
         Ok(client.knows_newest_epoch())
     })?;
     let mut file = KeyFile::generate(KeyUse::Real);

@@ -11,6 +11,7 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use tidewater_client::{Client, Draft, DraftError, Labelled, Reads, pages_of};
 use tidewater_node::Accounts;
+use tidewater_settings::Opening;
 use tidewater_types::{AccountId, Asset, AssetId, Chain, Height, Posting};
 
 use crate::output::Failure;
@@ -108,7 +109,7 @@ impl Assets {
         Ok(())
     }
 
-    /// Looks for `wanted` in the opening accounts. It fails unless that is the file that the genesis names.
+    /// Looks for `wanted` in the opening accounts. It fails unless the genesis names that file.
     pub fn learn_from_file(
         &mut self,
         path: &Path,
@@ -118,6 +119,11 @@ impl Assets {
             let message = "the genesis names no file of accounts; leave out --accounts";
             return Err(Failure::new("bad_accounts_file", message));
         };
+        if let Some(own) = Opening::load(path, self.chain.genesis())? {
+            let asset = |&id| Some((id, own.accounts.get(&id)?.0.asset));
+            self.proved.extend(wanted.iter().filter_map(asset));
+            return Ok(());
+        }
         // Whether it is the right file is known only at its end.
         let mut found = Vec::new();
         for (id, account) in (0..).map(AccountId).zip(Accounts::open(path, Some(expected))?) {

@@ -97,6 +97,14 @@ impl Venue {
         let recorded = self.recall_trade(id).await?;
         let mut read = self.latest_leaf().await?;
         let earlier = recorded.draft().filter(|batch| has(batch, &trade.transactions));
+        // A read from before the earlier draft would make its life look longer than it is.
+        let is_longer = |it: &Batch| {
+            later_by(read.certified.header.time(), valid_for) < it.terms().expires_after()
+        };
+        if earlier.is_some_and(is_longer) && !is_touched(&read, id) {
+            self.client().latest_header().await?;
+            read = self.latest_leaf().await?;
+        }
         // A draft's life starts at a certified time. By this machine's clock, if that were an hour
         // fast, the last cosigner could keep it for an hour.
         let time = read.certified.header.time();
@@ -107,6 +115,8 @@ impl Venue {
             batch.terms().venue == self.id()
                 && batch.numbers() == cosigners
                 && !batch.terms().has_expired_at(latest)
+                && batch.terms().expires_after() <= deadline
+                && self.is_signed_by_present_keys(batch)
         };
         let is_barred = read.proof.leaf.barred.covers(id..=id);
         let draft = if is_touched(&read, id) || is_barred || !recorded.committed_batches.is_empty()
@@ -122,11 +132,6 @@ impl Venue {
         } else if earlier.is_none() && !recorded.signed.is_empty() {
             return Err(Error::IdInUse(id));
         } else if let Some(batch) = earlier.filter(still_serves) {
-            // A read from before it was drafted would make its life look longer.
-            if deadline < batch.terms().expires_after() {
-                self.client().latest_header().await?;
-                read = self.latest_leaf().await?;
-            }
             Draft::dated(batch.clone(), read)
         } else {
             let sender = &self.0.sender;
@@ -188,8 +193,17 @@ impl Venue {
             Box::pin(self.check_repeat(id, &batch, &recorded)).await?;
             self.0.sender.check_own_clock(batch.terms().expires_after(), consent.longest)?;
             self.record_signed(id, vec![batch.clone()]).await?;
+        } else if recorded.committed_batches.is_empty()
+            && recorded.draft().is_some_and(|it| !self.is_signed_by_present_keys(it))
+        {
+            self.record_signed(id, vec![batch.clone()]).await?;
         }
         Ok(Draft { batch, ..draft.clone() })
+    }
+
+    /// A draft's digest outlasts a signer's key, and its signature does not.
+    fn is_signed_by_present_keys(&self, batch: &Batch) -> bool {
+        Draft::from(batch.clone()).verify_in(&self.client().chain().latest()).is_ok()
     }
 
     /// What became of the trade that was drafted or co-signed under `id`. If the journal has been

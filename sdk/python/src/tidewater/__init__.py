@@ -10,6 +10,7 @@ from .client import Client
 from .draft import Draft
 from .errors import (
     BeforeRestartError,
+    DraftIdInUseError,
     ExpiredError,
     FailedError,
     ForkedError,
@@ -94,6 +95,7 @@ __all__ = [
     "Client",
     "Cursor",
     "Draft",
+    "DraftIdInUseError",
     "Draw",
     "Expired",
     "ExpiredError",

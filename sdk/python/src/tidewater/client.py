@@ -78,7 +78,10 @@ class Client:
         return await wait(self._native.accounts(list(accounts), at_least))
 
     async def asset(self, asset: int, *, at_least: int | None = None) -> AssetRead:
-        return await wait(self._native.asset(asset, at_least))
+        read = await wait(self._native.asset(asset, at_least))
+        if read.asset:
+            self.genesis._learn_asset(asset, read.asset.decimals)
+        return read
 
     async def nonces(self, venue: int, *, at_least: int | None = None) -> NonceRead:
         return await wait(self._native.nonces(venue, at_least))

@@ -82,6 +82,10 @@ class IdInUseError(TidewaterError):
     """This call sent nothing, but an earlier one has the id, and may have been paid: see `Venue.paid`."""
 
 
+class DraftIdInUseError(InvalidError, IdInUseError):
+    """A draft is refused, since its id has ended or has been signed for another trade."""
+
+
 class UsedBeforeError(TidewaterError):
     """The id was used at a height that n - f say they lack. That means NEITHER PAID NOR UNPAID."""
 

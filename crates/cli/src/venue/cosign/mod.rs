@@ -12,7 +12,7 @@ use std::{fmt, fs, io};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
-use tidewater_client::{Consent, Draft, Error, Settled, parse_id};
+use tidewater_client::{Client, Consent, Draft, Error, Settled, parse_id};
 use tidewater_settings::Opening;
 use tidewater_types::{Chain, Digest, Nonce, VenueId, Wire};
 
@@ -231,17 +231,19 @@ fn review(options: &ReviewOptions) -> Result<Review, Failure> {
     }
     if let Some(key) = &options.key {
         let identity = crate::chain::load_identity(key, &chain)?;
-        with_client(chain, Some(identity), async |client| {
-            // An account's keeper never changes, so this machine's clock need not vouch for the height.
-            let now = client.at_least(client.header_of_an_honest_validator().await?.header.height);
-            let read =
-                |id| async move { now.account(id).await.map(|read| read.value.map(|it| (id, it))) };
-            let reads = stream::iter(review.undescribed()).map(read).buffered(READS_AT_ONCE);
-            review.describe(reads.try_collect::<Vec<_>>().await?.into_iter().flatten());
-            Ok(())
-        })?;
+        with_client(chain, Some(identity), async |client| describe(&mut review, &client).await)?;
     }
     Ok(review)
+}
+
+/// Asks the chain about the accounts that the draft does not prove.
+pub async fn describe(review: &mut Review, client: &Client) -> Result<(), Failure> {
+    // An account's keeper never changes, so this machine's clock need not vouch for the height.
+    let now = client.at_least(client.header_of_an_honest_validator().await?.header.height);
+    let read = |id| async move { now.account(id).await.map(|read| read.value.map(|it| (id, it))) };
+    let reads = stream::iter(review.undescribed()).map(read).buffered(READS_AT_ONCE);
+    review.describe(reads.try_collect::<Vec<_>>().await?.into_iter().flatten());
+    Ok(())
 }
 
 fn sign(options: &SignOptions) -> Result<Written, Failure> {
