@@ -169,6 +169,11 @@ fn ailment(
         }
         (Phase::Starting, _) => "is waiting for a quorum to say what it last signed".into(),
         (Phase::Forgotten, _) => "has forgotten what it signed, and may not sign yet".into(),
+        (Phase::Unseated, _) if status.is_unvouched => format!(
+            "has no seat in epoch {}, and no decree can give it one, since its key may have signed \
+             before; vouch for the key or make a new one, as docs/operators/members.md says",
+            status.epoch
+        ),
         (Phase::Unseated, _) => format!("has no seat in epoch {}", status.epoch),
         (Phase::CatchingUp, _) => format!("is catching up, {behind} heights behind"),
         _ if behind > BEHIND_BY => format!("is {behind} heights behind"),

@@ -112,5 +112,5 @@ impl Tally {
 
 /// Those that a validator holds to have signed twins.
 pub(super) fn convicts(status: &Status) -> ValidatorSet {
-    status.peers.iter().filter(|peer| peer.equivocated).map(|peer| peer.validator).collect()
+    status.peers.iter().filter(|peer| peer.equivocated).map(|peer| peer.validator.0).collect()
 }

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tidewater_consensus::Resume;
-use tidewater_types::{Chain, Header, Height, HeightRecord, ValidatorId};
+use tidewater_types::{Chain, Header, Height, HeightRecord, PublicKey, ValidatorId};
 
 use crate::entry::Owner;
 use crate::recovery::survey;
@@ -26,9 +26,10 @@ impl Import {
         disk: Arc<dyn Disk>,
         chain: Arc<Chain>,
         validator: ValidatorId,
+        key: &PublicKey,
     ) -> Result<Self, StoreError> {
         let owner = Owner::new(&chain, validator);
-        let (shared, memory) = survey(disk, &chain, validator)?;
+        let (shared, memory) = survey(disk, &chain, validator, key)?;
         shared.write_indexes()?;
         let log = LogWriter::start(shared.clone(), owner, Retention::Archive, memory)?;
         Ok(Self { chain, log, reader: StoreReader(shared) })

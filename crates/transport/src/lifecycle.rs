@@ -18,7 +18,7 @@ const LINK_COST_BYTES: usize = 2 << 20;
 impl Mesh {
     /// Makes a link of a finished handshake.
     pub(super) fn admit(&mut self, handshake: Authenticated, now: Instant) {
-        let Authenticated { peer, dialled, mut socket, session } = handshake;
+        let Authenticated { peer, dialled, mut socket, session, began } = handshake;
         let Ok((sealing, opening)) = tls::packet_keys(&session, dialled) else { return };
         let budget = &mut self.peers[peer.index()].budget;
         let lifeline = Token(LIFELINES.0 + peer.index());
@@ -36,6 +36,8 @@ impl Mesh {
         let Peer { link, failures, .. } = &mut self.peers[peer.index()];
         *link = Some(Box::new(Link::new(peer, session, socket, *failures, now)));
         self.linked.insert(peer);
+        let silence = self.timers.link_silence.max(3 * now.saturating_duration_since(began));
+        self.with_link(peer, now, |link, _| link.probe_lifeline(silence));
         if dialled {
             self.open_socket(peer, None, now);
         }

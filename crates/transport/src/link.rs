@@ -1,7 +1,8 @@
 //! One link: a [`Session`], how it is read and written, and the TCP connection that made it.
 //!
 //! That connection carries nothing after the handshake. It is kept because the peer's kernel closes
-//! it the moment the peer's process dies.
+//! it the moment the peer's process dies. A machine that is reset closes nothing, so it is probed
+//! for as long as the link would bear a long silence.
 
 use std::io::{ErrorKind, Read};
 use std::net::SocketAddr;
@@ -10,6 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use mio::net::TcpStream;
 use mio::{Registry, Token};
+use socket2::{SockRef, TcpKeepalive};
 use tidewater_settings::NodeTimers;
 use tidewater_types::ValidatorId;
 use tidewater_types::{Budget, Lane};
@@ -29,9 +31,13 @@ const PACKET_COST_BYTES: usize = 512;
 /// A link or a handshake waits up to this many doublings longer for a peer that may be far away.
 pub(super) const MOST_DOUBLINGS: u32 = 6;
 
+const PROBE_EVERY: Duration = Duration::from_secs(1);
+/// Linux takes no more.
+const MOST_PROBES: u64 = 127;
+
 pub(super) struct Link {
     pub session: Session,
-    lifeline: TcpStream,
+    pub lifeline: TcpStream,
     peer: ValidatorId,
     pub opened: Instant,
     /// A link is up from its first packet: a firewall may pass TCP and drop UDP.
@@ -92,6 +98,16 @@ impl Link {
         let (local, token) = (self.lifeline.local_addr()?, Token(self.peer.index()));
         outlet.sockets[self.peer.index()] = Some(Socket::open(local, remote, registry, token)?);
         self.session.ping();
+        Ok(())
+    }
+
+    /// Has the kernel end the lifeline after this much `silence`, if the link itself would wait longer.
+    pub fn probe_lifeline(&self, silence: Duration) -> Result<(), LinkError> {
+        if self.failures > 0 {
+            let count = (silence.as_secs() / PROBE_EVERY.as_secs()).clamp(1, MOST_PROBES);
+            let probes = TcpKeepalive::new().with_time(PROBE_EVERY).with_interval(PROBE_EVERY);
+            SockRef::from(&self.lifeline).set_tcp_keepalive(&probes.with_retries(count as u32))?;
+        }
         Ok(())
     }
 
@@ -204,6 +220,10 @@ impl Link {
         timers: NodeTimers,
         now: Instant,
     ) -> Result<(), LinkError> {
+        if self.failures > 0 && self.session.measured_distance().is_some() {
+            self.failures = 0;
+            SockRef::from(&self.lifeline).set_keepalive(false)?;
+        }
         let (link_silence, keep_alive) = (self.patience(timers.link_silence), timers.keep_alive);
         if now > self.heard.unwrap_or(self.opened) + link_silence {
             return Err(if self.is_up() { LinkError::Silent } else { LinkError::NoPackets });

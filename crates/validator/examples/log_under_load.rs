@@ -37,8 +37,14 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (dir, size) = (Path::new(dir).join("log-under-load"), size.parse::<u64>()?);
     let key = SecretKey::from_seed([1; 32]);
     let chain = Arc::new(Chain::new(genesis(&key))?);
-    let options =
-        Options { chain, validator: ValidatorId(0), retention, ripe_after: 64, threads: 1 };
+    let options = Options {
+        chain,
+        validator: ValidatorId(0),
+        key: key.public(),
+        retention,
+        ripe_after: 64,
+        threads: 1,
+    };
     let mut store: Store = open(Arc::new(Folder::lock(&dir)?), &options)?;
     let maintenance = std::env::var_os("INLINE").is_none().then(|| store.log.detach_maintenance());
     let maintenance = std::thread::spawn(|| maintenance.map(Maintenance::run));

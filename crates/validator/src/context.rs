@@ -18,7 +18,7 @@ impl Context {
     /// Reports that `peer` sent an invalid message, which `what` describes. The peer is ignored and
     /// accused for a while.
     pub(crate) fn nonsense(&mut self, peer: ValidatorId, what: &'static str) {
-        tracing::debug!(%peer, "a validator {what}");
+        tracing::debug!(seat = %peer, "a validator {what}");
         self.peers.report(peer, Fault::Nonsense, self.now);
     }
 }

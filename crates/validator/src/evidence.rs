@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_consensus::Equivocation;
 use tidewater_types::{Chain, Epoch, Member, PublicKey, Round, ValidatorId, Wire};
 
+use crate::Number;
+
 /// Proof that a validator signed two different vertices for one round.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Evidence {
@@ -43,27 +45,28 @@ impl Evidence {
 
 /// The latest evidence against each number, with the key that it is against.
 #[derive(Default)]
-pub(crate) struct Dossier(BTreeMap<ValidatorId, (PublicKey, Evidence)>);
+pub(crate) struct Dossier(BTreeMap<Number, (PublicKey, Evidence)>);
 
 impl Dossier {
     /// Takes a true proof of the epoch that `chain` is in.
     pub(crate) fn add(&mut self, proof: &Equivocation, chain: &Chain) {
         let (validator, member) = &chain.charter().validators[proof.slot().author.index()];
         let (round, proof) = (proof.slot().round, hex::encode(proof.encode()));
+        tracing::warn!(peer = %validator, %round, "convicted: a validator signed twins");
         let evidence = Evidence { validator: *validator, epoch: chain.epoch(), round, proof };
-        self.0.insert(*validator, (member.key.clone(), evidence));
+        self.0.insert(Number(*validator), (member.key.clone(), evidence));
     }
 
     /// Takes what was kept, if it is true. It gives the proof if that is of `chain`'s own epoch.
     pub(crate) fn restore(&mut self, evidence: Evidence, chain: &Chain) -> Option<Equivocation> {
         let ((member, proof), epoch) = (evidence.open(chain).ok()?, evidence.epoch);
-        self.0.insert(evidence.validator, (member.key, evidence));
+        self.0.insert(Number(evidence.validator), (member.key, evidence));
         (epoch == chain.epoch()).then_some(proof)
     }
 
     /// Whether it has any against the key that now sits under `number`.
-    pub(crate) fn convicts(&self, number: ValidatorId, chain: &Chain) -> bool {
-        let both = self.0.get(&number).zip(chain.charter().validator(number));
+    pub(crate) fn convicts(&self, number: Number, chain: &Chain) -> bool {
+        let both = self.0.get(&number).zip(chain.charter().validator(number.0));
         both.is_some_and(|((key, _), member)| *key == member.key)
     }
 

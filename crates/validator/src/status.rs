@@ -3,15 +3,15 @@
 
 use schemars::JsonSchema;
 use serde::Serialize;
-use tidewater_types::{Epoch, Height, Round, Timestamp, ValidatorId, ValidatorSet};
+use tidewater_types::{Epoch, Height, Round, Timestamp};
 
-use crate::Fork;
+use crate::{Fork, Number, Numbers};
 
 /// A snapshot of one validator's view.
 #[derive(Clone, Debug, Default, Serialize, JsonSchema)]
 pub struct Status {
     /// Which validator this is.
-    pub validator: ValidatorId,
+    pub validator: Number,
     /// The epoch that it is in.
     pub epoch: Epoch,
     /// What it is doing.
@@ -36,10 +36,13 @@ pub struct Status {
     pub witness_height: Option<Height>,
     /// The silent peers that its start waits for, since nearly all validators were down.
     #[serde(skip)]
-    pub awaited_peers: ValidatorSet,
+    pub awaited_peers: Numbers,
     /// Whether no timer ends that wait, but only their answers or the operator.
     #[serde(skip)]
     pub awaits_operator: bool,
+    /// Whether it has no seat, and is given none because it may have signed before.
+    #[serde(skip)]
+    pub is_unvouched: bool,
     /// Why it has halted, if the chain has forked.
     pub fork: Option<Fork>,
     /// Whether it serves reads: it has reached a height that is known to have been decided since it started.
@@ -78,7 +81,7 @@ pub struct Status {
     pub checkpoints_fetched: u64,
     /// How many transactions committed in the heights that it has ordered since it started.
     pub transactions_committed: u64,
-    /// For each validator, how many that it carried were ordered in those heights and dropped.
+    /// For each validator, by its number, how many that it carried were ordered in those heights and dropped.
     pub transactions_dropped: Vec<u64>,
     /// Every validator's standing, itself included.
     pub peers: Vec<PeerStatus>,
@@ -92,7 +95,7 @@ pub struct Status {
 impl Status {
     /// What to tell the operator, if the start waits for silent peers.
     pub fn start_warning(&self) -> Option<String> {
-        let awaited = Vec::from_iter(self.awaited_peers.iter().map(|peer| peer.0));
+        let awaited = Vec::from_iter(self.awaited_peers.iter().map(|peer| peer.0.0));
         let end = if self.awaits_operator { "" } else { ", or its timer runs out" };
         (!awaited.is_empty()).then(|| {
             format!(
@@ -139,7 +142,7 @@ pub enum Phase {
 #[derive(Clone, Debug, Default, Serialize, JsonSchema)]
 pub struct PeerStatus {
     /// Which validator.
-    pub validator: ValidatorId,
+    pub validator: Number,
     /// Whether there is a link to it.
     pub connected: bool,
     /// The round of its latest accepted vertex.
@@ -164,13 +167,13 @@ pub struct RoundStatus {
     /// Which round.
     pub round: Round,
     /// Who has a vertex in it.
-    pub authors: ValidatorSet,
+    pub authors: Numbers,
     /// Who has more than one.
-    pub twins: ValidatorSet,
+    pub twins: Numbers,
     /// Anchors that were committed.
-    pub committed: ValidatorSet,
+    pub committed: Numbers,
     /// Anchor slots that were skipped.
-    pub skipped: ValidatorSet,
+    pub skipped: Numbers,
     /// Whom each author cites in the round before, if the committee is small enough to draw them.
-    pub parents: Option<Vec<ValidatorSet>>,
+    pub parents: Option<Vec<Numbers>>,
 }

@@ -52,7 +52,14 @@ fn open_chain() -> Handle {
     let genesis = Genesis { council, ..chain("rights").genesis().clone() };
     let (chain, validator) = (Arc::new(Chain::new(genesis).unwrap()), ValidatorId(0));
     let retention = Retention::Archive;
-    let options = Options { chain: chain.clone(), validator, retention, ripe_after: 0, threads: 1 };
+    let options = Options {
+        chain: chain.clone(),
+        validator,
+        key: key(9).public(),
+        retention,
+        ripe_after: 0,
+        threads: 1,
+    };
     let store = tidewater_store::open::<Execution>(Arc::new(SimulatedDisk::default()), &options);
     let (recent, idle) = (Recent::new(&NodeConfig::default()), Idle(LedgerNews::default()));
     Handle::new(chain, validator, key(9), store.unwrap().reader, recent, idle)

@@ -25,6 +25,9 @@ function* slots({ graph, peers }) {
   }
 }
 
+// Numbers have gaps once a validator has left, so each is drawn at its place among the peers.
+const placeOf = (peers, number) => peers.findIndex(({ validator }) => validator === number);
+
 const label = (x, y, anchor, text, isSelf) =>
   svg("text", { x, y, "text-anchor": anchor, class: isSelf ? "self" : "" }, text);
 
@@ -33,7 +36,7 @@ function withEdges(status) {
   const row = Math.min(56, Math.max(24, 300 / peers.length));
   const height = row * peers.length + 20;
   const x = (step) => 96 + (step * (WIDTH - 120)) / Math.max(graph.length - 1, 24);
-  const y = (validator) => row * (validator + 0.5);
+  const y = (validator) => row * (placeOf(peers, validator) + 0.5);
 
   // An edge to a committed anchor is a vote for it.
   const edges = { vertex: "", committed: "" };
@@ -65,7 +68,7 @@ function withEdges(status) {
 function asGrid(status) {
   const { graph, peers } = status;
   const [row, column] = [11, (WIDTH - 64) / peers.length];
-  const x = (validator) => 64 + validator * column;
+  const x = (validator) => 64 + placeOf(peers, validator) * column;
   const y = (step) => 18 + (graph.length - 1 - step) * row;
   const cell = ({ step, validator, kinds, title }) => {
     const place = { x: x(validator), y: y(step), width: column - 1.5, height: row - 2, rx: 1.5 };

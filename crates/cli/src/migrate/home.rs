@@ -65,7 +65,10 @@ impl Home {
             return Self::open_any(config, expected);
         };
         let stranger = SecretKey::from_seed(rand::random());
-        Ok(Self::new(file, chain, (validator, stranger), disk))
+        let key = chain.last_entry(validator).map_or(stranger.public(), |entry| entry.key);
+        let mut home = Self::new(file, chain, (validator, stranger), disk);
+        home.stopped.options.key = key;
+        Ok(home)
     }
 
     fn new(
@@ -74,7 +77,7 @@ impl Home {
         (validator, key): (ValidatorId, SecretKey),
         disk: Arc<Folder>,
     ) -> Self {
-        let options = store_options(&file.config, chain.clone(), validator);
+        let options = store_options(&file.config, chain.clone(), validator, key.public());
         let accounts = file.config.accounts_file.clone();
         let opening = move || opening_state(&chain, &accounts).map_err(|why| why.to_string());
         Self { file, stopped: StoppedValidator { disk, options, key, opening: Box::new(opening) } }
@@ -90,7 +93,8 @@ impl Home {
     pub fn take_history(&self, history: &Path) -> Result<(), Failure> {
         let (chain, disk) = (self.stopped.options.chain.clone(), self.stopped.disk.clone());
         let last = Reader::open(history, chain.clone(), None)?.last();
-        let target = Target { config: self.file.path(), chain, disk, id: self.validator() };
+        let (id, key) = (self.validator(), self.stopped.options.key.clone());
+        let target = Target { config: self.file.path(), chain, disk, id, key };
         match target.restore(history, Span::Onward) {
             // The command is repeated, for another plan.
             Err(Failure { code: "data_folder_sealed", .. }) if self.stopped.holds(last) => Ok(()),

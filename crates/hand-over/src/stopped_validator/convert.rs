@@ -175,7 +175,8 @@ impl StoppedValidator<'_> {
         // plan that its validator signed.
         let last_signed = passed.iter().rfind(|it| {
             let ended = self.options.chain.in_epoch(it.plan.epoch() - 1);
-            let seat = ended.and_then(|ended| ended.seat_of(validator));
+            let seat =
+                ended.and_then(|it| it.seat_of(it.charter().validator_of(&self.options.key)?));
             it.validators.iter().any(|(signer, _)| Some(*signer) == seat)
         });
         if last_signed.is_some_and(|it| !folder.is_sealed_for(it.plan.digest())) {

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use tidewater_hand_over::{Orders, Planner, Proposal, Refusal};
+use tidewater_store::{Memory, Options, SimulatedDisk, StoreError, initialise, open};
 use tidewater_types::*;
+use tidewater_validator::Execution;
 
 use crate::network::{Network, code, key};
 
@@ -218,4 +220,18 @@ fn a_venue_that_a_plan_suspended_and_a_decree_resumed_can_carry_the_next_decree(
     drain(&mut network);
     let removing = draft(&mut network, None, orders(&[Order::Remove(VenueId(0))], &[])).unwrap();
     carry_out(&mut network, removing);
+}
+
+#[test]
+fn a_new_key_starts_as_new_under_a_number_whose_holder_sat_through_a_hand_over() {
+    let network = two_venues();
+    let open_as = |holder: u16| {
+        let (disk, earlier) = (SimulatedDisk::default(), network.stopped(1).options);
+        disk.keep_births(1);
+        initialise(&disk, &network.chain.afresh(), earlier.validator).unwrap();
+        let options = Options { key: key(holder).public(), ..earlier };
+        open::<Execution>(std::sync::Arc::new(disk), &options).map(|it| it.recovered.memory)
+    };
+    assert!(matches!(open_as(50), Ok(Memory::NeverSigned)));
+    assert!(matches!(open_as(1), Err(StoreError::EpochEnded(_))));
 }

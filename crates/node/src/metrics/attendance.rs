@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tidewater_types::{Committee, Epoch, Round, ValidatorId};
-use tidewater_validator::{Phase, RoundStatus, Status};
+use tidewater_validator::{Number, PeerStatus, Phase, RoundStatus, Status};
 
 /// One look is taken in each second.
 const LOOKS_KEPT: usize = 60;
@@ -17,7 +17,7 @@ const LATE_ROUNDS: u64 = 12;
 #[derive(Default)]
 pub(super) struct Attendance {
     /// For each validator, the percentage of the rounds that it had a vertex in at each look.
-    looks: BTreeMap<ValidatorId, VecDeque<u8>>,
+    looks: BTreeMap<Number, VecDeque<u8>>,
     /// The epoch, and the last round of it that has been counted.
     counted: (Epoch, Round),
     /// The highest round with a quorum, and this validator's own, at the last look.
@@ -27,7 +27,7 @@ pub(super) struct Attendance {
 impl Attendance {
     /// `missed` is how many looks this validator itself has slept through.
     pub fn look(&mut self, status: &Status, missed: usize) {
-        let sits = |id: &ValidatorId| status.peers.iter().any(|peer| peer.validator == *id);
+        let sits = |id: &Number| status.peers.iter().any(|peer| peer.validator == *id);
         self.looks.retain(|id, _| sits(id));
         if status.epoch != self.counted.0 {
             (self.counted, self.last) = ((status.epoch, Round(0)), Default::default());
@@ -66,14 +66,14 @@ impl Attendance {
         let is_new = |it: &&RoundStatus| after < it.round && it.round <= through;
         let rounds = Vec::from_iter(status.graph.iter().filter(is_new));
         self.counted.1 = after.max(through);
-        let share = |seat| {
-            let attended = rounds.iter().filter(|it| it.authors.contains(ValidatorId(seat)));
+        let share = |peer: &PeerStatus| {
+            let attended = rounds.iter().filter(|it| it.authors.contains(peer.validator));
             (100 * attended.count()).checked_div(rounds.len()).map(|percent| percent as u8)
         };
-        (0..status.peers.len() as u16).filter_map(share).collect()
+        status.peers.iter().filter_map(share).collect()
     }
 
-    fn note(&mut self, id: ValidatorId, percent: u8) {
+    fn note(&mut self, id: Number, percent: u8) {
         let looks = self.looks.entry(id).or_default();
         looks.push_front(percent);
         looks.truncate(LOOKS_KEPT);
@@ -85,26 +85,24 @@ impl Attendance {
             (looks.iter().map(|&percent| usize::from(percent)).sum::<usize>() / looks.len()) as u8
         };
         let known = self.looks.iter().filter(|(_, looks)| looks.len() >= FEWEST_LOOKS);
-        known.map(|(&id, looks)| (id, mean(looks))).collect()
+        known.map(|(&id, looks)| (id.0, mean(looks))).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tidewater_validator::PeerStatus;
-
     use super::*;
 
     /// Validator 0's view of four at the round `top`, if `has` says who has a vertex in which.
     fn view(top: u64, has: impl Fn(u16, u64) -> bool) -> Status {
         let peer = |id| PeerStatus {
-            validator: ValidatorId(id),
+            validator: Number(ValidatorId(id)),
             round: Round((0..=top + 1).rfind(|&round| has(id, round)).unwrap_or(0)),
             ..PeerStatus::default()
         };
         let round = |round| RoundStatus {
             round: Round(round),
-            authors: (0..4).filter(|&id| has(id, round)).map(ValidatorId).collect(),
+            authors: (0..4).filter(|&id| has(id, round)).map(ValidatorId).map(Number).collect(),
             ..RoundStatus::default()
         };
         Status {

@@ -48,7 +48,7 @@ impl<L: EncodeLabelValue + Copy, M: EncodeMetric + TypedMetric> EncodeMetric for
 /// `traffic` is by validator.
 pub(super) fn register_peers(registry: &mut Registry, status: &Status, traffic: &[Traffic]) {
     let others = || status.peers.iter().filter(|peer| peer.validator != status.validator);
-    let peers = || others().map(|peer| peer.validator.index());
+    let peers = || others().map(|peer| peer.validator.0.index());
     let mut gauge = |name, help, value: fn(&PeerStatus) -> u64| {
         let series = peers().zip(others().map(|peer| ConstGauge::new(value(peer) as i64)));
         registry.register(name, help, Labelled { label: "peer", series: series.collect() });
@@ -82,7 +82,7 @@ pub(super) fn register_attendance(
     status: &Status,
     percentages: &BTreeMap<ValidatorId, u8>,
 ) {
-    let others = percentages.iter().filter(|(peer, _)| **peer != status.validator);
+    let others = percentages.iter().filter(|(peer, _)| **peer != status.validator.0);
     let series = others.map(|(peer, &it)| (peer.index(), ConstGauge::new(f64::from(it) / 100.0)));
     let help = "Share of the last minute in which it was seen to propose";
     registry.register(

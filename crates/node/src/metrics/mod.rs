@@ -259,7 +259,7 @@ impl Metrics {
     fn liveness(&self, status: &Status, vitals: &Vitals) -> Vec<(&'static str, &'static str, f64)> {
         let (started, stalled) = (self.started.0 as f64 / 1e3, lock(&self.certified_at).elapsed());
         let age = vitals.last_status.as_ref().map(|(at, _)| at.elapsed()).unwrap_or_default();
-        let attendance = vitals.attendance.get(&status.validator);
+        let attendance = vitals.attendance.get(&status.validator.0);
         let attendance = attendance.map_or(f64::NAN, |&percent| f64::from(percent) / 100.0);
         vec![
             ("start_time_seconds", "When this process started", started),

@@ -156,7 +156,8 @@ mod tests {
     #[test]
     fn a_hundred_syncs_that_wait_for_the_disk_take_it_a_few_operations() {
         let (config, settings, disk) = (config(), NodeConfig::default(), SimulatedDisk::default());
-        let options = crate::store_options(&settings, config.chain.clone(), config.id);
+        let options =
+            crate::store_options(&settings, config.chain.clone(), config.id, config.key.public());
         let open = |disk| -> Store { tidewater_store::open(Arc::new(disk), &options).unwrap() };
         let (mut queue, chunks) = LogQueue::new();
         // A validator on an empty disk logs that it has forgotten, and asks for a sync.

@@ -2,11 +2,12 @@
 //!
 //! It looks at the status once a second, so no peer can make it write more than a line or two in one.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_types::{Committee, Height, ValidatorSet};
-use tidewater_validator::{Phase, Status};
+use tidewater_validator::{Number, PeerStatus, Phase, Status};
 
 use crate::metrics::Signs;
 
@@ -19,7 +20,7 @@ pub(super) struct Watch {
     next_look: Instant,
     started: Instant,
     /// When each peer was last seen linked.
-    linked_at: Vec<Option<Instant>>,
+    linked_at: BTreeMap<Number, Instant>,
     /// The peers that have been reported lost.
     lost: ValidatorSet,
     phase: Phase,
@@ -39,7 +40,7 @@ impl Watch {
             warn_after,
             next_look: now + BETWEEN_LOOKS,
             started: now,
-            linked_at: Vec::new(),
+            linked_at: BTreeMap::new(),
             lost: ValidatorSet::default(),
             phase: Phase::default(),
             height: Height(0),
@@ -59,12 +60,9 @@ impl Watch {
         self.next_look = now + BETWEEN_LOOKS;
         signs.look(status, now);
         self.report_disk(signs.disk_wait());
-        let is_linked = |at: &usize| {
-            status.peers[*at].connected || status.peers[*at].validator == status.validator
-        };
-        self.linked_at.resize(status.peers.len(), None);
-        let linked: Vec<_> = (0..status.peers.len()).filter(is_linked).collect();
-        linked.iter().for_each(|&at| self.linked_at[at] = Some(now));
+        let is_linked = |peer: &&PeerStatus| peer.connected || peer.validator == status.validator;
+        let linked = Vec::from_iter(status.peers.iter().filter(is_linked));
+        self.linked_at.extend(linked.iter().map(|peer| (peer.validator, now)));
         let (linked, quorum) = (linked.len(), Committee::of(status.peers.len().max(1)).quorum());
 
         self.report_links(status, linked, quorum, now);
@@ -105,10 +103,9 @@ impl Watch {
     }
 
     fn report_links(&mut self, status: &Status, linked: usize, quorum: usize, now: Instant) {
-        let peers = status.peers.iter().zip(&self.linked_at);
-        let lost: ValidatorSet = peers
-            .filter(|(_, linked_at)| now - linked_at.unwrap_or(self.started) >= self.warn_after)
-            .map(|(peer, _)| peer.validator)
+        let lost: ValidatorSet = (status.peers.iter().map(|peer| peer.validator))
+            .filter(|it| now - *self.linked_at.get(it).unwrap_or(&self.started) >= self.warn_after)
+            .map(|number| number.0)
             .collect();
         let numbers = |set: ValidatorSet| Vec::from_iter(set.iter().map(|peer| peer.0));
         let (gone, back) = (numbers(lost - self.lost), numbers(self.lost - lost));

@@ -21,7 +21,7 @@ impl World<'_> {
         if status.phase == Phase::Running {
             process.queues.running_in = Some(status.epoch);
         } else if status.awaits_operator
-            && status.awaited_peers.iter().any(|peer| traitors.contains_key(&peer))
+            && status.awaited_peers.iter().any(|peer| traitors.contains_key(&peer.0))
         {
             process.validator.stop_waiting();
             self.tally.add(Count::OperatorsSignals, 1);

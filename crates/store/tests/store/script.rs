@@ -241,7 +241,8 @@ pub fn parcels_of(rounds: std::ops::RangeInclusive<u64>) -> Vec<Parcel> {
 /// With this a checkpoint is pruned to at once, so that short scripts reach pruning. The tests of
 /// faults also run with [`RIPENINGS`].
 pub fn options(retention: Retention) -> Options {
-    Options { chain: SCRIPT.chain.clone(), validator: ME, retention, ripe_after: 0, threads: 1 }
+    let (chain, key) = (SCRIPT.chain.clone(), key(ME.0).public());
+    Options { chain, validator: ME, key, retention, ripe_after: 0, threads: 1 }
 }
 
 /// How long a checkpoint takes to ripen: at once, before the next is due, and as in a validator.

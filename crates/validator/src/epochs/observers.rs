@@ -6,11 +6,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_types::{CertifiedHeader, Committee, Height, ValidatorId, ValidatorSet};
+use tidewater_types::{CertifiedHeader, Committee, Height};
 
 use super::EpochRouter;
 use crate::peers::Peers;
-use crate::{Budget, Message};
+use crate::{Budget, Message, Number, Numbers};
 
 struct Observer {
     /// The height that it claims, once it has claimed one on its present link.
@@ -20,12 +20,11 @@ struct Observer {
     history: Budget,
 }
 
-/// By number.
 #[derive(Default)]
-pub(crate) struct Observers(BTreeMap<ValidatorId, Observer>);
+pub(crate) struct Observers(BTreeMap<Number, Observer>);
 
 impl Observers {
-    pub(crate) fn new(joining: ValidatorSet, committee: Committee) -> Self {
+    pub(crate) fn new(joining: Numbers, committee: Committee) -> Self {
         let history = Peers::history_budget(committee, 4);
         Self(
             joining
@@ -36,7 +35,7 @@ impl Observers {
     }
 
     /// Those who claim this height or a later one.
-    pub(crate) fn reached(&self, height: Height) -> ValidatorSet {
+    pub(crate) fn reached(&self, height: Height) -> Numbers {
         self.0
             .iter()
             .filter(|(_, it)| it.height >= Some(height))
@@ -44,7 +43,7 @@ impl Observers {
             .collect()
     }
 
-    pub(crate) fn disconnected(&mut self, number: ValidatorId) {
+    pub(crate) fn disconnected(&mut self, number: Number) {
         if let Some(observer) = self.0.get_mut(&number) {
             (observer.height, observer.told) = (None, Height(0));
         }
@@ -53,7 +52,7 @@ impl Observers {
     /// Takes a message from one who has no seat. Our `highest` certificate names a checkpoint.
     pub(crate) fn hear(
         &mut self,
-        (from, message): (ValidatorId, Message),
+        (from, message): (Number, Message),
         highest: impl FnOnce() -> Option<Arc<CertifiedHeader>>,
         router: &mut EpochRouter,
         now: Duration,

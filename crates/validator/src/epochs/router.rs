@@ -13,9 +13,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_types::{Chain, Epoch, HandOver, Height, Round, ValidatorId, ValidatorSet, Wire};
+use tidewater_types::{Chain, Epoch, HandOver, Height, Round, ValidatorId, Wire};
 
-use crate::{Budget, Effect, Message, Request};
+use crate::{Budget, Effect, Message, Number, Numbers, Request};
 
 /// The most hand-overs that are sent at once. Each takes up to 35 KB, beside its decree.
 const MOST_SHOWN: usize = 4;
@@ -45,17 +45,16 @@ pub(crate) enum Heard {
 
 pub(crate) struct EpochRouter {
     chain: Arc<Chain>,
-    /// These three are sets of numbers.
-    linked: ValidatorSet,
-    admitted: ValidatorSet,
+    linked: Numbers,
+    admitted: Numbers,
     /// Those who have claimed a later epoch since they were last asked for it.
-    ahead: ValidatorSet,
+    ahead: Numbers,
     ask_at: Option<Duration>,
-    last_asked: Option<ValidatorId>,
+    last_asked: Option<Number>,
     /// How often each peer may ask for hand-overs, or show a false one.
-    budgets: BTreeMap<ValidatorId, Budget>,
+    budgets: BTreeMap<Number, Budget>,
     /// What each peer has sent in the next epoch, and how many bytes that counts as.
-    early: BTreeMap<ValidatorId, (Vec<Bytes>, usize)>,
+    early: BTreeMap<Number, (Vec<Bytes>, usize)>,
     /// Effects that already name numbers.
     out: Vec<Effect>,
 }
@@ -75,14 +74,14 @@ impl EpochRouter {
     }
 
     /// The messages that came before their epoch, each with its sender's number.
-    pub(crate) fn take_early(&mut self) -> impl Iterator<Item = (ValidatorId, Bytes)> + use<> {
+    pub(crate) fn take_early(&mut self) -> impl Iterator<Item = (Number, Bytes)> + use<> {
         let of_peer =
             |(peer, (all, _)): (_, (Vec<_>, _))| all.into_iter().map(move |it| (peer, it));
         std::mem::take(&mut self.early).into_iter().flat_map(of_peer)
     }
 
     /// A link has come up. Gives the peer's seat, if it can be taken to be in this epoch.
-    pub(crate) fn link(&mut self, peer: ValidatorId, height: Height) -> Option<ValidatorId> {
+    pub(crate) fn link(&mut self, peer: Number, height: Height) -> Option<ValidatorId> {
         self.linked.insert(peer);
         // The peer may have restarted on an old disk, in an earlier epoch than on its last link.
         self.admitted.remove(peer);
@@ -93,27 +92,27 @@ impl EpochRouter {
                 self.send(peer, &Message::HandOver(hand_over));
             }
         }
-        let seat = self.chain.seat_of(peer).filter(|_| self.tag().is_none());
+        let seat = peer.seat(&self.chain).filter(|_| self.tag().is_none());
         match seat {
             Some(_) => drop(self.admitted.insert(peer)),
             // A peer with a seat is told our height. One without is told 0: if it has left, it
             // would ask in vain for any height that it heard of.
-            None => self.hail(peer, self.chain.seat_of(peer).map_or(Height(0), |_| height)),
+            None => self.hail(peer, peer.seat(&self.chain).map_or(Height(0), |_| height)),
         }
         seat
     }
 
     /// A link has gone. Gives the peer's seat, if it has one.
-    pub(crate) fn unlink(&mut self, peer: ValidatorId) -> Option<ValidatorId> {
+    pub(crate) fn unlink(&mut self, peer: Number) -> Option<ValidatorId> {
         for set in [&mut self.linked, &mut self.admitted, &mut self.ahead] {
             set.remove(peer);
         }
         self.early.remove(&peer);
-        self.chain.seat_of(peer)
+        peer.seat(&self.chain)
     }
 
-    pub(crate) fn hear(&mut self, from: ValidatorId, bytes: &Bytes, now: Duration) -> Heard {
-        debug_assert!((self.admitted - self.linked).is_empty(), "an admitted peer is linked");
+    pub(crate) fn hear(&mut self, from: Number, bytes: &Bytes, now: Duration) -> Heard {
+        debug_assert!((self.admitted.0 - self.linked.0).is_empty(), "an admitted peer is linked");
         let (tag, message) = Message::open(bytes);
         // These pass between epochs, since they are how a peer in an earlier one learns of ours.
         if Message::is_about_hand_overs(&message) {
@@ -131,22 +130,22 @@ impl EpochRouter {
             }
             return Heard::Nothing;
         }
-        let Some(seat) = self.chain.seat_of(from) else { return Heard::Observer(message) };
+        let Some(seat) = from.seat(&self.chain) else { return Heard::Observer(message) };
         let is_first = self.linked.contains(from) && self.admitted.insert(from);
         Heard::Member { seat, is_first, message }
     }
 
     /// Tells a peer our epoch, and the height that we have reached.
-    pub(crate) fn hail(&mut self, peer: ValidatorId, height: Height) {
+    pub(crate) fn hail(&mut self, peer: Number, height: Height) {
         self.send(peer, &Message::Progress { height, round: Round(0) });
     }
 
-    pub(crate) fn send(&mut self, peer: ValidatorId, message: &Message) {
-        self.out.push(Effect::Send(peer, Message::enclose(self.tag(), message.encode())));
+    pub(crate) fn send(&mut self, peer: Number, message: &Message) {
+        self.out.push(Effect::Send(peer.0, Message::enclose(self.tag(), message.encode())));
     }
 
-    pub(crate) fn serve(&mut self, peer: ValidatorId, request: Request) {
-        self.out.push(Effect::Serve(peer, request));
+    pub(crate) fn serve(&mut self, peer: Number, request: Request) {
+        self.out.push(Effect::Serve(peer.0, request));
     }
 
     /// Asks, in turn, those who have claimed a later epoch. One who `cannot_gather` the hand-over
@@ -186,7 +185,7 @@ impl EpochRouter {
         Message::tag_in(&self.chain)
     }
 
-    fn keep_early(&mut self, peer: ValidatorId, message: &[u8]) {
+    fn keep_early(&mut self, peer: Number, message: &[u8]) {
         let (kept, bytes) = self.early.entry(peer).or_default();
         let after = *bytes + message.len().max(LEAST_BYTES);
         if after <= EARLY_BYTES {
@@ -196,12 +195,12 @@ impl EpochRouter {
         }
     }
 
-    fn suspect_later(&mut self, peer: ValidatorId, now: Duration) {
+    fn suspect_later(&mut self, peer: Number, now: Duration) {
         self.ahead.insert(peer);
         self.ask_at.get_or_insert(now + PATIENCE);
     }
 
-    fn hear_of_hand_overs(&mut self, from: ValidatorId, message: &Bytes, now: Duration) -> Heard {
+    fn hear_of_hand_overs(&mut self, from: Number, message: &Bytes, now: Duration) -> Heard {
         let mut budget = *self.budgets.entry(from).or_insert(Budget::new(1, 4));
         if !budget.allows(now) {
             return Heard::Nothing;
@@ -226,7 +225,7 @@ impl EpochRouter {
             Ok(Message::HandOver(it)) if self.follow(from, it.clone(), now) => {
                 return Heard::Nothing;
             }
-            _ => self.chain.seat_of(from).map_or(Heard::Nothing, Heard::Forged),
+            _ => from.seat(&self.chain).map_or(Heard::Nothing, Heard::Forged),
         };
         budget.spend(1, now);
         self.budgets.insert(from, budget);
@@ -234,7 +233,7 @@ impl EpochRouter {
     }
 
     /// Says whether the hand-over may be true.
-    fn follow(&mut self, from: ValidatorId, hand_over: Arc<HandOver>, now: Duration) -> bool {
+    fn follow(&mut self, from: Number, hand_over: Arc<HandOver>, now: Duration) -> bool {
         let next = self.chain.latest().epoch() + 1;
         if hand_over.plan.epoch() > next {
             self.suspect_later(from, now);

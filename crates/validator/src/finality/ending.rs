@@ -50,7 +50,6 @@ impl Finality {
         self.reads_from = self.reads_from.filter(|_| is_seated);
         self.certifier.enter(config.clone());
         self.logged.enter(config.chain.protocol());
-        self.waste.resize(config.chain.committee());
         self.witnesses = Witnesses::new(config, self.witnesses.tip(), None, cx);
         self.doubts = Doubts::new(self.height());
         self.catch_up = CatchUp::new(config);

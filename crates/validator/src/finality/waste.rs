@@ -3,14 +3,14 @@
 //! Nearly all are second copies of a batch. Only heights that were ordered here are counted, since
 //! a height that comes from a peer does not name its carriers.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use tidewater_ledger::Gathering;
 use tidewater_types::protocol::early::EARLY_HEIGHTS;
-use tidewater_types::{Batch, BatchResult, Committee, Digest, Height, ValidatorId, ValidatorSet};
+use tidewater_types::{Batch, BatchResult, Chain, Digest, Height, ValidatorId, ValidatorSet};
 
 use super::Computed;
-use crate::{Status, weight_of};
+use crate::{Number, Status, weight_of};
 
 /// Who carried a height's batches: in their order, each carrier with how many it brought.
 pub(crate) type Carriers = Vec<(ValidatorId, usize)>;
@@ -50,24 +50,15 @@ impl Arrivals {
     }
 }
 
+#[derive(Default)]
 pub(super) struct Waste {
     /// Who carried each batch that has lately begun to wait, and when, and its weight.
-    waiting: HashMap<Digest, (ValidatorId, Height, usize)>,
+    waiting: HashMap<Digest, (Number, Height, usize)>,
     committed: u64,
-    dropped_by_carrier: Vec<u64>,
+    dropped_by_carrier: BTreeMap<Number, u64>,
 }
 
 impl Waste {
-    pub(super) fn new(committee: Committee) -> Self {
-        let dropped_by_carrier = vec![0; committee.size()];
-        Self { waiting: HashMap::new(), committed: 0, dropped_by_carrier }
-    }
-
-    /// Goes on counting by seat, whoever sits there now.
-    pub(super) fn resize(&mut self, committee: Committee) {
-        self.dropped_by_carrier.resize(committee.size(), 0);
-    }
-
     /// Takes one height. Gives those who carried what it orders or commits, and how much more
     /// weight it has run than it has ordered.
     pub(super) fn count(
@@ -75,6 +66,7 @@ impl Waste {
         carriers: &Carriers,
         fates: &[Fate],
         Computed { header, executed, .. }: &Computed,
+        chain: &Chain,
     ) -> (ValidatorSet, isize) {
         self.committed += header.transactions;
         let (mut concerned, mut more) =
@@ -82,11 +74,13 @@ impl Waste {
         for (carrier, _, weight) in
             executed.results.iter().filter_map(|it| self.waiting.remove(&it.batch))
         {
-            concerned.insert(carrier);
+            concerned |= carrier.seat(chain).into_iter().collect();
             more += weight as isize;
         }
         self.waiting.retain(|_, (_, since, _)| header.height.since(*since) < EARLY_HEIGHTS);
-        let each = carriers.iter().flat_map(|&(id, count)| std::iter::repeat_n(id, count));
+        let each = carriers
+            .iter()
+            .flat_map(|&(seat, count)| std::iter::repeat_n(Number::of(seat, chain), count));
         for (&fate, carrier) in fates.iter().zip(each) {
             match fate {
                 Fate::Commits => {}
@@ -94,14 +88,21 @@ impl Waste {
                     self.waiting.insert(digest, (carrier, header.height, weight));
                     more -= weight as isize;
                 }
-                Fate::Wasted(count) => self.dropped_by_carrier[carrier.index()] += count as u64,
+                Fate::Wasted(count) => {
+                    *self.dropped_by_carrier.entry(carrier).or_default() += count as u64;
+                }
             }
         }
         (concerned, more)
     }
 
-    pub(super) fn describe(&self, status: &mut Status) {
+    pub(super) fn describe(&self, chain: &Chain, status: &mut Status) {
         status.transactions_committed = self.committed;
-        status.transactions_dropped.clone_from(&self.dropped_by_carrier);
+        let seated = chain.entries().map(|(number, _)| Number(number));
+        let Number(last) =
+            seated.chain(self.dropped_by_carrier.keys().copied()).max().unwrap_or_default();
+        let dropped =
+            |it| self.dropped_by_carrier.get(&Number(ValidatorId(it))).map_or(0, |it| *it);
+        status.transactions_dropped = (0..=last.0).map(dropped).collect();
     }
 }

@@ -70,7 +70,6 @@ impl Convictions {
     pub(crate) fn add(&mut self, proof: Equivocation) {
         let slot = proof.slot();
         assert!(self.is_news(slot.author, slot.round), "an old proof convicts nobody");
-        tracing::warn!(peer = %slot.author, round = %slot.round, "convicted: a validator signed twins");
         if self.convicted.insert(slot.author) {
             self.fresh.push((slot.author, self.top));
         }

@@ -162,10 +162,11 @@ fn restore(options: &Restore) -> Result<Restored, Failure> {
         return Err(Failure::new("not_an_archive", message));
     }
     let chain = Arc::new(config.load_chain()?);
-    let id = validator_of(&chain, &KeyFile::load_for(&config.key_file, &chain)?.public())?;
+    let key = KeyFile::load_for(&config.key_file, &chain)?.public();
+    let id = validator_of(&chain, &key)?;
     let disk = Arc::new(Folder::lock(&config.data_dir)?);
     let span = if options.across_gap { Span::AcrossGap } else { Span::Whole };
-    Target { config: &options.config, chain, disk, id }.restore(&options.folder, span)
+    Target { config: &options.config, chain, disk, id, key }.restore(&options.folder, span)
 }
 
 impl fmt::Display for Exported {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use tidewater_store::{Disk, Import};
-use tidewater_types::{Chain, Header, Height, ValidatorId};
+use tidewater_types::{Chain, Header, Height, PublicKey, ValidatorId};
 
 use crate::history_folder::{EPOCHS, Reader};
 use crate::output::Failure;
@@ -20,6 +20,7 @@ pub struct Target<'a> {
     pub chain: Arc<Chain>,
     pub disk: Arc<dyn Disk>,
     pub id: ValidatorId,
+    pub key: PublicKey,
 }
 
 /// Which heights it takes.
@@ -42,7 +43,7 @@ pub struct Restored {
 
 impl Target<'_> {
     pub fn restore(self, folder: &Path, span: Span) -> Result<Restored, Failure> {
-        let Self { config, chain, disk, id } = self;
+        let Self { config, chain, disk, id, key } = self;
         if chain.is_protocol_9() {
             let message = "this validator knows only protocol 9, and nothing was added. If the \
                            chain has been migrated, run `tidewater migrate apply` first. If not, \
@@ -61,7 +62,7 @@ impl Target<'_> {
             );
             return Err(Failure::new("epoch_ended", message));
         }
-        let mut import = Import::open(disk, chain, id)?;
+        let mut import = Import::open(disk, chain, id, &key)?;
         if let Some(state) = import.checkpoint().filter(|_| span == Span::Onward) {
             if reader.last() <= state {
                 return Ok(Restored { height: reader.last(), added: 0 });

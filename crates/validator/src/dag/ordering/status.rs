@@ -8,7 +8,7 @@ use tidewater_types::{Round, ValidatorId};
 use super::Ordering;
 use crate::dag::proposer::rejoin::State;
 use crate::peers::Peers;
-use crate::{PeerStatus, Phase, RoundStatus, Status};
+use crate::{Number, Numbers, PeerStatus, Phase, RoundStatus, Status};
 
 const ROUNDS_SHOWN: u64 = 24;
 const LARGEST_SHOWN_WITH_PARENTS: usize = 16;
@@ -42,7 +42,7 @@ impl Ordering {
         let shown = (top - ROUNDS_SHOWN).0 + 1..=top.0 + 1;
         *status = Status {
             phase: self.phase(),
-            awaited_peers: self.awaited_peers(),
+            awaited_peers: Numbers::of(self.awaited_peers(), &self.config.chain),
             awaits_operator: self.awaits_operator(),
             round: top,
             proposed_round: self.proposer.last_round,
@@ -73,7 +73,7 @@ impl Ordering {
         let (accusations, suspects, leader_set) =
             (self.accusations(peers), self.suspects(peers), self.orderer.leader_set());
         let status = |(id, reputation): (ValidatorId, &Reputation)| PeerStatus {
-            validator: id,
+            validator: Number::of(id, &self.config.chain),
             connected: id == self.config.id || peers.connected().contains(id),
             round: self.intake.graph.latest(id),
             accused: accusations.contains(id),
@@ -93,22 +93,22 @@ impl Ordering {
     }
 
     fn round_status(&self, round: Round) -> RoundStatus {
-        let graph = &self.intake.graph;
+        let (graph, chain) = (&self.intake.graph, &self.config.chain);
         let decided = |skipped: bool| {
             (self.tallies.recent.iter())
                 .filter(|d| d.slot.round == round && (d.verdict == Some(Verdict::Skip)) == skipped)
-                .map(|decision| decision.slot.author)
+                .map(|decision| Number::of(decision.slot.author, chain))
                 .collect()
         };
         let cited = |author| {
             let first = graph.in_slot(Slot { round, author }).next();
-            first.map(Vertex::previous_round).unwrap_or_default()
+            Numbers::of(first.map(Vertex::previous_round).unwrap_or_default(), chain)
         };
         let is_small = graph.committee().size() <= LARGEST_SHOWN_WITH_PARENTS;
         RoundStatus {
             round,
-            authors: graph.authors(round),
-            twins: graph.twinned(round),
+            authors: Numbers::of(graph.authors(round), chain),
+            twins: Numbers::of(graph.twinned(round), chain),
             committed: decided(false),
             skipped: decided(true),
             parents: is_small.then(|| graph.authors(round).iter().map(cited).collect()),

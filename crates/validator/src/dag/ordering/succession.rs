@@ -13,6 +13,9 @@ use super::Ordering;
 use crate::dag::proposer::rejoin::State;
 use crate::epochs::{CarryOver, Standing};
 
+/// Several times what the most distant honest validator falls behind.
+const RECENT_ROUNDS: u64 = 64;
+
 /// What the operator's counters had reached, so that they do not fall at a change of epoch.
 #[derive(Default)]
 pub(crate) struct Counts {
@@ -34,6 +37,13 @@ impl Ordering {
         seats.iter().filter(has_it).collect()
     }
 
+    /// The seats that have lately signed a vertex. One that has lost its disk may follow the chain
+    /// for a long time without being cleared to.
+    pub(crate) fn recent_authors(&self) -> ValidatorSet {
+        let is_recent = |seat: &_| self.intake.graph.latest(*seat) > self.top() - RECENT_ROUNDS;
+        self.config.chain.committee().members().filter(is_recent).collect()
+    }
+
     /// The hand-over is about to be signed, so from now on nobody is helped to rejoin this epoch.
     /// Peers that lack the last height can fetch it, so none of them needs another vertex of ours.
     pub(crate) fn close(&mut self) {
@@ -44,8 +54,8 @@ impl Ordering {
     pub(crate) fn carry_over(&self) -> CarryOver {
         let standing = match self.rejoin.state() {
             State::Starting(_) => Standing::Starting,
-            State::Running(_) => Standing::Cleared,
-            State::Forgotten(_) | State::Returning(_) => Standing::Forgotten,
+            State::Running(_) | State::Returning(_) => Standing::Cleared,
+            State::Forgotten(_) => Standing::Forgotten,
         };
         let at_the_tip = self.last_certified.iter().map(|state| {
             Orderer::resume(&self.config.chain, state).expect("an honest validator encoded it")

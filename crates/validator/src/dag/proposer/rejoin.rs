@@ -64,7 +64,7 @@ pub(crate) enum State {
 enum Event {
     /// Enough answers count, and `highest` is the round of the latest vertex in them.
     Cleared { highest: Round },
-    /// The validator was `Running` in the epoch before, so it cannot have been in this one.
+    /// The validator was cleared in the epoch before, so it cannot have been in this one.
     CarriedOn,
     /// It has signed a vertex in this round.
     Signed(Round),
@@ -217,7 +217,7 @@ impl Rejoin {
     }
 
     /// Clears the validator without answers, as it enters an epoch from one in which it was
-    /// running.
+    /// cleared.
     pub(crate) fn carry_on(&mut self) {
         self.state = self.state.next(Event::CarriedOn);
     }

@@ -303,7 +303,7 @@ impl VertexFetcher {
         let failures = if has_failed { source.failures + 1 } else { 0 };
         let free_at = cx.now + self.tuning.answer_within;
         *source = Source { about, free_at, awaited: true, failures };
-        tracing::debug!(%peer, vertices = wanted.len(), "fetching");
+        tracing::debug!(seat = %peer, vertices = wanted.len(), "fetching");
         let subscribes =
             about.is_some() && !is_rounds_behind(graph, cx) && self.subscribe(peer, cx.now);
         cx.outbox.send(peer, &Message::Fetch(Fetch { wanted, held, subscribes }));

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use tidewater_consensus::{Citation, Equivocation, Graph, Rejection, Slot, Valid, Vertex};
 use tidewater_types::{Chain, Digest, Height, Round, ValidatorId, ValidatorSet};
+use tracing::field::display;
 
 use super::equivocations::BYTES_FOR_A_CHECK;
 use super::push::Pruner;
@@ -23,7 +24,7 @@ use crate::context::Context;
 use crate::dag::bounded::Visibility;
 use crate::message::MAX_FETCHED;
 use crate::peers::{Fault, Peers};
-use crate::{Config, Effect, Hinted, Record, Tuning};
+use crate::{Config, Effect, Hinted, Number, Record, Tuning};
 
 /// Vertices and parcels further past the graph than this are dropped. What is needed is fetched later.
 pub const HORIZON_ROUNDS: u64 = 16;
@@ -345,7 +346,9 @@ impl Intake {
                     self.relays.remove(&from);
                     if let Rejection::Malformed(error) = rejection {
                         let Slot { round, author } = arrival.hinted.vertex.slot();
-                        tracing::warn!(%author, %round, %error, "a validator signed an invalid vertex");
+                        let is_member = self.chain.committee().contains(author);
+                        let author = is_member.then(|| display(Number::of(author, &self.chain)));
+                        tracing::warn!(author, %round, %error, "a validator signed an invalid vertex");
                     }
                 }
             }

@@ -169,7 +169,7 @@ impl ParcelFetcher {
             }
         }
         for (peer, parcels) in requests {
-            tracing::debug!(%peer, parcels = parcels.len(), "fetching parcels");
+            tracing::debug!(seat = %peer, parcels = parcels.len(), "fetching parcels");
             self.outstanding[peer.index()].extend(parcels.iter().map(|id| (*id, cx.now)));
             cx.outbox.send(peer, &Message::FetchParcels(parcels));
         }

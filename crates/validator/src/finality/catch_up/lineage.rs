@@ -40,10 +40,16 @@ impl Lineage {
         known.map_or(Proof::Awaited, Proof::Digest)
     }
 
-    /// The next run of headers on the way down to `height`, whose proof is awaited.
+    /// The next header on the way down to `height`, if its proof is awaited.
+    pub(super) fn awaited(&self, height: Height, chain: &Chain) -> Option<Height> {
+        let below_base = retired_base(height, chain)?.height - 1;
+        (self.proof(height, chain) == Proof::Awaited)
+            .then(|| self.0.range(height..below_base).next().map_or(below_base, |(top, _)| *top))
+    }
+
+    /// The run of headers that begins with that one.
     pub(super) fn wanted(&mut self, height: Height, chain: &Chain) -> Vec<(Chunk, usize)> {
-        let below_base = retired_base(height, chain).expect("its proof is awaited").height - 1;
-        let top = self.0.range(height..below_base).next().map_or(below_base, |(top, _)| *top);
+        let Some(top) = self.awaited(height, chain) else { return Vec::new() };
         if top.0.is_multiple_of(RUN) && top > height + KEPT_WHOLE {
             (1..RUN).for_each(|above| _ = self.0.remove(&(top + above)));
         }
@@ -61,12 +67,20 @@ impl Lineage {
         chain: &Chain,
     ) -> Result<(), Falsehood> {
         let Answer::Whole(bytes) = answer else { return Err(Falsehood) };
-        if let Proof::Digest(digest) = self.proof(height, chain) {
+        if let Proof::Digest(_) = self.proof(height, chain) {
             let header = Header::decode(bytes).map_err(|_| Falsehood)?;
-            ensure(header.digest() == digest)?;
-            self.0.insert(height - 1, header.previous);
+            ensure(header.height == height && self.add(&header, chain))?;
         }
         Ok(())
+    }
+
+    /// Learns the parent of `header`, if that has the digest which is known for its height.
+    pub(super) fn add(&mut self, header: &Header, chain: &Chain) -> bool {
+        let is_true = self.proof(header.height, chain) == Proof::Digest(header.digest());
+        if is_true {
+            self.0.insert(header.height - 1, header.previous);
+        }
+        is_true
     }
 
     pub(super) fn forget_below(&mut self, height: Height) {

@@ -39,7 +39,7 @@ impl Held {
 pub(super) struct Records {
     held: BTreeMap<Height, Held>,
     mean: MeanBytes,
-    lineage: Lineage,
+    pub(super) lineage: Lineage,
 }
 
 impl Records {

@@ -96,7 +96,7 @@ impl CatchUp {
     ) -> Result<Worth, Falsehood> {
         match (chunk, answer) {
             (_, Answer::Lacking) => {
-                self.note_lacking(peer, chunk.item());
+                self.note_lacking(peer, chunk.item(), cx.peers.get(peer).height);
                 return Ok(Worth::Empty);
             }
             (Chunk::Item(item), Answer::TooLong(length)) => {
@@ -145,12 +145,13 @@ impl CatchUp {
         Ok(())
     }
 
-    fn note_lacking(&mut self, peer: ValidatorId, item: Item) {
+    fn note_lacking(&mut self, peer: ValidatorId, item: Item, claimed: Height) {
+        self.untried.remove(peer);
         if let Some(download) = self.download().filter(|download| download.needs(item)) {
             download.note_lacking(peer);
             self.turned_to_heights.insert(peer);
         } else if let Item::Record(height) | Item::Header(height) = item
-            && height <= self.named
+            && height <= self.named.min(claimed)
         {
             let highest = self.pruned.entry(peer).or_default();
             *highest = height.max(*highest);
@@ -169,7 +170,7 @@ impl CatchUp {
     fn close_if_checked(&mut self, peer: ValidatorId, now: Duration) {
         let Unchecked { worth, verdicts: 0 } = self.unchecked[&peer] else { return };
         if worth == Worth::False {
-            tracing::debug!(%peer, "a peer served false history");
+            tracing::debug!(seat = %peer, "a peer served false history");
         }
         self.unchecked.remove(&peer);
         self.oversize.checked(peer, worth == Worth::False);

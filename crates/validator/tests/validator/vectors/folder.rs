@@ -17,8 +17,8 @@ const CHECKPOINT: Height = Height(40);
 
 fn start(disk: &SimulatedDisk) -> Store {
     let (chain, validator) = (HISTORY.chain.clone(), ValidatorId(0));
-    let options =
-        Options { chain, validator, retention: Retention::Archive, ripe_after: 64, threads: 1 };
+    let (key, retention) = (chain.entry(validator).key.clone(), Retention::Archive);
+    let options = Options { chain, validator, key, retention, ripe_after: 64, threads: 1 };
     open(Arc::new(disk.clone()), &options).unwrap()
 }
 

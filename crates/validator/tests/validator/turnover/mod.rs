@@ -1,0 +1,243 @@
+//! Validators come and go by decree, while others sleep, prune, lose their disks and return.
+//!
+//! The promise: if a quorum is up and the data is on some disk, every validator that runs takes
+//! part again.
+
+mod stage;
+
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::json;
+use tidewater_types::{Committee, Epoch, Height, Order, Parameters, ValidatorId};
+use tidewater_validator::{Memory, RIPE_AFTER};
+
+use self::stage::{CHECKPOINT_HEIGHTS, Stage};
+
+/// After so many heights a new checkpoint is named, and may be pruned to.
+const UNTIL_RIPE: u64 = RIPE_AFTER + CHECKPOINT_HEIGHTS;
+
+fn seat(number: u16) -> Order {
+    Order::Seat(ValidatorId(number))
+}
+
+fn unseat(number: u16) -> Order {
+    Order::Unseat(ValidatorId(number))
+}
+
+fn set_quota() -> Order {
+    Order::Set(Parameters([("open_quota".into(), 1)].into()))
+}
+
+impl Stage {
+    fn replace(&mut self, old: u16, new: u16) {
+        self.prepare(new, Memory::NeverSigned, false);
+        self.change(vec![seat(new), unseat(old)]);
+        self.goes_on(5);
+        self.stop(old);
+    }
+
+    /// Stops all, takes heights from their logs, and starts them again.
+    fn restart_without(&mut self, lost: &[(u16, u64)]) {
+        let running = self.running();
+        running.iter().for_each(|number| self.stop(*number));
+        for &(number, height) in lost {
+            self.machine(number).disk.heights.remove(&Height(height));
+        }
+        running.iter().for_each(|number| self.start(*number));
+    }
+}
+
+#[test]
+fn an_archive_that_slept_through_an_unseating_passes_heights_that_its_peers_have_pruned() {
+    let mut stage = Stage::of(4, &[3]);
+    stage.stop(3);
+    stage.replace(0, 4);
+    stage.prunes = true;
+    stage.goes_on(UNTIL_RIPE);
+    stage.stop(1);
+    stage.start(3);
+    stage.goes_on(5);
+}
+
+#[test]
+fn one_that_slept_through_an_unseating_takes_heights_if_nobody_has_the_named_checkpoint() {
+    let mut stage = Stage::of(4, &[]);
+    stage.stop(3);
+    stage.skips_checkpoints = true;
+    stage.goes_on(UNTIL_RIPE);
+    stage.replace(0, 4);
+    stage.goes_on(UNTIL_RIPE);
+    stage.stop(1);
+    stage.tell_of_epochs(3);
+    stage.start(3);
+    stage.goes_on(5);
+}
+
+#[test]
+fn a_sleeper_finds_the_checkpoint_of_an_epoch_that_has_no_height_yet() {
+    let mut stage = Stage::of(4, &[]);
+    stage.stop(3);
+    stage.prunes = true;
+    stage.goes_on(UNTIL_RIPE);
+    stage.change(vec![set_quota()]);
+    stage.stop(2);
+    stage.start(3);
+    let height = stage.height();
+    stage.within_s(6, "the chain goes on", |it| it.height() > height + 5);
+}
+
+#[test]
+fn damage_at_another_height_of_each_log_is_passed_after_an_unseating() {
+    let mut stage = Stage::of(5, &[]);
+    stage.skips_checkpoints = true;
+    stage.goes_on(50);
+    stage.change(vec![unseat(0)]);
+    stage.goes_on(5);
+    stage.stop(0);
+    stage.restart_without(&[(1, 10), (2, 20), (3, 30), (4, 40)]);
+    stage.goes_on(5);
+}
+
+/// Each needs a header that only its own log holds, to believe a height that only another's does.
+#[test]
+fn heights_that_one_disk_each_holds_are_joined_to_the_hand_over() {
+    let mut stage = Stage::of(5, &[]);
+    stage.skips_checkpoints = true;
+    stage.goes_on(50);
+    stage.change(vec![unseat(0)]);
+    stage.goes_on(5);
+    stage.stop(0);
+    let only_at = |holder: u16| (1..5).filter(move |it| *it != holder).map(move |it| (it, holder));
+    let lost = (1..5).flat_map(only_at).map(|(number, holder)| (number, 10 * u64::from(holder)));
+    stage.restart_without(&Vec::from_iter(lost));
+    stage.goes_on(5);
+}
+
+#[test]
+fn a_newcomer_that_cannot_vote_holds_back_its_decree_and_not_the_chain() {
+    let mut stage = Stage::of(4, &[]);
+    stage.stop(3);
+    stage.prepare(4, Memory::Forgotten, false);
+    stage.decree(vec![seat(4), unseat(2)]);
+    stage.goes_on(UNTIL_RIPE);
+    assert_eq!(stage.chain.latest().epoch(), Epoch(0));
+
+    stage.stop(4);
+    stage.machine(4).memory = Memory::NeverSigned;
+    stage.start(4);
+    stage.within_s(10, "it is seated", |it| it.seated() == [0, 1, 3, 4]);
+    stage.goes_on(5);
+}
+
+#[test]
+fn a_lost_disk_that_is_cleared_just_as_its_epoch_ends_votes_at_once_in_the_next() {
+    let mut stage = Stage::of(4, &[]);
+    stage.wipe(3);
+    stage.machine(3).is_frozen = true;
+    stage.start(3);
+    stage.within_s(10, "it signs", |it| matches!(it.machines[&3].memory, Memory::LastSigned(_)));
+    stage.change(vec![set_quota()]);
+    stage.stop(0);
+    stage.within_s(10, "it enters the epoch", |it| it.status(3).epoch == Epoch(1));
+    stage.machine(3).is_frozen = false;
+    stage.goes_on(5);
+}
+
+/// Four are to stay. One is down, and another follows the chain but cannot vote.
+#[test]
+fn a_decree_waits_until_a_quorum_of_those_who_stay_sign_vertices() {
+    let mut stage = Stage::of(7, &[]);
+    stage.stop(2);
+    stage.wipe(3);
+    stage.machine(3).is_frozen = true;
+    stage.start(3);
+    stage.run_ms(10_000);
+    stage.decree(vec![unseat(4), unseat(5), unseat(6)]);
+    stage.run_ms(5000);
+    assert_eq!(stage.seated().len(), 7);
+
+    stage.machine(3).is_frozen = false;
+    stage.within_s(20, "the decree passes", |it| it.seated().len() == 4);
+    stage.goes_on(5);
+}
+
+#[test]
+fn the_status_names_validators_by_their_numbers_after_an_unseating() {
+    let mut stage = Stage::of(6, &[]);
+    stage.change(vec![unseat(0)]);
+    stage.goes_on(30);
+    let status = serde_json::to_value(stage.status(1)).unwrap();
+    assert_eq!(status["graph"][10]["authors"], json!([1, 2, 3, 4, 5]));
+    assert_eq!(status["graph"][10]["parents"][0], json!([1, 2, 3, 4, 5]));
+    assert_eq!(status["transactions_dropped"].as_array().unwrap().len(), 6);
+
+    (0..6).for_each(|number| stage.stop(number));
+    stage.pause_s(3600);
+    (1..5).for_each(|number| stage.start(number));
+    stage.run_ms(10_000);
+    assert!(stage.status(1).start_warning().unwrap().contains("[5]"));
+}
+
+/// Plays one seed's decrees and faults. No step leaves more than `f` validators down.
+///
+/// Checkpoints are written while somebody catches up. A chain that goes on names new ones, and the
+/// search for one that has a holder begins again at each.
+fn play(seed: u64) {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let size = rng.random_range(4..=7);
+    let archives = Vec::from_iter((0..size).filter(|_| rng.random_ratio(1, 3)));
+    let mut stage = Stage::of(size, &archives);
+    (stage.prunes, stage.skips_checkpoints) = (rng.random(), rng.random());
+    for _ in 0..12 {
+        let (seated, running) = (stage.seated(), stage.running());
+        let asleep = seated.iter().copied().find(|it| !running.contains(it));
+        let one = *running.choose(&mut rng).unwrap();
+        let free = Vec::from_iter((0..10).filter(|it| !seated.contains(it)));
+        let (step, new) = (rng.random_range(0..9), *free.choose(&mut rng).unwrap());
+        println!("seed {seed}: step {step} on {one}, with {running:?} of {seated:?}");
+        match (step, asleep) {
+            (0 | 1, _) => {
+                stage.skips_checkpoints = false;
+                stage.prepare(new, Memory::NeverSigned, rng.random_ratio(1, 4));
+                stage.change(vec![seat(new), unseat(one)]);
+                stage.goes_on(rng.random_range(1..5));
+                stage.stop(one);
+            }
+            (2, _) if Committee::of(seated.len() - 1).max_faulty() > 0 => {
+                stage.change(vec![unseat(one)]);
+            }
+            (3, _) => stage.prunes = true,
+            (4, _) => stage.skips_checkpoints = rng.random(),
+            (5, None) => {
+                let (top, stride) = (stage.height(), rng.random_range(1..20));
+                let lost = |(nth, number): (u64, _)| (number, top.saturating_sub(nth * stride));
+                stage.restart_without(&Vec::from_iter((1..).zip(running).map(lost)));
+            }
+            (_, None) => stage.stop(one),
+            (_, Some(sleeper)) => {
+                // A lost disk is one of the `f` until it has caught up.
+                if rng.random_ratio(1, 3) {
+                    stage.wipe(sleeper);
+                } else {
+                    stage.stop(one);
+                }
+                // It may know no validator that still runs.
+                if stage.chain.latest().epoch() > Epoch(1) || rng.random() {
+                    stage.tell_of_epochs(sleeper);
+                }
+                stage.skips_checkpoints = false;
+                stage.start(sleeper);
+            }
+        }
+        stage.goes_on(*[1, 10, UNTIL_RIPE, UNTIL_RIPE].choose(&mut rng).unwrap());
+    }
+}
+
+/// `SEEDS=100..200` plays others.
+#[test]
+fn every_validator_that_runs_takes_part_again_whatever_the_council_and_the_disks_do() {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..8".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    (first.parse().unwrap()..end.parse().unwrap()).for_each(play);
+}
