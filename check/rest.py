@@ -157,12 +157,12 @@ class Chain:
             self.nodes[v].kill()
             self.nodes[v].wait()
 
-    def go_on_without(self, absent):
-        """Plays the operators of validators 2 and 3, whose starts must be waiting for `absent`."""
-        for v in (2, 3):
+    def go_on_without(self, absent, *validators):
+        """Plays the operators of these validators, whose starts must be waiting for `absent`."""
+        for v in validators:
             waits = until(lambda: f'peer_awaited{{peer="{absent}"}} 1'.encode() in (self.get(v, "/metrics") or b""))
             hold("P9 a cold start awaits a validator that was present", waits)
-        for v in (2, 3):
+        for v in validators:
             self.nodes[v].send_signal(signal.SIGUSR1)
 
     def bounce(self, _):
@@ -834,11 +834,15 @@ def backups():
             chain.kill(1, 2, 3)
             subprocess.run("cp -a v2/data v2/old && cp -a v3/data v3/old", shell=True, check=True)
             chain.start(2, 3)
-            chain.go_on_without(1)
+            chain.go_on_without(1, 2, 3)
             must(*paying(0, 1, [pay(0, 1, 1)]))
             chain.kill(0, 2, 3)
             put_back(how, 2, 3)
             chain.start(1, 2, 3)
+            if how == "copy":  # Copies have forgotten, so no operator's signal makes them sign.
+                chain.go_on_without(0, 1)
+                for v in (2, 3):
+                    chain.nodes[v].send_signal(signal.SIGUSR1)
             again = run(*paying(0, 1, [pay(0, 2, 1)], "another-journal"), "--timeout", 25)
             hold(f"P9 an old {how} at two of four undoes no receipt", again.returncode, again.stdout)
         os.chdir("..")
@@ -892,7 +896,7 @@ def images():
             chain.kill(1, 2, 3)
             subprocess.run("cp -a v2/data v2/old && cp -a v3/data v3/old", shell=True, check=True)
             chain.start(2, 3)
-            chain.go_on_without(1)
+            chain.go_on_without(1, 2, 3)
             time.sleep(3)
             header = saved_header(*paying(0, 1, [pay(0, 1, 1)]))
             chain.kill(0, 2, 3)
@@ -902,15 +906,17 @@ def images():
                 for v in (1, 2, 3):
                     chain.start(v)
                     hold("P9 an old image awaits a receipt's height", (seen := until(lambda: show(v, header))) == "awaited", seen)
+                chain.go_on_without(0, 1, 2, 3)
                 hold("P9 images that were shown a receipt pay no rival", (again := run(*rival)).returncode, again.stdout)
                 chain.kill(1, 2, 3)
                 chain.start(1, 2, 3)
+                chain.go_on_without(0, 1, 2, 3)
                 hold("P9 nor do they after a restart", (again := run(*rival)).returncode, again.stdout)
                 chain.start(0)
                 hold("P9 the validator that had the receipt has it still", (seen := until(lambda: show(0, header))) == "held", seen)
             else:
                 chain.start(1, 2, 3)
-                chain.go_on_without(0)
+                chain.go_on_without(0, 1, 2, 3)
                 must(*rival)
                 until(lambda: chain.status(1)["certified_height"] > int(header["header"]["height"]))
                 answer = run(*paying(0, 2, [pay(0, 1, 1)]), "--timeout", 10)

@@ -44,7 +44,7 @@ The last three leave the old bound of 52. Each needs state that no image holds, 
 
 ## The tests that changed
 
-Most tests of the validator begin without some of their committee. Their harness, and that of the hand-overs, now plays an operator who signals as soon as no timer would end a wait. That is the old behaviour, and the worst for safety. The tests of this rule turn it off.
+Most tests of the validator begin without some of their committee. Their harness, and that of the hand-overs, now plays an operator who signals as soon as no timer would end a wait. That is the worst for safety. The tests of this rule turn it off.
 
 The simulator signals only if a liar is among the awaited. So a start that waits in vain for honest validators fails its demand for progress. The lab signals after 10 s, and warns.
 
@@ -54,3 +54,5 @@ The simulator signals only if a liar is among the awaited. So a start that waits
 - `operators_end_a_stall_of_months_within_a_minute_and_a_mere_restart_does_not` now shows the wait and sends the signal, where the setting alone had ended it. Its second half turned out to rest on that wait, and not on lockstep: with the signal, or restarted one at a time, that scene resumes within a minute with no setting. We did not trace why.
 - Two parts of `check/rest.py` start two validators beside one that has just been killed. They now demand the wait, and signal. Its images that nobody excuses must no longer fork.
 - `after_an_outage_that_only_fast_clocks_show_the_chain_resumes_at_once` loses its fourth validator ten seconds earlier, and is still expected to fail. Seed 920984 of the same limit now meets the wait with no timer, and must resume on the signal.
+
+An independent review judged these. It found that the new wait masked three tests of witnesses and copies, in the simulator and in `check/rest.py`, whose operators therefore now signal. It also found that nothing tested `hurry_after_start` any more, which `only_the_setting_makes_the_rounds_of_a_long_stall_quick` now does. Two of its points stand: the harnesses' operator would hide a needless wait in a test that is about something else, and the lab's test bounds the resumption only by answering every line.

@@ -259,6 +259,7 @@ fn images_from_a_hand_over_wait_for_its_silent_signers_and_for_no_others() {
         network.hand_over(signers, false);
         network.stop_all();
         network.run_ms(61_000);
+        network.operators_are_hasty = false;
         (0..3).for_each(|id| network.start(id));
         assert_eq!(network.goes_on(), !signers.contains(&3));
     }

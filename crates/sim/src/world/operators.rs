@@ -11,8 +11,10 @@ use crate::tally::Count;
 
 impl World<'_> {
     /// Sends the signal as soon as a liar is among the awaited, which is the worst case for safety.
+    /// It also excuses the current disks beside too many images, if a witness is to stop those.
     pub(super) fn play_operator(&mut self, host: HostId) {
         let traitors = &self.plan.traitors;
+        let is_left_to_witness = self.plan.shows_witness && self.judge.has_too_many_images();
         let process = self.process(host);
         if process.queues.running_in == Some(process.chain.epoch()) {
             return;
@@ -21,7 +23,8 @@ impl World<'_> {
         if status.phase == Phase::Running {
             process.queues.running_in = Some(status.epoch);
         } else if status.awaits_operator
-            && status.awaited_peers.iter().any(|peer| traitors.contains_key(&peer.0))
+            && (is_left_to_witness
+                || status.awaited_peers.iter().any(|peer| traitors.contains_key(&peer.0)))
         {
             process.validator.stop_waiting();
             self.tally.add(Count::OperatorsSignals, 1);
