@@ -15,6 +15,15 @@
 - **`spawn_blocking` at each place.** Callers that wait or give up each keep a thread, until the journal's jobs find none.
 - **A turn, and then a thread.** The journal, the key's device and the directory's file each use at most one thread, and parsing 16. This was chosen.
 
+## What it costs
+
+A gateway with a directory, on a private chain of four, took this much CPU time in three alternating runs. The machine was overloaded, and the new program was built with assertions, so only a large cost would show.
+
+| | Before | After |
+| --- | --- | --- |
+| 1,000 repeats of a cycle of one line | 760, 620 and 610 ms | 760, 730 and 490 ms |
+| One cycle of 100,000 lines with names | 250, 220 and 210 ms | 230, 240 and 230 ms |
+
 ## The lint
 
 `crates/client/clippy.toml` lists the calls. It covers the client, the gateway, the proxy and the translator of names. Each exception says what bounds it. It sees only direct calls, so signing also has a type: code that is not inside `Sender::in_turn` has no `Signatory`.

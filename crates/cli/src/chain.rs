@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, thread};
 
-use tidewater_client::{Client, Error, Options};
+use tidewater_client::{Class, Client, Error, Options};
 use tidewater_node::load_chain;
 use tidewater_settings::{KeyFile, load_epochs};
 use tidewater_types::api::Identity;
@@ -241,6 +241,7 @@ pub fn explain(file: impl fmt::Display, why: ProofError) -> Option<Failure> {
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
-        Self { class: Some(error.class()), ..Self::new(error.code(), error) }
+        let class = Some(error.class()).filter(|&class| class != Class::of(error.code()));
+        Self { class, ..Self::new(error.code(), error) }
     }
 }

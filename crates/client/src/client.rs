@@ -85,8 +85,12 @@ impl Client {
     /// Call it once.
     pub async fn survey(&self) {
         self.following().begin_canvassing();
+        let confirm = || tokio::spawn(keep_confirming(Arc::downgrade(&self.0)));
+        // The survey may be waiting for founders that have left, which only a canvass shows. But a
+        // stranger's would be refused, and would then count against the key that a venue lends it.
+        let confirming = self.identity().map(|_| confirm());
         survey::start(self).await;
-        tokio::spawn(keep_confirming(Arc::downgrade(&self.0)));
+        drop(confirming.unwrap_or_else(confirm));
     }
 
     /// A client that measures nothing and dials only when asked: for one who names each

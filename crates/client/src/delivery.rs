@@ -409,7 +409,8 @@ impl Delivery<'_> {
     fn may_yet_hold(&self) -> Option<usize> {
         let committee = self.client.committee();
         let lacking = (self.recipients.sent() > committee.size()).then_some(&self.lacking)?;
-        let pruned = lacking.iter().filter(|&&lacking| committee.is_quorum(lacking));
+        let seated = lacking.iter().map(|&lacking| lacking & self.client.validators());
+        let pruned = seated.filter(|&lacking| committee.is_quorum(lacking));
         pruned.map(|lacking| committee.size() - lacking.len()).min()
     }
 

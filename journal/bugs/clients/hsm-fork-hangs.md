@@ -22,3 +22,5 @@ Every use of a module, from loading to unloading, takes a pass from `pkcs11/gate
 ## A second cause
 That test later failed once on a loaded machine, in its 44th child. A call's thread gave up its pass before it ended, and an ending thread runs the module's destructors of thread-local data. OpenSSL's take a global lock, so a fork could still find that held.
 This is inferred, since the child left no trace. The thread now counts as inside until another has joined it, within the same 30 s. `test_a_fork_waits_for_a_thread_that_is_leaving_the_module` makes such a destructor last a second, and fails without that.
+
+Later, 147 forks with a key in SoftHSM passed on a machine whose load was above 70.

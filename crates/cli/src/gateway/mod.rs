@@ -77,7 +77,7 @@ pub struct Options {
     /// amount beside a name is in whole units, such as "98.50". It is read again when it changes.
     #[arg(long, value_name = "FILE")]
     directory: Option<PathBuf>,
-    /// Answers `unanswered` when no receipt has come for this many seconds.
+    /// Answers `unanswered` when no receipt or proof has come for this many seconds.
     #[arg(long, value_name = "SECONDS", default_value_t = 120)]
     timeout: u32,
     /// Signs drafts even if their deadlines are too distant by this machine's clock. Pass it only if

@@ -6,9 +6,10 @@ use serde::{Deserialize, Serialize};
 use tidewater_client::{Committed, LineFate};
 use tidewater_types::state::AssetState;
 use tidewater_types::{AccountId, AssetId, Height};
+use tokio::time::timeout;
 
-use super::Shared;
 use super::reply::{Parameters, Segment};
+use super::{Gateway, Shared};
 use crate::output::Failure;
 use crate::venue::proof::{AMBIGUOUS, labelled, line_of};
 use crate::venue::read::{AccountReport, account_report};
@@ -77,6 +78,13 @@ pub async fn proof(
     gateway: Shared,
     Parameters(asked): Parameters<WhichLine>,
 ) -> Result<Json<ReceiptFile>, Failure> {
+    // The library waits for a line's height through any outage.
+    let silence =
+        |_| Failure::new("unanswered", "no validator has sent that line's height in time");
+    timeout(gateway.timeout, prove(&gateway, asked)).await.map_err(silence)?
+}
+
+async fn prove(gateway: &Gateway, asked: WhichLine) -> Result<Json<ReceiptFile>, Failure> {
     let (client, line) = (&gateway.client, asked.cycle_line.unwrap_or(1));
     let sought = line_of(&asked.id, line.into()).map_err(|why| Failure::new("bad_request", why))?;
     let (code, why) = match client.line(gateway.id, sought).await? {

@@ -15,7 +15,7 @@ use tidewater_types::api::Identity;
 use tidewater_types::{Chain, Height, Nonce, SecretKey, VenueId};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::chain::{Genesis, with_client};
+use crate::chain::{Genesis, block_on, client_of, with_client};
 use crate::output::Failure;
 
 /// How a read of the chain can fail, besides in ways that pass by themselves.
@@ -115,7 +115,22 @@ impl Signer<'_> {
         &self,
         job: impl AsyncFnOnce(Open) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
-        self.connect(async |client| job(self.open(client).await?).await)
+        block_on(async {
+            let client = client_of(&self.chain, self.identity())?;
+            // A journal's hand-overs are held against the trusted one.
+            if self.chain.awaited().is_some() {
+                client.follow_epochs().await?;
+            }
+            // They also say who the validators are now, so the survey comes after.
+            let mut open = self.open(client.clone()).await?;
+            let began = Instant::now();
+            client.survey().await;
+            open.deadline += began.elapsed();
+            if self.desk.repeat_lost {
+                open.allow_repeat().await?;
+            }
+            job(open).await
+        })
     }
 
     /// Makes what the job will sign. If that fails, so does this, as [`Open::prepared`] says.
@@ -134,7 +149,11 @@ impl Signer<'_> {
         &self,
         job: impl AsyncFnOnce(Client) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
-        with_client(self.chain.clone(), Identity::venue(&self.chain, self.key.clone()), job)
+        with_client(self.chain.clone(), self.identity(), job)
+    }
+
+    fn identity(&self) -> Option<Identity> {
+        Identity::venue(&self.chain, self.key.clone())
     }
 
     async fn open(&self, client: Client) -> Result<Open, Failure> {
@@ -160,13 +179,7 @@ impl Signer<'_> {
                     }
                     sleep(BUSY_PAUSE).await;
                 }
-                opened => {
-                    let open = Open { venue: opened?, id: self.id, deadline, timeout };
-                    if self.desk.repeat_lost {
-                        open.allow_repeat().await?;
-                    }
-                    return Ok(open);
-                }
+                opened => return Ok(Open { venue: opened?, id: self.id, deadline, timeout }),
             }
         }
     }

@@ -15,12 +15,16 @@ use super::stage::{Role, Running, Stage, venue_key};
 
 /// Gives its port, and what keeps it running.
 pub fn start_gateway(stage: &Stage) -> (u16, (Running, Ports)) {
+    start_gateway_with(stage, &[])
+}
+
+pub fn start_gateway_with(stage: &Stage, flags: &[&str]) -> (u16, (Running, Ports)) {
     KeyFile::test(venue_key()).save(&stage.path("venue.key")).unwrap();
     let ports = Ports::claim(1).unwrap();
     let port = ports.endpoints()[0].port;
     let line = format!("gateway --key venue.key --journal journal --listen 127.0.0.1:{port}");
     let mut gateway = Command::new(env!("CARGO_BIN_EXE_tidewater"));
-    gateway.args(line.split(' ')).current_dir(stage.path(""));
+    gateway.args(line.split(' ')).args(flags).current_dir(stage.path(""));
     (port, (Running(gateway.spawn().unwrap()), ports))
 }
 

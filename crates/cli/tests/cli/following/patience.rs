@@ -14,8 +14,9 @@ use tidewater_types::*;
 use tokio::net::TcpListener;
 use tokio::time::{self, Instant, timeout};
 
+use super::events::{get, start_gateway_with};
 use super::in_time;
-use super::stage::{Role, Stage, payment};
+use super::stage::{Role, Stage, payment, venue_key};
 
 /// The validators share this thread, and the clock moves only when all have had a turn.
 async fn by_a_stepped_clock<T>(work: impl Future<Output = T>) -> T {
@@ -112,4 +113,36 @@ async fn each_of_150_that_answers_is_asked_once_for_a_pruned_receipt() {
         let counts = *counts.lock().unwrap();
         assert!(counts.iter().enumerate().all(is_right), "{counts:?}");
     }
+}
+
+#[tokio::test]
+async fn a_client_learns_of_hand_overs_while_it_waits_for_founders_that_have_left() {
+    let (stage, old) = Stage::start().await;
+    stage.serve(&old.hand_over_at(2, false));
+    (1..4).for_each(|id| stage.cast(id, Role::Silent));
+    let knows_it_once_connected = async || {
+        let chain = stage.chain();
+        let identity = api::Identity::venue(&chain, venue_key());
+        let client = Client::connect(chain, Options { identity, ..Options::default() }).await;
+        client.unwrap().chain().latest().epoch() == Epoch(1)
+    };
+    // On a busy machine the survey may give up first.
+    in_time(async { while !knows_it_once_connected().await {} }).await;
+}
+
+#[tokio::test]
+async fn the_gateway_waits_for_a_proof_no_longer_than_its_timeout() {
+    let (stage, branch) = Stage::start().await;
+    branch.pay(1).idle(1);
+    (0..4).for_each(|id| stage.cast(id, Role::Rummages(branch.clone(), Duration::from_secs(3))));
+    let (port, _running) = start_gateway_with(&stage, &["--timeout", "1"]);
+    let answer = in_time(async {
+        loop {
+            match get(&stage, port, "/proof?id=1").await {
+                Some(answer) => break answer,
+                None => time::sleep(Duration::from_millis(20)).await,
+            }
+        }
+    });
+    assert_eq!(answer.await["error"]["code"], "unanswered");
 }
