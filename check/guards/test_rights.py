@@ -10,7 +10,7 @@ import pytest
 
 from consortium import EVERYONE, until
 from disasters import Disaster, code
-from harbour import ASSETS, Harbour
+from harbour import ASSETS, VENUES, Harbour
 from test_epochs import AUDITOR, COUNCIL, OPENING, await_epoch
 
 SUSPEND = {"suspend": {"venue": 1, "pledgees": "block"}}
@@ -74,7 +74,9 @@ def test_waiving_a_later_suspension_does_not_forget_an_earlier_one(disaster: Dis
     forget(chain)
     chain.report(EVERYONE)
     chain.draft()
-    assert "decree 1," in chain.call(*waiver(chain.call()))["error"]["message"]
+    unused = chain.run("council", "review", "unused")["digest"]
+    assert "decree 1," in chain.call("--waive", f"suspension-1-{unused[:12]}")["error"]["message"]
+    assert code(chain.call("--waive", 2)) == "bad_orders"
 
 
 def test_a_suspension_outlives_its_heights_and_the_council_that_passed_it(disaster: Disaster) -> None:
@@ -182,3 +184,69 @@ def test_confirm_shows_every_power_over_a_venues_account(
     assert "No other venue" not in empty.words(*confirm)
     if is_private:
         empty.run("genesis", "confirm", "genesis.toml", *OPENING)
+
+
+def test_a_suspension_passes_once_its_signers_have_other_numbers(disaster: Disaster) -> None:
+    chain = disaster
+    sign_decree(chain, "alone", SUSPEND)
+    for name in "first", "second":
+        chain.run("keygen", "councillor", name)
+    files = ["first/councillor.toml", "chair/councillor.toml", "second/councillor.toml"]
+    chain.decree([{"council": {"threshold": 2, "size": 3}, "files": files}])
+    await_epoch(chain, 1)
+
+    def approve(name: str, order: Any) -> None:
+        digest = sign_decree(chain, name, order)["digest"]
+        chain.run("council", "sign", name, "--key", "second/councillor.key", "--agree", digest, "--out", name)
+
+    assert chain.attempt("council", "submit", "alone", *chain.desk(0))["outcome"] == "not_approved"
+    approve("standing", SUSPEND)
+    approve("smaller", {"council": {"threshold": 2, "size": 2}, "files": files[1:]})
+    chain.run("council", "submit", "smaller", *chain.desk(0))
+    await_epoch(chain, 2)
+    desk = chain.desk(0)
+    height = chain.run("council", "submit", "standing", *desk)["height"]
+    assert code(chain.payment(1)) == "suspended"
+    assert chain.run("council", "submit", "standing", *desk)["height"] == height
+
+
+def test_a_restart_spares_the_pledgees_of_a_venue_that_has_a_new_key(disaster: Disaster) -> None:
+    chain = disaster
+    chain.settle(1)
+    chain.leave_behind(3)
+    chain.run("keygen", "venue", "new")
+    chain.decree([{"suspend": {"venue": 1, "pledgees": "keep"}}, {"rekey": 1, "files": ["new/venue.toml"]}])
+    await_epoch(chain, 1)
+    chain.outcomes(0, [{"noop": {}}])
+    chain.lose([0, 1, 2])
+    chain.catch_up_on_epochs([3])
+    chain.report(EVERYONE)
+    chain.draft()
+    plan = json.loads((chain.home / "plan").read_text())["hand_over"]["plan"]
+    assert (plan.get("honours_pledges"), code(chain.call())) == ([1], "ok")
+
+
+def test_a_successor_takes_no_key_that_a_pending_decree_ends(disaster: Disaster) -> None:
+    chain = disaster
+    chain.decree([{"set": {"notice_s": 86400}}])
+    await_epoch(chain, 1)
+    chain.decree([{"remove": 1}])
+    exported = chain.run("export-accounts", "accounts.csv", "--validator", 0, *AUDITOR, *OPENING)
+    members = ["v0/validator.toml", *VENUES, "chair/councillor.toml", "regulator/auditor.toml"]
+    (chain.home / "ledger.toml").write_text(ASSETS)
+    (chain.home / "next").mkdir()
+    terms = ["--name", "next", "--ledger", "ledger.toml", "--accounts", "accounts.csv", "--threshold", 1]
+    refusal = chain.attempt("genesis", "assemble", *terms, "--out", "next/genesis.toml", *members)
+    assert "removed venue's key" in refusal["error"]["message"]
+    assert exported["council"]["pending"] == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue a-founders-address-is-never-freed")
+def test_a_founder_can_move_to_the_address_of_one_that_has_left(disaster: Disaster) -> None:
+    chain = disaster
+    chain.swap(old=3, new=4)
+    peers, api = (f"127.0.0.1:{chain.first_port + 9 + k}" for k in (0, 1))
+    chain.attempt(
+        "genesis", "move", "--key", "v2/validator.key", "--address", peers, "--api", api, "--out", "moved"
+    )
+    assert code(chain.attempt("genesis", "update", "v0/genesis.toml", "moved")) == "ok"

@@ -164,3 +164,21 @@ def test_an_export_saves_what_a_stalled_chain_has(disaster: Disaster) -> None:
     chain.kill([2])
     assert chain.refusal(*EXPORT, *AUDITOR) == "not_current"
     assert chain.run("audit", "--history", "history", *OPENING)["heights"] >= height
+
+
+def test_a_newcomer_that_awaits_its_seat_takes_history_and_gives_it_to_a_restart(disaster: Disaster) -> None:
+    chain = disaster
+    chain.decree([{"set": {"notice_s": 86400}}])
+    await_epoch(chain, 1)
+    chain.settle(1)
+    chain.leave_behind(3)
+    shown = chain.settle(2)
+    chain.run(*EXPORT, *AUDITOR)
+    chain.make_validator(4)
+    chain.set_up(chain.chain_id, *OPENING, "--number", 4, "--archive", validators=[4])
+    shutil.copy(chain.home / "history/epochs.json", chain.home / "v4")
+    chain.run("history", "restore", "history", *config(4))
+    chain.lose([0, 1, 2])
+    chain.run("migrate", "all", *configs(range(5)), *RESTART, *shown)
+    chain.start()
+    assert chain.times_paid(2) == 1

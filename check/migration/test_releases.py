@@ -456,3 +456,19 @@ def test_openings_that_show_no_decisions_still_open_and_promise_nothing(programs
     chain.run(*confirm, "openings/accounts.csv")
     own = chain.run(*confirm, "openings/venue-0.csv", "--contribution", "w0/venue.toml", "--test")
     assert own["you"]["may_lack_rights"]
+
+
+def test_an_old_second_core_is_upgraded_without_a_validator_only_as_a_restart(programs: Consortium) -> None:
+    """No graph shows its signers whether liars among them hide a payment that the absent one holds."""
+    chain = programs
+    chain.program = release(11)
+    chain.found("--test", previews=["core"])
+    chain.start()
+    pay(chain, 1)
+    chain.drain()
+    chain.program = chain.today
+    for v in 0, 1, 2:
+        chain.run("migrate", "report", "--config", CONFIGS[v], "--out", f"report-{v}")
+    drafting = ["migrate", "draft", "report-0", "report-1", "report-2", "--out", "plan", "--absent", 3]
+    assert chain.refusal(*drafting) == "too_many_absent"
+    assert chain.migrate("--give-up", validators=[0, 1, 2])["restarts"]

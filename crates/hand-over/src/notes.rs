@@ -3,9 +3,12 @@
 //! The reports may show nothing of a decree whose height is lost. So each right that a decree ends
 //! gets a note, and each note that a plan does not honour is an [`Objection`] with its own name.
 //!
-//! Invariant: a waiver silences one objection, to one plan.
+//! Invariants:
+//! - A waiver silences one objection, to one plan.
+//! - A signature silences none, since its decree may never pass. Only a proved state does.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::state::CouncilState;
@@ -23,14 +26,17 @@ use crate::{Proposal, Refusal};
 pub struct Notes {
     /// The plan that it has picked, by the digest of the hand-over or the genesis before it.
     pub(crate) plans: BTreeMap<Digest, Digest>,
-    /// The suspensions that it has signed, and has not agreed to lift since.
+    /// The suspensions that it has signed.
     suspensions: Vec<Note<Suspended>>,
+    /// The venues that it has agreed to resume.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    resumptions: Vec<Note<Named>>,
     /// What it has agreed to for any office.
     #[serde(default)]
     appointments: Vec<Note<Tenure>>,
     /// The venues whose keys it has agreed to replace or remove.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    keys: Vec<Note<Stopped>>,
+    keys: Vec<Note<Named>>,
     /// The epoch and the serial of each decree that it has signed to change the charter.
     #[serde(default)]
     endings: BTreeSet<(Epoch, u64)>,
@@ -60,7 +66,7 @@ struct Suspended {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Stopped {
+struct Named {
     venue: VenueId,
 }
 
@@ -95,24 +101,26 @@ fn note<T: PartialEq>(notes: &mut Vec<Note<T>>, what: T, decree: &Decree, epoch:
     }
 }
 
-/// The objections of the latest notes on each subject. Which decree of a serial passed is unknown,
-/// so all of those count. A note that is waived never took effect, so the one before it counts too.
+/// The objections of the notes on each subject, but for those that a later one has replaced.
+///
+/// A later note counts for that only if it is `settled`: a proved state is at least as late, and so
+/// shows what became of both.
 fn of_the_latest<'a, T: 'a>(
     notes: impl Iterator<Item = &'a Note<T>>,
-    waived: &BTreeSet<String>,
+    (waived, settled): (&BTreeSet<String>, (Epoch, u64)),
     subject: impl Fn(&T) -> String,
     object: impl Fn(&Note<T>, String) -> Option<Refusal>,
 ) -> Vec<Objection> {
     let named = notes.map(|it| (it, it.name(&subject(&it.what))));
     let standing = Vec::from_iter(named.filter(|(_, name)| !waived.contains(name)));
     let mut latest = BTreeMap::new();
-    for (it, _) in &standing {
+    for (it, _) in standing.iter().filter(|(it, _)| it.place() <= settled) {
         let place = latest.entry(subject(&it.what)).or_insert(it.place());
         *place = it.place().max(*place);
     }
     let objection = |(it, name): (&Note<T>, String)| {
-        let refusal =
-            object(it, name.clone()).filter(|_| latest[&subject(&it.what)] == it.place())?;
+        let is_replaced = latest.get(&subject(&it.what)).is_some_and(|place| *place > it.place());
+        let refusal = object(it, name.clone()).filter(|_| !is_replaced)?;
         let is_of_the_charter = matches!(refusal, Refusal::RestoresKey { .. });
         Some(Objection { name, serial: Some(it.serial), is_of_the_charter, refusal })
     };
@@ -132,15 +140,13 @@ impl Notes {
                 note(&mut self.appointments, tenure, decree, epoch);
             }
             if let Some(venue) = key_stopped_by(order) {
-                note(&mut self.keys, Stopped { venue }, decree, epoch);
+                note(&mut self.keys, Named { venue }, decree, epoch);
             }
             match *order {
                 Order::Suspend(order) => {
                     note(&mut self.suspensions, Suspended { order }, decree, epoch);
                 }
-                Order::Resume(venue) => self.suspensions.retain(|it| {
-                    it.what.order.venue != venue || it.place() >= (epoch, decree.serial)
-                }),
+                Order::Resume(venue) => note(&mut self.resumptions, Named { venue }, decree, epoch),
                 _ => {}
             }
         }
@@ -193,6 +199,14 @@ impl Notes {
     ) -> Result<Vec<Objection>, Refusal> {
         let (plan, at_base) = (proposal.plan(), proposal.council_at_base());
         let after = state_in(ending, at_base)?.after_hand_over(plan)?;
+        let later =
+            Vec::from_iter(proposal.lost_council.iter().filter_map(|it| proved(it, ending)));
+        if !later.is_empty() {
+            Suspensions::undone(ending, (&plan.base, at_base), &Pool::default(), &later, |_| true)
+                .check(plan)?;
+        }
+        let last = later.first().map(|(_, state)| &**state).or(at_base);
+        let settled = last.map(|it| (it.charter.epoch, it.serial)).unwrap_or_default();
         // The base's serial shows nothing: a fork that nobody has reported uses serials again.
         let may_be_lost = |epoch: Epoch| epoch >= plan.base.epoch();
         let has_new_key = |venue: VenueId, epoch| {
@@ -214,9 +228,19 @@ impl Notes {
             Some(base) => base.could_suspend(it.what.order.venue, it.epoch, it.serial),
             None => ending.charter().rules().keeps_signed_suspensions(),
         };
-        let lost = self.suspensions.iter().filter(|it| may_be_lost(it.epoch) || was_waiting(it));
+        let is_lifted = |it: &Note<Suspended>| {
+            let Suspension { venue, .. } = it.what.order;
+            let lifts = |by: &Note<Named>| {
+                by.what.venue == venue && it.place() < by.place() && by.place() <= settled
+            };
+            // One that was signed in advance outlasts a `resume` that never passed.
+            self.resumptions.iter().any(lifts)
+                && !last.is_some_and(|state| state.could_suspend(venue, it.epoch, it.serial))
+        };
+        let lost = (self.suspensions.iter())
+            .filter(|it| (may_be_lost(it.epoch) || was_waiting(it)) && !is_lifted(it));
         let subject = |it: &Suspended| format!("suspension-{}", it.order.venue);
-        all.extend(of_the_latest(lost, waived, subject, |it, name| {
+        all.extend(of_the_latest(lost, (waived, settled), subject, |it, name| {
             let Suspension { venue, pledgees } = it.what.order;
             let is_kept = after.suspended.contains(venue)
                 && (has_new_key(venue, it.epoch) || after.suspended_keys.contains(venue))
@@ -227,7 +251,7 @@ impl Notes {
         let lost = self.appointments.iter().filter(|it| may_be_lost(it.epoch));
         all.extend(of_the_latest(
             lost,
-            waived,
+            (waived, settled),
             |it| it.office.name(),
             |it, name| {
                 let former = it.what.exceeded_in(&after);
@@ -241,7 +265,7 @@ impl Notes {
         let lost = self.keys.iter().filter(|it| it.epoch == ending.epoch());
         all.extend(of_the_latest(
             lost,
-            waived,
+            (waived, settled),
             |it| format!("key-{}", it.venue),
             |it, name| {
                 let venue = it.what.venue;
@@ -251,7 +275,7 @@ impl Notes {
         ));
 
         all.extend(
-            former_council(proposal, ending, at_base)?.filter(|it| !waived.contains(&it.name)),
+            former_council(proposal, ending, &later).filter(|it| !waived.contains(&it.name)),
         );
         Ok(all)
     }
@@ -259,18 +283,13 @@ impl Notes {
 
 /// Any two majorities of one council share a councillor, whose notes then speak. Those of two
 /// councils need not. So a plan that loses a former council's heights must prove what that had
-/// decided by its end, and repeat it.
+/// decided by its end, as one of the `lost` states.
 fn former_council(
     proposal: &Proposal,
     ending: &Chain,
-    at_base: Option<&CouncilState>,
-) -> Result<Option<Objection>, Refusal> {
+    lost: &[(Header, Arc<CouncilState>)],
+) -> Option<Objection> {
     let plan = proposal.plan();
-    let lost = Vec::from_iter(proposal.lost_council.iter().filter_map(|it| proved(it, ending)));
-    if !lost.is_empty() {
-        Suspensions::undone(ending, (&plan.base, at_base), &Pool::default(), &lost, |_| true)
-            .check(plan)?;
-    }
     let council_in = |epoch| {
         let chain = ending.in_epoch(epoch).expect("earlier epochs are known");
         (chain.charter().threshold, chain.charter().councillors.clone())
@@ -280,9 +299,7 @@ fn former_council(
         former.0 > 0 && former != council_in(epoch)
     };
     let mut plans = ending.hand_overs().into_iter().take(ending.epoch().0 as usize);
-    let Some(last) = plans.rfind(|it| replaces_the_council(it.plan.epoch())) else {
-        return Ok(None);
-    };
+    let last = plans.rfind(|it| replaces_the_council(it.plan.epoch()))?;
     let (end, epoch) = (last.plan.base, last.plan.epoch());
     let is_proved = |(header, _): &(Header, _)| {
         header.epoch() >= epoch || header.next_position() >= end.next_position()
@@ -291,5 +308,5 @@ fn former_council(
     let name = format!("council-{epoch}");
     let refusal = Refusal::FormerCouncil { epoch, name: name.clone() };
     let objection = Objection { name, serial: None, is_of_the_charter: false, refusal };
-    Ok((is_lost && !lost.iter().any(is_proved)).then_some(objection))
+    (is_lost && !lost.iter().any(is_proved)).then_some(objection)
 }

@@ -230,6 +230,16 @@ impl Proposal {
         Ok(())
     }
 
+    /// The same by its reports, while it can still be drafted as one that admits to a loss.
+    pub fn count_reports(&self, ending: &Chain) -> Result<(), Refusal> {
+        match Self::count_absent(self.plan(), ending, self.plan().tokens.len()) {
+            Err(Refusal::TooManyAbsent { absent, most }) => {
+                Err(Refusal::TooManyUnreported { absent, most })
+            }
+            counted => counted,
+        }
+    }
+
     /// [Checks](Self::check) a copy that has come from a signer, and drops its false signatures. A
     /// liar could otherwise spoil a hand-over for which a quorum has already sealed its folders.
     pub fn sifted(mut self, chain: &Chain) -> Result<Self, Refusal> {
@@ -261,6 +271,7 @@ impl Proposal {
         merge(&mut self.hand_over.councillors, &copy.hand_over.councillors);
         merge(&mut self.calls, &copy.calls);
         self.council = self.council.take().or(copy.council.take());
+        self.undoes_receipt = self.undoes_receipt.max(copy.undoes_receipt);
         self.lost_council = self.lost_council.take().or(copy.lost_council.take());
         if self.check_orders(&self.check(chain)?, None).is_err() {
             self.orders = std::mem::take(&mut copy.orders);

@@ -124,7 +124,7 @@ pub enum Refusal {
     #[error(
         "you signed decree {serial}, which suspends venue {venue}, and this plan does not show that \
          suspension to be kept. Have it drafted again with a `suspend` order. If the decree never \
-         passed, or the venue has been resumed since, add `--waive {name}`"
+         passed, or a `resume` has PASSED since, add `--waive {name}`"
     )]
     DropsSuspension { venue: VenueId, serial: u64, name: String },
     #[error(
@@ -210,6 +210,11 @@ pub enum Refusal {
          hide a payment above the base. Get more signatures, or pass `--allow-absent`"
     )]
     TooManyAbsent { absent: usize, most: usize },
+    #[error(
+        "{absent} validators gave no report. With more than {most}, liars among the others could \
+         hide a payment above the base. Get more reports, or draft with `--give-up`"
+    )]
+    TooManyUnreported { absent: usize, most: usize },
     #[error("the files are of two plans, {0} and {1}; give the signed copies of one")]
     OtherPlan(Digest, Digest),
     #[error("the key is no councillor's in the epoch that ends; a validator signs with `--config`")]
@@ -253,7 +258,7 @@ impl Refusal {
             Self::BadReport { .. } => "bad_report",
             Self::TooFew { .. } | Self::NotCalled { .. } | Self::NotPicked { .. } => "too_few",
             Self::NoBase(_) | Self::NoState { .. } => "no_base",
-            Self::TooManyAbsent { .. } => "too_many_absent",
+            Self::TooManyAbsent { .. } | Self::TooManyUnreported { .. } => "too_many_absent",
             Self::BadPlan(ProofError::RivalHandOver(_)) => "forked",
             Self::OtherPlan(..)
             | Self::FalselyRebuilt(_)

@@ -49,24 +49,34 @@ impl Suspensions {
                 blocked.push((at_base.suspension_of(venue).unwrap_or(mild), chain.epoch()));
             }
         }
-        let mut accounts = Vec::new();
+        let mut rekeyed = Vec::new();
         for (header, council) in later {
             let of = |venue| Suspension::of(venue, &council.honours_pledges);
             blocked.extend(council.suspended_keys.iter().map(|venue| (of(venue), header.epoch())));
             // Any other was suspended before the hand-over that gave it a new key.
             if base.height < chain.base_height() {
-                accounts.extend(council.suspended.iter());
+                let others =
+                    council.suspended.iter().filter(|it| !council.suspended_keys.contains(*it));
+                rekeyed.extend(others.map(of));
             }
         }
-        accounts.extend(blocked.iter().map(|(it, _)| it.venue));
-        blocked.retain(|(Suspension { venue, .. }, epoch)| {
-            let key = |chain: &Chain| Some(chain.charter().venues.get(venue.index())?.key.clone());
-            chain.in_epoch(*epoch).is_none_or(|then| key(&then) == key(chain))
+        blocked.retain(|&(suspension, epoch)| {
+            let at = suspension.venue.index();
+            let key = |chain: &Chain| Some(chain.charter().venues.get(at)?.key.clone());
+            let has_its_key = chain.in_epoch(epoch).is_none_or(|then| key(&then) == key(chain));
+            rekeyed.extend((!has_its_key).then_some(suspension));
+            has_its_key
         });
+        rekeyed.retain(|it| at_base.and_then(|base| base.suspension_of(it.venue)) != Some(*it));
+        // A plan can spare pledgees only with a key's suspension. To block them could cost them
+        // their collateral, while the venue's new key need only wait for a decree.
+        let spares = |it: &&Suspension| !rekeyed.contains(&Suspension::blocking(it.venue));
+        blocked.extend(rekeyed.iter().filter(spares).map(|it| (*it, chain.epoch())));
+        let accounts = rekeyed.iter().chain(blocked.iter().map(|(it, _)| it)).map(|it| it.venue);
         let keys = VenueSet::from_iter(blocked.iter().map(|(it, _)| it.venue));
         let is_kept = |venue: &_| blocked.iter().all(|(it, _)| *it != Suspension::blocking(*venue));
         let honours_pledges = keys.iter().filter(is_kept).collect();
-        Self { accounts: accounts.into_iter().collect(), keys, honours_pledges }
+        Self { accounts: accounts.collect(), keys, honours_pledges }
     }
 
     /// Refuses a plan that does not repeat them all.

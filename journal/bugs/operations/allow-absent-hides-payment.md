@@ -21,4 +21,8 @@ A folder is also undrained if its graph, by the closing rule, orders a parcel th
 
 ## What is left
 
-A migration from protocol 9, and a chain on the next core, still rest on the number who sign, since their graphs are not read.
+An old test chain on the second core still rests on the number who sign, since its graph is not read.
+
+No plain plan for one is drafted or signed any longer if too few have reported, and `migrate all` has lost the flag. It takes a `--give-up`, which admits the loss and holds every venue. `test_an_old_second_core_is_upgraded_without_a_validator_only_as_a_restart`, in `check/migration/test_releases.py`, shows that.
+
+`apply` keeps the flag, for a plan that a reporter then did not sign, or that an earlier release enacted. Any quorum's signatures verify, so that hand-over exists whatever `apply` says. To refuse it for good would strand sealed folders, or have them make its rival.

@@ -5,7 +5,9 @@ use std::fmt;
 use serde::Serialize;
 use tidewater_ledger::{Decision, State};
 use tidewater_types::state::{AssetState, CouncilState, VenueSet};
-use tidewater_types::{Administration, Asset, AssetId, Chain, Epoch, Header, Lister, VenueId};
+use tidewater_types::{
+    Administration, Asset, AssetId, Chain, Epoch, Header, Lister, Order, VenueId,
+};
 
 #[derive(Serialize)]
 pub struct Decided {
@@ -14,6 +16,9 @@ pub struct Decided {
     listed: Vec<(AssetId, AssetState)>,
     suspended: VenueSet,
     in_force: Vec<Decision>,
+    /// The serial of the decree that has passed, and waits for its epoch.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pending: Option<u64>,
 }
 
 impl Decided {
@@ -27,6 +32,7 @@ impl Decided {
             decrees: council.serial,
             listed: assets.skip(chain.genesis().assets.len()).collect(),
             in_force: in_force(chain, state, &council, &chain.genesis().assets),
+            pending: council.pending.map(|it| it.decree.serial),
             suspended: council.suspended,
         })
     }
@@ -38,7 +44,7 @@ pub fn to_carry_over(chain: &Chain, state: &State, last: Option<&Header>) -> Vec
     let genesis = chain.genesis();
     let (mut decisions, keys): (Vec<_>, Vec<_>) = match council_after(chain, state, last) {
         Some(council) => (
-            in_force(chain, state, &council, &[]),
+            [in_force(chain, state, &council, &[]), ending_keys(&council)].concat(),
             council.charter.venues.iter().map(|it| it.key.clone()).collect(),
         ),
         // Protocol 9 has no council's state.
@@ -52,9 +58,22 @@ pub fn to_carry_over(chain: &Chain, state: &State, last: Option<&Header>) -> Vec
     decisions
 }
 
+/// The keys that a pending decree ends. A successor carries those orders out, as a hand-over does.
+fn ending_keys(council: &CouncilState) -> Vec<Decision> {
+    let ended = |order: &Order| match *order {
+        Order::Rekey(venue) | Order::Remove(venue) => {
+            Some(Decision::Removed(venue, council.charter.venue_key(venue)?.clone()))
+        }
+        _ => None,
+    };
+    council.pending.iter().flat_map(|it| &it.decree.orders).filter_map(ended).collect()
+}
+
 fn council_after(chain: &Chain, state: &State, last: Option<&Header>) -> Option<CouncilState> {
-    let mut council = CouncilState::clone(state.council()?);
-    for hand_over in chain.hand_overs().iter().filter(|it| Some(&it.plan.base) == last) {
+    let (mut council, all) = (CouncilState::clone(state.council()?), chain.hand_overs());
+    // A restart that goes back to `last` keeps what the hand-overs between have decided.
+    let count = all.iter().rposition(|it| Some(&it.plan.base) == last).map_or(0, |at| at + 1);
+    for hand_over in all.iter().take(count).skip(last.map_or(0, |it| it.epoch().0 as usize)) {
         council = council.after_hand_over(&hand_over.plan).expect("its plan has been checked");
     }
     Some(council)
@@ -94,6 +113,13 @@ impl fmt::Display for Decided {
         for (number, listed) in &self.listed {
             let supply = listed.asset().display(listed.outstanding).to_string();
             write!(f, "\nListed        {supply}, as asset {number}, which is not in the genesis")?;
+        }
+        if let Some(serial) = self.pending {
+            write!(
+                f,
+                "\nPending       decree {serial}. An export ends the venues' keys that it ends, and \
+                 drops its other orders"
+            )?;
         }
         self.in_force
             .iter()

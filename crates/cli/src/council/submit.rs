@@ -6,10 +6,11 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use serde::Serialize;
-use tidewater_client::Cycle;
+use tidewater_client::{Cycle, Error, Settled, Venue};
 use tidewater_types::api::Answer;
 use tidewater_types::{
-    AccountId, AssetId, Digest, Failure as Refusal, Height, NewAsset, Outcome, Transaction,
+    AccountId, AssetId, Charter, Decree, Digest, Epoch, Failure as Refusal, Height, NewAsset,
+    Outcome, Transaction,
 };
 
 use super::file::Proposal;
@@ -67,15 +68,49 @@ fn submit(options: &Options) -> Result<Report, Failure> {
             ..Report::new(&proposal, &Outcome::Failed(Refusal::NotApproved))
         });
     }
-    let cycle = Cycle::new(vec![Transaction::Decree(Arc::new(decree.clone()))]);
     let settled =
-        signer.online(async |open| open.in_time(open.venue.settle(open.id, cycle)).await)?;
+        signer.online(async |open| open.in_time(hand_in(&open.venue, open.id, &proposal)).await)?;
     let Some(Answer::Committed(receipt)) = settled.first().map(|one| &one.answer) else {
         let message = "that id has been withdrawn, so the decree was not handed in; use another";
         return Err(Failure::new("superseded", message));
     };
     let outcome = receipt.result.outcomes.get(0).expect("a receipt has an outcome");
     Ok(Report { height: Some(receipt.certified.header.height), ..Report::new(&proposal, &outcome) })
+}
+
+/// A signature names its councillor by number, and a suspension may outlast the council that gave
+/// those. So it goes with the latest council's numbers, or with the ones that its id already has.
+async fn hand_in(venue: &Venue, id: u64, proposal: &Proposal) -> Result<Vec<Settled>, Error> {
+    let (decree, drafted) = (&proposal.decree, &proposal.state().charter);
+    let mut forms = vec![decree.clone()];
+    if decree.only_suspends() {
+        if !venue.has_all_receipts(id).await? {
+            venue.client().ask_for_hand_overs().await?;
+        }
+        let chain = venue.client().chain().latest();
+        let since =
+            (drafted.epoch.0 + 1..=chain.epoch().0).filter_map(|it| chain.in_epoch(Epoch(it)));
+        forms.extend(since.filter_map(|it| renumbered(decree, drafted, it.charter())));
+        forms.dedup();
+    }
+    loop {
+        let form = forms.pop().expect("the last one returns");
+        match venue.settle(id, Cycle::new(vec![Transaction::Decree(Arc::new(form))])).await {
+            Err(Error::IdReused(_) | Error::IdInUse(_)) if !forms.is_empty() => {}
+            answer => return answer,
+        }
+    }
+}
+
+/// The decree with the signatures of those who are still in the council of `now`, if they are enough.
+fn renumbered(decree: &Decree, drafted: &Charter, now: &Charter) -> Option<Decree> {
+    let mut renumbered = Decree { signatures: Vec::new(), ..decree.clone() };
+    for &(number, signature) in &decree.signatures {
+        if let Some(number) = now.councillor_of(&drafted.councillors[usize::from(number)].key) {
+            renumbered.add_signature(number, signature);
+        }
+    }
+    renumbered.is_approved_by(now).then_some(renumbered)
 }
 
 /// The first file's decree, with the signatures of all.

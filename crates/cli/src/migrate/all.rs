@@ -44,9 +44,6 @@ pub struct Options {
     /// for each.
     #[arg(long, value_name = "NAME", requires = "key")]
     waive: Vec<String>,
-    /// Go on although so few sign that liars among them could hide a payment.
-    #[arg(long)]
-    allow_absent: bool,
     /// Go on although the upgrade leaves this venue too few ids, for good. Repeat it for each.
     #[arg(long, value_name = "VENUE")]
     without_room: Vec<u16>,
@@ -246,9 +243,6 @@ fn agree(options: &Options, homes: &[Home], unseated: &[Home]) -> Result<Proposa
         return Err(Refusal::NeedsConsent { validator: homes[0].validator(), height }.into());
     }
     options.check_rooms(&proposal)?;
-    if !options.allow_absent {
-        Proposal::count_absent(proposal.plan(), chain, homes.len())?;
-    }
     for home in homes {
         let ask_folders = |last: &Header| leads_to_base(last, &proposal, homes);
         home.stopped.consider_against(

@@ -94,6 +94,7 @@ impl Terms {
         let plan = proposal.plan();
         if !plan.gives_up && plan.online.is_none() {
             counted?;
+            proposal.count_reports(chain)?;
         }
         plan.check(&chain.latest()).map_err(|why| Failure::new("bad_plan", why))?;
         Ok(proposal)

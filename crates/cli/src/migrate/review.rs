@@ -128,8 +128,11 @@ impl Review {
             let pledgees = pledgees_in_words(pledgees);
             format!("SUSPEND venue {venue}, until the council resumes it.\n{pledgees}")
         };
-        let of_accounts =
-            |venue| format!("Keep venue {venue}'s accounts SUSPENDED. Its new key is not.");
+        let of_accounts = |venue| {
+            format!(
+                "Keep venue {venue}'s accounts SUSPENDED, and its pledgees BLOCKED. Its new key works."
+            )
+        };
         let suspensions = plan
             .suspensions()
             .map(suspension)

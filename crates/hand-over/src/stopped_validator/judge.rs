@@ -225,6 +225,9 @@ impl StoppedValidator<'_> {
         {
             return Err(Refusal::WouldNumberAgain { validator, height });
         }
+        if !case.has_signed {
+            case.proposal.count_reports(case.ending)?;
+        }
         let loss = Loss { held: case.logged, known: case.anchored_and_left_out() };
         self.require_consent(case, loss.avoidable(case.have_all_reported()))?;
         Ok((loss, survey.is_own_ledger))

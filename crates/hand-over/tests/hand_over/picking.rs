@@ -417,8 +417,9 @@ fn a_suspension_is_demanded_although_the_base_has_used_its_serial_unless_it_is_w
 #[test]
 fn a_councillor_calls_for_no_plan_that_drops_a_suspension_which_it_has_signed() {
     let suspension = || Order::Suspend(Suspension::blocking(VenueId(1)));
+    // A `resume` that it has signed may never have passed.
     for (is_lost, is_lifted, answer) in
-        [(true, false, "bad_orders"), (true, true, "ok"), (false, false, "ok")]
+        [(true, false, "bad_orders"), (true, true, "bad_orders"), (false, false, "ok")]
     {
         let (mut network, mut notes) = (Network::with_a_ledger(), Notes::default());
         network.run_ms(1000);
@@ -434,15 +435,37 @@ fn a_councillor_calls_for_no_plan_that_drops_a_suspension_which_it_has_signed() 
         network.stop_all();
         [2, 3].into_iter().for_each(|id| network.wipe(id));
         let milder = Order::Suspend(Suspension { venue: VenueId(1), pledgees: Pledgees::Keep });
-        for (orders, answer) in [
-            (vec![], answer),
-            (vec![milder], if is_lifted { "ok" } else { "bad_orders" }),
-            (vec![suspension()], "ok"),
-        ] {
+        for (orders, answer) in
+            [(vec![], answer), (vec![milder], "bad_orders"), (vec![suspension()], "ok")]
+        {
             let mut draft = Planner::new(&network.chain, None, true);
             ALL.into_iter().for_each(|id| draft.add(network.report(id).unwrap()).unwrap());
             let mut plan = draft.finish_with(Orders { orders, ..Orders::default() }).unwrap();
             assert_eq!(code(plan.approve(&network.chain, &key(COUNCILLOR), &mut notes)), answer);
         }
     }
+}
+
+#[test]
+fn a_councillor_demands_nothing_that_a_decree_below_the_base_has_replaced() {
+    let (mut network, mut notes) = (Network::with_a_ledger(), Notes::default());
+    let issuer =
+        |venue| Order::Asset { asset: AssetId(0), kind: None, issuer: Some(VenueId(venue)) };
+    let taking = vec![Order::Suspend(Suspension::blocking(VenueId(1))), issuer(0)];
+    for (serial, orders) in [(1, taking), (2, vec![Order::Resume(VenueId(1)), issuer(1)])] {
+        let mut passing = decree(&network, serial, orders);
+        passing.signatures.truncate(1);
+        notes.add_decree(&passing, Epoch(0));
+        network.commit(0, serial, Transaction::Decree(passing.into()));
+    }
+    network.run_ms(1000);
+    network.stop_all();
+    let mut plan = network.draft(&ALL, true).unwrap();
+    assert_eq!(code(plan.approve(&network.chain, &key(COUNCILLOR), &mut notes)), "ok");
+
+    // The first of these may have passed in lost heights, and the second not.
+    for (serial, venue) in [(3, 0), (4, 1)] {
+        notes.add_decree(&decree(&network, serial, vec![issuer(venue)]), Epoch(0));
+    }
+    assert_eq!(code(plan.approve(&network.chain, &key(COUNCILLOR), &mut notes)), "bad_orders");
 }

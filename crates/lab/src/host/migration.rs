@@ -32,7 +32,7 @@ impl Validators {
 
         let configs = Vec::from_iter(signers.iter().map(|id| self.testnet.config_file(*id)));
         let named = Vec::from_iter(absent.iter().map(|id| format!("--absent={id}")));
-        let mut words = vec!["all", "--allow-absent"];
+        let mut words = vec!["all"];
         words.extend(named.iter().map(String::as_str));
         let attempt = |idle_s| {
             self.drain(&signers, Duration::from_secs(idle_s))?;

@@ -163,7 +163,8 @@ fn restore(options: &Restore) -> Result<Restored, Failure> {
     }
     let chain = Arc::new(config.load_chain()?);
     let key = KeyFile::load_for(&config.key_file, &chain)?.public();
-    let id = validator_of(&chain, &key)?;
+    // It may await its seat, or have left.
+    let id = config.number_in(&chain, &key).map_or_else(|| validator_of(&chain, &key), Ok)?;
     let disk = Arc::new(Folder::lock(&config.data_dir)?);
     let span = if options.across_gap { Span::AcrossGap } else { Span::Whole };
     Target { config: &options.config, chain, disk, id, key }.restore(&options.folder, span)
