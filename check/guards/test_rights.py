@@ -250,3 +250,23 @@ def test_a_founder_can_move_to_the_address_of_one_that_has_left(disaster: Disast
         "genesis", "move", "--key", "v2/validator.key", "--address", peers, "--api", api, "--out", "moved"
     )
     assert code(chain.attempt("genesis", "update", "v0/genesis.toml", "moved")) == "ok"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue lifting-a-hold-revives-a-mandate")
+def test_no_mandate_whose_end_was_lost_acts_before_its_venue_has_reopened(disaster: Disaster) -> None:
+    """A suspension is all that a council can put beside `lift_hold`, and it only puts the loss off."""
+    chain = disaster
+    chain.outcomes(1, [{"mandate": {"account": 100, "venue": 0, "allow": True}}])
+    chain.leave_behind(3)
+    chain.outcomes(1, [{"mandate": {"account": 100, "venue": 0, "allow": False}}])
+    chain.lose([0, 1, 2])
+    chain.migrate("--give-up", *COUNCIL)
+    chain.start()
+    chain.run("reopen", *chain.desk(0))
+    debit = [{"settle": [[100, -1000], [0, 1000]]}]
+
+    chain.decree([{"suspend": {"venue": 1, "pledgees": "keep"}}, {"lift_hold": 1}, {"lift_hold": 2}])
+    if chain.outcomes(0, debit) == ["ok"] or code(chain.attempt("reopen", *chain.desk(1))) != "suspended":
+        pytest.fail("the suspension stops both the mandate and the venue")
+    chain.decree([{"resume": 1}])
+    assert chain.outcomes(0, debit) != ["ok"]
