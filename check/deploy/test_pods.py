@@ -70,7 +70,7 @@ def answer_in(pod: Pod, *words: object) -> Any:
 
 def test_the_four_pods_settle_keep_books_and_come_back(chain: WithAPod) -> None:
     chain_id = chain.assemble(LEDGER, "--private")
-    chain.set_up(chain_id, "--accounts", "openings/accounts.csv", validators=[0, 1])
+    chain.set_up(chain_id, "--accounts", "openings/accounts.csv", validators=[0, 1, 2])
     setup = chain.pod("validator-setup")
     setup.give("key", "validator.key", chain.read("v3/validator.key"))
     setup.give("state", "given.toml", chain.read("genesis.toml"))
@@ -79,9 +79,10 @@ def test_the_four_pods_settle_keep_books_and_come_back(chain: WithAPod) -> None:
     voucher = chain.run("genesis", "vouch", "v3", answer_in(setup, *words)["request"])["voucher"]
     assert answer_in(setup, *words, "--voucher", voucher)["data"] == "never_signed"
 
-    # Validator 2 never runs, so nothing commits without the pod.
+    # A first start waits for everyone. After that, nothing commits without the pod.
     validator = chain.pod("validator").start()
-    chain.start([0, 1])
+    chain.start([0, 1, 2])
+    chain.kill([2])
     chain.run("delegate", "reader.key", "--key", "w0/venue.key")
     gateway, index, export = map(chain.pod, ["gateway", "index", "export"])
     gateway.give("genesis", "genesis.toml", chain.read("genesis.toml"))
