@@ -75,6 +75,7 @@ pub fn options() -> tidewater_store::Options {
     tidewater_store::Options {
         chain: WORLD.chain.clone(),
         validator: Default::default(),
+        key: crate::world::key(0).public(),
         retention: tidewater_store::Retention::Bytes(100 << 10),
         ripe_after: 0,
         threads: 1,
