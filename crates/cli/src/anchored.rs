@@ -21,6 +21,10 @@ impl fmt::Display for Anchored {
         if self.holds() {
             return Ok(());
         }
-        write!(f, "\n  NOT ANCHORED: too few validators answered to rule out a hand-over")
+        write!(
+            f,
+            "\n  NOT ANCHORED: nothing rules out that a hand-over has undone this. Too few validators \
+             answered, or none still holds its height"
+        )
     }
 }

@@ -1,7 +1,9 @@
 //! Verified reads of the state: as it is now, or as it was at some height above a floor.
 
 use std::mem::take;
+use std::pin::pin;
 use std::sync::Mutex;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,6 +15,7 @@ use tidewater_types::{
 use tokio::time::timeout;
 
 use crate::keepers::Kept;
+use crate::log::straggler::PROGRESS_BYTES;
 use crate::{Client, Cursor, Error, Fault, LogStart, Proved, Remote, Views};
 
 /// Time to ask every validator for a height, and to learn that it is pruned. A longer
@@ -53,7 +56,20 @@ impl Client {
 
     /// The batch that a receipt is for, from the verified log. Together they show anyone what was paid.
     pub async fn batch_of(&self, receipt: &Receipt) -> Result<Batch, Error> {
-        let record = self.record(receipt.certified.header.height).await?;
+        let received = || self.0.log_bytes.load(Relaxed);
+        let (mut record, mut noted) =
+            (pin!(self.record(receipt.certified.header.height)), received());
+        // A large height may take any time while it arrives, but validators may also have stopped.
+        let record = loop {
+            match timeout(FETCH_TOGETHER_FOR + self.options().read_timeout, &mut record).await {
+                Ok(record) => break record?,
+                Err(_) if received() >= noted + PROGRESS_BYTES => noted = received(),
+                Err(_) => {
+                    let validator = self.order().validators[0];
+                    return Err(Error::Unanswered { validator, fault: Fault::TimedOut });
+                }
+            }
+        };
         let batch = record.batches().iter().find(|it| it.digest() == receipt.result.batch);
         batch.cloned().ok_or(Error::NotHeld)
     }

@@ -18,6 +18,7 @@ from tidewater import (
     Redeem,
     Restrict,
     Settle,
+    TidewaterError,
     TooLateError,
     Transaction,
     Venue,
@@ -60,7 +61,11 @@ async def test_a_late_cycle_is_never_paid_and_one_that_was_in_time_stays_paid(
             receipts = await venue.settle(1, cycle, not_after=now + hour)
         for journal in "first", "first", "standby":
             with Venue(client, network.keys[0], tmp_path / journal) as venue:
-                assert await venue.settle(1, cycle, not_after=now - hour) == receipts
+                with pytest.raises(TidewaterError, match="HAS BEEN PAID") as late:
+                    await venue.settle(1, cycle, not_after=now - hour)
+                assert late.value.code == "paid_late"
+                last = datetime.fromtimestamp(receipts[-1].header.timestamp_ms // 1000 + 1, UTC)
+                assert await venue.settle(1, cycle, not_after=last) == receipts
                 assert await venue.paid(1) == Paid(receipts, final=True, withdrawn=False)
                 with pytest.raises(TooLateError):
                     await venue.settle(2, cycle, not_after=now - hour)

@@ -10,6 +10,7 @@ use tokio::time::timeout;
 
 use super::reply::{Parameters, Segment};
 use super::{Gateway, Shared};
+use crate::anchored::Anchored;
 use crate::output::Failure;
 use crate::venue::proof::{AMBIGUOUS, labelled, line_of};
 use crate::venue::read::{AccountReport, account_report};
@@ -47,6 +48,8 @@ pub async fn many_accounts(
 #[derive(Serialize, JsonSchema)]
 pub struct Assets {
     height: Height,
+    #[serde(skip_serializing_if = "Anchored::holds")]
+    anchored: Anchored,
     assets: Vec<ListedAsset>,
 }
 
@@ -60,9 +63,10 @@ struct ListedAsset {
 
 pub async fn assets(gateway: Shared) -> Result<Json<Assets>, Failure> {
     let read = gateway.client.now().await?.assets().await?;
+    let anchored = Anchored(gateway.client.is_anchored(&read.certified.header));
     let (height, numbers) = (read.height(), (0..=u16::MAX).map(AssetId));
     let assets = numbers.zip(read.value).map(|(asset, state)| ListedAsset { asset, state });
-    Ok(Json(Assets { height, assets: assets.collect() }))
+    Ok(Json(Assets { height, anchored, assets: assets.collect() }))
 }
 
 #[derive(Deserialize, JsonSchema)]

@@ -61,7 +61,8 @@ fn grant(options: &Options) -> Result<Report, Failure> {
         let meter = open.before_deadline(granted).await?;
         let mut assets = Assets::new(open.venue.client().chain());
         assets.learn_from_chain(open.venue.client(), &[account]).await;
-        let anchored = Anchored(open.venue.client().knows_newest_epoch());
+        let anchored =
+            Anchored(open.before_deadline(open.venue.paid(second_id)).await?.is_anchored);
         Ok(Report { account, venue, meter, room, anchored, asset: assets.of(account).cloned() })
     })
 }

@@ -56,15 +56,16 @@ fn withdraw(options: &Options) -> Result<Report, Failure> {
     let through = options.through.as_deref().map(parse_id).transpose()?;
     options.desk.load()?.online(async |open| {
         let (venue, id) = (&open.venue, open.id);
-        let paid = if let Some(last) = through {
+        let (paid, is_anchored) = if let Some(last) = through {
             open.before_deadline(venue.close(id..=last)).await?;
-            None
+            (None, venue.client().knows_newest_epoch())
         } else {
-            let paid = open.in_time(venue.withdraw_marked(id)).await?.batches;
-            Some(Fate::keep_all(venue.client(), &paid, options.receipts.as_deref())?)
+            let paid = open.in_time(venue.withdraw_marked(id)).await?;
+            let fates = Fate::keep_all(venue.client(), &paid.batches, options.receipts.as_deref());
+            (Some(fates?), paid.is_anchored)
         };
         let through = through.map(|last| last.to_string());
-        let anchored = Anchored(venue.client().knows_newest_epoch());
+        let anchored = Anchored(is_anchored);
         Ok(Report { venue: venue.id(), id: id.to_string(), through, paid, anchored })
     })
 }

@@ -77,6 +77,8 @@ impl Venue {
             return Ok(paid);
         }
         paid.retain(is_paid);
+        // An error has no place for the mark of a withdrawal that a hand-over may have given up.
+        self.client().require_newest_epoch().await?;
         Err(Error::TooLate { id, paid })
     }
 }

@@ -40,7 +40,7 @@ impl Venue {
     /// An empty list can carry no mark, so it fails instead unless a quorum confirms the epoch.
     pub async fn withdraw(&self, id: u64) -> Result<Vec<Settled>, Error> {
         let confirmed = || async {
-            let paid = self.withdraw_once(id).await?;
+            let paid = self.withdraw_once(id, false).await?;
             if paid.batches.is_empty() {
                 self.client().require_newest_epoch().await?;
             }
@@ -51,10 +51,12 @@ impl Venue {
 
     /// The same for a caller that passes [`Paid::is_anchored`] on, and so needs no quorum.
     pub async fn withdraw_marked(&self, id: u64) -> Result<Paid, Error> {
-        self.naming_suspension(self.client().in_one_history(|| self.withdraw_once(id)).await).await
+        self.naming_suspension(self.client().in_one_history(|| self.withdraw_once(id, true)).await)
+            .await
     }
 
-    async fn withdraw_once(&self, id: u64) -> Result<Paid, Error> {
+    /// `is_marked` is whether the caller passes [`Paid::is_anchored`] on.
+    async fn withdraw_once(&self, id: u64, is_marked: bool) -> Result<Paid, Error> {
         if Delegation::REVOKING_IDS.contains(&id) {
             return Box::pin(self.revoke(id)).await;
         }
@@ -66,12 +68,15 @@ impl Venue {
         {
             return Err(Error::UsedBefore(id));
         }
-        // An empty list has no receipt to carry the mark of a withdrawal that may be given up.
         if paid.batches.is_empty() && !paid.is_anchored {
-            let client = self.client();
+            let (client, chain) = (self.client(), self.client().chain());
             client.ask_for_hand_overs().await?;
+            // The other side of a fork may have paid the id, and a mark would not say enough. Keys
+            // that have only retired since the journal took the receipt do not undo it.
             let counts = |it: &CommittedBatch| {
-                client.lacks_needed_anchor(&it.receipt.certified.header) == Ok(false)
+                let header = &it.receipt.certified.header;
+                client.lacks_needed_anchor(header) == Ok(false)
+                    || is_marked && chain.anchor_after_giving_up(header).is_none()
             };
             if client.knows_newest_epoch() && !recorded.committed_batches.iter().all(counts) {
                 return Err(Error::UsedBefore(id));

@@ -79,7 +79,8 @@ class Venue:
         `UsedBeforeError`, and `NonceTakenError` if the id was withdrawn. After any other, repeat the id.
 
         With `not_after` nothing commits later by the chain's clock. A late cycle is withdrawn, and raises
-        `TooLateError`, which is final too.
+        `TooLateError`, which is final too. Give it from the first try: a repeat that adds it or brings it
+        forward has the code `cut_off_refused`, or `paid_late` if the cycle has been paid after it.
         """
         async with self._preparing(cycle_id):
             cycle = await gathered_in_turns(transactions)

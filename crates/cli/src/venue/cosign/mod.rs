@@ -281,9 +281,10 @@ fn settle(options: &SettleOptions) -> Result<Fate, Failure> {
 fn withdraw(options: &EndOptions) -> Result<Fate, Failure> {
     options.desk.load()?.online(async |open| {
         let (first_nonce, last_nonce) = Nonce::all_of(open.id).into_inner();
-        match &open.in_time(open.venue.withdraw_marked(open.id)).await?.batches[..] {
+        let ended = open.in_time(open.venue.withdraw_marked(open.id)).await?;
+        match &ended.batches[..] {
             [] => {
-                let anchored = Anchored(open.venue.client().knows_newest_epoch());
+                let anchored = Anchored(ended.is_anchored);
                 Ok(Fate::Superseded { first_nonce, last_nonce, anchored })
             }
             // If the journal knows the trade, it must be that one.

@@ -1,8 +1,8 @@
 //! Neither a given-up header nor one that retired keys have signed passes as anchored.
 
 use tidewater_client::{Cycle, Venue};
-use tidewater_types::Epoch;
 use tidewater_types::api::CONFIRMED_FOR;
+use tidewater_types::{Epoch, Timestamp};
 
 use super::stage::{REOPENED_AT, Role, Stage, payment};
 use super::{in_time, settle_or_repeat};
@@ -53,6 +53,17 @@ async fn a_venue_that_is_cut_off_from_a_quorum_knows_that_its_receipt_is_not_anc
     venue.client().ask_for_hand_overs().await.unwrap();
     assert_eq!(in_time(venue.resume(1)).await.unwrap_err().code(), "before_restart");
     assert_eq!(settle(&venue, 2 * REOPENED_AT + 1).await, (Epoch(2), true));
+}
+
+#[tokio::test]
+async fn a_venue_that_is_cut_off_from_a_quorum_is_not_told_that_a_late_id_has_ended_for_good() {
+    let (stage, forged) = Stage::start().await;
+    (2..4).for_each(|id| stage.cast(id, Role::Replays(forged.clone())));
+    let late = Cycle { not_after: Some(Timestamp(1)), ..Cycle::new(vec![payment()]) };
+    let venue = stage.venue().await;
+    assert_eq!(in_time(venue.settle(1, late.clone())).await.unwrap_err().code(), "unanswered");
+    stage.serve(&forged);
+    assert_eq!(in_time(venue.settle(1, late)).await.unwrap_err().code(), "too_late");
 }
 
 #[tokio::test]

@@ -1,15 +1,17 @@
-//! A lookup's `current` and `anchored` are true of the very books that it is answered from.
+//! A lookup claims only what the data that it is answered from can show.
 
 use std::os::unix::fs::symlink;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use serde_json::Value;
+use serde_json::{Value, json};
+use tidewater_client::{Client, Cycle, LineFate, Options, Sought};
+use tidewater_types::{Height, HeightRecord, VenueId};
 use tokio::time::sleep;
 
 use super::events::{get, start_gateway};
 use super::in_time;
-use super::stage::{Role, Stage};
+use super::stage::{Role, Stage, payment};
 
 /// Asks until the answer is as `wanted`.
 async fn until(stage: &Stage, port: u16, path: &str, wanted: impl Fn(&Value) -> bool) -> Value {
@@ -59,4 +61,43 @@ async fn a_lookup_of_the_past_fails_once_a_restart_has_undone_the_books() {
     until(&stage, port, path, |it| it["anchored"] == false).await;
     stage.serve(&old.hand_over_at(2, true).reopen());
     until(&stage, port, path, |it| it["error"]["code"] == "given_up").await;
+}
+
+#[tokio::test]
+async fn a_number_that_may_name_a_paid_trade_or_an_unpaid_line_is_unknown() {
+    let (stage, branch) = Stage::start().await;
+    let net = serde_json::from_value(json!({"net": [payment(), payment()]})).unwrap();
+    let venue = stage.venue().await;
+    branch.stall_at(3);
+    tokio::select! {
+        _ = venue.settle(1, Cycle::new(vec![net, payment()])) => panic!("its second line stalls"),
+        () = super::commands::until(|| branch.height() == 3) => {}
+    }
+    let fates = async || {
+        let mut fates = Vec::new();
+        for line in 1..=3 {
+            let reads = venue.client().at_least(Height(3));
+            fates.push(reads.line(VenueId(0), Sought::Line(1, line)).await.unwrap());
+        }
+        fates
+    };
+    use LineFate::{Committed, NoSuchLine, Undecided, Unknown};
+    assert!(matches!(fates().await[..], [Unknown(_), Unknown(_), Undecided(_)]));
+    branch.stall_at(u64::MAX);
+    in_time(venue.resume(1)).await.unwrap();
+    let fates = fates().await;
+    let [Committed(net), Committed(plain), NoSuchLine(_)] = &fates[..] else { panic!("{fates:?}") };
+    assert_eq!((net.trade, plain.trade, plain.position()), (None, None, net.position() + 1));
+}
+
+#[tokio::test]
+async fn a_lookup_ends_if_the_validators_stop_between_the_receipt_and_its_batch() {
+    let (stage, branch) = Stage::start().await;
+    branch.pay(1);
+    let options = Options { read_timeout: Duration::from_secs(5), ..Options::default() };
+    let client = Client::connect(stage.chain(), options).await.unwrap();
+    let record = branch.records().pop().unwrap();
+    let receipt = record.receipt(&HeightRecord::results_tree(&record.results), 0);
+    (0..4).for_each(|validator| stage.cast(validator, Role::Silent));
+    assert_eq!(in_time(client.batch_of(&receipt)).await.unwrap_err().code(), "unanswered");
 }

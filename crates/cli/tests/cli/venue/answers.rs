@@ -1,12 +1,17 @@
 //! Statements and books say what is true, or say that they cannot.
 
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use axum::body::{Body, Bytes, to_bytes};
-use axum::response::Response;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
 use serde_json::{Value, json};
-use tidewater_client::{Client, Error, LogStart, Options};
-use tidewater_types::{Height, VenueId};
+use tidewater_client::{Client, Error, LogStart, Options, Relay, Venue};
+use tidewater_node::NodeConfig;
+use tidewater_types::api::{ApiError, Code};
+use tidewater_types::{Height, ValidatorId, VenueId};
 
 use super::Desk;
 use super::council::signer;
@@ -59,10 +64,55 @@ async fn careless_validators(desk: &Desk, kept: &Kept) -> String {
         kept.lock().unwrap().0.get_or_insert(answer.clone());
         Response::new(Body::from(answer))
     };
+    listen(axum::Router::new().fallback(serve)).await
+}
+
+/// The address of a validator that seems to have pruned all of its history.
+async fn forgetful(relay: Relay) -> String {
+    let relay = Arc::new(relay);
+    let serve = move |request: axum::extract::Request| async move {
+        if ["/ancestors/", "/history/", "/nonces/"]
+            .iter()
+            .any(|it| request.uri().path().contains(it))
+        {
+            let refusal = ApiError::new(Code::NotHeld, "it is pruned");
+            return (StatusCode::NOT_FOUND, axum::Json(refusal)).into_response();
+        }
+        let (head, body) = request.into_parts();
+        let request = axum::http::Request::from_parts(head, to_bytes(body, 1 << 20).await.unwrap());
+        relay.send(request).await.unwrap().map(Body::from_stream)
+    };
+    listen(axum::Router::new().fallback(serve)).await
+}
+
+async fn listen(routes: axum::Router) -> String {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let api = format!("http://{}", listener.local_addr().unwrap());
-    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(serve)).into_future());
+    tokio::spawn(axum::serve(listener, routes).into_future());
     api
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_withdrawal_outlives_an_unseat_and_pruning_and_is_then_marked() {
+    let mut desk = Desk::with_nodes(NodeConfig::default(), 1).await;
+    desk.json(&format!("withdraw {}", signer(1, 1)));
+    desk.replace(3, ValidatorId(4), 1);
+    let (testnet, id, mut urls) = (&desk.network.testnet, VenueId(1), BTreeMap::new());
+    Client::connect(testnet.chain().clone(), Options::default())
+        .await
+        .unwrap()
+        .follow_epochs()
+        .await
+        .unwrap();
+    for validator in [0, 1, 2, 4].map(ValidatorId) {
+        let relay = Relay::new(testnet.chain().clone(), validator, testnet.reader(id));
+        urls.insert(validator, forgetful(relay.unwrap()).await);
+    }
+    let options = Options { urls: urls.into_iter().collect(), ..Options::default() };
+    let client = Client::connect(testnet.chain().clone(), options).await.unwrap();
+    let venue = Venue::open(client, id, testnet.venue_key(id), &desk.path("1.journal")).unwrap();
+    let again = venue.withdraw_marked(1).await.unwrap();
+    assert_eq!((again.batches.len(), again.is_withdrawn, again.is_anchored), (0, true, false));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -160,4 +210,36 @@ async fn a_cursor_serves_only_its_own_query() {
     for query in others.map(|it| format!("{it}&after={next}")).into_iter().chain([edited]) {
         assert_eq!(ask(&query)["error"]["code"], "bad_cursor", "{query}");
     }
+}
+
+#[tokio::test]
+async fn a_large_venues_balances_in_several_pages_are_of_one_height_while_it_pays() {
+    let desk = Desk::of_three_venues(true).await;
+    desk.write("open.jsonl", &"{\"open\": {\"asset\": 0}}\n".repeat(3000));
+    desk.json(&format!("submit open.jsonl {}", signer(0, 1)));
+    let is_done = AtomicBool::new(false);
+    let pay = |id| desk.send(0, id, json!({"settle": [[0, -2], [1500, 1], [3000, 1]]}));
+    let read = |_| desk.json(&format!("accounts 0,1500,3000 {}", key(0)));
+    let reads = std::thread::scope(|scope| {
+        scope.spawn(|| (2..400).take_while(|_| !is_done.load(Relaxed)).map(pay).last());
+        let reads = scope.spawn(|| Vec::from_iter((0..8).map(read))).join();
+        is_done.store(true, Relaxed);
+        reads.unwrap()
+    });
+    for read in reads {
+        let balance = |id: &str| read["accounts"][id]["balance"].as_str()?.parse::<u64>().ok();
+        let balances = ["0", "1500", "3000"].map(balance);
+        assert_eq!(balances.into_iter().sum::<Option<u64>>(), Some(1000), "{read}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue a-payee-misses-a-nets-reference")]
+async fn a_nets_reference_lists_every_trade_that_paid_a_venue_of_a_private_chain() {
+    let desk = Desk::of_three_venues(true).await;
+    let named = json!({"settle": [[2, -900], [0, 900]], "ref": "T"});
+    desk.send(1, 1, json!({"net": [named, {"settle": [[2, -3], [0, 3]]}], "ref": "N"}));
+    desk.json(&format!("index --venue 0 --until now {}", key(0)));
+    let (found, paid) = (desk.moved("N", "books.db"), json!([[0, "900"], [0, "3"]]));
+    assert_eq!(found, paid, "known issue a-payee-misses-a-nets-reference");
 }

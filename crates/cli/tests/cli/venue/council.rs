@@ -54,6 +54,20 @@ impl Desk {
         assert!((0..1200).any(has_begun), "epoch {epoch} never began");
     }
 
+    /// Starts a spare, and begins `epoch` with it in the place of `leaver`, which is then killed.
+    pub(super) fn replace(&mut self, leaver: u16, spare: ValidatorId, epoch: u16) {
+        let testnet = self.network.testnet.clone();
+        let home = testnet.home(spare);
+        fs::write(home.join("epochs.json"), self.json("epochs").to_string()).unwrap();
+        let command = testnet.node_command(Path::new(PROGRAM), spare);
+        self.network.fleet.start(spare, &command, &home.join("log.txt")).unwrap();
+        self.write("spare.toml", &toml::to_string(&testnet.contribution(spare)).unwrap());
+        let seat = json!({"seat": spare, "files": ["spare.toml"]});
+        self.pass(&format!("{seat}\n{}", json!({"unseat": leaver})), epoch.into());
+        self.until_epoch(epoch);
+        self.network.fleet.kill(&[ValidatorId(leaver)]);
+    }
+
     /// Drafts `name`, and has councillors 0 and 2 sign a copy each.
     pub(super) fn approve(&self, name: &str, orders: &str) {
         self.write("orders.jsonl", orders);
@@ -297,15 +311,7 @@ async fn a_client_with_only_the_genesis_reads_once_most_of_its_validators_have_b
     let mut desk = Desk::with_spares(3).await;
     let testnet = desk.network.testnet.clone();
     for (leaver, spare) in (1..).zip(testnet.spares()) {
-        let home = testnet.home(spare);
-        fs::write(home.join("epochs.json"), desk.json("epochs").to_string()).unwrap();
-        let command = testnet.node_command(Path::new(PROGRAM), spare);
-        desk.network.fleet.start(spare, &command, &home.join("log.txt")).unwrap();
-        desk.write("spare.toml", &toml::to_string(&testnet.contribution(spare)).unwrap());
-        let seat = json!({"seat": spare, "files": ["spare.toml"]});
-        desk.pass(&format!("{seat}\n{}", json!({"unseat": leaver})), leaver.into());
-        desk.until_epoch(leaver);
-        desk.network.fleet.kill(&[ValidatorId(leaver)]);
+        desk.replace(leaver, spare, leaver);
     }
     assert_eq!(desk.json("account 0")["current"], true);
     desk.says("council show", "in epoch 3");

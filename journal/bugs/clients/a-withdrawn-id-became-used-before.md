@@ -1,0 +1,22 @@
+# After an unseat and pruning, the journal that withdrew an id said `used_before`
+
+**State:** mended
+**Cost:** None.
+
+## How it showed
+
+An independent test of the clients withdrew an id, unseated a validator, and let the height be pruned. `withdraw` then said "neither paid nor unpaid", while `paid` said withdrawn. The mark on each old receipt blamed the quorum, with all validators healthy.
+
+## The cause
+
+Once keys have retired, a receipt needs a path to its epoch's base, and nobody had that any more. `withdraw` refused as it does after a fork, even where its answer has a place for the mark.
+
+## The fix
+
+The commands and the gateway answer from the journal with `anchored: false`, unless a hand-over gave that epoch's heights up. `withdraw`, `cosign withdraw` and `mandate` take the mark from their own receipts, and its words name both causes.
+
+The libraries' `withdraw` returns a bare list, so it still says `used_before` there, and their `paid` has the marked answer. To keep the path in the journal would help only ids that are asked about between the hand-over and the pruning, and would close the journal to the earlier release.
+
+## The tests
+
+`a_withdrawal_outlives_an_unseat_and_pruning_and_is_then_marked` in `crates/cli/tests/cli/venue/answers.rs`.
