@@ -9,7 +9,7 @@
 use std::cmp::Ordering;
 
 use tidewater_types::Timestamp;
-use tidewater_types::state::{Restriction, Stops};
+use tidewater_types::state::{PledgeState, Restriction, Stops};
 
 use crate::State;
 
@@ -82,11 +82,9 @@ impl State {
     /// setback, an export needs this, since its successor's clocks may be behind.
     pub fn clear_lapsed_pledges(&mut self) {
         let standing = self.profiles.standing.clone();
-        self.profiles.rewrite_pledges(|profile, pledge| {
-            match standing.has_lapsed(profile, pledge) {
-                true => Restriction::None,
-                false => Restriction::Pledged(pledge),
-            }
+        self.profiles.rewrite_pledges(|profile, pledge| match standing.pledge_state(profile) {
+            PledgeState::Lapsed(_) => Restriction::None,
+            _ => Restriction::Pledged(pledge),
         });
         self.summary = None;
     }

@@ -150,7 +150,7 @@ impl State {
             return Some(whole());
         }
         let is_own_room = profile.meter_of().is_some_and(|capped| capped.venue == venue);
-        let pledge = self.profiles.standing.restriction(profile).pledge();
+        let pledge = self.profiles.standing.pledge_state(profile).binding();
         let is_pledgee = pledge.is_some_and(|pledge| { pledge.venue } == venue);
         let mut account =
             (is_own_room || is_pledgee || profile.mandates.contains(venue)).then(whole)?;

@@ -7,7 +7,7 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use tidewater_types::protocol::PAGE_ACCOUNTS;
 use tidewater_types::schema::Amount;
-use tidewater_types::state::{Reopening, Restriction};
+use tidewater_types::state::{PledgeState, Reopening, Restriction};
 use tidewater_types::{
     Account, AccountId, Chain, Epoch, Height, Instruction, Outcome, Position, Transaction, VenueId,
     amount,
@@ -135,7 +135,7 @@ impl Venue {
                 swept,
             };
             let in_force = |mut account: Account| {
-                if stops.has_lapsed(&account, now.timestamp) {
+                if let PledgeState::Lapsed(_) = stops.pledge_state(&account, now.timestamp) {
                     account.restriction = Restriction::None;
                 }
                 account

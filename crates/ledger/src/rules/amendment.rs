@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use tidewater_types::protocol::holding::NO_END_MS;
-use tidewater_types::state::{Capped, Meter, Metering, Profile, Restriction};
+use tidewater_types::state::{Capped, Meter, Metering, PledgeState, Profile, Restriction};
 use tidewater_types::{AccountId, AssetId, Failure, Outcome, Transaction, TransactionRef, VenueId};
 
 use super::{Directory, require};
@@ -113,7 +113,7 @@ impl Register<'_> {
         require(is_known, Failure::UnknownVenue)?;
         let standing = Profiles::standing(self.profiles);
         let is_controller = standing.controller(profile) == signer;
-        let is_allowed = match (standing.restriction(profile).pledge(), restriction) {
+        let is_allowed = match (standing.pledge_state(profile).binding(), restriction) {
             (None, _) | (_, Restriction::None) => is_controller,
             // The keeper gives way. If it could name an end, it would name the next moment.
             (Some(old), Restriction::Pledged(new)) if old.disputed => {
@@ -131,7 +131,7 @@ impl Register<'_> {
         require(!is_barred, Failure::Suspended(id))?;
         // A new pledge would promise what its pledgee cannot take, and could not lapse.
         let is_new =
-            restriction.pledge().is_some() && standing.restriction(profile).pledge().is_none();
+            restriction.pledge().is_some() && standing.pledge_state(profile).binding().is_none();
         if let Some(bar) = standing.issuers_bar(profile).filter(|_| is_new) {
             return Err(bar.failure(id));
         }
@@ -148,10 +148,12 @@ impl Register<'_> {
         let (profile, standing) = (self.account(id)?, Profiles::standing(self.profiles));
         require(standing.stops.issuer(profile.asset) == Some(signer), Failure::NotAuthorised(id))?;
         if profile.frozen != frozen {
-            let restriction = match profile.restriction.pledge() {
+            let restriction = match standing.pledge_state(profile) {
                 // No pledge lapses under a freeze, so one that has must not come back.
-                Some(pledge) if standing.has_lapsed(profile, pledge) => Restriction::None,
-                Some(pledge) if !frozen => Restriction::Pledged(pledge.after_freeze(standing.now)),
+                PledgeState::Lapsed(_) => Restriction::None,
+                PledgeState::InForce(pledge) | PledgeState::Void(pledge) if !frozen => {
+                    Restriction::Pledged(pledge.after_freeze(standing.now))
+                }
                 _ => profile.restriction,
             };
             let amended = Profile { frozen, restriction, ..profile.clone() };

@@ -108,7 +108,7 @@ pub(super) fn has_hidden_funder<'a>(
 
 #[inline(always)]
 fn may_draw(standing: &Standing, short: &Profile) -> bool {
-    !standing.is_suspended(short) && standing.restriction(short).pledge().is_none()
+    !standing.is_suspended(short) && standing.pledge_state(short).binding().is_none()
 }
 
 #[inline(never)]

@@ -4,7 +4,9 @@
 //! Invariant: a [`Standing`] is the same throughout a height, so the answers depend only on an
 //! account's profile and a batch's signers.
 
-use tidewater_types::state::{CouncilState, Pledge, Profile, Restriction, Stops, VenueSet};
+use tidewater_types::state::{
+    CouncilState, Pledge, PledgeState, Profile, Restriction, Stops, VenueSet,
+};
 use tidewater_types::{
     AccountId, Administration, Failure, Genesis, Rules, Signers, Timestamp, VenueId,
 };
@@ -96,7 +98,12 @@ impl Standing {
     pub fn powers_over(&self, profile: &Profile) -> Powers {
         Powers {
             acting_keeper: self.acting_keeper(profile),
-            pledge: profile.restriction.pledge().filter(|it| !self.has_lapsed(profile, *it)),
+            pledge: match self.pledge_state(profile) {
+                PledgeState::Unpledged | PledgeState::Lapsed(_) => None,
+                PledgeState::InForce(it) | PledgeState::Disputed(it) | PledgeState::Void(it) => {
+                    Some(it)
+                }
+            },
             is_held: self.is_held(profile),
             is_suspended: self.suspended.contains(profile.venue),
             is_halted: self.stops.halted_since(profile.asset).is_some(),
@@ -153,36 +160,25 @@ impl Standing {
         found.ok().map(|at| self.administrations[at])
     }
 
-    /// Whether a pledge of this account has run out. Nothing else judges that.
     #[inline]
-    pub(crate) fn has_lapsed(&self, profile: &Profile, pledge: Pledge) -> bool {
-        // No stop makes a pledge end sooner, and most are judged before their ends.
-        pledge.has_lapsed_at(self.now)
-            && !profile.frozen
-            && pledge.has_lapsed_at(self.stops.pledge_time(
-                profile.venue,
-                profile.asset,
-                pledge,
-                self.now,
-            ))
+    pub(crate) fn pledge_state(&self, profile: &Profile) -> PledgeState {
+        self.stops.pledge_state(profile, self.now)
     }
 
     /// The account's restriction, where a pledge that is not in force counts as none.
     #[inline]
     pub(crate) fn restriction(&self, profile: &Profile) -> Restriction {
-        let Some(pledge) = profile.restriction.pledge() else { return profile.restriction };
-        let is_void = self.administration(profile).is_some_and(|one| one.void_pledges);
-        if is_void || self.has_lapsed(profile, pledge) {
-            Restriction::None
-        } else {
-            profile.restriction
+        use PledgeState::*;
+        match self.pledge_state(profile) {
+            Void(_) | Lapsed(_) => Restriction::None,
+            Unpledged | InForce(_) | Disputed(_) => profile.restriction,
         }
     }
 
     /// The account's pledgee, or else its keeper's administrator, or else its keeper.
     #[inline]
     pub(super) fn controller(&self, profile: &Profile) -> VenueId {
-        match self.restriction(profile).pledge() {
+        match self.pledge_state(profile).binding() {
             Some(pledge) => pledge.venue,
             None => self.acting_keeper(profile),
         }
@@ -197,7 +193,7 @@ impl Standing {
     #[inline]
     fn right(&self, profile: &Profile, signers: &Signers) -> Option<Right> {
         let controls = signers.control(self.controller(profile), profile.venue, self.rules);
-        if self.restriction(profile).pledge().is_some() {
+        if self.pledge_state(profile).binding().is_some() {
             controls.then_some(Right::Pledge)
         } else if controls {
             Some(Right::Control)

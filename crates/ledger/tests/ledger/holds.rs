@@ -356,7 +356,9 @@ fn across_any_restarts_no_pledge_comes_back_and_none_lapses_unseen() {
                     run.height(&[]);
                     let stops = state::Stops::of(run.state.council().unwrap());
                     let account = run.state.account(AccountId(0)).unwrap();
-                    let is_over = |_| stops.has_lapsed(&account, *time);
+                    let is_over = |_| {
+                        matches!(stops.pledge_state(&account, *time), state::PledgeState::Lapsed(_))
+                    };
                     had_its_chance = run.pledge().is_none_or(is_over);
                     run.now = now;
                     run.restart();

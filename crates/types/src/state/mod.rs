@@ -25,7 +25,7 @@ pub use hold::{Hold, Reopening};
 pub use nonces::{UsedNonces, VenueState};
 pub use pages::{PageLeaves, PagesProof};
 pub use proof::{AccountLeaves, AccountProof, NonceProof, ProfileProof, StateSummary};
-pub use stops::Stops;
+pub use stops::{Collateral, PledgeState, Stops};
 pub use superseded::{Decided, Superseded};
 pub use venue_set::VenueSet;
 

@@ -5,11 +5,59 @@
 
 use std::sync::Arc;
 
-use super::{CouncilState, Hold, Pledge};
+use super::{CouncilState, Hold, Pledge, Profile, Restriction, VenueSet};
 use crate::protocol::holding::MOST_GRACE_MS;
 use crate::{Account, AssetId, Timestamp, VenueId};
 
-/// The holds, the halts and the issuers of one [`CouncilState`]. It is cheap to clone.
+/// What an account's recorded pledge is worth at one height.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PledgeState {
+    /// The account records none.
+    Unpledged,
+    /// Only its pledgee controls the account.
+    InForce(Pledge),
+    /// A restart has lost the heights in which it may have lapsed, so nobody can debit the account.
+    Disputed(Pledge),
+    /// It counts as none while its keeper has an administrator with `void_pledges`.
+    Void(Pledge),
+    /// It has run out, and counts as none for good.
+    Lapsed(Pledge),
+}
+
+impl PledgeState {
+    /// The pledge, if it keeps the account from its keeper.
+    #[inline]
+    pub fn binding(self) -> Option<Pledge> {
+        match self {
+            Self::InForce(pledge) | Self::Disputed(pledge) => Some(pledge),
+            Self::Unpledged | Self::Void(_) | Self::Lapsed(_) => None,
+        }
+    }
+}
+
+/// The parts of an [`Account`] or a [`Profile`] on which its pledge depends.
+#[derive(Clone, Copy, Debug)]
+pub struct Collateral {
+    keeper: VenueId,
+    asset: AssetId,
+    frozen: bool,
+    restriction: Restriction,
+}
+
+impl From<&Profile> for Collateral {
+    #[inline]
+    fn from(&Profile { venue, asset, frozen, restriction, .. }: &Profile) -> Self {
+        Self { keeper: venue, asset, frozen, restriction }
+    }
+}
+
+impl From<&Account> for Collateral {
+    fn from(&Account { venue, asset, frozen, restriction, .. }: &Account) -> Self {
+        Self { keeper: venue, asset, frozen, restriction }
+    }
+}
+
+/// The holds, halts, issuers and voided pledges of one [`CouncilState`]. It is cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Stops {
     /// In rising order of venue.
@@ -17,6 +65,8 @@ pub struct Stops {
     /// Each asset's issuer, and since when it is halted.
     assets: Arc<[(Option<VenueId>, Option<Timestamp>)]>,
     latest_halt: Option<Timestamp>,
+    /// The keepers whose pledges are void.
+    voided: VenueSet,
 }
 
 impl Stops {
@@ -24,7 +74,9 @@ impl Stops {
     pub fn of(council: &CouncilState) -> Self {
         let assets = council.assets.iter().map(|it| (it.issuer, it.halted_since)).collect();
         let latest_halt = council.halts().map(|(_, since)| since).max();
-        Self { holds: council.holds.clone(), assets, latest_halt }
+        let voiding = council.administrations.iter().filter(|it| it.void_pledges);
+        let voided = voiding.map(|it| it.venue).collect();
+        Self { holds: council.holds.clone(), assets, latest_halt, voided }
     }
 
     /// The issuer of `asset`, if that exists and has one.
@@ -73,10 +125,29 @@ impl Stops {
             .fold(now, Timestamp::min)
     }
 
-    /// Whether `account` records a pledge that has run out.
-    pub fn has_lapsed(&self, account: &Account, now: Timestamp) -> bool {
-        let time = |pledge| self.pledge_time(account.venue, account.asset, pledge, now);
-        !account.frozen && account.restriction.pledge().is_some_and(|it| it.has_lapsed_at(time(it)))
+    /// Whether every pledge of an account that `keeper` keeps is void.
+    #[inline]
+    pub fn voids_pledges_of(&self, keeper: VenueId) -> bool {
+        self.voided.contains(keeper)
+    }
+
+    /// The state of an account's pledge at a height with the timestamp `now`. Nothing else judges
+    /// that.
+    #[inline]
+    pub fn pledge_state(&self, account: impl Into<Collateral>, now: Timestamp) -> PledgeState {
+        let Collateral { keeper, asset, frozen, restriction } = account.into();
+        let Some(pledge) = restriction.pledge() else { return PledgeState::Unpledged };
+        // No stop makes a pledge end sooner, and most are judged before their ends.
+        let is_past = pledge.has_lapsed_at(now) && !frozen;
+        if is_past && pledge.has_lapsed_at(self.pledge_time(keeper, asset, pledge, now)) {
+            PledgeState::Lapsed(pledge)
+        } else if self.voids_pledges_of(keeper) {
+            PledgeState::Void(pledge)
+        } else if pledge.disputed {
+            PledgeState::Disputed(pledge)
+        } else {
+            PledgeState::InForce(pledge)
+        }
     }
 
     /// Whether `next` has the same holds.
