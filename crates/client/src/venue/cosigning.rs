@@ -93,6 +93,7 @@ impl Venue {
         check_id(id)?;
         // This comes before the draft's life starts, since a near liar can make it take longer than that.
         let accounts = self.describe_accounts(id, &trade.transactions).await?;
+        Box::pin(self.check_pledges(id, &trade.transactions)).await?;
         let _turn = self.turn(id).await;
         let recorded = self.recall_trade(id).await?;
         let mut read = self.latest_leaf().await?;

@@ -360,3 +360,38 @@ async fn a_later_decree_does_not_change_a_statements_currency() {
         desk.says(&format!("books statement 0 --camt053 --to height:{end}"), code);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pledge_that_the_council_has_voided_in_advance_is_not_signed() {
+    let desk = Desk::with_council().await;
+    let pledge = |account: u32| {
+        let to = json!({"pledged": {"venue": 1, "until": 9_000_000_000_000_u64}});
+        desk.write(
+            "pledge.jsonl",
+            &json!({"restrict": {"account": account, "to": to}}).to_string(),
+        );
+    };
+    let administer = |id, voids: bool| {
+        let suspend = json!({"suspend": {"venue": 1, "pledgees": "block"}});
+        let order = json!({"administer": {"venue": 1, "by": 0, "void_pledges": voids}});
+        desk.approve("decree", &format!("{suspend}\n{order}"));
+        assert_eq!(desk.hand_in("decree.0 decree.2", id)["outcome"], "ok");
+    };
+    let submit = |id, journal| {
+        let flags = format!("--key venues/venue-0.key --journal {journal} --id {id} --json");
+        desk.run(&format!("submit pledge.jsonl {flags}"))
+    };
+    let kept_by = |venue: u16| {
+        (0..).find(|id| desk.json(&format!("account {id}"))["account"]["venue"] == venue).unwrap()
+    };
+    administer(1, false);
+    pledge(kept_by(1));
+    assert!(submit(2, "first").0);
+
+    administer(3, true);
+    let (is_signed, said) = submit(4, "first");
+    assert!(!is_signed && said.contains("would be worthless"), "{said}");
+    assert!(submit(2, "second").0, "a repeat gets its receipt");
+    pledge(kept_by(0));
+    assert!(submit(4, "first").0, "its own pledges are good, and the id is still free");
+}
