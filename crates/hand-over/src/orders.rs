@@ -1,11 +1,10 @@
 //! The orders that a plan carries out. Its charter follows from them, by a decree's own rules.
 
 use serde::{Deserialize, Serialize};
-use tidewater_types::protocol::VERSION;
 use tidewater_types::state::{CouncilState, VenueSet};
 use tidewater_types::{
-    Chain, Charter, Contribution, Council, Decree, Flaw, NOTICE_S, Order, Pledgees, Suspension,
-    Time, VenueId,
+    Chain, Charter, Contribution, Council, Decree, Flaw, NOTICE_S, Order, Pledgees, Rules,
+    Suspension, Time, VenueId,
 };
 
 use crate::Refusal;
@@ -67,7 +66,8 @@ impl Orders {
         if !self.orders.is_empty() {
             state_in(ending, at_base)?.check_offline(&decree)?;
         }
-        let mut charter = Charter { version: VERSION, ..ending.charter().after(&decree)? };
+        let mut charter = ending.charter().after(&decree)?;
+        charter.version = charter.version_handed_on();
         if self.orders.iter().any(|order| matches!(order, Order::Council { .. })) {
             charter.parameters.0.entry(NOTICE_S.into()).or_insert(Council::default_notice_s());
         }
@@ -94,10 +94,16 @@ fn check(
             let protocol = ending.protocol().with(&charter.parameters);
             protocol.map_err(|flaw| format!("cannot be carried out: {flaw}"))?;
         }
+        Order::Version(version) => {
+            if !Rules::of(*version).can_be_run() || *version > ending.newest_version() {
+                return Err(format!("sets version {version}, which this program cannot run here"));
+            }
+        }
         Order::Admit(_) | Order::Rekey(_) | Order::Remove(_) | Order::Suspend(_) => {}
         Order::Council { .. } | Order::Auditors(_) => {}
         _ => {
-            let taken = "`admit`, `rekey`, `remove`, `suspend`, `council`, `auditors` and `set`";
+            let taken =
+                "`admit`, `rekey`, `remove`, `suspend`, `council`, `auditors`, `set` and `version`";
             return Err(format!("is not an order that a hand-over takes. Those are {taken}"));
         }
     }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::api::CouncilRead;
-use tidewater_types::protocol::VERSION;
 use tidewater_types::state::{CouncilProof, CouncilState};
 use tidewater_types::{
     CertifiedHeader, Chain, HandOver, Height, Plan, ProofError, Signature, ValidatorId,
@@ -112,6 +111,10 @@ impl Proposal {
         let epoch = self.plan().epoch() - 1;
         let ending = chain.in_epoch(epoch).ok_or(ProofError::UnknownEpoch(epoch))?;
         self.plan().check(&ending)?;
+        if self.plan().charter.version > ending.newest_version() {
+            let problem = "is for a later protocol, and only that release's program takes part";
+            return Err(ProofError::BadHandOver(problem).into());
+        }
         let reached = self.rebuilt.as_ref().map_or(&self.heights, |it| &it.heights).last();
         let Some(last) = self.heights.last().filter(|_| reached == Some(&self.plan().base)) else {
             return Err(ProofError::BadHandOver("does not show its base to be certified").into());
@@ -128,7 +131,7 @@ impl Proposal {
     /// notes, so it is safe only among validators who sign one plan.
     pub(crate) fn check_version(&self) -> Result<(), Refusal> {
         let problem = "is for an earlier protocol, and only that release's program signs it";
-        let is_current = self.plan().charter.version >= VERSION;
+        let is_current = self.plan().charter.rules().can_be_run();
         Ok(is_current.then_some(()).ok_or(ProofError::BadHandOver(problem))?)
     }
 
@@ -160,7 +163,10 @@ impl Proposal {
     ) -> Result<(), Refusal> {
         let (plan, (mut charter, suspends, honours_pledges)) =
             (self.plan(), self.orders.carry_out(ending, at_base)?);
-        charter.version = plan.charter.version;
+        // A chain that cannot be run goes to the version of whichever release drafts its plan.
+        if !ending.rules().can_be_run() {
+            charter.version = plan.charter.version;
+        }
         if (&charter, &suspends, &honours_pledges)
             != (&plan.charter, &plan.suspends, &plan.honours_pledges)
         {

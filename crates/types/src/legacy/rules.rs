@@ -2,7 +2,7 @@
 //!
 //! Invariant: a released protocol's part never changes. A new rule goes under the unreleased one.
 
-use crate::protocol::OLDEST_VERSION;
+use crate::protocol::{OLDEST_VERSION, VERSION};
 use crate::{Chain, Charter, Genesis, Header, Preview};
 
 /// The rules of one version of the protocol. A later version has all that an earlier one has.
@@ -120,6 +120,12 @@ impl Charter {
     /// The rules of its epoch.
     pub fn rules(&self) -> Rules {
         Rules(self.version)
+    }
+
+    /// The version after an offline hand-over that orders none. It rises only if it must, since
+    /// validators and auditors that have an older program would stop.
+    pub fn version_handed_on(&self) -> u32 {
+        if self.rules().can_be_run() { self.version } else { VERSION }
     }
 }
 

@@ -170,7 +170,6 @@ fn only_a_quorum_can_hand_over_and_a_false_hand_over_changes_nothing() {
         changed(|plan| plan.previous = Digest::default()),
         changed(|plan| plan.charter.epoch = Epoch(0)),
         changed(|plan| plan.charter.epoch = Epoch(2)),
-        changed(|plan| plan.charter.version = 13),
         changed(|plan| plan.charter.validators[0].1.key = key(9).public()),
         changed(|plan| plan.charter.venues[0].key = key(9).public()),
         changed(|plan| plan.charter.threshold = 1),
@@ -185,6 +184,18 @@ fn only_a_quorum_can_hand_over_and_a_false_hand_over_changes_nothing() {
     let json = serde_json::to_string(&true_one).unwrap();
     assert_eq!(chain.follow(serde_json::from_str(&json).unwrap()), Ok(true));
     assert_eq!(chain.follow(true_one), Ok(false));
+}
+
+#[test]
+fn a_client_follows_a_hand_over_to_a_later_version_and_a_restart_keeps_that() {
+    let chain = chain("later", 4);
+    let branch = Branch::default().grow(&chain, 2, 0);
+    let mut plan = Plan::after(&chain, branch.at(2));
+    plan.charter.version = 99;
+    plan.charter.parameters.0.insert("novelty".into(), 1);
+    hand_over(&chain, plan);
+    hand_over(&chain, Plan::after(&chain, branch.at(2)));
+    assert_eq!((chain.latest().epoch(), chain.latest().version()), (Epoch(2), 99));
 }
 
 #[test]
