@@ -64,7 +64,7 @@ class Consortium:
         self.children: list[subprocess.Popen[Any]] = []
         self.claim, self.first_port = claim_ports()
 
-    def found(self, *more_founders: object, previews: Iterable[str] = ()) -> None:
+    def found(self, *more_founders: object, previews: Iterable[str] = (), name: str = "old") -> None:
         for v in EVERYONE:
             peers, api = (f"127.0.0.1:{self.first_port + 3 * v + k}" for k in (0, 1))
             self.run("keygen", "validator", f"v{v}", "--address", peers, "--api", api)
@@ -77,7 +77,7 @@ class Consortium:
         members = [f"v{v}/validator.toml" for v in EVERYONE] + ["w0/venue.toml", "w1/venue.toml"]
         # Earlier releases found an open chain unasked.
         kind = ["--open"] * (self.program == self.today and "--private" not in more_founders)
-        terms = ["--name", "old", "--ledger", "ledger.toml", *kind]
+        terms = ["--name", name, "--ledger", "ledger.toml", *kind]
         self.run("genesis", "assemble", *terms, *members, *more_founders)
         self.edit("genesis.toml", "checkpoint_heights = 4096", "checkpoint_heights = 100")
         if previews:

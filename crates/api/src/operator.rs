@@ -61,13 +61,15 @@ pub(super) struct StatusJson {
     status: Arc<Status>,
 }
 
-/// What one validator says of the others.
+/// What one validator says of the others, and of its own program.
 #[derive(Serialize, Deserialize, JsonSchema)]
 pub struct Peers {
     /// Of each validator that it has watched for some seconds, itself included.
     pub attendance: Vec<Attended>,
     /// The latest proof against each validator that has signed twins.
     pub evidence: Vec<Evidence>,
+    /// The highest protocol that it could run on this chain. A program that omits it has 12 at most.
+    pub newest_protocol: Option<u32>,
 }
 
 /// How much of the last minute a validator was seen to propose in.
@@ -119,7 +121,9 @@ pub(super) async fn status(api: Api) -> Result<Response, Refusal> {
 /// `GET /v1/peers`
 pub(super) async fn peers(api: Api) -> Result<Response, Refusal> {
     let evidence = ask_status(&api).await?.evidence.clone();
-    Ok(json(&api.quota, usize::MAX, Peers { attendance: attendance(&api), evidence }).await)
+    let newest_protocol = Some(api.node.chain().newest_version());
+    let peers = Peers { attendance: attendance(&api), evidence, newest_protocol };
+    Ok(json(&api.quota, usize::MAX, peers).await)
 }
 
 /// `GET /v1/evidence`

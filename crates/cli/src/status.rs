@@ -250,7 +250,11 @@ mod tests {
             let word =
                 |peer| Attended { validator: ValidatorId(peer), percent: says(witness, peer) };
             let attendance = (0..7).cycle().take(21).map(word).collect();
-            let says = (witness < answering).then_some(Peers { attendance, evidence: Vec::new() });
+            let says = (witness < answering).then_some(Peers {
+                attendance,
+                evidence: Vec::new(),
+                newest_protocol: None,
+            });
             Shown { validator: ValidatorId(witness), says, ..Shown::default() }
         };
         let mut all = Vec::from_iter((0..7).map(shown));
@@ -276,7 +280,7 @@ mod tests {
         let chain = Chain::new(ledger.test_genesis("ours", vec![key(0)], vec![entry])).unwrap();
         let (validator, epoch, round) = Default::default();
         let evidence = vec![Evidence { validator, epoch, round, proof: "00".repeat(194) }];
-        let says = Some(Peers { attendance: Vec::new(), evidence });
+        let says = Some(Peers { attendance: Vec::new(), evidence, newest_protocol: None });
         let mut all = [Shown { says, ..Shown::default() }];
         add_proofs(&mut all, &chain);
         assert_eq!(all[0].problem, None);

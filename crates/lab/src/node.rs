@@ -12,7 +12,7 @@ pub struct Options {
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     /// Stand in for the next release, to rehearse an upgrade. Once a decree has raised the
-    /// protocol's version by one, the ledger refuses to list an asset that has no supply.
+    /// version to 14, the ledger refuses to list an asset that has no supply.
     #[arg(long)]
     next_version: bool,
 }

@@ -177,7 +177,8 @@ impl<'a> Player<'a> {
         let emulation = Emulation { network, uplink_mbit, ..Emulation::default() };
         let told_mbit = options.told_mbit.or(uplink_mbit).unwrap_or(1000);
         let (quorum, chain, now) = (chain.committee().quorum(), Arc::new(chain), Instant::now());
-        let (greeter, emulator) = (Greeter::new(Versions::OURS), Emulator::new(&emulation)?);
+        let (greeter, emulator) =
+            (Greeter::new(Versions::IN_GREETINGS), Emulator::new(&emulation)?);
         let listener = listen(options.first_port + me.0)?;
         let config = NodeConfig { uplink_mbit: told_mbit, ..NodeConfig::default() };
         let mesh = Mesh::new(&chain, me, &key(me.0), greeter, listener, &config, emulator)?;

@@ -32,6 +32,10 @@ impl Versions {
     pub const OURS: Self =
         Self { protocol: protocol::VERSION, links: LINKS, data_folder: DATA_FOLDER };
 
+    /// What its validators greet each other with. That names the first protocol that had these
+    /// links, so that a later program links with an earlier one until the chain's version is raised.
+    pub const IN_GREETINGS: Self = Self { protocol: 12, ..Self::OURS };
+
     /// The protocol in the names of a data folder's files: the first that had this format. The log
     /// itself says which epoch, and so which protocol, it is of.
     pub const PROTOCOL_IN_NAMES: u32 = 10;

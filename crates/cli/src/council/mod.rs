@@ -10,6 +10,7 @@ mod notes;
 mod review;
 mod show;
 mod submit;
+mod upgraded;
 mod words;
 
 use std::fmt;

@@ -14,6 +14,7 @@ use tidewater_types::{
 };
 
 use super::file::Proposal;
+use super::upgraded;
 use crate::output::{Failure, Format};
 use crate::venue::desk::Desk;
 
@@ -22,6 +23,9 @@ pub struct Options {
     /// The decree's file, or several copies of it with different councillors' signatures.
     #[arg(required = true, value_name = "DECREE")]
     decrees: Vec<PathBuf>,
+    /// Raise the version though this validator is not upgraded. It stops until it is.
+    #[arg(long, value_name = "VALIDATOR", value_delimiter = ',')]
+    without: Vec<u16>,
     #[command(flatten)]
     desk: Desk,
     #[command(flatten)]
@@ -68,8 +72,10 @@ fn submit(options: &Options) -> Result<Report, Failure> {
             ..Report::new(&proposal, &Outcome::Failed(Refusal::NotApproved))
         });
     }
-    let settled =
-        signer.online(async |open| open.in_time(hand_in(&open.venue, open.id, &proposal)).await)?;
+    let settled = signer.online(async |open| {
+        upgraded::check(&open, decree, &options.without).await?;
+        open.in_time(hand_in(&open.venue, open.id, &proposal)).await
+    })?;
     let Some(Answer::Committed(receipt)) = settled.first().map(|one| &one.answer) else {
         let message = "that id has been withdrawn, so the decree was not handed in; use another";
         return Err(Failure::new("superseded", message));

@@ -235,3 +235,22 @@ fn a_new_key_starts_as_new_under_a_number_whose_holder_sat_through_a_hand_over()
     assert!(matches!(open_as(50), Ok(Memory::NeverSigned)));
     assert!(matches!(open_as(1), Err(StoreError::EpochEnded(_))));
 }
+
+#[test]
+fn a_hand_over_raises_the_version_only_when_it_is_ordered_to() {
+    let mut network = two_venues();
+    drain(&mut network);
+    let mut edited = draft(&mut network, None, Orders::default()).unwrap();
+    assert_eq!(edited.plan().charter.version, 12);
+    edited.hand_over.plan.charter.version = 13;
+    assert_ne!(code(edited.approve(&network.chain, &key(CHAIR), &mut Default::default())), "ok");
+
+    let raising = |version| orders(&[Order::Version(version)], &[]);
+    for version in [11, 12, 99] {
+        assert_eq!(code(draft(&mut network, None, raising(version))), "bad_orders");
+    }
+    let raised = draft(&mut network, None, raising(13)).unwrap();
+    carry_out(&mut network, raised);
+    drain(&mut network);
+    assert_eq!(draft(&mut network, None, Orders::default()).unwrap().plan().charter.version, 13);
+}

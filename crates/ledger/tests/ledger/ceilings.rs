@@ -458,12 +458,14 @@ fn pin(name: &str, ledger: &Ledger, genesis_root: Digest) {
         "timestamp_of_notes": NOW + 5000,
         "heights": ledger.heights,
     });
-    hold_vectors(name, &vectors);
+    hold_vectors(12, name, &vectors);
 }
 
-pub fn hold_vectors(name: &str, vectors: &Value) {
-    let path = format!("{}/../../vectors/protocol-12/{name}.json", env!("CARGO_MANIFEST_DIR"));
-    if std::env::var_os("WRITE_VECTORS").is_some() && protocol::VERSION == 12 {
+/// Only the unreleased protocol's can be rewritten.
+pub fn hold_vectors(version: u32, name: &str, vectors: &Value) {
+    let path =
+        format!("{}/../../vectors/protocol-{version}/{name}.json", env!("CARGO_MANIFEST_DIR"));
+    if std::env::var_os("WRITE_VECTORS").is_some() && version == protocol::DRAFT_VERSION {
         std::fs::write(&path, format!("{vectors:#}\n")).unwrap();
     }
     assert_eq!(*vectors, serde_json::from_slice::<Value>(&std::fs::read(path).unwrap()).unwrap());

@@ -499,6 +499,7 @@ fn the_vectors_of_holds_hold() {
         "{seen:?}"
     );
     super::ceilings::hold_vectors(
+        12,
         "holds",
         &json!({"genesis": run.chain.genesis(), "heights": heights}),
     );

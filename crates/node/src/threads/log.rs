@@ -175,7 +175,7 @@ mod tests {
 
         let (log, poll) = (open(disk.clone()).log, mio::Poll::new().unwrap());
         let (inbox, inputs) = Inbox::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap());
-        let metrics = Metrics::new(&settings, &config.chain, Greeter::new(Versions::OURS));
+        let metrics = Metrics::new(&settings, &config.chain, Greeter::new(Versions::IN_GREETINGS));
         disk.fail_after(20);
         run(log, &chunks, &inbox, &metrics, || Ok(())).unwrap();
         assert_eq!(std::iter::from_fn(|| inputs.next()).count(), 100);

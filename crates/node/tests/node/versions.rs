@@ -10,7 +10,7 @@ use tidewater_node::{Emulation, KeyFile, Node, NodeConfig, save_genesis};
 use tidewater_transport::{Emulator, Event, Greeter, Mesh};
 use tidewater_types::{Chain, LedgerFile, SecretKey, ValidatorEntry, ValidatorId, Versions};
 
-const OURS: Versions = Versions::OURS;
+const OURS: Versions = Versions::IN_GREETINGS;
 const NEWER_PROTOCOL: Versions = Versions { protocol: OURS.protocol + 1, ..OURS };
 const OLDER_LINKS: Versions = Versions { links: OURS.links - 1, ..OURS };
 const NODE: ValidatorId = ValidatorId(0);
@@ -53,7 +53,7 @@ fn a_peer_of_another_version_is_refused_and_shown_until_it_changes() {
     KeyFile::test(key(NODE.0)).save(&config.key_file).unwrap();
     let (node, chain) = (Node::start(&config).unwrap(), Arc::new(Chain::new(genesis).unwrap()));
     let status = || serde_json::from_str::<Value>(&get(node.api_address(), "/v1/status")).unwrap();
-    assert_eq!(status()["versions"], json!(OURS));
+    assert_eq!(status()["versions"], json!(Versions::OURS));
 
     let refused =
         |of, ours, theirs| json!([{"validator": PEER, "of": of, "ours": ours, "theirs": theirs}]);
@@ -87,7 +87,9 @@ fn a_peer_of_another_version_is_refused_and_shown_until_it_changes() {
         assert_eq!(linked, count == 0);
         let metrics = get(node.api_address(), "/metrics");
         assert!(metrics.contains(&format!("tidewater_peers_incompatible {count}")), "{metrics}");
-        assert!(metrics.contains(&format!("tidewater_protocol_version {}", OURS.protocol)));
+        assert!(
+            metrics.contains(&format!("tidewater_protocol_version {}", Versions::OURS.protocol))
+        );
     }
     node.stop().unwrap();
 }

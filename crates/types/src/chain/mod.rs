@@ -98,7 +98,7 @@ impl Chain {
     /// Whoever reads a test chain's genesis from a file also calls [`Genesis::check_members`].
     pub fn new(genesis: Genesis) -> Result<Self, Flaw> {
         genesis.check()?;
-        let id = genesis.chain_id();
+        let (id, newest_version) = (genesis.chain_id(), genesis.newest_version());
         let terms = Arc::new(Terms::first(id, &genesis));
         let epochs = Arc::new(Known::from_pointee(vec![terms.clone()]));
         let (accelerator, trusted) = (Arc::default(), Arc::default());
@@ -110,7 +110,7 @@ impl Chain {
             ancestors: Arc::default(),
             trusted,
             terms,
-            newest_version: crate::protocol::VERSION,
+            newest_version,
         })
     }
 
@@ -128,8 +128,8 @@ impl Chain {
     /// may, or one that is named `rehearsal`, since no later release could run it afterwards. Call
     /// this before any hand-over is followed.
     pub fn rehearsing_next_version(self) -> Result<Self, NotATestChain> {
-        let newest_version = crate::protocol::VERSION + 1;
-        let may = self.genesis.test || self.genesis.name == "rehearsal";
+        let newest_version = crate::protocol::DRAFT_VERSION + 1;
+        let may = self.genesis.is_for_trials();
         may.then_some(Self { newest_version, ..self }).ok_or(NotATestChain)
     }
 

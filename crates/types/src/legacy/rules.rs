@@ -87,6 +87,8 @@ rules! {
         /// Books number a private height's movements for each keeper, as its view does. They once
         /// counted other venues' too, and users have stored those numbers.
         counts_lines_by_keeper,
+        /// An epoch's first height gathers its batches under that epoch's charter.
+        gathers_in_its_own_epoch,
     }
 }
 

@@ -12,7 +12,7 @@ use tidewater_types::contribution::is_private_api;
 use tidewater_types::state::VenueState;
 use tidewater_types::{
     AccountId, AccountsFile, Asset, AssetId, AssetKind, Chain, Council, Digest, Genesis,
-    MemberNames, Protocol, PublicKey, UsedNonces, ValidatorEntry, VenueId, Versions, amount,
+    MemberNames, Protocol, PublicKey, Rules, UsedNonces, ValidatorEntry, VenueId, Versions, amount,
 };
 
 use super::holdings::Holdings;
@@ -150,7 +150,10 @@ impl Summary {
     fn write_parameters(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "Quota       each venue may open {} accounts or meters", self.open_quota)?;
         if self.protocol_version != Versions::OURS.protocol {
-            let warning = "this program can migrate such a chain, and CANNOT found one";
+            let warning = match Rules::of(self.protocol_version).can_be_run() {
+                true => "it is UNFINISHED, and no later release need run this chain",
+                false => "this program can migrate such a chain, and CANNOT found one",
+            };
             writeln!(f, "Version     protocol {}: {warning}", self.protocol_version)?;
         }
         if self.protocol == Protocol::default() {

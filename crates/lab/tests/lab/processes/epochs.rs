@@ -22,7 +22,7 @@ fn five_changes_fail_no_cycle_even_while_f_validators_are_down() {
 fn the_next_program_keeps_the_old_rule_until_the_version_is_raised() {
     let report = Bench::generated("upgrade", 24).passes(&[]);
     assert_eq!(column(&report["decrees"], "outcome"), ["ok", "ok", "bad_orders"]);
-    assert_eq!(column(&report["epochs"], "protocol_version"), [12, 13]);
+    assert_eq!(column(&report["epochs"], "protocol_version"), [12, 14]);
 }
 
 /// The lab warns unless the new key pays above the thief's ids, and its replay checks every key.
@@ -46,7 +46,7 @@ fn a_validator_that_keeps_the_old_program_stops_at_the_new_version() {
     let scenario = r#"
         validators = 4
         faults = [{ at_s = 0, action = "upgrade", validators = [0, 1, 2] }]
-        decrees = [{ at_s = 1, orders = [{ version = 13 }] }]
+        decrees = [{ at_s = 1, orders = [{ version = 14 }] }]
     "#;
     let bench = Bench::generated("standard", 4).with("scenario.toml", scenario);
     let output = bench.command(&["--patience-s=10"]).output().unwrap();

@@ -100,7 +100,7 @@ fn peaks_mb(accounts_of_a_venue: u32, open_quota: u64) -> Vec<u64> {
         let uplink_mbit = if id < FIRST_LIAR { 1000 } else { 20 };
         let config = NodeConfig { uplink_mbit, ..Default::default() };
         let (greeter, emulator) =
-            (Greeter::new(Versions::OURS), Emulator::new(&Emulation::default()).unwrap());
+            (Greeter::new(Versions::IN_GREETINGS), Emulator::new(&Emulation::default()).unwrap());
         Mesh::new(&chain, ValidatorId(id), &key(id), greeter, listener, &config, emulator).unwrap()
     };
     let mut honest = Vec::from_iter((FIRST_UP..).zip(listeners).map(mesh));

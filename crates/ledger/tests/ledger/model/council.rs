@@ -297,7 +297,7 @@ fn obey(before: &CouncilState, decree: &Arc<Decree>) -> Option<CouncilState> {
                 ensure(state.assets.iter().all(|other| other.name != name) && decimals <= 18)?;
                 ensure(exists(&venue) && issuer.iter().all(exists) && supply < 1 << 63)?;
                 // Tests rehearse an upgrade with this rule.
-                ensure(supply > 0 || !state.test || state.charter.version <= 12)?;
+                ensure(supply > 0 || !state.test || state.charter.version <= 13)?;
                 state.assets.push(AssetState::new(Asset { name, decimals, kind, issuer }, supply));
                 state.account_limit += 1;
             }

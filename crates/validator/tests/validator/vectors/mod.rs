@@ -32,7 +32,7 @@ use tidewater_types::*;
 const REWRITE: &str = "scripts/write_vectors.sh";
 
 /// The newest protocol that has been released. Raise it with each release, which freezes its vectors.
-const RELEASED_PROTOCOL: u32 = 11;
+const RELEASED_PROTOCOL: u32 = 12;
 
 fn path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../vectors/{name}.json"))
