@@ -6,14 +6,11 @@
 use std::collections::BTreeSet;
 
 use tidewater_types::state::{Restriction, Stops};
-use tidewater_types::{AccountId, Instruction, Transaction};
+use tidewater_types::{AccountId, Instruction, Transaction, VenueId};
 
 use super::Venue;
 use super::committed_batches::is_touched;
 use crate::{Error, Reads};
-
-const VOID: &str = "it pledges an account whose keeper is administered with `void_pledges`, so the \
-                    pledge would be worthless. The council must first resume that keeper";
 
 impl Venue {
     /// Call it before `lines` are first signed for `id`. It reads nothing unless one is a pledge.
@@ -28,36 +25,35 @@ impl Venue {
         }
         // The first look waits for no commit, but may be from before a `resume`.
         let recent = client.header_of_an_honest_validator().await?.header.height;
-        if !self.is_any_void(&pledged, client.at_least(recent)).await? {
+        if self.voided_keeper(&pledged, client.at_least(recent)).await?.is_none() {
             return Ok(());
         }
         // The repeat of a cycle that has begun must get its receipts.
         let now = client.now().await?;
-        let is_new = !is_touched(&now.nonce_read(self.id()).await?, id);
-        match is_new && self.is_any_void(&pledged, now).await? {
-            true => Err(Error::BadCycle(VOID)),
-            false => Ok(()),
+        if is_touched(&now.nonce_read(self.id()).await?, id) {
+            return Ok(());
         }
+        self.voided_keeper(&pledged, now).await?.map_or(Ok(()), |it| Err(Error::VoidPledge(it)))
     }
 
-    async fn is_any_void(
+    async fn voided_keeper(
         &self,
         ids: &BTreeSet<AccountId>,
         reads: Reads<'_>,
-    ) -> Result<bool, Error> {
+    ) -> Result<Option<VenueId>, Error> {
         let council = reads.council().await?.value;
         // Only an account's administrator can pledge it.
         if !council.administrations.iter().any(|it| it.by == self.id() && it.void_pledges) {
-            return Ok(false);
+            return Ok(None);
         }
         let stops = Stops::of(&council);
         for &id in ids {
             // An earlier line of the cycle may open the account.
             let keeper = reads.account(id).await?.value.map_or(self.id(), |it| it.venue);
             if stops.voids_pledges_of(keeper) {
-                return Ok(true);
+                return Ok(Some(keeper));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 }
