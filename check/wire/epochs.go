@@ -284,8 +284,8 @@ func (v *Verifier) checkHandOver(h *HandOver) error {
 		return errors.New("changes the validators")
 	case !keepsCouncil && !isMajority:
 		return errors.New("has a threshold that is no majority")
-	case next.Version < max(10, min(old.Version, NewestVersion)) || next.Version > NewestVersion:
-		return errors.New("is for another version of the protocol")
+	case next.Version < max(10, min(old.Version, 12)):
+		return errors.New("goes back to an older protocol")
 	case !areSigned(message, h.Councillors, old.councillors(), int(old.Threshold)):
 		return errors.New("is not signed by enough councillors")
 	}

@@ -33,6 +33,8 @@ func (v *Verifier) checkTerms(h *HandOver, old *Charter) error {
 		return errors.New("suspends an unknown venue, or has no council")
 	case !allowsMembers(old, next):
 		return errors.New("has a name or a key that is not allowed")
+	case next.Version > NewestVersion:
+		return nil // Only a validator needs a later version's parameters.
 	case !v.allowsPreview(v.previewIn(old), h.Preview, h.Charter.Version):
 		return errors.New("has previews that it may not")
 	case !v.allowsParameters(old, h):
