@@ -4,12 +4,12 @@ import json
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any
 
 from consortium import EVERYONE, Consortium, release, until
 from test_releases import CHAIR, INDEX, OTHER_VENUE, READER, assert_kept, pay
 
 AUDITOR = ["--key", "regulator/auditor.key"]
+OWN_OPENING = ["--accounts", "openings/venue-0.csv"]
 EXPORT = ["history", "export", "log", *AUDITOR]
 
 
@@ -56,7 +56,7 @@ def test_it_is_upgraded_one_validator_at_a_time_under_load_and_then_raised(progr
     chain, load = programs, Load(programs)
     found(chain, "rehearsal")
     receipts = pay(chain, 1)
-    chain.run(*INDEX, "--until", "now")
+    chain.run(*INDEX, *OWN_OPENING, "--until", "now")
     chain.run(*EXPORT, "--until", "now")
 
     with ThreadPoolExecutor() as threads:
@@ -106,11 +106,10 @@ def test_it_is_upgraded_one_validator_at_a_time_under_load_and_then_raised(progr
         assert chain.paid(1998, v, top) == 20 * load.paid
         assert [chain.paid(number, v, top) for number in receipts] == [1100] * 3
 
-    last = chain.run(*INDEX, "--until", "now")["height"]
+    last = chain.run(*INDEX, *OWN_OPENING, "--until", "now")["height"]
     assert chain.run("books", "verify", 0, *READER)["differences"] == []
     chain.run(*EXPORT, "--until", f"height:{last}")
-    opening = ["--accounts", "openings/accounts.csv"] * (chain.home / "openings").exists()
-    audit: Any = chain.run("audit", "--history", "log", *opening)
+    audit = chain.run("audit", "--history", "log", "--accounts", "openings/accounts.csv")
     assert audit["from_height"] == 1 and audit["heights"] >= top
 
 
