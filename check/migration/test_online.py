@@ -48,7 +48,8 @@ class Load:
             words = ["submit", "load", "--id", 100 + self.paid, *READER, "--journal", "load.journal"]
             command = [release(12), *map(str, words), "--timeout", "180", "--json"]
             ended = subprocess.run(command, cwd=self.chain.home, capture_output=True)
-            assert ended.returncode == 0 and json.loads(ended.stdout)["failures"] == [], ended
+            assert ended.returncode == 0, ended
+            assert json.loads(ended.stdout)["failures"] == []
             self.paid += 1
 
 
@@ -98,7 +99,8 @@ def test_it_is_upgraded_one_validator_at_a_time_under_load_and_then_raised(progr
 
     assert chain.run(*raising)["outcome"] == "ok"
     assert chain.run("epochs", *READER)["protocol_version"] == 13
-    for chain.program in release(12), chain.today:
+    for program in release(12), chain.today:
+        chain.program = program
         receipts |= pay(chain, len(receipts) + 1)
         assert_kept(chain, receipts)
     top = chain.pay(40)[-1][0]
@@ -110,7 +112,8 @@ def test_it_is_upgraded_one_validator_at_a_time_under_load_and_then_raised(progr
     assert chain.run("books", "verify", 0, *READER)["differences"] == []
     chain.run(*EXPORT, "--until", f"height:{last}")
     audit = chain.run("audit", "--history", "log", "--accounts", "openings/accounts.csv")
-    assert audit["from_height"] == 1 and audit["heights"] >= top
+    assert audit["from_height"] == 1
+    assert audit["heights"] >= top
 
 
 def test_a_real_chain_cannot_enter_the_unfinished_protocol(programs: Consortium) -> None:
