@@ -13,6 +13,9 @@ pub const BUSY_VENUES: usize = 60;
 const BUSY_ACTIVITY: u64 = 20;
 /// An auction settles this many seconds' transactions, up to [`AUCTION_TRANSACTIONS`].
 const AUCTION_S: u64 = 50;
+/// What each venue sends in `flurry`, and in `stampede`.
+const FLURRY_TRANSACTIONS: usize = 20;
+const STAMPEDE_TRANSACTIONS: usize = 10_000;
 
 /// One line of the trace, before its transactions are drawn.
 pub struct Cycle {
@@ -71,7 +74,12 @@ pub fn schedule(options: &Options) -> (Vec<Cycle>, Option<u64>) {
     };
     let mut cycles = Vec::from_iter(due.into_iter().filter_map(cycle));
     let at_ms = start_ms + (end_ms - start_ms) / 3;
+    let each = |venues, count| {
+        (0..venues as u16).map(move |id| Cycle { at_ms, venue: VenueId(id), count, cosigner: None })
+    };
     match options.name {
+        Name::Flurry => cycles.extend(each(options.venues, FLURRY_TRANSACTIONS)),
+        Name::Stampede => cycles.extend(each(options.venues, STAMPEDE_TRANSACTIONS)),
         Name::Auction => cycles.extend(auction(options, at_ms)),
         Name::Giant => {
             cycles.push(Cycle {

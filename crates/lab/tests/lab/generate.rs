@@ -312,6 +312,8 @@ fn every_workload_can_be_as_small_as_its_venues_allow() {
         let burst = match name {
             Name::Auction => 50 * 50,
             Name::Giant => 600_000,
+            Name::Flurry => 60 * 20,
+            Name::Stampede => 60 * 10_000,
             _ => 0,
         };
         assert_eq!(executed(&generated(&tiny)).len(), 50 + grants + burst);
