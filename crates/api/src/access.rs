@@ -179,4 +179,4 @@ fn unproved() -> Refusal {
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

@@ -47,7 +47,7 @@ impl Backend for Idle {
     }
 }
 
-fn open_chain() -> Handle {
+pub(crate) fn open_chain() -> Handle {
     let council = Some(Council { threshold: 1, notice_s: 0, members: vec![key(5).public()] });
     let genesis = Genesis { council, ..chain("rights").genesis().clone() };
     let (chain, validator) = (Arc::new(Chain::new(genesis).unwrap()), ValidatorId(0));
