@@ -16,3 +16,5 @@ The old arithmetic also rounded away what a short step earned, once it was divid
 
 ## The test
 In `crates/api/src/quota/tests.rs`: `a_crowd_that_leaves_the_threads_half_idle_holds_back_neither_itself_nor_a_large_venue`, and `the_largest_crowd_is_quiet_again_once_its_burst_is_repaid`, which has 65,536 debtors.
+
+In one rerun of the first case, on a busy machine, each API took 0.38 of a core before the auction and 0.34 to 0.38 after it. The large venue then waited 0.4 s at most.

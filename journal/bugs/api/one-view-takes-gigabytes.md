@@ -16,3 +16,5 @@ A piece's memory is charged before the piece is made, for whole heights too. A p
 
 ## The test
 In `crates/api/src/pieces.rs`, `little_more_of_a_large_view_is_written_than_the_piece_that_is_asked_for` counts bytes, and `pieces_of_any_size_add_up_to_the_view` holds both formats.
+
+In the first case the peak now rose by 39 MiB, with the venue and its read key asking at once.

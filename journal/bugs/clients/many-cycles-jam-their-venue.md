@@ -17,3 +17,4 @@ A venue may have 1,024 cycles under way, but the ledger remembers only 256 as pa
 
 ## The test
 Both tests in `crates/node/tests/node/api/many_cycles.rs`.
+In the first case all 800 are now paid in 17 s, and in 14 s when sent 200 at a time.

@@ -14,3 +14,5 @@ The room keeps the digests of its slices in a set. No outcome changes.
 
 ## The test
 `finding_a_slice_takes_no_work_for_each_batch_that_waits`, in `crates/ledger/src/gathering/early.rs`.
+
+In the first case each execution thread now took 0.6 s, as it does without the mark.

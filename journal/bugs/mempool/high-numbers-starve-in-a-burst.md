@@ -20,3 +20,5 @@ Among equal venues the fair order is a lottery once their past has faded, which 
 
 ## The test
 `in_a_burst_of_hundreds_of_venues_no_venues_number_decides_its_turn`, in `crates/validator/src/data/mempool/queue/tests.rs`, counts rounds and turns.
+
+The first case was run again twice, on a busy machine. The small venue's lines went on committing in both. It waited up to 16.8 s while all the run's processes had one share of the scheduler, and up to 2.4 s when each had its own.
