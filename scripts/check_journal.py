@@ -4,7 +4,8 @@
     scripts/check_journal.py [--index]
 
 A bug that is not wholly mended must be among the README's known issues, and have a test that is expected to
-fail. One that no program can mend is a limit, and needs the same among the limits. No other bug may
+fail. One that no program can mend is a limit, and needs the same among the limits. One that no test can
+show yet is unconfirmed, and needs only its place among the known issues. No other bug may
 have either. `--index` first writes INDEX.md in the folders of the bugs and the
 decisions. Git ignores those two, since every branch would change them.
 """
@@ -22,7 +23,7 @@ BUGS = ROOT / "journal/bugs"
 DECISIONS = ROOT / "journal/decisions"
 BUG_HEAD = re.compile(
     r"# (?:(?P<number>[A-Z]\d+): )?(?P<title>.+)\n+"
-    r"\*\*State:\*\* (?P<state>mended|partly mended|open|no bug|gone|limit)\b.*\n+"
+    r"\*\*State:\*\* (?P<state>mended|partly mended|open|unconfirmed|no bug|gone|limit)\b.*\n+"
     r"\*\*Cost:\*\* (?P<cost>(?:.+\n)+)"
 )
 DECISION_HEAD = re.compile(
@@ -61,12 +62,16 @@ class Bug(NamedTuple):
 
     @property
     def is_open(self) -> bool:
-        return self.state in ("open", "partly mended")
+        return self.state in ("open", "partly mended", "unconfirmed")
 
     @property
     def kind(self) -> str | None:
         """Which list has it: the README's, or that of docs/known-issues.md."""
         return "issue" if self.is_open else "limit" if self.state == "limit" else None
+
+    @property
+    def needs_test(self) -> bool:
+        return self.kind is not None and self.state != "unconfirmed"
 
 
 class Decision(NamedTuple):
@@ -148,9 +153,9 @@ def problems(bugs: list[Bug], decisions: list[Decision]) -> Iterator[str]:
         for kind, listed in [("issue", issues), ("limit", limits)]:
             if (bug.kind == kind) != (f"journal/bugs/{bug.page})" in listed):
                 yield f"{bug.page} says {bug.state!r}, and the known {kind}s disagree"
-        if bug.kind and (bug.kind, bug.name) not in tested:
+        if bug.needs_test and (bug.kind, bug.name) not in tested:
             yield f"{bug.page} says {bug.state!r}, and no test is expected to fail as 'known {bug.kind} {bug.name}'"
-    for kind, name in tested - {(bug.kind, bug.name) for bug in bugs}:
+    for kind, name in tested - {(bug.kind, bug.name) for bug in bugs if bug.needs_test}:
         yield f"a test is expected to fail as 'known {kind} {name}', and the journal has no such {kind}"
 
 

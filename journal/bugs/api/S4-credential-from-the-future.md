@@ -30,6 +30,8 @@ So a start [drops a floor that is over a minute ahead](a-fast-clocks-floor-outla
 A number drawn at each start and covered by the signature would need no disk. But it adds a round trip to every first request, and ends `tidewater credential`, which works offline.
 
 ### What that left
+All of these went with the credentials. A validator takes no token, and its page asks for none.
+
 - A validator that has lost that file or its last seconds, or has 1,024 for the venue already, takes the copy. A credential that is made offline cannot show when it was made, so only memory can refuse it.
 - One that has lost that file or its last seconds, and whose clock is then set back by over 10 s, also takes a spent credential once more. To it, that is a clock that was fast at the start.
 - Of the credentials that it took while its clock was over a minute ahead of that at a later start, it keeps each venue's last 512. The rest can be taken once more, when their time comes.

@@ -1,6 +1,6 @@
 # S5: A flood from many addresses can keep a venue's new connections out
 
-**State:** limit. What is left of it is among [the limits](../../../docs/known-issues.md#limits)
+**State:** partly mended
 **Cost:** strangers may hold twice as many connections; while over 256 new addresses hold strangers' connections, one from an address that has had a turn and proved nothing waits in line, about 2 ms for each address ahead of it
 
 ## How it showed
@@ -42,3 +42,5 @@ than are remembered. Serving the oldest first would be no better: the line would
 
 A flood can do all that a new venue does before its credential, so more places would only raise the number. Connections that have shown a credential are not touched, and a firewall that lets only venues reach
 `api_listen` prevents it. `a_venue_at_a_new_address_gets_in_beside_a_flood_that_never_repeats_one` is expected to fail.
+
+This was once listed as a limit, wrongly: only a full link is one. A venue need not look like a stranger, since its first packet could carry a cheap proof of its key. And the known addresses could outlive a restart. Neither has been tried.

@@ -1,7 +1,7 @@
 # H13: Beyond its capacity, a chain that is short of CPU commits less
 
 **State:** mended
-**Cost:** while the committee is short of CPU, a standby waits up to eight times as long for a carrier that sits on a batch
+**Cost:** while the committee is short of CPU, a standby [waits up to eight times as long](a-busy-standby-waits-longer.md) for a carrier that sits on a batch
 
 ## How it showed
 On seven real processes, four times the capacity [lowered the rate by 30 to 45%](../../decisions/075-one-rate-limiter.md#the-result), and cycles waited 100 s. The simulator shows it with seven validators whose ordering

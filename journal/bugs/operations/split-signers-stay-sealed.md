@@ -1,6 +1,6 @@
 # Signers who split between two plans had no safe way on
 
-**State:** mended, but for a limit that no rule can mend
+**State:** mended where there is a council. [The last signers can still split](last-signers-split.md).
 **Cost:** Councillors sign twice. With no council, signers who split must all destroy their copies.
 
 ## How it showed

@@ -71,4 +71,4 @@ With refusals both runs keep their bounds, and must pass. Neither was traced aga
 - `sim --validators 13 --seeds 9520059 --rigour stalls --epochs` waited 7.2 s, since [refused slots lengthened the wait](../../decisions/500-a-fresh-conviction.md#skipped-rounds-lengthened-the-wait). That is mended, and `refused_slots_behind_an_undecided_one…` holds it.
 - The pause of lockstep [depends on a validator's own height](../../decisions/500-a-fresh-conviction.md#lockstep-early-in-an-epoch) early in an epoch, which can lengthen a stall there. `uncertified_heights_do_not_shorten_the_pause_in_the_first_rounds…` is expected to fail.
 - [Fresh convictions](../../decisions/500-a-fresh-conviction.md) halve the wait under `spoil` in the simulator, and leave `seesaw` as it was.
-- `sim --validators 8 --seeds 12003009 --rigour cargo --epochs` passes its bound of 1.89 s, both at `0df050ca` and since. It was the one failure among 83 fresh seeds with fresh convictions. It is not traced, and has no test of its own.
+- `sim --validators 8 --seeds 12003009 --rigour cargo --epochs` passes its bound of 1.89 s, both at `0df050ca` and since. It was the one failure among 83 fresh seeds with fresh convictions. In its trace, one batch waited through fourteen heights and a change of epoch, while the same carrier's parcels were ordered. It has passed since the mends of the carriers' queue, and so have 16 draws of its first ten seconds. Which change did it was not traced, so it may only have other timing. `no_batch_waits_beyond_the_bound_across_a_change_of_epoch` pins it.

@@ -556,7 +556,7 @@ async fn a_venue_gets_in_beside_a_flood_that_a_hostile_venue_helps() {
 
 /// Each of its addresses calls once, as a new venue does, and they come faster than the line moves.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known limit S5")]
+#[should_panic(expected = "known issue S5")]
 async fn a_venue_at_a_new_address_gets_in_beside_a_flood_that_never_repeats_one() {
     let server = roomy_server();
     let (mut flood, flooded) = (flood(&server, 300, 1).await, server.clone());
@@ -569,7 +569,7 @@ async fn a_venue_at_a_new_address_gets_in_beside_a_flood_that_never_repeats_one(
         }
     });
     for nth in 0..20 {
-        assert!(gets_in(&server, Ipv4Addr::new(198, 51, 100, nth)).await, "known limit S5");
+        assert!(gets_in(&server, Ipv4Addr::new(198, 51, 100, nth)).await, "known issue S5");
     }
 }
 

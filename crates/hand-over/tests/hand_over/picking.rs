@@ -469,3 +469,19 @@ fn a_councillor_demands_nothing_that_a_decree_below_the_base_has_replaced() {
     }
     assert_eq!(code(plan.approve(&network.chain, &key(COUNCILLOR), &mut notes)), "bad_orders");
 }
+
+#[test]
+#[should_panic(expected = "known issue last-signers-split")]
+fn with_no_council_validators_that_split_evenly_come_to_one_plan() {
+    let mut network = Network::drained(4);
+    let mut plans = [(); 2].map(|()| network.draft(&ALL, false).unwrap());
+    for id in ALL {
+        network.stopped(id).sign(&mut plans[usize::from(id / 2)]).unwrap();
+    }
+    let is_complete = plans.iter_mut().any(|plan| {
+        let codes = ALL.map(|id| code(network.stopped(id).sign(plan)));
+        assert!(codes.iter().all(|it| ["ok", "already_signed"].contains(it)), "{codes:?}");
+        plan.enact(&network.chain, false).is_ok()
+    });
+    assert!(is_complete, "known issue last-signers-split");
+}

@@ -363,6 +363,26 @@ fn a_third_venue_sees_a_draw_on_its_funder_though_the_net_pays_it_back() {
     assert_eq!(private.balances(), [99, 1, 0, 1]);
 }
 
+/// Venue 0 guesses that venue 2's funder has 100, and pays back what it draws.
+#[test]
+#[should_panic(expected = "known issue a-mandate-measures-a-funder")]
+fn a_draw_that_is_paid_back_tells_a_mandates_holder_nothing_of_the_funders_balance() {
+    let [enough, short] = [100, 99].map(|funds| {
+        let to = |venue| Some(Mandates::Venues(vec![VenueId(venue)]));
+        let funder = AccountRange { mandates: to(1), ..range(1, 0, 2, funds) };
+        let funded =
+            AccountRange { mandates: to(0), funder: Some(AccountId(0)), ..range(1, 0, 1, 0) };
+        let ranges = vec![funder, funded, range(1, 0, 0, 1), range(1, 0, 0, 0)];
+        let mut private = Private::new(&genesis(3, 1, 9, ranges));
+        let guess = settle(&[(1, -100), (2, -1), (3, 101)]);
+        let net = net_of(&[pay(2, 3, 5), guess, pay(3, 1, 100)]);
+        let record = private.execute(vec![batch(terms(0, 0), &[net])]);
+        assert!(private.balances()[0] + 1 >= funds.into(), "the draw was paid back");
+        record.results[0].outcomes.get(0).unwrap()
+    });
+    assert_eq!(enough, short, "known issue a-mandate-measures-a-funder");
+}
+
 #[test]
 fn a_payment_that_only_something_hidden_stops_is_declined() {
     let payment = pay(2, 6, 50);

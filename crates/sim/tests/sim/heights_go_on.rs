@@ -170,3 +170,10 @@ fn no_batch_waits_beyond_the_bound_beside_a_validator_that_runs_twice() {
         panic!("known issue one-batch-waits-while-heights-go-on: {}", violation.evidence);
     }
 }
+
+/// A batch once waited through fourteen heights and a change of epoch, beside two `omit` liars.
+#[test]
+fn no_batch_waits_beyond_the_bound_across_a_change_of_epoch() {
+    let plan = Plan::draw(8, 12_003_009, Rigour::Cargo).with_drawn_changes();
+    assert_eq!(simulate(&plan).violation, None);
+}

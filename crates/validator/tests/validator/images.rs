@@ -261,6 +261,31 @@ fn heights_that_the_honest_can_order_from_their_own_disks_do_not_stretch_a_start
     assert!((0..3).all(|id| network.status(id).proposals > 0));
 }
 
+/// Validator 3 is a liar, and 0 is away. The power fails while 1 and 2 wait for a sync. A start
+/// must then wait for whatever 3 alone can supply, at 3's pace.
+#[test]
+#[should_panic(expected = "known issue dripped-heights")]
+fn a_power_cut_leaves_no_certified_height_that_only_a_liar_can_supply() {
+    let mut network = patient(4);
+    (0..4).for_each(|id| network.start(id));
+    network.run_ms(1000);
+    network.link(0, false);
+    network.far.insert(3, 30);
+    network.run_ms(1080);
+    network.slow_disks.extend([1, 2]);
+    network.run_ms(500);
+    let certified = network.height(3);
+    network.slow_disks.clear();
+    network.operators_are_hasty = false;
+    (0..3).for_each(|id| network.cut_power(id));
+    network.link(3, false);
+    network.drop_in_flight();
+    network.run_ms(3000);
+    let reached = (0..3).map(|id| network.height(id)).max().unwrap();
+    assert!(reached > 10 && (0..3).all(|id| network.status(id).proposals == 0));
+    assert!(reached >= certified, "known issue dripped-heights: {reached} of {certified}");
+}
+
 /// Images of 0 and 1 are taken as 2 stops, and those two then commit a payment with 3. After `ms`
 /// 0 and 1 start on the images, beside 2. Returns the last header that 3 holds.
 fn after_an_outage(ms: u64) -> (Network, Header) {
