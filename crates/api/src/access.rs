@@ -118,11 +118,19 @@ impl Api {
         self.check_key(|own| own == venue)?;
         if !self.node.chain().is_private() || self.reads_as(venue) {
             Ok(())
+        } else if matches!(self.sight(), Sight::Venue(_)) && self.is_ledger_of_an_ended_epoch() {
+            // The hand-over may have admitted the venue, or given it a new key.
+            Err(Refusal::not_ready("has yet to execute the first height of the new epoch"))
         } else if self.sight() == Sight::Venue(venue) {
             Err(self.forbid("a suspended key reads only its used nonces"))
         } else {
             Err(self.forbid(&format!("only venue {venue} and auditors may read that")))
         }
+    }
+
+    fn is_ledger_of_an_ended_epoch(&self) -> bool {
+        let latest = self.node.chain().latest().epoch_id();
+        self.node.ledger().council().is_none_or(|council| council.hand_over != latest)
     }
 
     /// A proof from the state shows the neighbouring accounts.

@@ -173,6 +173,11 @@ fn ailment(
         }
         (Phase::Starting, _) => "is waiting for a quorum to say what it last signed".into(),
         (Phase::Forgotten, _) => "has forgotten what it signed, and may not sign yet".into(),
+        (Phase::Unseated, _) if let Some(offered) = status.misnumbered => format!(
+            "was set up as validator {}, and holds back the decree that seats its key as {offered}; \
+             have the council pass one with the right number",
+            status.validator
+        ),
         (Phase::Unseated, _) if status.is_unvouched => format!(
             "has no seat in epoch {}, and no decree can give it one, since its key may have signed \
              before; vouch for the key or make a new one, as docs/operators/members.md says",

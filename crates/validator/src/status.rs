@@ -43,6 +43,9 @@ pub struct Status {
     /// Whether it has no seat, and is given none because it may have signed before.
     #[serde(skip)]
     pub is_unvouched: bool,
+    /// The number under which a decree would seat its key, if that is not its own.
+    #[serde(skip)]
+    pub misnumbered: Option<Number>,
     /// Why it has halted, if the chain has forked.
     pub fork: Option<Fork>,
     /// Whether it serves reads: it has reached a height that is known to have been decided since it started.

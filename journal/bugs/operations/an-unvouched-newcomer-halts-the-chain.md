@@ -12,7 +12,7 @@ Validators said `ready` once a quorum of the new committee claimed a recent heig
 ## The fix
 A validator that has no seat and has forgotten claims no height, so it is not counted. That needs no new message, and validators of the earlier release heed it too. Saying so by the round in `Progress` would have needed both sides to be upgraded. Its `/health` says what to do.
 
-Those who stay had the same fault, and now count only with a vertex in the last 64 rounds. And a validator that had been cleared, but had not yet sent a vertex, entered the next epoch as one that had forgotten. The answers that cleared it came from peers that had not signed the hand-over, so it cannot have signed in that epoch, and it now goes on at once.
+Those who stay had the same fault. An independent test of the core shrank seven to four just as two lost disks returned, and the chain halted for good. They now count only with a vertex in the last 64 rounds, and a proposal on their present link: the rounds alone would count a disk that was lost seconds ago. And a validator that had been cleared, but had not yet sent a vertex, entered the next epoch as one that had forgotten. The answers that cleared it came from peers that had not signed the hand-over, so it cannot have signed in that epoch, and it now goes on at once.
 
 A note cannot be withdrawn, so a newcomer that dies just after it was counted is one of the `f`.
 

@@ -15,7 +15,7 @@ use tidewater_types::*;
 use tidewater_validator::{Execution, Look, QueueFull, Status, Watch, Witness};
 
 use super::*;
-use crate::fixture::{chain, key};
+use crate::fixture::{chain_with_a_council, enact, key};
 use crate::{Backend, Caller, Class, Handle, LedgerNews, Policy, Recent, Reply, Vitals, limits};
 
 /// A validator whose threads have stopped.
@@ -48,9 +48,7 @@ impl Backend for Idle {
 }
 
 pub(crate) fn open_chain() -> Handle {
-    let council = Some(Council { threshold: 1, notice_s: 0, members: vec![key(5).public()] });
-    let genesis = Genesis { council, ..chain("rights").genesis().clone() };
-    let (chain, validator) = (Arc::new(Chain::new(genesis).unwrap()), ValidatorId(0));
+    let (chain, validator) = (chain_with_a_council(), ValidatorId(0));
     let retention = Retention::Archive;
     let options = Options {
         chain: chain.clone(),
@@ -66,38 +64,36 @@ pub(crate) fn open_chain() -> Handle {
 }
 
 fn go_private(chain: &Arc<Chain>) {
-    let (id, (contributions, signatures)) = (chain.id(), Default::default());
-    let orders = vec![Order::Set(Parameters([("private".into(), 1)].into()))];
-    let (serial, deadline) = (1, Time::MAX);
-    let mut decree =
-        Decree { chain: id, serial, hand_over: id, deadline, orders, contributions, signatures };
-    decree.sign(0, &key(5));
-    let state = tidewater_ledger::State::genesis(chain.genesis());
-    let mut execution = Execution::new(chain.clone(), 1, state, None);
-    let base = execution.execute(Time::default(), Vec::new(), Default::default()).header;
-    let plan = Plan::ending(chain, base, Arc::new(decree), Vec::new());
-    let validators = vec![(ValidatorId(0), plan.sign(chain, &key(9)))];
-    chain.follow(Arc::new(HandOver { plan, validators, councillors: Vec::new() })).unwrap();
+    enact(chain, Order::Set(Parameters([("private".into(), 1)].into())), Vec::new());
+}
+
+/// The status of venue 0's request to the only route.
+async fn status_of(node: &Handle, (path, access): (&str, Access), it: MethodRouter<Shared>) -> u16 {
+    let config = NodeConfig::default();
+    let shared = (node.clone(), Policy::of(&config, node.chain()), config.timers.node());
+    let mut routes = Routes::new(shared.clone());
+    routes.add(path, access, it);
+    let quota = Class::new(limits::MEMBERS, [].into()).quota(Party::Venue(VenueId(0)));
+    let caller = Caller { quota, refusal: None, credential: None };
+    let request = Request::get(path).extension(caller).body(Body::empty());
+    let service = TowerToHyperService::new(routes.finish().with_state(shared));
+    service.call(request.unwrap()).await.unwrap().status().as_u16()
 }
 
 #[tokio::test]
 async fn a_request_that_came_while_the_chain_was_open_gets_no_answer_once_it_is_private() {
-    for (access, path, expected) in [
-        (Access::Auditors, "/checkpoint", 403),
-        (Access::OwnVenue, "/{venue}", 403),
-        (Access::Readers, "/header", 200),
-    ] {
-        let (node, config) = (open_chain(), NodeConfig::default());
-        let shared = (node.clone(), Policy::of(&config, node.chain()), config.timers.node());
-        let mut routes = Routes::new(shared.clone());
-        routes.add(path, access, get(async |api: Api| go_private(api.node.chain())));
-
-        let quota = Class::new(limits::MEMBERS, [].into()).quota(Party::Venue(VenueId(0)));
-        let caller = Caller { quota, refusal: None, credential: None };
-        let request = Request::get(path.replace("{venue}", "1")).extension(caller);
-        let service = TowerToHyperService::new(routes.finish().with_state(shared));
-        let response = service.call(request.body(Body::empty()).unwrap()).await.unwrap();
+    for (access, expected) in [(Access::Auditors, 403), (Access::Readers, 200)] {
+        let (node, slow) = (open_chain(), get(async |api: Api| go_private(api.node.chain())));
+        assert_eq!(status_of(&node, ("/", access), slow).await, expected, "{access:?}");
         assert!(node.chain().is_private());
-        assert_eq!(response.status(), expected, "{access:?}");
     }
+}
+
+/// The hand-over may have admitted the venue, or given it a new key.
+#[tokio::test]
+async fn no_key_is_called_suspended_by_the_ledger_of_an_ended_epoch() {
+    let node = open_chain();
+    go_private(node.chain());
+    let receipts = get(async |api: Api| api.check_reads_as(VenueId(0)));
+    assert_eq!(status_of(&node, ("/", Access::Readers), receipts).await, 503);
 }

@@ -8,15 +8,16 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, RootCertStore};
-use tidewater_types::api::{Delegation, Deputy, GENESIS_TLS_NAME};
-use tidewater_types::{Contribution, Genesis, KeyUse, Role, Timestamp, VenueId, Wire};
+use tidewater_types::api::{Delegation, Deputy, GENESIS_TLS_NAME, Identity};
+use tidewater_types::{Contribution, Genesis, KeyUse, Order, Role, Timestamp, VenueId, Wire};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_rustls::TlsConnector;
 
+use super::callers::Member;
 use super::tests::{LOCAL, as_venue, ask, call_router, server};
 use super::*;
 use crate::admit::admit;
-use crate::fixture::{chain, key};
+use crate::fixture::{chain, chain_with_a_council, enact, key};
 
 const READ_KEY: u8 = 50;
 const THIEFS_KEY: u8 = 66;
@@ -80,6 +81,24 @@ async fn a_member_is_known_by_its_key_whatever_the_dates_in_its_certificate() {
         let reader = certificate(READ_KEY, delegation("ours", 1, NEVER), year);
         assert!(show(reader, READ_KEY).await.ends_with("a reader of venue 1."));
     }
+}
+
+#[tokio::test]
+async fn a_key_that_was_refused_is_taken_on_the_same_connection_once_its_epoch_is_known() {
+    let admit = |chain: &Arc<Chain>| {
+        let newcomer = Contribution::sign(&key(2), KeyUse::Test, Role::Venue);
+        enact(chain, Order::Admit(VenueId(2)), vec![newcomer]);
+    };
+    let (behind, current) = (chain_with_a_council(), chain_with_a_council());
+    admit(&current);
+    let server = Server::new(&NodeConfig::default(), &behind, ValidatorId(0), &key(9)).unwrap();
+    let (venue, socket) =
+        (Identity::venue(&current.latest(), key(2)), call_router(&server, LOCAL, naming()).await);
+    let socket = tidewater_client::tls::connect(&current, ValidatorId(0), venue.as_ref(), socket);
+    let mut socket = socket.await.unwrap();
+    assert!(ask(&mut socket, "").await.contains("bad_credential"));
+    admit(&behind);
+    assert!(ask(&mut socket, "").await.ends_with("\nvenue 2."));
 }
 
 /// Every validator that a member calls has seen its certificate.

@@ -63,7 +63,7 @@ pub(super) async fn as_venue(socket: TcpStream) -> tokio_rustls::client::TlsStre
 
 /// Makes a session venue 1's, as a handshake would, and gives its quota.
 fn identify_venue(session: &Session) -> Quota {
-    session.identify(Ok(Party::Venue(VenueId(1)).into()), Default::default());
+    session.identify(Party::Venue(VenueId(1)).into(), Default::default());
     session.payer()
 }
 
@@ -456,7 +456,7 @@ async fn all_the_clients_of_two_thousand_venues_can_dial_at_once_and_stay_connec
     let sessions = Vec::from_iter(parties.clone().map(dial));
     join_all(sessions.iter().map(|session| session.spoke())).await;
     for (session, party) in sessions.iter().zip(parties) {
-        session.identify(Ok(party.into()), chain.epoch());
+        session.identify(party.into(), chain.epoch());
     }
     let is_evicted = |it: &Arc<Session>| unconstrained(it.evicted()).now_or_never();
     assert_eq!(sessions.iter().filter_map(is_evicted).count(), 0);

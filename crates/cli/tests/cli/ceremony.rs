@@ -416,6 +416,16 @@ fn setting_up_again_undoes_no_move() {
 }
 
 #[test]
+fn set_up_does_not_pass_a_newcomer_for_one_of_another_number() {
+    let ceremony = Ceremony::new();
+    let setup = ceremony.assemble().replacen("alder", "new", 1);
+    ceremony.run("keygen validator new --address new:1 --api new:2");
+    ceremony.run(&format!("{setup} --number 7"));
+    assert_eq!(ceremony.code(&format!("{setup} --number 8")), "bad_config");
+    assert_eq!(ceremony.code(&format!("{setup} --number 7")), Value::Null);
+}
+
+#[test]
 fn set_up_does_not_pass_a_validator_that_prunes_for_an_archive() {
     let ceremony = Ceremony::new();
     let setup = ceremony.assemble();

@@ -188,6 +188,8 @@ impl StoppedValidator<'_> {
         }
         // A folder that took no part in the hand-over may be an image from any time before it.
         let took_part = folder.is_sealed_for(latest.digest()) || folder.was_awaiting_the_pick();
-        (took_part || consent.never_ran) && !folder.has_forgotten()
+        let is_newcomer =
+            passed.iter().all(|it| it.plan.charter.validator_of(&self.options.key).is_none());
+        (took_part || is_newcomer || consent.never_ran) && !folder.has_forgotten()
     }
 }

@@ -122,7 +122,7 @@ fn one_that_slept_through_two_hand_overs_or_lost_its_disk_joins_later() {
             network.wipe(3);
         } else {
             let done = |_| Ok::<_, tidewater_hand_over::Refusal>(());
-            let applied =
+            let applied: Result<_, tidewater_hand_over::Refusal> =
                 network.stopped(3).apply(None, Consent::default(), [0; 32], |_| None, done);
             assert!(!applied.unwrap().unwrap().has_base);
         }
@@ -171,6 +171,18 @@ fn a_folder_that_took_no_part_in_the_plan_asks_its_peers_what_it_has_signed() {
     assert!(network.apply(3, &proposal).unwrap().unwrap().has_forgotten);
     network.start(3);
     assert!(network.goes_on());
+}
+
+/// A newcomer waits for its decree with the heights that it has fetched.
+#[test]
+fn a_key_that_has_had_no_seat_is_still_new_after_a_hand_over() {
+    let mut network = Network::drained(4);
+    let proposal = network.hand_over(&[0, 1, 2], false);
+    let mut newcomer = network.stopped(3);
+    (newcomer.key, newcomer.options.key) = (key(50), key(50).public());
+    let applied: Result<_, tidewater_hand_over::Refusal> =
+        newcomer.apply(Some(&proposal), Default::default(), [0; 32], |_| None, |_| Ok(()));
+    assert!(!applied.unwrap().unwrap().has_forgotten);
 }
 
 /// The image has the plan's token. Only its own signature on the plan shows that it is old.

@@ -131,6 +131,20 @@ fn a_newcomer_that_cannot_vote_holds_back_its_decree_and_not_the_chain() {
 }
 
 #[test]
+fn a_newcomer_that_was_set_up_under_another_number_holds_back_its_decree_and_not_the_chain() {
+    let mut stage = Stage::of(4, &[]);
+    stage.stop(3);
+    stage.prepare(5, Memory::NeverSigned, false);
+    stage.stop(5);
+    stage.machine(5).set_up_as = Some(4);
+    stage.start(5);
+    stage.decree(vec![seat(5), unseat(2)]);
+    stage.goes_on(UNTIL_RIPE);
+    assert_eq!(stage.chain.latest().epoch(), Epoch(0));
+    assert!(stage.status(5).certified_height > Height(UNTIL_RIPE));
+}
+
+#[test]
 fn a_lost_disk_that_is_cleared_just_as_its_epoch_ends_votes_at_once_in_the_next() {
     let mut stage = Stage::of(4, &[]);
     stage.wipe(3);
@@ -150,10 +164,9 @@ fn a_decree_waits_until_a_quorum_of_those_who_stay_sign_vertices() {
     let mut stage = Stage::of(7, &[]);
     stage.stop(2);
     stage.wipe(3);
+    stage.decree(vec![unseat(4), unseat(5), unseat(6)]);
     stage.machine(3).is_frozen = true;
     stage.start(3);
-    stage.run_ms(10_000);
-    stage.decree(vec![unseat(4), unseat(5), unseat(6)]);
     stage.run_ms(5000);
     assert_eq!(stage.seated().len(), 7);
 

@@ -28,6 +28,8 @@ pub struct Machine {
     pub disk: Disk,
     pub is_archive: bool,
     pub memory: Memory,
+    /// The number in its config, if that is not the one by which its peers know it.
+    pub set_up_as: Option<u16>,
     /// Whether its syncs wait, so that it sends no vertex which it signs.
     pub is_frozen: bool,
     /// What ordering has logged in this epoch.
@@ -53,6 +55,7 @@ impl Machine {
             disk: Disk::default(),
             is_archive: false,
             is_frozen: false,
+            set_up_as: None,
             memory,
             collected: BTreeMap::new(),
             witness: None,
@@ -247,7 +250,7 @@ impl Stage {
         let roster = Arc::new(chain.roster(None));
         let config = Config {
             chain,
-            id: ValidatorId(number),
+            id: ValidatorId(machine.set_up_as.unwrap_or(number)),
             key: machine.key.clone(),
             salt,
             tuning: Tuning { waits, ..Tuning::default() },
