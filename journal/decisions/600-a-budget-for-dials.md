@@ -19,6 +19,8 @@ Only the first two and the last were built.
 | `TCP_USER_TIMEOUT`, since a busy machine's kernel still acknowledges | It also ends a connection that a validator holds back on purpose. It sees no further than a proxy, and only Linux has it. |
 | **One trial in 2 to 4 s, two more for each that is answered promptly, and the rest after 15 to 30 s** | Chosen. Under overload a trial is late too, so it earns none. Behind a new firewall the trials double with each dial. |
 
+At first any trial that was answered within 2 s counted as prompt, and the next ones went at once. So the end of a pause set off a short cascade, just before the late checks were answered. The test's count of dials failed that way in 7 runs of 40, and now fails in none of 200. A trial now has 250 ms beyond its round trips, and the next ones wait as long.
+
 ## How to bound dials
 | Option | Verdict |
 | --- | --- |
