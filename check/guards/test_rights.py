@@ -270,3 +270,22 @@ def test_no_mandate_whose_end_was_lost_acts_before_its_venue_has_reopened(disast
         pytest.fail("the suspension stops both the mandate and the venue")
     chain.decree([{"resume": 1}])
     assert chain.outcomes(0, debit) != ["ok"]
+
+
+def test_the_councils_own_listing_does_not_pass_for_a_listers(disaster: Disaster) -> None:
+    chain = disaster
+    chain.decree([{"allow_listing": LISTER | {"count": 1}}])
+    chain.leave_behind(3)
+    own = {"list": {"name": "ELM-1", "decimals": 2, "venue": 0, "supply": 5}}
+    chain.decree([{"allow_listing": LISTER | {"count": 0}}, own])
+    saved = chain.home / "v0/epochs.json.council"
+    until("it has saved that", lambda: saved.exists() and "ELM-1" in saved.read_text())
+    chain.lose([0, 1, 2])
+    chain.report(EVERYONE)
+    chain.draft()
+    assert suspended(chain) == [1]
+
+
+def test_any_decree_that_suspends_is_out_of_a_fast_clocks_reach(disaster: Disaster) -> None:
+    review = sign_decree(disaster, "theft", SUSPEND, {"administer": {"venue": 1, "by": 1}})
+    assert int(review["deadline"][1]) / 1000 > time.time() + 99 * 365 * 86400

@@ -4,6 +4,8 @@ import json
 import re
 import shutil
 
+import pytest
+
 from consortium import EVERYONE, until
 from disasters import Disaster, code, config, configs
 from harbour import LEDGER, Harbour
@@ -157,11 +159,12 @@ def test_whole_history_is_anchored_at_any_height_before_an_unseat(disaster: Disa
     chain.run("export-accounts", "accounts.csv", *files)
 
 
-def test_an_export_saves_what_a_stalled_chain_has(disaster: Disaster) -> None:
+@pytest.mark.parametrize("dead", [[2], [1, 2]], ids=["two run", "one runs"])
+def test_an_export_saves_what_a_stalled_chain_has(disaster: Disaster, dead: list[int]) -> None:
     chain = disaster
     height = chain.payment(1)["batches"][0]["height"]
     chain.leave_behind(3)
-    chain.kill([2])
+    chain.kill(dead)
     assert chain.refusal(*EXPORT, *AUDITOR) == "not_current"
     assert chain.run("audit", "--history", "history", *OPENING)["heights"] >= height
 
@@ -182,3 +185,46 @@ def test_a_newcomer_that_awaits_its_seat_takes_history_and_gives_it_to_a_restart
     chain.run("migrate", "all", *configs(range(5)), *RESTART, *shown)
     chain.start()
     assert chain.times_paid(2) == 1
+
+
+def test_all_finishes_no_earlier_plan_that_lacked_its_receipts(disaster: Disaster) -> None:
+    chain = disaster
+    chain.settle(1)
+    chain.leave_behind(3)
+    shown = chain.settle(2)
+    chain.lose([0, 1, 2])
+    restart = ["migrate", "all", *configs(EVERYONE), *RESTART]
+    hasty = chain.spawn(*restart)
+    until("a folder is sealed", lambda: list(chain.home.glob("v*/data/sealed*[0-9]")))
+    hasty.kill()
+    hasty.wait()
+    assert chain.refusal(*restart, *shown) == "hand_over_under_way"
+
+
+def test_a_chosen_height_is_no_consent_to_undo_an_old_receipt_of_another_side(empty: Harbour) -> None:
+    chain = empty
+    # Only a test chain takes a copy of a new folder for a new one.
+    chain.set_up(chain.assemble(LEDGER, "--test"))
+    for v in EVERYONE:
+        shutil.copytree(chain.home / f"v{v}", chain.home / f"image-{v}")
+    chain.start()
+    # A plan has landmarks at the first height and at round ones, and would see a receipt there.
+    height, number = 1, 0
+    while height == 1 or height % 2 == 0:
+        number += 1
+        desk = [*chain.desk(1, number), "--receipts", "receipts"]
+        height = chain.run("submit", chain.write_lines("cycle", [{"noop": {}}]), *desk)["batches"][0][
+            "height"
+        ]
+    beyond_any_plan = height + 270
+    chain.kill()
+    for v in EVERYONE:
+        shutil.rmtree(chain.home / f"v{v}")
+        (chain.home / f"image-{v}").rename(chain.home / f"v{v}")
+    chain.start()
+    # It would also see a receipt whose position is beyond its own.
+    chain.outcomes(0, [{"noop": {}}] * (number + 1))
+    until("the other side is long", lambda: chain.status(0)["certified_height"] > beyond_any_plan + 8)
+    chain.kill()
+    chosen = ["--height", beyond_any_plan, "--receipt", f"receipts/1-{number << 20}.json"]
+    assert chain.refusal("migrate", "all", *configs(EVERYONE), *RESTART, *chosen) == "would_give_up"

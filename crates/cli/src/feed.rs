@@ -13,7 +13,8 @@ use indicatif::ProgressBar;
 use tidewater_books::{Moment, Time};
 use tidewater_client::{Client, Cursor, Error, Views};
 use tidewater_types::api::Identity;
-use tidewater_types::{CertifiedHeader, Chain, Epoch, Height, Seen, Timestamp, VenueId};
+use tidewater_types::{CertifiedHeader, Chain, Epoch, Header, Height, Seen, Timestamp, VenueId};
+use tokio::time::timeout;
 
 use crate::anchored::Anchored;
 use crate::booking::Booking;
@@ -199,7 +200,27 @@ impl Feed {
                     tracing::warn!("{stalled}");
                 }
                 // Like the log itself, this outwaits a chain that is out of reach.
-                Err(error @ Error::Unanswered { .. }) => tracing::warn!("{error}"),
+                Err(error @ Error::Unanswered { .. }) if self.outwaits_a_stall => {
+                    tracing::warn!("{error}");
+                }
+                // Too few run to name a height, or they serve no reads yet. Any serves its log.
+                Err(error @ Error::Unanswered { .. }) => {
+                    let (began, mut last) = (Time::now().0, None::<Header>);
+                    while last.is_none_or(|it| it.timestamp <= began) {
+                        let Ok(record) = timeout(REPORT_EVERY, log.next()).await else {
+                            let stalled = last.map(|it| Error::NotCurrent {
+                                height: it.height,
+                                age_ms: began.since(it.timestamp),
+                            });
+                            return Err(stalled.unwrap_or(error).into());
+                        };
+                        let booked = self.book(record, client, epoch).await?;
+                        (last, next) = (Some(*booked.0.header()), booked.0.height() + 1);
+                        if !hand_over(booked, None, out) {
+                            return Ok(());
+                        }
+                    }
+                }
                 Err(error) => return Err(error.into()),
             }
         }
@@ -207,6 +228,20 @@ impl Feed {
             ends_at(present);
         }
         self.follow_to(until, (client, &mut log), epoch, out).await
+    }
+
+    async fn book(
+        &mut self,
+        record: Result<Seen, Error>,
+        client: &Client,
+        epoch: Epoch,
+    ) -> Result<Booked, Failure> {
+        let record = check_epoch(&self.chain, epoch).and(record.map_err(Failure::from))?;
+        let booked = match &mut self.booking {
+            Some(booking) => booking.by_validators(record.header(), client).await?,
+            None => record.header().timestamp,
+        };
+        Ok((record, booked, Source::Validators))
     }
 
     async fn follow_to(
@@ -224,12 +259,7 @@ impl Feed {
                 }
                 Some(_) => log.next().await,
             };
-            let record = check_epoch(&self.chain, epoch).and(record.map_err(Failure::from))?;
-            let booked = match &mut self.booking {
-                Some(booking) => booking.by_validators(record.header(), client).await?,
-                None => record.header().timestamp,
-            };
-            if !hand_over((record, booked, Source::Validators), until, out) {
+            if !hand_over(self.book(record, client, epoch).await?, until, out) {
                 return Ok(());
             }
             // Heights that have already arrived would otherwise keep a signal from being seen.

@@ -60,8 +60,8 @@ impl Office {
     /// Its holder in `base`, if the council has taken some of that power away by the `later` state.
     pub(crate) fn ousted(self, base: &CouncilState, later: &CouncilState) -> Option<VenueId> {
         let mut tenure = self.tenure_in(later);
-        // A lister uses its leave up by itself.
-        if let Some(leave) = self.tenure_in(base).leave {
+        // A lister uses its leave up by itself. Beside a decree, nothing shows who listed what.
+        if let Some(leave) = self.tenure_in(base).leave.filter(|_| later.serial == base.serial) {
             let is_its = |name: &str| name.starts_with(&leave.prefix);
             let listed = later.assets.iter().skip(base.assets.len()).filter(|it| is_its(&it.name));
             let listed = u16::try_from(listed.count()).unwrap_or(u16::MAX);

@@ -33,7 +33,7 @@ pub struct Planner {
     wanted: Option<Height>,
     gives_up: bool,
     reported: BTreeMap<ValidatorId, Reported>,
-    /// The folders that have no seat. They give heights and states, and sign nothing.
+    /// The folders that have no seat. They give heights, graphs and states, and sign nothing.
     unseated: Vec<(ValidatorId, Reported)>,
     /// The highest last height of those that retired keys could have forged.
     unanchored: Option<(Height, ValidatorId)>,
@@ -114,6 +114,7 @@ impl Planner {
         self.check(&report, has_seat)?;
         if !has_seat && let Some(last) = report.heights.last().filter(|it| self.may_be_forged(it)) {
             self.unanchored = self.unanchored.max(Some((last.height, report.validator)));
+            report.councils().for_each(|read| self.add_council(read));
             return Ok(());
         }
         let heard = self.gives_up.then(|| Heard::of(&report, true, &self.chain, &mut self.shared));
@@ -424,7 +425,8 @@ impl Planner {
     /// Chooses the certified heights: those up to `best`, and any that damage had cut off from it.
     fn join_heights(&mut self, best: &Header) {
         // A liar may report the newest height alone. The graphs then give those between.
-        let all = Vec::from_iter(self.reported.values().map(|it| &it.remains));
+        let folders = self.reported.values().chain(self.unseated.iter().map(|(_, it)| it));
+        let all = Vec::from_iter(folders.map(|it| &it.remains));
         for (own, state) in self.states.iter().filter(|(own, _)| own.height < best.height) {
             if self.pool.distance(own, best).is_none() {
                 let run: Heights =
@@ -487,7 +489,8 @@ impl Planner {
         let is_on_side = |it: &&Reported| {
             it.last.is_none_or(|own| own.height <= last.height() && !self.heights.contradict(&own))
         };
-        let side = Vec::from_iter(self.reported.values().filter(is_on_side).map(|it| &it.remains));
+        let folders = self.all_reported().map(|(_, it)| it);
+        let side = Vec::from_iter(folders.filter(is_on_side).map(|it| &it.remains));
         Some(UnloggedGraph::close(&self.chain, Some(last), &side))
     }
 

@@ -12,5 +12,7 @@ The feed waited to learn the present before it read any height.
 ## The fix
 If the present is unknown, it takes the heights up to the highest that any validator shows. The export then fails, so that no script takes it for complete. `index` books them too, and goes on waiting.
 
+An independent test of that found that one survivor, or two that have restarted, name no height at all. The export then reads their logs until nothing has come for 10 s.
+
 ## The test
 `test_an_export_saves_what_a_stalled_chain_has` in `check/guards/test_survivors.py`.

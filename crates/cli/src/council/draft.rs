@@ -29,7 +29,7 @@ pub struct Options {
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
     /// How long there is to sign the decree and hand it in [default: a week, or a century if it
-    /// only suspends].
+    /// suspends a venue].
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..))]
     valid_for: Option<u64>,
     #[command(flatten)]
@@ -60,7 +60,8 @@ pub fn draft(options: &Options) -> Result<Review, Failure> {
         contributions,
         signatures: Vec::new(),
     };
-    let usual_s = if decree.only_suspends() { CENTURY_S } else { WEEK_S };
+    let suspends = decree.orders.iter().any(|order| matches!(order, Order::Suspend(_)));
+    let usual_s = if suspends { CENTURY_S } else { WEEK_S };
     let life_ms = options.valid_for.unwrap_or(usual_s).saturating_mul(1000);
     decree.deadline.ms = decree.deadline.ms + life_ms;
     let proposal = Proposal::new(chain, decree, proof).map_err(|Flaw { key, problem }| {

@@ -7,6 +7,7 @@
 //! - A run carries out only its own arguments. It takes up an earlier run's plan only if that had
 //!   the same ones, and a folder is bound to it.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::{fmt, fs};
 
@@ -16,7 +17,7 @@ use tidewater_hand_over::{
     Attempt, Consent, FirstHand, Progress, Proposal, Refusal, Report, Reporting,
 };
 use tidewater_settings::sync_name;
-use tidewater_types::{Header, Height, Plan};
+use tidewater_types::{Digest, Header, Height, Plan};
 
 use super::apply::{Converted, convert};
 use super::draft::{Asked, Terms};
@@ -76,6 +77,16 @@ struct UnderWay {
     proposal: Proposal,
     /// An earlier release did not note this.
     asked: Option<Asked>,
+    #[serde(default)]
+    sources: Sources,
+}
+
+/// What a run was given to keep, beyond the seated validators' folders.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Sources {
+    receipts: BTreeSet<Digest>,
+    has_history: bool,
+    unseated: usize,
 }
 
 pub fn run(options: &Options) -> Result<Migrated, Failure> {
@@ -118,11 +129,15 @@ fn hand_over(options: &Options) -> Result<(Migrated, Plan), Failure> {
     ]
     .concat();
     let (asked, mut earlier) = (options.terms.asked()?, None);
+    let receipts = options.terms.receipts()?.iter().map(|it| it.header.digest()).collect();
+    let sources =
+        Sources { receipts, has_history: options.history.is_some(), unseated: unseated.len() };
     for path in places.iter().filter(|path| path.exists()) {
-        earlier = take_up(path, &asked, homes)?.map(|it| (path, it)).or(earlier);
+        earlier = take_up(path, (&asked, &sources), homes)?.map(|it| (path, it)).or(earlier);
     }
     let resumed = earlier.is_some();
-    let begin = || Ok(UnderWay { proposal: agree(options, homes, unseated)?, asked: Some(asked) });
+    let begin =
+        || Ok(UnderWay { proposal: agree(options, homes, unseated)?, asked: Some(asked), sources });
     let (path, mut under_way) = match earlier {
         Some(earlier) => earlier,
         None => {
@@ -185,7 +200,11 @@ impl Options {
 
 /// The plan that an earlier run left at `path`, if this run is to finish it. One that no folder
 /// waits for is removed.
-fn take_up(path: &Path, asked: &Asked, homes: &[Home]) -> Result<Option<UnderWay>, Failure> {
+fn take_up(
+    path: &Path,
+    (asked, sources): (&Asked, &Sources),
+    homes: &[Home],
+) -> Result<Option<UnderWay>, Failure> {
     let earlier: UnderWay = PLAN.load(path)?;
     let plan = earlier.proposal.plan();
     let progress = homes.iter().map(|home| home.stopped.progress(plan));
@@ -195,7 +214,8 @@ fn take_up(path: &Path, asked: &Asked, homes: &[Home]) -> Result<Option<UnderWay
     let was_asked = earlier.asked.clone().or_else(|| Asked::plainly(plan, homes[0].chain()));
     let is_same = was_asked.as_ref() == Some(asked)
         && has_all
-        && (plan.online.is_some() || plan.tokens.len() == homes.len());
+        && (plan.online.is_some()
+            || plan.tokens.len() == homes.len() && earlier.sources == *sources);
 
     let never_began = has_all && progress.iter().all(|it| *it == Progress::Unsealed);
     let is_over = progress.iter().all(|it| *it >= Progress::Converted)
@@ -208,7 +228,9 @@ fn take_up(path: &Path, asked: &Asked, homes: &[Home]) -> Result<Option<UnderWay
     let validators = Vec::from_iter(plan.tokens.iter().map(|(id, _)| id.to_string())).join(", ");
     let message = format!(
         "an earlier `migrate all` for validators {validators} was cut short, and had other \
-         arguments{}. Finish it first: repeat that command, or `sign` and `apply` its plan, {}",
+         arguments{}, or other receipts, history or configs. Finish it first: repeat that command, \
+         or `sign` and `apply` its plan, {}. If no folder is converted, you can instead remove that \
+         file and every `sealed.*`, as \"Beginning again\" in docs/operators/upgrading.md says",
         was_asked.map(|it| format!(" ({it})")).unwrap_or_default(),
         path.display()
     );
@@ -239,6 +261,27 @@ fn agree(options: &Options, homes: &[Home], unseated: &[Home]) -> Result<Proposa
         Ok(report)
     });
     let mut proposal = options.terms.draft(chain, reports)?;
+    // A signer checks the older receipts too, but takes `--height` for consent to their loss.
+    let older = std::mem::take(&mut proposal.receipts);
+    for header in older.iter().map(|it| &it.header) {
+        let is_held = || homes.iter().any(|home| home.stopped.holds(header.height));
+        match leads_to_base(header, &proposal, homes) {
+            Some(true) => {}
+            Some(false) => {
+                proposal.undoes_receipt = proposal.undoes_receipt.max(Some(header.height))
+            }
+            None if options.terms.height.is_none() && is_held() => {}
+            None => {
+                let message = format!(
+                    "no folder leads from height {} to the base any longer, so its receipt cannot be \
+                     checked. Add an archive's config, or leave that receipt out",
+                    header.height
+                );
+                return Err(Failure::new("bad_receipt", message).not_final());
+            }
+        }
+    }
+    proposal.receipts = older;
     if let Some(height) = proposal.undoes_receipt.filter(|it| Some(it.0) > options.discard_to) {
         return Err(Refusal::NeedsConsent { validator: homes[0].validator(), height }.into());
     }
@@ -253,14 +296,7 @@ fn agree(options: &Options, homes: &[Home], unseated: &[Home]) -> Result<Proposa
             ask_folders,
         )?;
     }
-    let mut heights = std::mem::take(&mut proposal.receipts).into_iter().map(|it| it.header.height);
-    if let Some(height) = heights.find(|it| !homes.iter().any(|home| home.stopped.holds(*it))) {
-        let message = format!(
-            "no folder holds height {height} any longer, so its receipt cannot be checked. Add an \
-             archive's config, or leave that receipt out"
-        );
-        return Err(Failure::new("bad_receipt", message).not_final());
-    }
+    proposal.receipts.clear();
     options.approve(&mut proposal, &homes[0])?;
     proposal.count_calls(chain).map_err(|why| match why {
         Refusal::NotCalled { found, needed } => {

@@ -77,8 +77,8 @@ impl Terms {
     ) -> Result<Proposal, Failure> {
         let file = self.orders_file()?;
         let mut draft = Planner::new(chain, self.height.map(Height), self.give_up);
-        for path in &self.receipt {
-            draft.show(&RECEIPT.load::<Shown>(path)?.certified).map_err(|why| {
+        for (path, certified) in self.receipt.iter().zip(self.receipts()?) {
+            draft.show(&certified).map_err(|why| {
                 let advice = match why {
                     ProofError::GivenUp { .. } => "; give that venue's newest receipt that stands",
                     _ => "",
@@ -98,6 +98,10 @@ impl Terms {
         }
         plan.check(&chain.latest()).map_err(|why| Failure::new("bad_plan", why))?;
         Ok(proposal)
+    }
+
+    pub fn receipts(&self) -> Result<Vec<CertifiedHeader>, Failure> {
+        self.receipt.iter().map(|path| Ok(RECEIPT.load::<Shown>(path)?.certified)).collect()
     }
 
     pub fn absent(&self) -> Vec<ValidatorId> {

@@ -55,7 +55,7 @@ pub(crate) fn keep(
     supervisor.spawn("decisions", move || {
         let place = |it: &CouncilRead| (it.certified.header.epoch(), it.certified.header.height);
         // A file that cannot be read is replaced.
-        let mut saved = config.load_council().ok().flatten().as_ref().map(place);
+        let mut saved = config.load_council().ok().flatten();
         let mut waiting = Vec::new();
         for half in halves {
             let certified = match half {
@@ -69,9 +69,11 @@ pub(crate) fn keep(
             let Some(at) = waiting.iter().position(is_its) else { continue };
             let proof = waiting.drain(..=at).next_back().expect("it was found");
             let read = CouncilRead { certified, proof };
-            if Some(place(&read)) > saved {
+            let is_of_this_chain =
+                |it: &&CouncilRead| it.proof.state.chain == read.proof.state.chain;
+            if Some(place(&read)) > saved.as_ref().filter(is_of_this_chain).map(place) {
                 match config.save_council(&read) {
-                    Ok(()) => saved = Some(place(&read)),
+                    Ok(()) => saved = Some(read),
                     Err(error) => tracing::warn!(%error, "the council's decisions are not saved"),
                 }
             }
