@@ -180,7 +180,7 @@ fn ailment(
         ),
         (Phase::Unseated, _) if status.is_unvouched => format!(
             "has no seat in epoch {}, and no decree can give it one, since its key may have signed \
-             before; vouch for the key or make a new one, as docs/operators/members.md says",
+             before; set a new key up as docs/operators/members.md says",
             status.epoch
         ),
         (Phase::Unseated, _) => format!("has no seat in epoch {}", status.epoch),

@@ -19,7 +19,17 @@ tidewater-lab sim --validators 4 --seeds 77701075 --rigour full --epochs
 | 77701075 | 1.9 s | 1.89 s | Not traced |
 
 ## The cause
-It is not known, and the causes may differ. In the first, the batch probably waits for its parcel to lapse, which takes 32 rounds.
+**77600154.** The plan has a `collection_depth` of 6, so a parcel lapses after six rounds, and not 32. The carrier's vertices come a round late, so the others
+suspect it and do not cite it. A fifth of its parcels lapsed, and none of theirs. A parcel needs three acknowledgements of four, so if the validator that runs twice gives none,
+it needs the carrier's own. A suspect is cited for that only after six rounds, when the parcel has lapsed. That last step is by reading, and would need a depth far below the default.
+
+[A patch](../../set-aside/citing-a-suspect-sooner.patch) waits for a quarter of the depth at most. It is not taken. The seed passed with it, but the run had gone another way from the start,
+and it passed with an unrelated change too. It alters nearly every simulated run, and was not measured.
+
+**77300136** is no fault of a validator. The batch that waited names an `after` which its venue sent only 1.4 s later. The simulator counts that time against the carrier.
+
+**77701075** passes with other timing, and was not traced.
 
 ## The test
-`no_batch_waits_beyond_the_bound_beside_a_validator_that_runs_twice`, in `crates/sim`, is expected to fail. The other seeds have no test.
+`no_batch_waits_beyond_the_bound_beside_a_validator_that_runs_twice`, in `crates/sim`, is expected to fail. It played 77600154 until a change to the
+timing of epochs made that seed pass, with nothing mended. It now plays the same settings and traitor with no epochs and no other fault, on the one network of 40 that broke the same bound.

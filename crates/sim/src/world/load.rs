@@ -220,6 +220,7 @@ impl World<'_> {
             && !is_stale
             && self.seated().contains(machine.id)
         {
+            tracing::debug!(at = ?now, host, terms = ?batch.terms(), "takes a batch");
             self.waits.open(batch, (machine.id, process.certified), &self.judge, now);
         }
         taken == Some(true)
