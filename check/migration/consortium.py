@@ -8,6 +8,8 @@ import hashlib
 import http.client
 import json
 import os
+import re
+import signal
 import socket
 import subprocess
 import time
@@ -146,7 +148,22 @@ class Consortium:
         """Starts validators, and waits until all that run are healthy."""
         for v in validators:
             self.launch(v)
-        until("all are healthy", lambda: all(map(self.is_healthy, self.nodes)))
+
+        def are_healthy() -> bool:
+            for v in self.nodes:
+                self.excuse_the_stopped(v)
+            return all(map(self.is_healthy, self.nodes))
+
+        until("all are healthy", are_healthy)
+
+    def excuse_the_stopped(self, v: int) -> None:
+        """Plays the operator of a start that waits only for validators which the test has stopped."""
+        connection = http.client.HTTPConnection("127.0.0.1", self.first_port + 3 * v + 2, 30)
+        with suppress(OSError, http.client.HTTPException):
+            connection.request("GET", "/health")
+            waits = re.search(rb"waits for validators (\[.*?\])", connection.getresponse().read())
+            if waits and not self.nodes.keys() & json.loads(waits[1]):
+                self.nodes[v].send_signal(signal.SIGUSR1)
 
     def launch(self, v: int) -> None:
         with open(self.home / f"v{v}.log", "a") as log:

@@ -56,3 +56,5 @@ The simulator signals only if a liar is among the awaited. So a start that waits
 - `after_an_outage_that_only_fast_clocks_show_the_chain_resumes_at_once` loses its fourth validator ten seconds earlier, and is still expected to fail. Seed 920984 of the same limit now meets the wait with no timer, and must resume on the signal.
 
 An independent review judged these. It found that the new wait masked three tests of witnesses and copies, in the simulator and in `check/rest.py`, whose operators therefore now signal. It also found that nothing tested `hurry_after_start` any more, which `only_the_setting_makes_the_rounds_of_a_long_stall_quick` now does. Two of its points stand: the harnesses' operator would hide a needless wait in a test that is about something else, and the lab's test bounds the resumption only by answering every line.
+
+Tests of real processes that start only a quorum now play its operators too: `old_images.rs` and `history.rs` of the command's tests, `reads_never_go_backwards_across_a_restart_and_stop_with_the_chain`, the Python checks' `Consortium.start`, and the lab's draining before a hand-over. Each signals only once `/health` asks for it. `receipts_hold_when_every_machine_with_validators_dies_and_resumes` accepts the lab's warning that it signalled, and no other.

@@ -10,10 +10,13 @@ use std::io;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures_util::future::join_all;
 pub use rustix::process::Signal;
 use rustix::process::{Pid, Resource, Rlimit};
+use tidewater_client::{Fault, Remote};
 use tidewater_types::ValidatorId;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -94,6 +97,22 @@ impl Fleet {
         }
     }
 
+    /// Plays the operators of `validators`, and returns once each is healthy or has been told to
+    /// start without the peers that it waits for. Says whether any was told.
+    pub async fn excuse_silent_peers(&self, validators: &[(ValidatorId, Remote)]) -> bool {
+        let operate = async |(id, remote): &(ValidatorId, Remote)| loop {
+            match remote.health().await {
+                Ok(()) => return false,
+                Err(fault) if asks_for_signal(&fault) => {
+                    self.signal(&[*id], Signal::USR1);
+                    return true;
+                }
+                Err(_) => tokio::time::sleep(Duration::from_millis(50)).await,
+            }
+        };
+        join_all(validators.iter().map(operate)).await.contains(&true)
+    }
+
     /// Kills those of `ids` that are running, all at once, and waits until they are gone.
     pub fn kill(&mut self, ids: &[ValidatorId]) {
         self.signal(ids, Signal::KILL);
@@ -120,6 +139,11 @@ impl Drop for Fleet {
         // Waiting closes the pipe.
         self.keeper.wait().ok();
     }
+}
+
+/// Whether an answer of `/health` says that a start waits for its operator.
+pub fn asks_for_signal(fault: &Fault) -> bool {
+    fault.to_string().contains("SIGUSR1")
 }
 
 fn last_words(log: &Path) -> String {

@@ -27,7 +27,7 @@ use tidewater_types::{
 use tokio::task::JoinSet;
 
 pub use council::{CouncilSize, Founding};
-pub use fleet::{Exit, Fleet, Signal, until_interrupted};
+pub use fleet::{Exit, Fleet, Signal, asks_for_signal, until_interrupted};
 pub use local::LocalNetwork;
 pub use ports::Ports;
 pub use scratch::Scratch;

@@ -74,6 +74,13 @@ impl Network {
         self.fleet.until_ready(ready(self.testnet.chain())).await.unwrap();
     }
 
+    /// Starts all but the archive, and tells them not to wait for it.
+    async fn restart_others(&mut self, retention_mb: Option<u64>) {
+        OTHERS.into_iter().for_each(|id| self.restart(id, retention_mb));
+        let client = Client::unsurveyed(self.testnet.chain().clone(), Options::default()).unwrap();
+        self.fleet.excuse_silent_peers(&OTHERS.map(|id| (id, client.validator(id)))).await;
+    }
+
     async fn pay(&mut self) {
         let payment = json!({"settle": [[0, -1], [1, 1]], "ref": "a reference, to fill the disks"});
         let payment: Instruction = serde_json::from_value(payment).unwrap();
@@ -355,8 +362,8 @@ async fn parted_histories() -> (Network, u64) {
         let copied =
             Command::new("cp").arg("-a").args([&data, &data.with_extension("old")]).status();
         assert!(copied.unwrap().success());
-        network.restart(id, Some(1000));
     }
+    network.restart_others(Some(1000)).await;
     network.pay().await;
     let last = network.venue.client().verified_height().0 + 5;
     let export = format!("history export first --file-seconds 86400 --until {last}");
@@ -370,7 +377,7 @@ async fn parted_histories() -> (Network, u64) {
         fs::File::options().write(true).open(data.join("watermark")).unwrap().set_len(24).unwrap();
     }
     network.forget_history().await;
-    OTHERS.into_iter().for_each(|id| network.restart(id, Some(1000)));
+    network.restart_others(Some(1000)).await;
     (network, last)
 }
 
@@ -568,7 +575,7 @@ async fn history_is_restored_only_once_its_hand_overs_have_been_applied() {
     }
     network.fleet.kill(&[ARCHIVE]);
     network.hand_over();
-    OTHERS.into_iter().for_each(|id| network.restart(id, None));
+    network.restart_others(None).await;
     let key = network.testnet.save_venue_key(VenueId(0)).unwrap();
     let reopened =
         network.json(&format!("reopen --key {} --journal journal --id 1", key.display()));

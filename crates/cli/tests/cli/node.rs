@@ -199,7 +199,8 @@ fn the_alerts_and_the_dashboard_use_metrics_that_exist() {
         // These have no series until there is a peer, or a failure.
         let family = format!("# TYPE {} ", name.trim_end_matches("_total"));
         let may_be_empty =
-            ["tidewater_peer_attendance", "tidewater_failures_total"].contains(&name);
+            ["tidewater_peer_attendance", "tidewater_peer_awaited", "tidewater_failures_total"]
+                .contains(&name);
         let is_sample = |line: &str| {
             line.split([' ', '{']).next() == Some(name) || may_be_empty && line.starts_with(&family)
         };

@@ -72,6 +72,14 @@ impl Network {
         }
     }
 
+    /// Starts the images, which must wait for the current validator, and has them go on without it.
+    async fn start_images_alone(&mut self) {
+        self.start(&IMAGES);
+        let validators = IMAGES.map(|id| (id, self.validator(id)));
+        let excused = tokio::time::timeout(PATIENCE, self.fleet.excuse_silent_peers(&validators));
+        assert!(excused.await.unwrap(), "the images did not wait");
+    }
+
     /// Has these stopped validators go on from the highest height that any of them holds.
     fn hand_over(&self, ids: &[ValidatorId], flags: &str) {
         let plan = self.try_hand_over(ids, flags);
@@ -161,7 +169,7 @@ async fn old_images_do_not_contradict_what_a_venue_an_indexer_or_an_exporter_hol
     }
 
     network.fleet.kill(&IMAGES[..1]);
-    network.start(&IMAGES);
+    network.start_images_alone().await;
     let rival = network.json(&format!("{} --timeout 8", network.payment(1, 3, "other-journal")));
     assert!(rival["error"].is_object(), "id 1 has two receipts: {rival}");
     for id in IMAGES {
@@ -188,7 +196,7 @@ async fn a_receipt_that_comes_too_late_halts_the_fork_until_its_history_is_given
     let mut network = Network::with_images().await;
     let height = network.pay()["height"].as_u64().unwrap();
     network.restore_images();
-    network.start(&IMAGES);
+    network.start_images_alone().await;
     let has_passed = |status: &Value| status["certified_height"].as_u64() > Some(height + 10);
     for id in IMAGES {
         network.until_status(id, has_passed).await;
@@ -254,7 +262,7 @@ async fn a_repeat_from_a_forks_lost_side_pays_no_number_that_both_sides_gave_out
         .await;
     assert_eq!(submit(&network, 2, "payer", pay)["failures"], json!([]));
     network.restore_images();
-    network.start(&IMAGES);
+    network.start_images_alone().await;
     let kept = submit(&network, 3, "kept-opener", open)["batches"][0]["height"].as_u64().unwrap();
     for id in IMAGES {
         network.until_status(id, |it| it["certified_height"].as_u64() > Some(kept + 20)).await;

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tidewater_cli::testnet::{Fleet, Ports, ready};
+use tidewater_client::Client;
 use tidewater_node::NodeConfig;
 use tidewater_types::{Chain, ValidatorId};
 
@@ -17,6 +18,7 @@ use super::Validators;
 
 /// How long the validators are left idle before each attempt.
 const IDLE_S: [u64; 4] = [1, 4, 16, 64];
+const TIME_TO_START: Duration = Duration::from_secs(300);
 
 impl Validators {
     /// Kills those that run, has them begin a new epoch, and starts them. The others only apply it.
@@ -76,7 +78,14 @@ impl Validators {
         }
         let chain = Arc::new(Chain::new(genesis)?);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        runtime.block_on(fleet.until_ready(ready(&chain)))?;
+        runtime.block_on(async {
+            let client = Client::unsurveyed(chain.clone(), Default::default())?;
+            let remotes = client.validators().iter().map(|place| client.validator(place));
+            let validators = Vec::from_iter(ids.iter().copied().zip(remotes));
+            // `until_ready` says why, if a validator has stopped.
+            _ = tokio::time::timeout(TIME_TO_START, fleet.excuse_silent_peers(&validators)).await;
+            fleet.until_ready(ready(&chain)).await
+        })?;
         std::thread::sleep(idle);
         fleet.kill(ids);
         Ok(())

@@ -5,6 +5,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
+use tidewater_cli::testnet::asks_for_signal;
 use tidewater_client::Client;
 use tidewater_types::ValidatorId;
 
@@ -33,7 +34,7 @@ pub(super) async fn watch(client: Client, roster: Roster, due: mpsc::Sender<Vali
             if health.is_ok() {
                 started.insert(pid);
             }
-            let asks = health.is_err_and(|fault| fault.to_string().contains("SIGUSR1"));
+            let asks = health.is_err_and(|fault| asks_for_signal(&fault));
             if asks && waiting_since.entry(pid).or_insert_with(Instant::now).elapsed() >= PATIENCE {
                 waiting_since.remove(&pid);
                 due.send(id).ok();

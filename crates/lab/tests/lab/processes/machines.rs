@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 use serde_json::Value;
 use tidewater_cli::testnet::Ports;
 
-use super::{Bench, count, eventually, lab, list, passed, processes_in};
+use super::{Bench, count, eventually, lab, list, processes_in};
 
 /// How far ahead the start is set. A start takes some twenty syncs in a row, so on a busy disk the
 /// network can miss it. It must then show that it was only slow, and is set up anew before anything is judged.
@@ -32,8 +32,9 @@ fn receipts_hold_when_every_machine_with_validators_dies_and_resumes() {
         host.0.wait().unwrap();
     }
 
-    let report =
-        passed(&lab(["merge", "--out"]).arg(bench.out()).arg(bench.out()).output().unwrap());
+    // The crash came so shortly before that the others' starts may wait for their operators.
+    let merged = lab(["merge", "--out"]).arg(bench.out()).arg(bench.out()).output().unwrap();
+    let report = super::passed_but_for(|warning| warning.contains("SIGUSR1"), &merged);
     assert_eq!(report["offered_tps"], 1000.0);
     assert!(count(&report["checked"]["receipts_looked_up_again"]) > 0);
     assert_eq!(list(&report["catch_up_s"]), [] as [Value; 0]);

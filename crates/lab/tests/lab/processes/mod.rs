@@ -92,10 +92,16 @@ fn report(output: &Output) -> Value {
 }
 
 fn passed(output: &Output) -> Value {
+    passed_but_for(|_| false, output)
+}
+
+/// The same, but the report may have warnings that are `expected`.
+fn passed_but_for(expected: impl Fn(&str) -> bool, output: &Output) -> Value {
     let (report, said) = (report(output), String::from_utf8_lossy(&output.stderr));
     assert!(output.status.success() && report["passed"] == true, "{said}");
     assert!(
-        list(&report["violations"]).is_empty() && list(&report["warnings"]).is_empty(),
+        list(&report["violations"]).is_empty()
+            && list(&report["warnings"]).iter().all(|it| expected(it.as_str().unwrap())),
         "{said}"
     );
     assert!(report["unanswered"] == 0 && count(&report["checked"]["receipts"]) > 0, "{said}");

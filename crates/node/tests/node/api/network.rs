@@ -219,6 +219,12 @@ impl Network {
         self.nodes[id as usize] = Some(node.unwrap());
     }
 
+    /// Waits until the start of `id` asks for its operator, and tells it to go on.
+    pub async fn excuse_silent_peers(&self, id: u16) {
+        eventually(async || self.handle(id).status().await.unwrap().awaits_operator).await;
+        self.nodes[id as usize].as_ref().unwrap().stop_waiting();
+    }
+
     pub fn set_manner(&self, id: u16, manner: Manner) {
         *self.manners[id as usize].lock().unwrap() = manner;
     }

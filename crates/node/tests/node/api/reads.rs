@@ -43,6 +43,8 @@ async fn reads_never_go_backwards_across_a_restart_and_stop_with_the_chain() {
         assert_eq!((status, &body["code"]), (503, &json!("not_ready")), "{path}");
     }
     network.restart(1);
+    // With validator 3, which is running, that makes enough for validator 1 to follow.
+    network.excuse_silent_peers(0).await;
     eventually(async || {
         let (status, body) = network.get(0, "/v1/accounts/0").await;
         assert!(status == 503 || body["height"].as_u64().unwrap() > before);
