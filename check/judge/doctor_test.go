@@ -170,7 +170,7 @@ func (d doctor) slowClocks(count int, until record.Time) {
 // handOver ends the epoch at height 20, in the last episode, whose operators asked for that kind.
 func (d doctor) handOver(asked record.HandOver, givesUp bool) *wire.HandOver {
 	h := &wire.HandOver{Previous: d.Genesis.ChainID(), Charter: d.Genesis.FirstCharter(), GivesUp: givesUp}
-	h.Charter.Epoch, h.Charter.Version = 1, wire.NewestVersion
+	h.Charter.Epoch, h.Charter.Version = 1, 12
 	d.last(func(s *Seen) bool {
 		return slices.ContainsFunc(s.Entries, func(e *wire.Entry) bool {
 			h.Base = e.Header

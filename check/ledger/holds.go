@@ -129,7 +129,7 @@ func (s *State) anyWaits(signers []uint64, txs []wire.Tx) bool {
 
 // waits says whether a debit of an account by these signers must wait for a hold.
 func (s *State) waits(signers []uint64, id uint64, mayDraw bool) bool {
-	if !s.exists(id) {
+	if !s.exists(id) || s.charter.Version >= 13 && !s.isAccount(id) {
 		return false
 	}
 	p := s.profiles[id]
@@ -155,7 +155,11 @@ func (s *State) extendPledges(before *council) {
 			continue
 		}
 		since, next := before.pledgeTime(p, s.nowMs), s.pledgeTime(p, s.nowMs)
-		if until := s.nowMs + min(s.nowMs-since, mostGraceMs); next > since && since <= p.Pledge.Until && p.Pledge.Until < until {
+		grace := min(s.nowMs-since, mostGraceMs)
+		if s.charter.Version >= 13 && before.assets[p.Asset].HaltedSince.Set {
+			grace = mostGraceMs
+		}
+		if until := s.nowMs + grace; next > since && since <= p.Pledge.Until && p.Pledge.Until < until {
 			s.amend(p.Keeper, uint64(id), func(p *wire.Profile) { p.Pledge.Until = until })
 		} else if next < since && p.Pledge.Until < since && !p.Frozen {
 			s.amend(p.Keeper, uint64(id), func(p *wire.Profile) { p.Restriction, p.Pledge = wire.Unrestricted, wire.Pledge{} })

@@ -9,12 +9,13 @@ import (
 	"tidewater/check/wire"
 )
 
-// net follows the six steps of docs/reference/ledger.md. It looks at every account again
+// net follows the seven steps of docs/reference/ledger.md. It looks at every account again
 // after each trade that it takes out, so it is quadratic.
 func (s *State) net(signers []uint64, trades []wire.Tx) wire.Outcome {
 	netted := wire.Outcome{Tag: wire.Netted, Trades: make([]wire.Outcome, len(trades))}
 	n := netting{tentative{s, map[uint64]*big.Int{}}, signers, nil}
 	var remaining, takenOut []int
+	rooms := s.rooms(signers, trades)
 	posted := map[uint64]bool{}
 	for i, trade := range trades {
 		if netted.Trades[i] = s.admit(signers, trade.Postings); netted.Trades[i].Tag == wire.OK {
@@ -80,7 +81,7 @@ func (s *State) net(signers []uint64, trades []wire.Tx) wire.Outcome {
 	if s.charter.Version >= 11 {
 		s.repay(signers, &netted)
 	}
-	return netted
+	return s.takeBackRoom(rooms, netted)
 }
 
 // repay is step 6.

@@ -115,9 +115,12 @@ func (s *State) allow(signers []uint64, legs []leg) wire.Outcome {
 		if l.debit && s.isSuspended(l.Account) && !((isAdministered || isHonoured) && s.controls(signers, l.Account) && !s.isHeld(l.Account) && !s.isShutOut(s.controller(l.Account), l.Account)) {
 			return naming(wire.Suspended, l.Account)
 		}
+		if l.debit && !s.controls(signers, l.Account) && s.areMandatesInDoubt(l.Account) {
+			return naming(wire.Suspended, l.Account)
+		}
 	}
 	for _, l := range legs {
-		if r := s.profiles[l.Account].Restriction; (r == wire.NoMovements && (l.debit || !s.isHidden(signers, l.Account))) || (l.debit && (r == wire.NoDebits || s.isDisputed(l.Account))) {
+		if r := s.profiles[l.Account].Restriction; (r == wire.NoMovements && (l.debit || !s.isHidden(signers, l.Account))) || (l.debit && (r == wire.NoDebits || s.isDisputed(l.Account) || s.mayBeLate(l.Account))) {
 			return naming(wire.Restricted, l.Account)
 		}
 	}
@@ -215,7 +218,7 @@ func (s *State) try(signers []uint64, postings []wire.Posting, trusts bool) (ten
 		if t.need(p.Account).Sign() == 0 || trusts && s.hasHiddenFunder(signers, p.Account) {
 			continue
 		}
-		if funder := s.grantedFunder(p.Account); funder.Set && s.isSuspended(funder.Value) {
+		if funder := s.grantedFunder(p.Account); funder.Set && s.isSuspendedFunder(p.Account) {
 			return t, naming(wire.Suspended, funder.Value)
 		}
 		switch draw, covered := t.cover(p.Account); {
@@ -250,7 +253,7 @@ func (s *State) grantedFunder(id uint64) wire.Option {
 // there is one. An account that cannot draw has none.
 func (s *State) sources(id uint64) []uint64 {
 	keeper, funder := s.profiles[id].Keeper, s.grantedFunder(id)
-	if !funder.Set || s.isSuspended(funder.Value) || s.refusesDebits(funder.Value) || s.isPledged(funder.Value) {
+	if !funder.Set || s.isSuspendedFunder(id) || s.refusesDebits(funder.Value) || s.isPledged(funder.Value) {
 		return nil
 	}
 	if meter := s.profiles[funder.Value].Meter(keeper); meter.Set {

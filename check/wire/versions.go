@@ -6,7 +6,7 @@ import (
 )
 
 // NewestVersion is the last protocol that this check knows.
-const NewestVersion = 12
+const NewestVersion = 13
 
 // The limits of a net.
 const MaxNetTrades, MaxNetPostings = 8192, 32768
@@ -21,7 +21,7 @@ func (g *Genesis) checkVersion() error {
 	hasStrangeIssuer := func(a Asset) bool { return a.Issuer.Set && a.Issuer.Value >= uint64(len(g.Venues)) }
 	switch {
 	case g.Version < 9 || g.Version > NewestVersion:
-		return errors.New("this check knows only protocols 9 to 12")
+		return errors.New("this check knows only protocols 9 to 13")
 	case len(g.Protocol.Preview) > 0 && (!g.Test || g.Version >= 12):
 		return errors.New("only a test chain before protocol 12 may have a preview")
 	case g.IsProtocol9() && (g.Council != nil || slices.ContainsFunc(g.FirstCharter().Members(), isNamed)):

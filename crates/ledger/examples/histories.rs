@@ -20,7 +20,7 @@ fn main() {
 fn history(seed: u64) -> Value {
     let (mut world, mut politics) = (World::with_nets(seed, 0), Politics::new(seed));
     let mut genesis = with_council(world.genesis.clone());
-    genesis.private = seed % 2 == 1;
+    (genesis.private, genesis.protocol_version) = (seed % 2 == 1, 12 + (seed / 2 % 2) as u32);
     let mut state = State::genesis(&genesis);
     let height = |number: u64| {
         let mut batches = world.batches(60);
@@ -39,7 +39,7 @@ fn history(seed: u64) -> Value {
         let (mut notes, noted_at) = politics.notes(council);
         // A later version has the rehearsal's rule, which no document states.
         let mut pending = council.pending.iter().flat_map(|it| &it.decree.orders);
-        if pending.any(|order| matches!(order, Order::Version(_))) {
+        if pending.any(|order| matches!(order, Order::Version(14..))) {
             notes.clear();
         }
         state.take_notes(&notes, noted_at);

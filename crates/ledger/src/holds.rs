@@ -52,6 +52,14 @@ impl State {
         });
     }
 
+    /// Call it before each height's transactions.
+    pub(crate) fn note_who_must_reopen(&mut self) {
+        let leaves = (0..=u16::MAX).map(VenueId).zip(self.venues.all());
+        let counts = self.rules().mandates_await_reopening();
+        let due = leaves.take_while(|_| counts).filter(|(_, leaf)| leaf.must_reopen());
+        self.profiles.standing.unreviewed = due.map(|(venue, _)| venue).collect();
+    }
+
     /// Carries out the `reopen` of a batch that has committed.
     pub(crate) fn reopen(&mut self, batch: &Batch) {
         let (venue, id) = (batch.terms().venue, *batch.ids().start());
@@ -99,7 +107,8 @@ fn waits_for_a_hold(
     profiles: &Profiles,
 ) -> bool {
     let standing = &profiles.standing;
-    let Some(profile) = profiles.get(account) else { return false };
+    let counts = |it: &&Profile| it.meter_of().is_none() || !standing.rules.holds_only_accounts();
+    let Some(profile) = profiles.get(account).filter(counts) else { return false };
     let is_held_funder =
         |funder: &Profile| standing.is_held(funder) && funder.may_be_debited_by(profile.venue);
     // A pledgee never draws, and its pledge could lapse while it waited for another venue's hold.

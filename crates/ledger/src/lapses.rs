@@ -8,19 +8,19 @@
 
 use std::cmp::Ordering;
 
-use tidewater_types::Timestamp;
 use tidewater_types::state::{PledgeState, Restriction, Stops};
+use tidewater_types::{Time, Timestamp};
 
 use crate::State;
 
 impl State {
-    /// Moves on to a height with the timestamp `now`.
-    pub(crate) fn set_time(&mut self, now: Timestamp) {
+    /// Moves on to a height with this time.
+    pub(crate) fn set_time(&mut self, Time { setbacks, ms: now }: Time) {
         let standing = &self.profiles.standing;
         if now < standing.now && standing.rules.lapses_are_final() {
             self.clear_lapsed_pledges();
         }
-        self.profiles.standing.now = now;
+        (self.profiles.standing.now, self.profiles.standing.setbacks) = (now, setbacks);
         self.date_stops(now);
         self.bound_notice(now);
     }
@@ -64,10 +64,16 @@ impl State {
         if pages.is_empty() {
             return;
         }
+        let gives_a_day = self.rules().gives_a_day_after_halts();
         self.profiles.rewrite_pledges_in(pages, |profile, pledge| {
             let [since, next] = [before, &after]
                 .map(|stops| stops.pledge_time(profile.venue, profile.asset, pledge, now));
             match next.cmp(&since) {
+                Ordering::Greater
+                    if gives_a_day && before.halted_since(profile.asset).is_some() =>
+                {
+                    Restriction::Pledged(pledge.after_halt(since, now))
+                }
                 Ordering::Greater => Restriction::Pledged(pledge.after_stop(since, now)),
                 // The council has named an issuer that is held, which must revive nothing.
                 Ordering::Less if !profile.frozen && pledge.has_lapsed_at(since) => {

@@ -239,8 +239,9 @@ fn were_joined(one: &Settled, next: &Settled) -> bool {
     let place = |it: &Settled| {
         it.receipt().map(|it| (it.certified.header.height, it.result.first_position))
     };
-    let Some((height, position)) = place(one) else { return false };
-    place(next) == Some((height, position + 1)) && next.batch.joins(&one.batch)
+    let Some(((height, position), receipt)) = place(one).zip(one.receipt()) else { return false };
+    place(next) == Some((height, position + 1))
+        && next.batch.joins(&one.batch, receipt.certified.header.rules())
 }
 
 impl Report {

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use tidewater_types::state::{Restriction, Stops};
-use tidewater_types::{AccountId, Instruction, Transaction, VenueId};
+use tidewater_types::{AccountId, Chain, Instruction, Transaction, VenueId};
 
 use super::Venue;
 use super::committed_batches::is_touched;
@@ -20,7 +20,8 @@ impl Venue {
             _ => None,
         }));
         let client = self.client();
-        if pledged.is_empty() || !client.chain().latest().has_council() {
+        let may_be_ok = |chain: Chain| chain.has_council() && !chain.rules().refuses_void_pledges();
+        if pledged.is_empty() || !may_be_ok(client.chain().latest()) {
             return Ok(());
         }
         // The first look waits for no commit, but may be from before a `resume`.

@@ -51,7 +51,9 @@ impl Export {
         let mut earlier = None;
         for result in &record.results {
             let Some(batch) = batches.get(&result.batch) else { continue };
-            let joins = earlier.replace(*batch).is_some_and(|earlier| batch.joins(earlier));
+            let joins = earlier
+                .replace(*batch)
+                .is_some_and(|earlier| batch.joins(earlier, record.header().rules()));
             let (transactions, cosigners) = (batch.instructions(), &batch.signers().cosigners);
             for ((tx, outcome), index) in transactions.zip(result.outcomes.iter()).zip(0..) {
                 let trades = match &outcome {

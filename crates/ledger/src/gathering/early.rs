@@ -7,7 +7,8 @@
 //! - A link is listed again only once its `after` is used, or by a checkpoint. So nobody can have
 //!   the room logged over and over.
 //! - A link with a deadline is released only by an ordered batch whose own deadline is no later.
-//!   The validators' clocks have vouched for that one, and so for it.
+//!   The validators' clocks have vouched for that one, and so for it. From protocol 13 a decree's
+//!   deadline counts too.
 //! - When the room is full, the venue that has most in it loses its last link. So a venue loses
 //!   nothing while it is within an equal share.
 
@@ -16,7 +17,9 @@ use std::ops::RangeInclusive;
 
 use tidewater_types::protocol::early::{EARLY_HEIGHTS, EARLY_WEIGHT, LEAST_EARLY_WEIGHT};
 use tidewater_types::protocol::slices::MAX_NET_WEIGHT;
-use tidewater_types::{Batch, Digest, Height, Nonce, Time, UsedNonces, VenueId, weight_of};
+use tidewater_types::{
+    Batch, Digest, Height, Nonce, Time, UsedNonces, VenueId, deadlines_of, weight_of,
+};
 
 use super::is_live;
 use crate::block::{Trial, follows_in_net};
@@ -207,7 +210,10 @@ impl Early {
 
 impl Link {
     fn may_be_released(&self, vouched_until: Time, state: &State, now: Time) -> bool {
-        let is_timely = |batch: &Batch| vouched_until <= batch.terms().expires_after();
+        let is_timely = |batch: &Batch| match state.rules().dates_waiting_decrees() {
+            true => deadlines_of(batch).all(|deadline| vouched_until <= deadline),
+            false => vouched_until <= batch.terms().expires_after(),
+        };
         self.batches.iter().all(|batch| is_timely(batch) && is_live(batch, state, now))
     }
 }

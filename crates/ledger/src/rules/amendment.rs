@@ -127,7 +127,10 @@ impl Register<'_> {
             (Some(_), _) => false,
         };
         require(is_allowed, Failure::NotAuthorised(id))?;
-        let is_barred = restriction.pledge().is_some() && standing.is_shut_out(signer, profile);
+        let is_void =
+            standing.rules.refuses_void_pledges() && standing.stops.voids_pledges_of(profile.venue);
+        let is_barred =
+            restriction.pledge().is_some() && (is_void || standing.is_shut_out(signer, profile));
         require(!is_barred, Failure::Suspended(id))?;
         // A new pledge would promise what its pledgee cannot take, and could not lapse.
         let is_new =

@@ -1,10 +1,11 @@
 //! What a transfer moves, once its outcome is known. This reads no balance, so an executor can
 //! take a wrong guess back exactly.
 
-use tidewater_types::{AccountId, Outcome, Signers, Transaction, TransactionRef};
+use tidewater_types::{AccountId, Draw, Outcome, Posting, Signers, Transaction, TransactionRef};
 
 use super::Directory;
 use super::settle::credit_line;
+use crate::tally::Tally;
 
 /// Calls `add` with every change to a balance or a room that `transaction` makes when it has
 /// `outcome`. They are in range only once all are added, so they are to be added modulo 2^64.
@@ -47,10 +48,47 @@ fn for_each_consequence<'a>(
                 [draw.funder].into_iter().chain(meter).for_each(|source| add(source, -amount));
                 add(draw.account, amount);
             }
+            if let Transaction::Settle(postings) = transaction
+                && directory.may_have_meters()
+                && directory.standing().rules.restores_only_what_stays()
+            {
+                take_back_room(directory, signers, postings, draws, add);
+            }
         }
         (Transaction::Room(change), &Outcome::RoomChanged(delta)) => add(change.meter, delta),
         _ => {}
     }
+}
+
+/// Takes back the room that a `settle`'s credits have given for money that its draws took out again.
+fn take_back_room<'a>(
+    directory: impl Directory<'a>,
+    signers: &Signers,
+    postings: &[Posting],
+    draws: &[Draw],
+    add: &mut impl FnMut(AccountId, i64),
+) {
+    let mut drawn = Tally::default();
+    for draw in draws {
+        let line = directory.profile(draw.account).and_then(|of| credit_line(directory, of));
+        for source in [draw.funder].into_iter().chain(line.and_then(|line| line.meter)) {
+            *drawn.sum(source.0) += i128::from(draw.amount);
+        }
+    }
+    for &Posting { account, delta } in postings.iter().filter(|posting| posting.delta > 0) {
+        let meter = |of| directory.standing().meter(of, signers, delta);
+        if let Some(meter) = directory.profile(account).and_then(meter) {
+            let [from_account, from_meter] = [account, meter].map(|it| *drawn.sum(it.0));
+            let rise = i128::from(delta) - from_meter;
+            add(meter, -(unearned_room(rise, from_account - from_meter) as i64));
+        }
+    }
+}
+
+/// How much of a meter's `rise` in one transaction is for money that has left its account again, by
+/// `unmetered` draws. Without this a holder could pay a funder with that funder's own money.
+pub(super) fn unearned_room(rise: i128, unmetered: i128) -> i128 {
+    rise.clamp(0, unmetered)
 }
 
 /// The movements that the signers ask for: a `settle`'s postings, or both sides of a `sweep`.

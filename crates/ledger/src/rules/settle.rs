@@ -190,7 +190,8 @@ pub(super) fn find_credit_line<'a>(
     let Some((funder, profile)) = found.filter(|(_, it)| it.may_be_debited_by(short.venue)) else {
         return Ok(None);
     };
-    require(!standing.is_suspended(profile), Failure::Suspended(funder))?;
+    let is_in_doubt = profile.venue != short.venue && standing.are_mandates_in_doubt(profile);
+    require(!standing.is_suspended(profile) && !is_in_doubt, Failure::Suspended(funder))?;
     let line = || CreditLine { funder, meter: profile.meter(short.venue) };
     Ok((!profile.frozen && matches!(standing.restriction(profile), Restriction::None)).then(line))
 }

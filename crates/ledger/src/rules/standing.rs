@@ -4,11 +4,12 @@
 //! Invariant: a [`Standing`] is the same throughout a height, so the answers depend only on an
 //! account's profile and a batch's signers.
 
+use tidewater_types::protocol::holding::NO_END_MS;
 use tidewater_types::state::{
     CouncilState, Pledge, PledgeState, Profile, Restriction, Stops, VenueSet,
 };
 use tidewater_types::{
-    AccountId, Administration, Failure, Genesis, Rules, Signers, Timestamp, VenueId,
+    AccountId, Administration, Failure, Genesis, Rules, Signers, Time, Timestamp, VenueId,
 };
 
 use crate::Decision;
@@ -17,6 +18,9 @@ use crate::Decision;
 #[derive(Clone, Default)]
 pub struct Standing {
     pub(crate) now: Timestamp,
+    pub(crate) setbacks: u64,
+    /// The venues whose mandates wait for them to reopen.
+    pub(crate) unreviewed: VenueSet,
     pub(crate) rules: Rules,
     /// Whether a failure must tell nothing of the accounts that its signers may not read.
     pub(crate) is_discreet: bool,
@@ -122,7 +126,7 @@ impl Standing {
 
     #[inline]
     pub(super) fn has_suspensions(&self) -> bool {
-        !self.suspended.is_empty() || self.stops.has_holds()
+        !self.suspended.is_empty() || self.stops.has_holds() || !self.unreviewed.is_empty()
     }
 
     /// Whether the account's keeper or its asset's issuer is held.
@@ -222,6 +226,25 @@ impl Standing {
         }
     }
 
+    /// Whether a restart may have lost the end of this account's mandates, and its keeper has yet
+    /// to say.
+    #[inline]
+    pub(super) fn are_mandates_in_doubt(&self, profile: &Profile) -> bool {
+        self.unreviewed.contains(profile.venue)
+    }
+
+    /// Whether a pledgee's debit may have been sent after the pledge's end. A minority of slow
+    /// clocks can hold a height's time back, but a majority has vouched for any deadline.
+    fn may_be_late(&self, profile: &Profile, pledge: Pledge, signers: &Signers) -> bool {
+        let end = Time { setbacks: self.setbacks, ms: pledge.until };
+        self.rules.dates_pledgees_debits()
+            && signers.deadline.is_none_or(|deadline| deadline > end)
+            && end.ms.0 < NO_END_MS
+            // Its end then takes nothing from the pledgee, or its clock has stopped.
+            && { pledge.venue } != self.acting_keeper(profile)
+            && self.issuers_bar(profile).is_none()
+    }
+
     /// Whether a failure must tell these signers nothing of the account's balance or restriction.
     #[inline]
     pub(super) fn hides(&self, profile: &Profile, signers: &Signers) -> bool {
@@ -243,13 +266,18 @@ impl Standing {
             return (is_closed && !self.hides(profile, signers)).then_some(Bar::Restricted);
         }
         let Some(right) = self.right(profile, signers) else { return Some(Bar::NotAuthorised) };
-        if self.is_suspended(profile) && !self.outlasts_suspension(right, profile) {
+        if self.is_suspended(profile) && !self.outlasts_suspension(right, profile)
+            || matches!(right, Right::Mandate(_)) && self.are_mandates_in_doubt(profile)
+        {
             return Some(Bar::Suspended);
         }
         let is_restricted = match profile.restriction {
             Restriction::None => false,
             Restriction::Debits | Restriction::All => true,
-            Restriction::Pledged(pledge) => pledge.disputed && matches!(right, Right::Pledge),
+            Restriction::Pledged(pledge) => {
+                matches!(right, Right::Pledge)
+                    && (pledge.disputed || self.may_be_late(profile, pledge, signers))
+            }
         };
         is_restricted.then_some(Bar::Restricted).or(self.issuers_bar(profile))
     }

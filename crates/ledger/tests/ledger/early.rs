@@ -10,6 +10,7 @@ use tidewater_types::protocol::early::{EARLY_HEIGHTS, EARLY_WEIGHT};
 use tidewater_types::protocol::slices::MAX_NET_WEIGHT;
 use tidewater_types::*;
 
+use crate::common::council::decree;
 use crate::common::{NOW, batch, block, cosigned, genesis, range, sliced, terms, with_part};
 
 /// A validator that executes each height, beside one that starts again at each checkpoint and only
@@ -26,8 +27,13 @@ struct Heights {
 
 impl Heights {
     fn new() -> Self {
+        Self::of(protocol::VERSION)
+    }
+
+    fn of(protocol_version: u32) -> Self {
+        let genesis = Genesis { protocol_version, ..genesis(12, 1, 0, vec![range(2, 0, 0, 0)]) };
         Self {
-            state: State::genesis(&genesis(12, 1, 0, vec![range(2, 0, 0, 0)])),
+            state: State::genesis(&genesis),
             gathering: Gathering::default(),
             replayed: Gathering::default(),
             height: Height(0),
@@ -212,6 +218,29 @@ fn a_batch_with_a_deadline_is_not_released_by_one_that_may_have_come_after_it() 
             commits == 1
         );
     }
+}
+
+fn a_decree_is_not_released_by_a_batch_that_may_have_come_after_it(version: u32) {
+    let until = |ms: u64| Time::from(NOW + ms);
+    for (first_until, commits) in [(Some(10), 2), (Some(11), 1), (None, 1)] {
+        let mut heights = Heights::of(version);
+        let unsigned = decree(heights.state.council().unwrap(), Vec::new(), || 0);
+        let line = Transaction::Decree(Decree { deadline: until(10), ..unsigned }.into());
+        heights.order(&[batch(chained(0, 1), &[line])]);
+        let first = batch(BatchTerms { deadline: first_until.map(until), ..chained(0, 0) }, &NOOP);
+        assert_eq!(heights.commits(&[first]), commits, "known issue a-waiting-decree-passes-late");
+    }
+}
+
+#[test]
+fn from_protocol_13_a_decree_that_has_waited_is_judged_by_its_deadline() {
+    a_decree_is_not_released_by_a_batch_that_may_have_come_after_it(13);
+}
+
+#[test]
+#[should_panic(expected = "known issue a-waiting-decree-passes-late")]
+fn on_a_new_chain_a_decree_that_has_waited_is_judged_by_its_deadline() {
+    a_decree_is_not_released_by_a_batch_that_may_have_come_after_it(protocol::VERSION);
 }
 
 #[test]

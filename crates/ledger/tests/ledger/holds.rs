@@ -22,6 +22,11 @@ pub struct Run {
     pub chain: Chain,
     pub state: State,
     pub now: Timestamp,
+    /// That of the batches which it signs.
+    pub deadline: Time,
+    /// Each height so far, as the vectors have it.
+    pub heights: Vec<Value>,
+    noted_hand_overs: usize,
     next_id: u64,
 }
 
@@ -50,7 +55,15 @@ impl Run {
         let accounts = (0..3).map(|venue| range(2, 0, venue, 100)).collect();
         let genesis = Genesis { protocol_version, ..with_council(genesis(3, 1, 10, accounts)) };
         let (state, chain) = (State::genesis(&genesis), Chain::new(genesis).unwrap());
-        Self { chain, state, now: Timestamp(1000), next_id: 0 }
+        Self {
+            chain,
+            state,
+            now: Timestamp(1000),
+            deadline: Time::MAX,
+            heights: Vec::new(),
+            noted_hand_overs: 0,
+            next_id: 0,
+        }
     }
 
     pub fn hand_over(&mut self, version: u32, gives_up: bool) {
@@ -78,13 +91,13 @@ impl Run {
 
     /// Its first height is at `now`.
     pub fn restart(&mut self) {
-        self.hand_over(protocol::VERSION, true);
+        self.hand_over(self.chain.latest().charter().version_handed_on(), true);
         self.height(&[]);
     }
 
     pub fn sign(&mut self, signers: &[u16], line: Value) -> Batch {
         self.next_id += 1;
-        let (deadline, first) = (Some(Time::MAX), Nonce::all_of(self.next_id).start().0);
+        let (deadline, first) = (Some(self.deadline), Nonce::all_of(self.next_id).start().0);
         let terms = BatchTerms { deadline, ..terms(signers[0], first) };
         cosigned(terms, &signers[1..], &[serde_json::from_value(line).unwrap()])
     }
@@ -97,6 +110,14 @@ impl Run {
         assert_eq!(self.state.before(&[&undo], |_| ()).0, root, "the height can be undone");
         assert_eq!(committing, executed.results.len() as u64);
         assert_eq!(restored(self.chain.genesis(), &mut self.state).root(), self.state.root());
+        let new = Vec::from_iter(self.chain.hand_overs().into_iter().skip(self.noted_hand_overs));
+        self.noted_hand_overs += new.len();
+        self.heights.push(json!({
+            "hand_overs": hex::encode(api::Epochs { hand_overs: new }.encode()),
+            "timestamp": self.now,
+            "batches": Vec::from_iter(batches.iter().map(|batch| hex::encode(batch.bytes()))),
+            "state_root": self.state.root(),
+        }));
         let answer = |batch: &Batch| {
             let result = executed.results.iter().find(|it| it.batch == batch.digest());
             let is_held = executed.dropped.contains(&(batch.digest(), DropReason::OnHold));
@@ -461,7 +482,7 @@ fn a_successor_holds_every_venue_and_disputes_a_pledge_that_only_a_hold_had_kept
 #[test]
 fn the_vectors_of_holds_hold() {
     let (mut run, mut rng) = (Run::new(protocol::VERSION), ChaCha8Rng::seed_from_u64(4));
-    let (mut heights, mut seen) = (Vec::new(), BTreeSet::new());
+    let mut seen = BTreeSet::new();
     for height in 1..80 {
         let restarts = if height % 10 == 0 { rng.random_range(1..3) } else { 0 };
         (0..restarts).for_each(|_| run.hand_over(protocol::VERSION, true));
@@ -484,14 +505,6 @@ fn the_vectors_of_holds_hold() {
             run.sign(&[venue], line)
         });
         seen.extend(run.height(&batches));
-        let hand_overs = run.chain.hand_overs();
-        let new = hand_overs[hand_overs.len() - restarts as usize..].to_vec();
-        heights.push(json!({
-            "hand_overs": hex::encode(api::Epochs { hand_overs: new }.encode()),
-            "timestamp": run.now,
-            "batches": batches.map(|batch| hex::encode(batch.bytes())),
-            "state_root": run.state.root(),
-        }));
     }
     // Only a dispute is `restricted` here.
     assert!(
@@ -501,6 +514,6 @@ fn the_vectors_of_holds_hold() {
     super::ceilings::hold_vectors(
         12,
         "holds",
-        &json!({"genesis": run.chain.genesis(), "heights": heights}),
+        &json!({"genesis": run.chain.genesis(), "heights": run.heights}),
     );
 }

@@ -16,6 +16,7 @@ mod nets;
 mod numbers;
 mod pages;
 mod privacy;
+mod protocol_13;
 mod reference;
 mod root;
 mod rules;

@@ -142,6 +142,26 @@ fn a_private_chain_follows_the_rules_and_declines_only_from_protocol_12() {
 }
 
 #[test]
+fn protocol_13_follows_the_rules_on_open_and_private_chains() {
+    for seed in 0..300 {
+        let (mut world, mut politics) = (World::with_nets(seed, 0), Politics::new(seed));
+        let (private, protocol_version) = (seed % 2 == 0, 13);
+        let genesis = Genesis { private, protocol_version, ..with_council(world.genesis.clone()) };
+        let (mut state, mut model) = (State::genesis(&genesis), Model::new(&genesis));
+        for _ in 0..20 {
+            let mut batches = world.batches(100);
+            politics.meddle(state.council().unwrap(), &mut batches);
+            let mut executed = reference::execute(&mut state, block(&batches));
+            executed.results.iter_mut().for_each(|result| result.salt = None);
+            assert_eq!(executed, model.execute(&batches), "seed {seed}");
+            let ids = (0..state.account_count()).map(AccountId);
+            let balances = model.accounts.iter().map(|it| it.balance);
+            assert!(ids.map(|id| state.balance(id)).eq(balances), "seed {seed}");
+        }
+    }
+}
+
+#[test]
 fn decrees_notes_and_epochs_follow_the_rules_and_a_snapshot_keeps_them() {
     let (mut seen, mut orders, mut series) = (BTreeSet::new(), BTreeSet::new(), 0);
     for seed in 0..300 {

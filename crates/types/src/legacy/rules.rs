@@ -89,6 +89,22 @@ rules! {
         counts_lines_by_keeper,
         /// An epoch's first height gathers its batches under that epoch's charter.
         gathers_in_its_own_epoch,
+        /// After any halt a pledge lasts a day, as after a freeze.
+        gives_a_day_after_halts,
+        /// A pledge that would be void fails.
+        refuses_void_pledges,
+        /// A pledgee's debit needs a deadline that is no later than the pledge's end.
+        dates_pledgees_debits,
+        /// A credit restores no room as far as its transaction draws the money out again.
+        restores_only_what_stays,
+        /// A decree that has waited is released only as a batch with its deadline would be.
+        dates_waiting_decrees,
+        /// Only the slices of one net are netted together.
+        joins_only_slices,
+        /// A debit of a meter or a retired number meets no hold.
+        holds_only_accounts,
+        /// No mandate acts until the account's keeper has reopened, even if its hold is lifted.
+        mandates_await_reopening,
     }
 }
 

@@ -176,6 +176,12 @@ impl Pledge {
         if is_extended { Self { until, ..self } } else { self }
     }
 
+    /// The same after a halt, from protocol 13. An issuer could cut a long halt into short ones,
+    /// so each counts as a long one.
+    pub fn after_halt(self, since: Timestamp, now: Timestamp) -> Self {
+        if self.has_lapsed_at(since) { self } else { self.after_freeze(now) }
+    }
+
     /// The same after a freeze. No account records when that began, so it counts as a long one.
     pub fn after_freeze(self, now: Timestamp) -> Self {
         let until = now + MOST_GRACE_MS;

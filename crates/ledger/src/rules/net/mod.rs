@@ -16,6 +16,7 @@ use tidewater_types::{Draw, Failure, Net, Netted, Outcome, Shortfall, Shortfalls
 use self::cells::{Cells, Leg, MOST};
 use self::repaying::repay;
 use self::unwinding::take_out_until_covered;
+use super::movement::unearned_room;
 use super::require;
 use super::standing::Bar;
 use crate::State;
@@ -33,7 +34,7 @@ pub fn net(state: &mut State, signers: &Signers, net: &Net) -> Outcome {
     joined_nets(state, signers, &[net]).pop().expect("each net has an outcome")
 }
 
-/// Carries out the trades of `nets` as one list, in the six steps of `docs/reference/ledger.md`.
+/// Carries out the trades of `nets` as one list, in the seven steps of `docs/reference/ledger.md`.
 pub(crate) fn joined_nets(state: &mut State, signers: &Signers, nets: &[&Net]) -> Vec<Outcome> {
     let (mut cells, legs) = Cells::read(state, signers, nets);
     let mut rest = &legs[..];
@@ -57,6 +58,9 @@ pub(crate) fn joined_nets(state: &mut State, signers: &Signers, nets: &[&Net]) -
         }));
     if state.rules().repays_needless_draws() {
         repay(&mut cells, &mut draws, &mut outcomes);
+    }
+    if state.rules().restores_only_what_stays() {
+        take_back_room(state, &mut cells, &draws, &outcomes);
     }
     let mut outcomes = outcomes.into_iter();
     let netted = Vec::from_iter(nets.iter().zip(draws).map(|(net, draws)| {
@@ -158,4 +162,30 @@ fn settle_alone(cells: &mut Cells, legs: &[Leg]) -> Result<Outcome, Failure> {
     }
     let draws = Vec::from_iter(drawn.into_iter().map(|(_, draw)| draw));
     Ok(if draws.is_empty() { Outcome::Ok } else { Outcome::Drew(draws) })
+}
+
+/// Step 7: takes back the room that credits have given for money that draws took out again.
+fn take_back_room(state: &State, cells: &mut Cells, covering: &[Vec<Draw>], outcomes: &[Outcome]) {
+    let alone = outcomes.iter().flat_map(|outcome| match outcome {
+        Outcome::Drew(draws) => &draws[..],
+        _ => &[],
+    });
+    let mut owed = Tally::default();
+    for draw in covering.iter().flatten().chain(alone) {
+        *owed.sum(draw.account.0) += i128::from(draw.amount);
+    }
+    if owed.all_zero() || !state.profiles.has_meters() {
+        return;
+    }
+    let mut drawn = vec![0; cells.count()];
+    for cell in cells.posted() {
+        for source in cells[cell].sources() {
+            drawn[source as usize] += *owed.sum(cells[cell].number.0);
+        }
+    }
+    for cell in cells.posted() {
+        let Some(meter) = cells[cell].meter() else { continue };
+        let rise = cells[meter].held - i128::from(state.balance(cells[meter].number));
+        cells[meter].held -= unearned_room(rise, drawn[cell as usize] - drawn[meter as usize]);
+    }
 }

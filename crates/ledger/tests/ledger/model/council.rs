@@ -193,7 +193,8 @@ impl Model {
     pub(super) fn meets_hold(&self, batch: &Batch) -> bool {
         let signers = Vec::from_iter(batch.signers().iter());
         let waits = |id: AccountId, may_draw: bool| {
-            let Some(own) = self.accounts.get(id.index()) else { return false };
+            let counts = |it: &&Account| it.meter_of.is_none() || !self.is_13();
+            let Some(own) = self.accounts.get(id.index()).filter(counts) else { return false };
             let is_pledgee =
                 own.restriction.pledge().is_some_and(|it| signers.contains(&{ it.venue }));
             let may_draw = may_draw && !is_pledgee && !self.is_suspended(id);

@@ -29,10 +29,18 @@ pub struct Model {
     pub ceilings: Vec<Option<u64>>,
     pub opened: Vec<u64>,
     pub council: Option<CouncilState>,
+    /// The latest of the batches that are running.
+    deadline: Time,
 }
 
 /// The balances and rooms that a transaction has changed so far.
 type Tentative = BTreeMap<AccountId, i128>;
+
+type Rooms = BTreeMap<AccountId, (AccountId, u64)>;
+
+fn draws_of(outcome: &Outcome) -> Vec<Draw> {
+    if let Outcome::Drew(draws) = outcome { draws.clone() } else { Vec::new() }
+}
 
 pub fn as_set(used: &[Range<u64>]) -> UsedNonces {
     let mut used = Vec::from_iter(used.iter().filter(|nonces| !nonces.is_empty()));
@@ -84,6 +92,7 @@ impl Model {
             ceilings: vec![(genesis.protocol_version >= 12).then_some(FIRST_CEILING); venues],
             opened,
             council: None,
+            deadline: Time::MAX,
         };
         model.found_council();
         model
@@ -115,7 +124,7 @@ impl Model {
                 || at > 0
                     && last == Some(batches[at - 1].digest())
                     && batches[at - 1].slice() == before
-                    && batch.joins(&batches[at - 1]);
+                    && batch.is_net_after(&batches[at - 1]);
             let ids = first >> 20..=(nonces.end - 1) >> 20;
             let is_lone_noop =
                 signers.len() == 1 && batch.transactions().eq([Transaction::Noop {}]);
@@ -175,7 +184,7 @@ impl Model {
             });
             self.barred[venue.index()] = barred;
             last_to_run.push(batch);
-            committed.push((signers, *terms, batch.unpack()));
+            committed.push((signers, *terms, batch.unpack(), batch.slice()));
             executed.results.push(BatchResult {
                 batch: batch.digest(),
                 venue: terms.venue,
@@ -189,12 +198,15 @@ impl Model {
             position = position + count;
         }
         let mut outcomes = Vec::<Outcomes>::new();
+        let is_13 = self.is_13();
         let runs = committed.chunk_by(|one, next| {
             let are_nets = one.2.net().is_some() && next.2.net().is_some();
-            are_nets && one.0 == next.0 && next.1.after == Some(one.1.first_nonce)
+            let may_join = !is_13 || next.3.is_some_and(|slice| slice.index > 0);
+            are_nets && may_join && one.0 == next.0 && next.1.after == Some(one.1.first_nonce)
         });
         for run in runs {
-            let ((signers, _, first), nets) =
+            self.deadline = run.iter().map(|it| it.1.expires_after()).max().unwrap();
+            let ((signers, _, first, _), nets) =
                 (&run[0], Vec::from_iter(run.iter().filter_map(|it| it.2.net())));
             if nets.is_empty() {
                 let run = |tx| self.run(signers, tx).unwrap_or_else(Outcome::Failed);
@@ -211,6 +223,38 @@ impl Model {
             result.outcomes = batch.transactions().zip(result.outcomes.iter()).map(run).collect();
         }
         executed
+    }
+
+    fn is_13(&self) -> bool {
+        self.council.as_ref().is_some_and(|it| it.charter.version >= 13)
+    }
+
+    fn may_be_late(&self, id: AccountId, Pledge { until, .. }: Pledge) -> bool {
+        let keeper = self.administration(id).map_or(self.accounts[id.index()].venue, |it| it.by);
+        self.is_13()
+            && self.pledgee(id).is_some_and(|pledgee| pledgee != keeper)
+            && self.allow_by_issuer(&[id]).is_ok()
+            && until.0 < (1 << 53) - 1
+            && self.deadline > until.into()
+    }
+
+    /// The actor's meter on each account that has a posting, with its room.
+    fn rooms(&self, signers: &[VenueId], postings: &[Posting]) -> Rooms {
+        let accounts = postings.iter().map(|it| it.account).filter(|&id| self.get(id).is_ok());
+        let meters = accounts.filter_map(|id| Some((id, self.actors_meter(signers, id)?)));
+        meters.map(|(id, meter)| (id, (meter, self.accounts[meter.index()].balance))).collect()
+    }
+
+    fn take_back_room(&mut self, rooms: Rooms, draws: &[Draw]) {
+        for draw in draws.iter().filter(|_| !rooms.is_empty()) {
+            if let Some(&(meter, before)) = rooms.get(&draw.funder)
+                && self.is_13()
+                && !self.sources(draw.account).unwrap().contains(&meter)
+            {
+                let room = &mut self.accounts[meter.index()].balance;
+                *room -= draw.amount.min(room.saturating_sub(before));
+            }
+        }
     }
 
     fn is_barred(&self, venue: VenueId, id: u64) -> bool {
@@ -245,7 +289,12 @@ impl Model {
     ) -> Result<Outcome, Failure> {
         let signer = signers[0];
         match transaction {
-            Transaction::Settle(postings) => return self.settle(signers, postings),
+            Transaction::Settle(postings) => {
+                let (rooms, outcome) =
+                    (self.rooms(signers, postings), self.settle(signers, postings)?);
+                self.take_back_room(rooms, &draws_of(&outcome));
+                return Ok(outcome);
+            }
             Transaction::Net(_) => unreachable!("it runs with those that join it"),
             Transaction::Sweep { from, to, keep } => return self.sweep(signers, from, to, keep),
             Transaction::Room(change) => return self.room(signer, change),
@@ -282,7 +331,10 @@ impl Model {
                     None => self.administration(account).map_or(keeper, |it| it.by) == signer,
                 };
                 require(may, NotAuthorised(account))?;
-                let is_escape = to.pledge().is_some() && self.is_shut_out(signer, account);
+                let is_void =
+                    self.is_13() && self.administration(account).is_some_and(|it| it.void_pledges);
+                let is_escape =
+                    to.pledge().is_some() && (is_void || self.is_shut_out(signer, account));
                 require(!is_escape, Suspended(account))?;
                 if to.pledge().is_some() {
                     self.allow_by_issuer(&[account])?;
@@ -454,7 +506,10 @@ impl Model {
         }
         for &Posting { account, delta } in postings {
             match self.get(account)?.restriction {
-                Restriction::None | Restriction::Pledged(_) => {}
+                Restriction::None => {}
+                Restriction::Pledged(pledge) => {
+                    require(delta > 0 || !self.may_be_late(account, pledge), Restricted(account))?;
+                }
                 Restriction::Debits => require(delta > 0, Restricted(account))?,
                 Restriction::All if delta > 0 && self.is_hidden(signers, account) => {}
                 Restriction::All => return Err(Restricted(account)),

@@ -1,0 +1,18 @@
+# A pledge under `void_pledges` is `ok`, and worth nothing
+
+**State:** partly mended. Our clients refuse it, and so does the draft of protocol 13, which no real chain can have yet
+**Cost:** protocol 13. Until then a cycle or a draft with a pledge first reads a header and the council's state, if the chain has a council
+
+## How it showed
+A review of the code found it, and an independent test showed it. After the manual's steps for a stolen key, the venue pledged an account. The receipt verified as `ok`. The pledgee's debit failed, and the keeper emptied the account.
+
+## The cause
+`restrict` refused a pledge that had lapsed, but did not ask whether it would be void. The two were judged in different places.
+
+## The fix
+`Stops::pledge_state` now judges every pledge, and its callers match `PledgeState`. From 13 such a pledge fails as `suspended`.
+
+On 12 our clients refuse to sign or draft it, with the same code. That stops a mistake, and not a keeper that signs by other means. A cosigner asks no validator, so it is not warned. A pledgee must look at `council show`.
+
+## The test
+In `crates/ledger/tests/ledger/protocol_13.rs`, the scene `a_pledge_that_would_be_void_fails` holds on 13, and is expected to fail on a new chain. `a_pledge_that_the_council_has_voided_in_advance_is_not_signed`, among the tests of the commands, has the refusal.

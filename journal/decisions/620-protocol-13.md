@@ -1,0 +1,48 @@
+# Protocol 13 is a draft that only chains for trials can enter
+
+**State:** on test chains
+**Area:** ledger
+**Decision:** The program runs 12 and a draft of 13, and greets as 12. The draft has only mends, each under a name in `Rules`. Until it is finished, only a test chain or one named `rehearsal` can have it, and new chains begin on 12.
+**Cost:** Real chains keep the ledger's known bugs until then. The draft's own costs are below. None was timed.
+
+## The problem
+
+Independent tests found losses in the ledger's rules, which only a new version can mend. And [no real second version could have been rolled out](../bugs/operations/an-online-upgrade-would-fail.md).
+
+## The frame
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| How do two releases link? | `Versions::IN_GREETINGS` names the first protocol that had these links. | A range in the greeting, which the release of 12 would refuse. |
+| Who may enter an unfinished version? | `Genesis::newest_version` gives `DRAFT_VERSION` only to a chain for trials. Others' validators are never ready for it, and no signer takes a plan for it. | A warning in the manual. Its old example was `{"version": 13}`, and a later change of rule would strand that chain's history. |
+| How does a council know who is upgraded? | `/v1/peers` has `newest_protocol`, and `council submit` asks every validator. | `/v1/status`, which was tried first. On a private chain only an auditor may read it. |
+| When does a hand-over raise the version? | When its orders say so, or the chain is too old to run. Signers check that. | Always, as before. |
+
+The lab's stand-in for a later program is now 14, so its workload `upgrade` also passes through the rules of 13.
+
+## The rules
+
+[The reference](../../docs/reference/protocol-13.md) states them. Only the chosen ones were built, and the others were argued.
+
+**A day after any halt.** Keeping the earlier time when a halt begins again in one height leaves gaps of one height. Stopping the pledge's clock gives the pledgee all its time, but in slivers of the issuer's choosing. A fixed day gives it one unbroken stretch. The price is that a halt of a second keeps a keeper's collateral for a day, which a freeze could already do.
+
+**A deadline on a pledgee's debit.** A majority's clocks vouch for a deadline, and the evidence is in the batch, so replay needs nothing new. Any deadline will not do: after 16 rounds a parcel is confirmed against its own deadline, and so is a batch that has waited. A net counts its latest slice's, since the others may have waited. A co-signed trade must be drafted to expire within the pledge.
+
+**Room only for what stays.** This follows from the outcome and the profiles, as the parallel executor demands.
+
+**Only slices join.** Views keep their flag for chained nets, so that no older client reads a view differently.
+
+**No mandate before its keeper reopens.** `lift_hold` then frees only pledgees and administrators. Dropping such a batch as `on_hold` was rejected: a funder that is named in the same height would pass. Each height looks once at every venue's leaf.
+
+## What is left, in order
+
+1. **Clients must add a pledgee's deadline.** Today the debit fails as `restricted` and uses its id, unless the caller gives `--not-after`. Reading every debited account first would slow each clearing house. A program that signs its own batches must add one too. That is the largest break in the draft: the independent test that showed the halt's bug debits without one, so it fails on 13 for this reason alone. Three designs:
+   - Drop the batch, with a reason that carries the pledge's end. The client signs a twin with that deadline, and goes on sending the first, which fails as ever once the pledge has lapsed. A false hint costs only time. Admission needs a set of the venues that are pledgees, or it would decode every batch. The present rule stays, for a pledge that is made in the same height.
+   - Read first, but only at a venue that knows itself to be a pledgee. On a private chain nothing tells it so.
+   - Ask nothing of clients, and take the rule out of the ledger. A height would list a pledgee's debit only from a parcel whose timely acknowledgements are a majority, and report any other as dropped. Its carrier would then send it in a parcel that waits for those, and that no confirmation can order. Replay needs nothing, and nothing breaks. But ordering must tell execution which parcels those are, and a batch that has waited needs the same of the one that releases it. **Weigh this one first.**
+2. **[A cap still rises over two transactions.](../bugs/ledger/a-cap-rises-with-no-payment.md)** Let every draw lower its actor's room on the funder, stopping at 0. That needs the exact room in the outcome, or a run in place. It also spends room that the keeper has set, which is a break.
+3. **A full height can postpone a draft,** so that a withdrawal overtakes it. Not begun. Slices that wait are also completed by a last slice with a later deadline, which only their own venue can sign.
+4. **[A transaction should weigh what it can cost.](../bugs/ledger/cpu-beyond-weight.md)** Not begun.
+5. **Two additions to what a private chain answers.** An answer could name the venues that it covers, and a payee's line could have its net's own reference. Both change bytes that clients of 12 must go on verifying, so each needs a form that those can skip.
+6. **Release it.** Set `VERSION` to 13, and delete `DRAFT_VERSION` and the limit in `Genesis::newest_version`. The tests named `on_a_new_chain_…` then stop failing. Pin to 12 the tests that write that protocol's vectors with `VERSION`. Pin a transcript of 13. Move the reference into `ledger.md`, and 12's rules into `old-formats.md`. Rewrite what the manual and `council review` say of halts, adjacent nets and `lift_hold`. Tell councils in the changelog what stays exposed until they raise the version.
+7. **Check it:** the upgrade at 31 validators among liars, 2,000 fresh simulated seeds, a chain of an earlier release straight to 13, and an independent attack on the rules.
