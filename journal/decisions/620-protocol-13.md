@@ -34,6 +34,10 @@ The lab's stand-in for a later program is now 14, so its workload `upgrade` also
 
 **No mandate before its keeper reopens.** `lift_hold` then frees only pledgees and administrators. Dropping such a batch as `on_hold` was rejected: a funder that is named in the same height would pass. Each height looks once at every venue's leaf.
 
+## What was run
+
+The independent tests' scripts ran on real processes, on private chains named `rehearsal` that began on 13 or were raised to it. The faults of the cap, the void pledge, the adjacent nets and the lifted hold were gone. So were those of the slow clocks and the waiting decree, which the same scripts still showed on 12. The halt left the pledge a day. Two scripts have a pledgee debit with no deadline, and that failed as `restricted`.
+
 ## What is left, in order
 
 1. **Clients must add a pledgee's deadline.** Today the debit fails as `restricted` and uses its id, unless the caller gives `--not-after`. Reading every debited account first would slow each clearing house. A program that signs its own batches must add one too. That is the largest break in the draft: the independent test that showed the halt's bug debits without one, so it fails on 13 for this reason alone. Three designs:
@@ -41,7 +45,7 @@ The lab's stand-in for a later program is now 14, so its workload `upgrade` also
    - Read first, but only at a venue that knows itself to be a pledgee. On a private chain nothing tells it so.
    - Ask nothing of clients, and take the rule out of the ledger. A height would list a pledgee's debit only from a parcel whose timely acknowledgements are a majority, and report any other as dropped. Its carrier would then send it in a parcel that waits for those, and that no confirmation can order. Replay needs nothing, and nothing breaks. But ordering must tell execution which parcels those are, and a batch that has waited needs the same of the one that releases it. **Weigh this one first.**
 2. **[A cap still rises over two transactions.](../bugs/ledger/a-cap-rises-with-no-payment.md)** Let every draw lower its actor's room on the funder, stopping at 0. That needs the exact room in the outcome, or a run in place. It also spends room that the keeper has set, which is a break.
-3. **A full height can postpone a draft,** so that a withdrawal overtakes it. Not begun. Slices that wait are also completed by a last slice with a later deadline, which only their own venue can sign.
+3. **[A full height can postpone a draft,](../bugs/time/a-full-height-postpones-a-draft.md)** so that a withdrawal overtakes it. Not begun. Slices that wait are also completed by a last slice with a later deadline, which only their own venue can sign.
 4. **[A transaction should weigh what it can cost.](../bugs/ledger/cpu-beyond-weight.md)** Not begun.
 5. **Two additions to what a private chain answers.** An answer could name the venues that it covers, and a payee's line could have its net's own reference. Both change bytes that clients of 12 must go on verifying, so each needs a form that those can skip.
 6. **Release it.** Set `VERSION` to 13, and delete `DRAFT_VERSION` and the limit in `Genesis::newest_version`. The tests named `on_a_new_chain_…` then stop failing. Pin to 12 the tests that write that protocol's vectors with `VERSION`. Pin a transcript of 13. Move the reference into `ledger.md`, and 12's rules into `old-formats.md`. Rewrite what the manual and `council review` say of halts, adjacent nets and `lift_hold`. Tell councils in the changelog what stays exposed until they raise the version.

@@ -139,6 +139,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue a-full-height-postpones-a-draft")]
+    fn a_later_withdrawal_does_not_overtake_a_draft_in_a_full_height() {
+        let draft = ParcelId { has_deadline: true, ..parcel(2, 0, 10) };
+        let (bulk, withdrawal) = (parcel(1, 0, 90), parcel(3, 1, 10));
+        let taken = RoundRobin::default().take(vec![bulk, draft, withdrawal], Round(0), 100);
+        let is_overtaken = taken.contains(&withdrawal) && !taken.contains(&draft);
+        assert!(!is_overtaken, "known issue a-full-height-postpones-a-draft");
+    }
+
+    #[test]
     fn of_twin_parcels_one_is_taken() {
         assert_eq!(shares(vec![parcel(1, 0, 10), parcel(1, 0, 20)], 2), [10, 0]);
     }
