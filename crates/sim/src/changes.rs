@@ -107,6 +107,14 @@ pub(crate) fn draw(state: &CouncilState, plan: &Plan, rng: &mut impl Rng) -> Arc
     decree(state, orders)
 }
 
+/// A decree that replaces the pending one, and leaves the committee as it is.
+pub(crate) fn without_seatings(state: &CouncilState) -> Option<Arc<Decree>> {
+    let orders = state.pending.as_ref()?.decree.orders.iter();
+    let is_left =
+        |it: &&Order| !matches!(it, Order::Seat(_) | Order::Unseat(_) | Order::Suspend(_));
+    Some(decree(state, orders.filter(is_left).cloned().collect()))
+}
+
 /// The next decree, with the keys that its `orders` bring in.
 pub(crate) fn decree(state: &CouncilState, orders: Vec<Order>) -> Arc<Decree> {
     let contribution = |order: &Order| match *order {

@@ -14,6 +14,9 @@ A validator that has no seat and has forgotten claims no height, so it is not co
 
 Those who stay had the same fault. An independent test of the core shrank seven to four just as two lost disks returned, and the chain halted for good. They now count only with a vertex in the last 64 rounds, and a proposal on their present link: the rounds alone would count a disk that was lost seconds ago. And a validator that had been cleared, but had not yet sent a vertex, entered the next epoch as one that had forgotten. The answers that cleared it came from peers that had not signed the hand-over, so it cannot have signed in that epoch, and it now goes on at once.
 
+A key that loses its disk while it has no seat can now never be seated. The simulator's spares do that, and its check that no decree stays pending then failed in 6 fresh seeds of 240.
+That check is unchanged. Its council now does what a real one must: once the faults are over, it replaces a decree whose newcomer says that it is unvouched.
+
 A note cannot be withdrawn, so a newcomer that dies just after it was counted is one of the `f`.
 
 ## The test

@@ -9,7 +9,7 @@ use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
 use tidewater_types::api::Awaited;
 use tidewater_types::state::CouncilState;
-use tidewater_types::{AccountId, Batch, Chain, Decree, Height, Time, Verified};
+use tidewater_types::{AccountId, Batch, Chain, Decree, Height, Order, Time, Verified};
 use tidewater_validator::Look;
 
 use super::World;
@@ -58,7 +58,13 @@ impl World<'_> {
                 }
             }
             Act::Watch(_) => self.probe(),
-            Act::Recovery(_) => self.decree(|state, _| council::resume_all(state)),
+            Act::Recovery(_) => {
+                let is_stuck = self.seats_the_unvouched();
+                self.decree(|state, _| match is_stuck {
+                    true => changes::without_seatings(state),
+                    false => council::resume_all(state),
+                });
+            }
             Act::Over => {}
         }
         self.venues.overdue(now).iter().for_each(|batch| self.send_batch(batch));
@@ -69,6 +75,18 @@ impl World<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Whether the pending decree waits for a spare that has lost its disk. Such a key is never
+    /// seated, and says so.
+    fn seats_the_unvouched(&self) -> bool {
+        let pending = self.judge.council().and_then(|state| state.pending.as_ref());
+        let is_unvouched = |order: &Order| {
+            let Order::Seat(number) = order else { return false };
+            let process = self.hosts[number.index()].process.as_ref();
+            process.is_some_and(|it| it.validator.status().is_unvouched)
+        };
+        pending.is_some_and(|it| it.decree.orders.iter().any(is_unvouched))
     }
 
     /// Sends the next of the plan's decrees, once it is due and the last one's epoch has begun.
