@@ -15,6 +15,8 @@ A venue may have 1,024 cycles under way, but the ledger remembers only 256 as pa
 - `too_many_runs` now needs 5 s in which no partly paid cycle got further. A stall of the chain counts for 2 s of that at most.
 - Each dropped cycle read the leaf twice a second from `f + 1` validators. A client's cycles now share those reads.
 
+At first other cycles' progress put off every refusal. An independent test of the fix found that a busy venue was then never told `stranded`. It now puts off only the limit that it can end, which `other_cycles_progress_puts_off_only_a_refusal_that_it_can_mend` holds.
+
 ## The test
 Both tests in `crates/node/tests/node/api/many_cycles.rs`.
 In the first case all 800 are now paid in 17 s, and in 14 s when sent 200 at a time.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_types::api::NonceRead;
+use tidewater_types::protocol::MAX_OPEN_CYCLES;
 use tidewater_types::state::VenueState;
 use tidewater_types::{Batch, Nonce, Time, Timestamp, VenueId};
 use tokio::sync::Mutex;
@@ -36,7 +37,7 @@ struct Look {
     read: Option<Arc<NonceRead>>,
 }
 
-/// How long an obstacle has lasted by the chain's time, while no partly paid cycle has got further.
+/// How long an obstacle has lasted by the chain's time, while nothing that could end it has moved.
 struct Lasting {
     seen_at: Timestamp,
     for_ms: u64,
@@ -44,8 +45,11 @@ struct Lasting {
 }
 
 impl Lasting {
-    fn after(before: Option<Self>, leaf: &VenueState, now: Timestamp) -> Self {
-        let is_open = |nonce: &Nonce| leaf.open_cycle(nonce.cycle()).is_some();
+    fn after(before: Option<Self>, obstacle: &Error, leaf: &VenueState, now: Timestamp) -> Self {
+        // Other cycles can end only the limit on those that are partly paid.
+        let is_full =
+            matches!(obstacle, Error::TooManyRuns(_)) && leaf.open.len() == MAX_OPEN_CYCLES;
+        let is_open = |nonce: &Nonce| is_full && leaf.open_cycle(nonce.cycle()).is_some();
         let runs = leaf.used.runs().filter(|run| is_open(run.start()) || is_open(run.end()));
         let partly_paid = Vec::from_iter(runs);
         match before.filter(|before| before.partly_paid == partly_paid) {
@@ -84,7 +88,7 @@ impl Client {
                 Some(never @ Error::AboveCeiling { .. }) if lasting.is_some() => return never,
                 Some(other) => {
                     let now = read.certified.header.time().ms;
-                    let so_far = Lasting::after(lasting, &read.proof.leaf, now);
+                    let so_far = Lasting::after(lasting, &other, &read.proof.leaf, now);
                     if so_far.for_ms >= LASTS_MS {
                         return other;
                     }
@@ -157,4 +161,35 @@ pub(crate) fn missing<'a>(
 /// Whether it waits for no other batch.
 pub(crate) fn is_due(leaf: &VenueState, batch: &Batch) -> bool {
     batch.terms().after.is_none_or(|after| leaf.used.contains(after))
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_types::Digest;
+
+    use super::*;
+
+    /// Whether an obstacle is taken to last, while so many cycles are `open` and one keeps moving.
+    fn lasts_beside(open: usize, obstacle: Error) -> bool {
+        let (mut leaf, mut lasting) = (VenueState::default(), None);
+        let mut pay = |id, line| {
+            let nonce = *Nonce::all_of(id).start() + line;
+            leaf.take_nonces(nonce..=nonce, Some(Digest([1; 32]))).unwrap();
+            leaf.clone()
+        };
+        (1..=open as u64).for_each(|id| drop(pay(id, 0)));
+        for second in 1..20 {
+            let now = Timestamp(1000 * second);
+            lasting = Some(Lasting::after(lasting, &obstacle, &pay(1, second), now));
+        }
+        lasting.unwrap().for_ms >= LASTS_MS
+    }
+
+    #[test]
+    fn other_cycles_progress_puts_off_only_a_refusal_that_it_can_mend() {
+        assert!(!lasts_beside(MAX_OPEN_CYCLES, Error::TooManyRuns(0)));
+        assert!(lasts_beside(3, Error::TooManyRuns(0)), "the venue has too many gaps");
+        assert!(lasts_beside(3, Error::Stranded(Nonce(0))));
+        assert!(lasts_beside(MAX_OPEN_CYCLES, Error::Stranded(Nonce(0))));
+    }
 }

@@ -254,7 +254,7 @@ fn crowded_burst(small: u16) -> (Vec<usize>, u64) {
 fn in_a_burst_of_hundreds_of_venues_no_venues_number_decides_its_turn() {
     for small in [0, 300] {
         let (carried, longest_wait) = crowded_burst(small);
-        assert!(longest_wait <= 10, "venue {small} waited {longest_wait} rounds");
+        assert!(longest_wait <= 5, "venue {small} waited {longest_wait} rounds");
         let mean = carried.iter().sum::<usize>() / carried.len();
         assert!(carried.iter().all(|&count| 2 * count >= mean), "{carried:?}");
     }
