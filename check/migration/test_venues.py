@@ -68,7 +68,7 @@ def test_receipts_books_exports_and_cursors_go_on(chain: Consortium) -> None:
     for table in TABLES:
         assert rows(chain, "books.db", table) == rows(chain, "again.db", table) != [], table
     assert placement(chain.run("verify", "old/0-0.json")) == [0, False, None]
-    assert placement(chain.run("verify", "new/0-0.json")) == [0, True, True]
+    assert placement(chain.run("verify", "new/0-0.json")) == [0, True, None]
     assert placement(chain.run("verify", f"new/0-{1 << 20}.json")) == [1, False, None]
     assert chain.run(*chain.submission(1, 4), "--net")["run"] == "repeated"
 

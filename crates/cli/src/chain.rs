@@ -1,5 +1,6 @@
 //! How a command finds its chain: the genesis, the hand-overs since, who is asking, and a client.
 
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,8 +41,11 @@ impl Genesis {
     /// The same for a command that asks nobody. It also follows any `epochs.json` beside the genesis.
     pub fn load_offline(&self) -> Result<Arc<Chain>, Failure> {
         let (chain, beside) = (self.load()?, self.genesis.with_file_name("epochs.json"));
-        if beside.exists() {
-            load_epochs(&beside, &chain)?;
+        match beside.exists().then(|| load_epochs(&beside, &chain)) {
+            Some(Err(rival)) if rival.code() == "forked" => return Err(rival.into()),
+            // Nobody has asked for it, and an answer says which epochs it rests on.
+            Some(Err(why)) => _ = writeln!(io::stderr(), "warning: {why}. It is passed over"),
+            Some(Ok(())) | None => {}
         }
         Ok(chain)
     }

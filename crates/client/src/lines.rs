@@ -244,10 +244,11 @@ impl Id<'_> {
         let last = if result.venue == self.venue { *result.nonces().end() } else { nonce };
         // A withdrawal has the result of any one payment, so only its batch can tell.
         let is_like_one = result.numbers.is_empty() && result.outcomes.iter().eq([Outcome::Ok]);
-        let found = match is_like_one && is_withdrawal(&client.batch_of(&receipt).await?) {
-            true => Use::Withdrawal(receipt),
-            false => Use::Batch(receipt),
-        };
+        let found =
+            match is_like_one && is_withdrawal(&client.batch_in(self.venue, &receipt).await?) {
+                true => Use::Withdrawal(receipt),
+                false => Use::Batch(receipt),
+            };
         self.found.insert(last, found.clone());
         Ok(found)
     }

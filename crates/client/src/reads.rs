@@ -56,9 +56,14 @@ impl Client {
 
     /// The batch that a receipt is for, from the verified log. Together they show anyone what was paid.
     pub async fn batch_of(&self, receipt: &Receipt) -> Result<Batch, Error> {
+        self.batch_in(self.venue().unwrap_or(receipt.result.venue), receipt).await
+    }
+
+    /// The same for a batch that `signer` signed, which may be a venue that the caller administers.
+    pub async fn batch_in(&self, signer: VenueId, receipt: &Receipt) -> Result<Batch, Error> {
         let received = || self.0.log_bytes.load(Relaxed);
         let (mut record, mut noted) =
-            (pin!(self.record(receipt.certified.header.height)), received());
+            (pin!(self.record(signer, receipt.certified.header.height)), received());
         // A large height may take any time while it arrives, but validators may also have stopped.
         let record = loop {
             match timeout(FETCH_TOGETHER_FOR + self.options().read_timeout, &mut record).await {
@@ -92,12 +97,13 @@ impl Client {
         self.ask(Height(0), read).await
     }
 
-    /// One verified height of the log, which is known to be final, however long that takes.
+    /// One verified height of the log, which is known to be final, however long that takes. A venue
+    /// of a private chain gets the view of `venue`.
     ///
     /// Asking many at once gets past liars soonest. But on a narrow link their copies of a large
     /// height slow each other so that none arrives, and then only one at a time will do.
-    pub(crate) async fn record(&self, height: Height) -> Result<Seen, Error> {
-        let (venue, start) = (self.confined_to(), LogStart::Height(height));
+    pub(crate) async fn record(&self, venue: VenueId, height: Height) -> Result<Seen, Error> {
+        let (venue, start) = (self.confined_to().map(|_| venue), LogStart::Height(height));
         let senders = &Mutex::new(Vec::new());
         let fetch = |remote: Remote, is_alone| async move {
             let mut heights = remote.heights(venue, start, Some(1), Duration::from_secs(1)).await?;

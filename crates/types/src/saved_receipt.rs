@@ -32,8 +32,9 @@ pub struct Placement {
     pub epoch_ended: bool,
     /// Whether the chain is proved to have gone on from its header, up to `checked_to_epoch`.
     ///
-    /// It is `None` in that epoch itself, unless the verifier [trusts](Chain::trust) it. Whoever has
-    /// forged a header with retired keys would leave out the hand-over that retired them.
+    /// It is `None` if nothing contradicts that, but the verifier neither [trusts](Chain::trust) the
+    /// epoch nor knows of its end from another source than a receipt. Whoever has forged a header
+    /// with retired keys would leave out the hand-over that retired them, or forge one too.
     pub anchored: Option<bool>,
     /// The newest epoch that the verifier knows of.
     pub checked_to_epoch: Epoch,
@@ -42,22 +43,21 @@ pub struct Placement {
 impl SavedReceipt {
     /// Has `chain` follow the hand-overs, and then checks the receipt.
     pub fn verify(&self, chain: &Chain) -> Result<Placement, ProofError> {
-        chain.follow_all(&self.hand_overs)?;
+        chain.follow_hearsay(&self.hand_overs)?;
         self.receipt.certified.verify_unrefuted(chain)?;
         self.receipt.check_formats(chain)?;
         self.receipt.verify_path()?;
         let header = &self.receipt.certified.header;
-        let placement = chain.placement_of(header);
-        let (epoch, is_proved) = (placement.epoch, placement.anchored);
+        let (epoch, is_proved) = (header.epoch(), chain.vouches_for(header));
         let bases = || self.hand_overs.iter().map(|it| it.plan.base);
-        let anchored = match (chain.end_of(epoch), &self.anchor) {
+        let leads_on = match (chain.end_of(epoch), &self.anchor) {
             (_, None) => is_proved,
-            (Some(base), Some(anchor)) if anchor.joins(header, &base) => Some(true),
+            (Some(base), Some(anchor)) if anchor.joins(header, &base) => true,
             // It was saved before a hand-over went back below the base that it leads to.
             (_, Some(anchor)) if bases().any(|base| anchor.joins(header, &base)) => is_proved,
             _ => return Err(ProofError::Mismatch("anchor")),
         };
-        Ok(Placement { anchored, ..placement })
+        Ok(chain.placement(epoch, leads_on))
     }
 }
 

@@ -13,7 +13,7 @@ A view has only the venue's own movements, so events counted those. The books co
 
 ## The fix
 
-A new `movement_id` rests only on the account's own movements. From protocol 13 the books also count `line` as a view does. See [decision 562](../../decisions/562-a-movements-id.md).
+A new `movement_id` rests only on the account's own movements. It is in JSON, CSV and camt.053. On protocol 12, `line` and `NtryRef` still differ between sources, since users have stored each. From protocol 13 the books also count `line` as a view does. See [decision 562](../../decisions/562-a-movements-id.md).
 
 ## The tests
 

@@ -13,7 +13,7 @@ A signature cannot be taken back. The repeat signed again with the deadline, but
 
 ## The fix
 
-A call that gives a cut-off first looks at every signing that its journal has of that cycle. If one outlasts the cut-off and can still commit, the call fails as `cut_off_refused`, and records and sends nothing. Another machine's signing cannot be seen, so a receipt from after the cut-off is `paid_late`.
+A call that gives a cut-off first looks at every signing that its journal has of that cycle. If one outlasts the cut-off and can still commit, the call fails as `cut_off_refused`, and records and sends nothing. Another machine's signing cannot be seen, so a payment from after the cut-off is `paid_late`. At first that was said of lines that had all failed too, which an independent test of the fix found.
 
 Looking only at the last signing would not do: a repeat with `--valid-for` replaces it. And a salvaged journal recorded a signing with no deadline that it then refused to send, which the new check took for a live one. It now refuses before it records.
 

@@ -15,6 +15,8 @@ A withdrawal is one `noop` on the first unused nonce, and its result is that of 
 
 `Client::line` is the one place that says what became of a line. It fetches the batch of a result that could be a withdrawal. `verify` says when a file is one. An id that an earlier release may have freed is `used_before`, and never unpaid.
 
+The first fix fetched the reader's own view, so an administrator's lookup became `not_held`. An independent test of it found that. It now fetches the view of the venue that is asked about.
+
 ## The tests
 
 `every_interface_tells_the_truth_of_every_line…` in `crates/cli/tests/cli/venue/lines.rs`.

@@ -161,17 +161,19 @@ fn write_sheet(
         OnlyInCsv("nonce"),
         LastInCsv("id", 13),
         LastInCsv("line", 5),
+        LastInCsv("movement_id", 20),
         Text("cause", 7),
         Number("amount", 16),
         Number("balance", 18),
         Text("reference", 0),
     ];
     let mut sheet = Sheet::begin(out, csv, columns)?;
-    let bound = |sheet: &mut Sheet<'_, 11>, name: &str, time, cut: Cut, balance: u64| {
+    let bound = |sheet: &mut Sheet<'_, 12>, name: &str, time, cut: Cut, balance: u64| {
         let balance = asset.decimal(balance);
         sheet.row([
             &zone.show(time),
             &cut.height,
+            &"",
             &"",
             &"",
             &"",
@@ -185,13 +187,24 @@ fn write_sheet(
     };
     bound(&mut sheet, "opening", first, from, opening)?;
     books.lines(statement, |line| {
-        let Line { height, position, venue, cause, .. } = &line;
+        let Line { height, position, venue, movement_id, cause, .. } = &line;
         let time = &zone.show(line.time);
         let [nonce, id, number] = &place(line.nonce, line.cycle);
         let (amount, balance) = (&asset.decimal(line.amount), &asset.decimal(line.balance));
         let reference = &line.reference.unwrap_or_default();
         Ok(sheet.row([
-            time, height, position, venue, nonce, id, number, cause, amount, balance, reference,
+            time,
+            height,
+            position,
+            venue,
+            nonce,
+            id,
+            number,
+            movement_id,
+            cause,
+            amount,
+            balance,
+            reference,
         ])?)
     })?;
     bound(&mut sheet, "closing", last, to, closing)?;

@@ -270,8 +270,9 @@ impl fmt::Display for Report {
             )?,
             None => write!(
                 f,
-                "\nIt was checked up to its own epoch, {epoch}. A later hand-over may have given it up, \
-                 or retired the keys that signed it. A fresh --epochs shows whether there is one."
+                "\nIt is of epoch {epoch}, and was checked up to epoch {checked_to_epoch}. Only this file \
+                 says that no hand-over gave it up, or retired the keys that signed it. A fresh \
+                 --epochs shows whether one has."
             )?,
         }
         if self.withdrawal {

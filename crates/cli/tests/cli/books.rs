@@ -229,7 +229,11 @@ async fn answers_come_as_tables_json_and_csv() {
     let rows: Vec<_> = csv.lines().map(|row| row.splitn(3, ',').last().unwrap()).collect();
     assert_eq!(
         rows[1..],
-        [",,,opening,,1.00,,,", "0,0,0,posting,2.50,3.50,\"'=T,1\",0,1", ",,,closing,,3.50,,,"]
+        [
+            ",,,opening,,1.00,,,,",
+            "0,0,0,posting,2.50,3.50,\"'=T,1\",0,1,p0-a21-0",
+            ",,,closing,,3.50,,,,"
+        ]
     );
     let before = run(&folder, &format!("books balances 0 --csv --at {}", height - 1));
     assert!(before.starts_with("account,balance,asset\n0,10000.00,USD\n1,1.00,USD\n"), "{before}");

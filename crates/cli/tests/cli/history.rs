@@ -562,7 +562,9 @@ async fn validators_confirm_their_epoch_and_give_the_path_of_a_receipt_from_the_
     assert_eq!(network.json("nonce 0 0 --save old.json")["receipt"].get("anchored"), None);
     let saved = fs::read(network.folder.path().join("old.json")).unwrap();
     assert!(serde_json::from_slice::<Value>(&saved).unwrap()["anchor"]["path"].is_object());
-    assert_eq!(network.json("verify old.json")["anchored"], true);
+    let newest = network.json("epochs")["digest"].take();
+    let verify = format!("verify old.json --trust {}", newest.as_str().unwrap());
+    assert_eq!(network.json(&verify)["anchored"], true);
 }
 
 /// It would replay the later epoch's heights under the earlier one's rules, and stop as diverged.

@@ -134,7 +134,7 @@ impl Venue {
     /// One height of the log. A large one counts as progress for `id` while it arrives.
     async fn record(&self, id: u64, height: Height) -> Result<Seen, Error> {
         let received = || self.client().0.log_bytes.load(Relaxed);
-        let (mut record, mut noted) = (pin!(self.client().record(height)), received());
+        let (mut record, mut noted) = (pin!(self.client().record(self.id(), height)), received());
         loop {
             if let Ok(record) = timeout(LOOK_EVERY, &mut record).await {
                 return record;

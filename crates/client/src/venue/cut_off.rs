@@ -4,12 +4,12 @@
 //! its lifetime, and at a setback. So a cycle is late only if a certified header says so. This
 //! machine's clock only decides whether to sign again, unasked, after a setback.
 //!
-//! Invariant: a call that is given a cut-off succeeds only if every receipt is from no later.
+//! Invariant: a call that is given a cut-off succeeds only if nothing was paid later.
 
 use std::slice;
 
 use tidewater_types::api::Answer;
-use tidewater_types::{Batch, Digest, Nonce, Timestamp};
+use tidewater_types::{Batch, Digest, Nonce, Receipt, Timestamp};
 use tokio::time::timeout;
 
 use super::Venue;
@@ -89,7 +89,12 @@ pub(super) fn refuse_late(
     cut_off: Option<Timestamp>,
     settled: Vec<Settled>,
 ) -> Result<Vec<Settled>, Error> {
-    let times = settled.iter().filter_map(|one| Some(one.receipt()?.certified.header.timestamp));
+    let has_paid = |receipt: &&Receipt| {
+        let outcomes = receipt.result.outcomes.items();
+        outcomes.failed_count() < outcomes.len()
+    };
+    let paid = settled.iter().filter_map(Settled::receipt).filter(has_paid);
+    let times = paid.map(|receipt| receipt.certified.header.timestamp);
     match times.max().zip(cut_off) {
         Some((last, cut_off)) if last > cut_off => {
             Err(Error::PaidLate { id, late_ms: last.since(cut_off) })

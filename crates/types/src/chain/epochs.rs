@@ -144,7 +144,7 @@ impl Chain {
     pub fn afresh(&self) -> Self {
         let first = self.known()[0].clone();
         let epochs = Arc::new(Known::from_pointee(vec![first.clone()]));
-        Self { epochs, trusted: Arc::default(), ..self.with(first) }
+        Self { epochs, trusted: Arc::default(), hearsay_from: Arc::default(), ..self.with(first) }
     }
 
     /// The same chain in the latest epoch that is known.
@@ -385,6 +385,7 @@ impl Chain {
             epochs,
             ancestors: self.ancestors.clone(),
             trusted: trusted.clone(),
+            hearsay_from: self.hearsay_from.clone(),
             terms,
             newest_version: *newest_version,
         }

@@ -84,9 +84,14 @@ impl Chain {
     /// Where a verified header lies among the known epochs, if it comes with no anchor. This is
     /// the one judgement of "anchored" for a verifier that can ask nobody.
     pub fn placement_of(&self, header: &Header) -> Placement {
-        let (epoch, newest) = (header.epoch(), self.latest());
-        let epoch_ended = self.end_of(epoch).is_some();
-        let anchored = (epoch_ended || newest.is_trusted()).then(|| self.vouches_for(header));
+        self.placement(header.epoch(), self.vouches_for(header))
+    }
+
+    /// The same for a header of `epoch`, given whether the known epochs are shown to lead on from it.
+    pub(crate) fn placement(&self, epoch: Epoch, leads_on: bool) -> Placement {
+        let (newest, epoch_ended) = (self.latest(), self.end_of(epoch).is_some());
+        let is_sure = self.is_sure_of_ending(epoch) || newest.is_trusted();
+        let anchored = (is_sure || !leads_on).then_some(leads_on);
         Placement { epoch, epoch_ended, anchored, checked_to_epoch: newest.epoch() }
     }
 

@@ -88,6 +88,8 @@ pub struct Chain {
     epochs: Arc<Known>,
     ancestors: Arc<Ancestors>,
     trusted: Arc<OnceLock<Digest>>,
+    /// The first epoch that it knows of only from a saved receipt, whose holder may have forged it.
+    hearsay_from: Arc<OnceLock<crate::Epoch>>,
     terms: Arc<Terms>,
     newest_version: u32,
 }
@@ -109,6 +111,7 @@ impl Chain {
             epochs,
             ancestors: Arc::default(),
             trusted,
+            hearsay_from: Arc::default(),
             terms,
             newest_version,
         })

@@ -46,6 +46,24 @@ impl Chain {
         })
     }
 
+    /// The same for those that came with a saved receipt. They can refute, but anchor nothing:
+    /// whoever has an epoch's retired keys can sign a hand-over from it too.
+    pub(crate) fn follow_hearsay(&self, hand_overs: &[Arc<HandOver>]) -> Result<(), ProofError> {
+        let next = self.latest().epoch() + 1;
+        if hand_overs.last().is_some_and(|last| last.plan.epoch() >= next) {
+            self.hearsay_from.get_or_init(|| next);
+        }
+        self.follow_all(hand_overs)
+    }
+
+    /// Whether the hand-over that ended `epoch` is trusted, or came from another source than a receipt.
+    pub(super) fn is_sure_of_ending(&self, epoch: Epoch) -> bool {
+        let trusted = self.trusted.get().and_then(|&digest| self.epoch_of(digest));
+        self.end_of(epoch).is_some()
+            && (self.hearsay_from.get().is_none_or(|&first| epoch + 1 < first)
+                || trusted > Some(epoch))
+    }
+
     /// Whether this is a truly signed rival of the offline hand-over that began the latest epoch.
     /// A quorum of the present validators has then signed both, so their chain has forked.
     pub fn is_forked_by(&self, other: &HandOver) -> bool {

@@ -63,7 +63,9 @@ async fn verify_says_where_a_receipt_stands_among_the_epochs() {
     let trust = format!("--trust {}", new.digest());
     for (arguments, expected) in [
         ("new.json", json!([1, false, null])),
-        ("again.json", json!([0, true, true])),
+        ("again.json", json!([0, true, null])),
+        ("again.json --epochs bare.json", json!([0, true, true])),
+        (&format!("again.json {trust}"), json!([0, true, true])),
         ("early.json", json!([0, false, null])),
         ("lost.json", json!([0, false, null])),
         ("early.json --epochs bare.json", json!([0, true, false])),
@@ -84,6 +86,7 @@ async fn verify_says_where_a_receipt_stands_among_the_epochs() {
     fs::write(stage.path("cut.json"), file.to_string()).unwrap();
     stage.fails("verify cut.json", "false_receipt").await;
 
+    fs::write(stage.path("epochs.json"), r#"{"error": {}}"#).unwrap();
     assert_eq!(stage.succeeds("verify early.json").await["checked_to_epoch"], 0);
     fs::rename(stage.path("fresh.json"), stage.path("epochs.json")).unwrap();
     assert_eq!(stage.succeeds("verify early.json").await["checked_to_epoch"], 1);

@@ -71,6 +71,12 @@ async fn a_cycle_that_another_machine_paid_after_the_cut_off_is_no_success() {
     assert_eq!(by(paid - 1).await.unwrap_err().code(), "paid_late");
     assert!(in_time(venue.settle(1, payments(1))).await.is_ok(), "its receipts can be had");
     assert!(by(paid).await.is_ok());
+
+    let short = serde_json::from_str::<Transaction>(r#"{"settle": [[0, -5000], [1, 5000]]}"#);
+    let short = Cycle::new(vec![short.unwrap()]);
+    in_time(venue.settle(2, short.clone())).await.unwrap();
+    let repeat = in_time(venue.settle(2, Cycle { not_after: Some(paid - 1), ..short })).await;
+    assert!(repeat.is_ok(), "it paid nothing, and its caller needs the failure");
 }
 
 #[tokio::test]
@@ -384,7 +390,8 @@ async fn a_repeat_keeps_the_anchor_of_a_saved_receipt_whose_height_is_pruned() {
     submit().await;
     new.prune_below(6);
     assert_eq!(submit().await["batches"][0]["anchored"], false);
-    assert_eq!(stage.succeeds("verify 0-1048576.json").await["anchored"], true);
+    let verify = format!("verify 0-1048576.json --trust {}", new.digest());
+    assert_eq!(stage.succeeds(&verify).await["anchored"], true);
 }
 
 #[tokio::test]

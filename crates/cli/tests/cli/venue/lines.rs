@@ -223,6 +223,10 @@ fn check_records(desk: &Desk, gateway: &Gateway, cycles: &[Cycle]) {
     let camt = String::from_iter(camt);
     assert!(logged.keys().all(|id| camt.contains(&format!("<AcctSvcrRef>{id}<"))));
 
+    let csv = (0..2).map(|account| desk.run(&format!("books statement {account} --csv")).1);
+    let csv = String::from_iter(csv);
+    assert!(logged.keys().all(|id| csv.contains(&format!(",{id}\n"))));
+
     let mut failed = BTreeSet::new();
     for event in &gateway.events() {
         of(event).check_number(event);

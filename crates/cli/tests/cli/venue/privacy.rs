@@ -161,6 +161,7 @@ async fn a_venue_reads_all_that_is_its_own_and_nothing_else() {
     assert_eq!(desk.send(2, 2, json!({"noop": {}}))["error"]["code"], "suspended");
 
     desk.pass(r#"{"administer": {"venue": 2, "by": 1, "void_pledges": false}}"#, 7);
+    assert_eq!(desk.json(&format!("nonce 2 1:1 --save theirs.json {}", key(1)))["outcome"], "ok");
     let checked = desk.json(&format!("books verify 2 --books 2.db {}", key(1)));
     assert_eq!((&checked["accounts"], &checked["differences"]), (&json!(2), &json!([])));
 }
