@@ -17,7 +17,7 @@ Plain lines were numbered by their nonces, and trades by the trades before them.
 | Refuse mixed cycles | Documents allow them, and some have committed. |
 | **Count trades only in a cycle of nets alone** | Chosen. Its last batch uses up the id, so a run of nets from the first nonce to that batch proves it. |
 
-Slices commit in one height, so a plain `--net` keeps every number. The books do not store which batch ends a cycle, so they note the nets that have no number, in a table that an earlier release ignores.
+Slices commit in one height, so a plain `--net` keeps every number. The books do not store which batch ends a cycle, so they note the nets that have no number, in rows of `withheld_accounts` that an earlier release ignores. The first fix made a table for that when it was needed. An independent test showed that this stops an indexer which may not create tables.
 
 ## What stays unknown
 If a cycle's first nets have committed and the rest is open or withdrawn, nothing on the chain says whether the rest was nets. Line 2 is then a paid trade or an unpaid line. The first design answered for the trade, as before, which is the bug again.

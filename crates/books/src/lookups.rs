@@ -204,9 +204,10 @@ impl Books {
         const NETS: &str = "SELECT (SELECT MAX(trade) FROM trades r WHERE r.position = t.position)
             FROM transactions t WHERE position >= $1 AND position < $2 AND venue = $3
               AND nonce >= $4 AND nonce < $5";
-        const UNNUMBERED: &str = "SELECT position FROM unnumbered_nets WHERE position = $1";
+        const UNNUMBERED: &str =
+            "SELECT position FROM withheld_accounts WHERE position = $1 AND account = -1";
         let earlier = nonce.index();
-        if self.summary.has_unnumbered_nets
+        if self.summary.version == schema::VERSION
             && self.database.one(UNNUMBERED, &row![position.0])?.is_some()
         {
             return Ok(None);

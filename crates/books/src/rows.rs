@@ -28,7 +28,7 @@ pub(crate) struct Rows {
     entries: Vec<Entry>,
     failures: Failures,
     withheld_accounts: Vec<(u64, i64, u32)>,
-    unnumbered_nets: Vec<[Value; 1]>,
+    unnumbered_nets: Vec<[Value; 3]>,
     /// How many of them have their balances.
     struck: usize,
 }
@@ -125,8 +125,8 @@ impl Rows {
                         Outcome::Failed(_) => {
                             self.failures.add(position, None, transaction.as_ref())
                         }
-                        Outcome::Netted(_) if count.is_none() => {
-                            self.unnumbered_nets.push(row![position]);
+                        Outcome::Netted(_) if count.is_none() && batch.part().is_some() => {
+                            self.unnumbered_nets.push(row![position, NONE, NONE]);
                         }
                         _ => {}
                     }
@@ -316,12 +316,7 @@ impl Rows {
             database.insert("trades", &self.trades)
         })?;
         self.failures.write(database, period)?;
-        if !self.unnumbered_nets.is_empty() {
-            if !database.has_table("unnumbered_nets")? {
-                database.create_tables(include_str!("unnumbered_nets.sql"))?;
-            }
-            database.insert("unnumbered_nets", &self.unnumbered_nets)?;
-        }
+        database.insert("withheld_accounts", &self.unnumbered_nets)?;
         self.withheld_accounts.sort_unstable();
         self.withheld_accounts.dedup();
         let withheld =

@@ -10,7 +10,7 @@ pub(crate) const VERSION: u64 = 4;
 /// The first two releases wrote this version. Only the second's books have any [`LATER_TABLES`].
 pub(crate) const OLDEST_VERSION: u64 = 2;
 
-const LATER_TABLES: [(&str, &str); 10] = [
+const LATER_TABLES: [(&str, &str); 9] = [
     ("trades", "position trade period reference outcome"),
     ("asset_kinds", "asset height kind"),
     ("hand_overs", "epoch base hand_over"),
@@ -20,7 +20,6 @@ const LATER_TABLES: [(&str, &str); 10] = [
     ("first_view", "height"),
     ("failed_trades", "period account position trade"),
     ("withheld_accounts", "position trade account"),
-    ("unnumbered_nets", "position"),
 ];
 
 pub(crate) fn is_later_table(name: &str) -> bool {

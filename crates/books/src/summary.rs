@@ -20,8 +20,6 @@ pub(crate) struct Summary {
     pub has_trades: bool,
     /// Whether any height was entered from a view, so that `asset_runs` may be incomplete.
     pub has_views: bool,
-    /// Whether the books have what `unnumbered_nets.sql` adds.
-    pub has_unnumbered_nets: bool,
     /// The base of each hand-over that they have crossed.
     pub bases: Vec<Height>,
     pub notes: Notes,
@@ -63,7 +61,6 @@ impl Summary {
             filled_rows: row[6].unsigned(),
             has_trades: database.has_table("trades")?,
             has_views: database.has_table("first_view")?,
-            has_unnumbered_nets: database.has_table("unnumbered_nets")?,
         })
     }
 

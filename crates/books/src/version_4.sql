@@ -10,7 +10,8 @@ CREATE TABLE failed_trades (
 ) /* WITHOUT ROWID */;
 
 -- The accounts that each withheld transaction has moved, without which only a pass over a whole
--- period would find its entries.
+-- period would find its entries. A row whose account is -1 is of a net whose trades' lines are
+-- withheld, since its height does not show a cycle of only nets.
 CREATE TABLE withheld_accounts (
   position BIGINT NOT NULL,
   trade    BIGINT NOT NULL, -- as above

@@ -9,10 +9,12 @@
 use std::collections::BTreeMap;
 
 use tidewater_types::api::{Lookup, NonceRead};
+use tidewater_types::protocol::CYCLE_NONCES;
 use tidewater_types::{
     Batch, CycleLine, Header, Height, Nonce, Outcome, Position, Receipt, Transaction, VenueId,
 };
 
+use crate::id::check_id;
 use crate::{Client, Cycle, Error, Reads};
 
 /// A transaction or a trade, as it is asked for.
@@ -61,6 +63,14 @@ impl Committed {
 }
 
 impl Sought {
+    /// A line of the cycle with this id, if there can be one.
+    pub fn line(id: u64, line: u64) -> Result<Self, Error> {
+        check_id(id)?;
+        let is_in_range = (1..=CYCLE_NONCES).contains(&line);
+        let refusal = Error::BadIds("a cycle's lines are numbered from 1 to 1048576");
+        is_in_range.then_some(Self::Line(id, line)).ok_or(refusal)
+    }
+
     /// The nonce that it has, unless it is a trade.
     pub fn nonce(self) -> Nonce {
         match self {

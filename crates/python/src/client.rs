@@ -6,11 +6,11 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
 use pyo3::prelude::*;
-use tidewater_client::{Cursor, Error, LogStart, Options, OwnParts, Reads};
+use tidewater_client::{Cursor, Error, LogStart, Options, OwnParts, Reads, Sought};
 use tidewater_types::{AccountId, AssetId, Batch, Height, Nonce, VenueId};
 use tokio::time::{Instant, timeout};
 
-use crate::arguments::{Decoded, Number, Seconds, all_decoded};
+use crate::arguments::{Decoded, Id, Number, Seconds, all_decoded};
 use crate::calls::{Call, Scope, Unforked};
 use crate::errors::Problem;
 use crate::files::{Genesis, Key};
@@ -186,6 +186,21 @@ impl Client {
         self.scope.call(py, |it| async move {
             let venue = it.venue(venue).await?;
             Ok(it.ready().await.latest_nonce_read(venue).await?.marked_by(&it.client))
+        })
+    }
+
+    fn line(
+        &self,
+        py: Python<'_>,
+        venue: Number<u16>,
+        id: Id,
+        line: Number<u64>,
+    ) -> PyResult<Call> {
+        let sought = Sought::line(id.0, line.0).map_err(Problem::from)?;
+        self.scope.call(py, |it| async move {
+            let venue = it.venue(venue).await?;
+            let fate = it.ready().await.line(venue, sought).await?;
+            Ok(Verified(fate, it.client))
         })
     }
 

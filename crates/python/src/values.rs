@@ -13,7 +13,9 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{IntoPyDict, PyBytes, PyDict, PyList, PyRange, PyTuple};
 use serde::Serialize;
-use tidewater_client::{Cause, Client, Draft, Movement, Page, Paid, Proved, Rights, Settled};
+use tidewater_client::{
+    Cause, Client, Draft, LineFate, Movement, Page, Paid, Proved, Rights, Settled,
+};
 use tidewater_types::api::{Answer, Lookup, NonceRead};
 use tidewater_types::state::AssetState;
 use tidewater_types::{
@@ -301,6 +303,21 @@ fn make_answer<'py>(py: Python<'py>, answer: &Answer, client: &Client) -> Object
     }
 }
 
+impl ToPython for Verified<LineFate> {
+    fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
+        let (answer, outcome, receipt) = match &self.0 {
+            LineFate::Committed(it) => ("committed", Some(&it.outcome), Some(&it.receipt)),
+            LineFate::Withdrawn(receipt) => ("withdrawn", None, Some(receipt)),
+            LineFate::NoSuchLine(receipt) => ("spare", None, Some(receipt)),
+            LineFate::Undecided(_) => ("unused", None, None),
+            LineFate::Unknown(_) => ("unknown", None, None),
+        };
+        let outcome = outcome.map(|it| it.to_python(py)).transpose()?;
+        let receipt = receipt.map(|it| receipt_from(py, it, &self.1)).transpose()?;
+        make(py, "Line", (answer, outcome, receipt))
+    }
+}
+
 impl ToPython for Verified<Lookup> {
     fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
         match &self.0 {
@@ -425,7 +442,7 @@ impl ToPython for Movement {
             Ok(narrow) => narrow.into_bound_py_any(py)?,
             Err(_) => delta.into_bound_py_any(py)?,
         };
-        (account.0, delta, cause, position.0, signer.0, nonce.map(|it| it.0), reference)
-            .into_bound_py_any(py)
+        let (nonce, nth) = (nonce.map(|it| it.0), self.movement_id.nth);
+        (account.0, delta, cause, position.0, signer.0, nonce, reference, nth).into_bound_py_any(py)
     }
 }

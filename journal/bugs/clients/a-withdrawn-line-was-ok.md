@@ -15,7 +15,7 @@ A withdrawal is one `noop` on the first unused nonce, and its result is that of 
 
 `Client::line` is the one place that says what became of a line. It fetches the batch of a result that could be a withdrawal. `verify` says when a file is one. An id that an earlier release may have freed is `used_before`, and never unpaid.
 
-The first fix fetched the reader's own view, so an administrator's lookup became `not_held`. An independent test of it found that. It now fetches the view of the venue that is asked about.
+The first fix fetched the reader's own view, so an administrator's lookup became `not_held`. An independent test of it found that. It now fetches the view of the venue that is asked about. That test also found that Python had only `lookup`, whose receipt cannot tell. It now has `line`, and its movements have their ids.
 
 ## The tests
 

@@ -1,7 +1,7 @@
 # Beside a `net` line, one number named two payments
 
 **State:** mended
-**Cost:** A trade has no number unless its cycle is seen to be all nets. Books gain a small table.
+**Cost:** A trade has no number unless its cycle is seen to be all nets. Books gain a row for each such net.
 
 ## How it showed
 

@@ -76,3 +76,19 @@ async def test_a_late_cycle_is_never_paid_and_one_that_was_in_time_stays_paid(
                 assert await venue.paid(2) == Paid([], final=True, withdrawn=True)
                 with pytest.raises(InvalidError, match="time zone"):
                     await venue.settle(4, cycle, not_after=now.replace(tzinfo=None))
+
+
+async def test_a_withdrawn_line_is_told_from_a_paid_one_and_a_movement_has_its_id(
+    network: Network, tmp_path: Path
+) -> None:
+    async with Client(network.genesis) as client:
+        with Venue(client, network.keys[0], tmp_path / "journal") as venue:
+            netted = await venue.net(71, [Settle({0: -1, 1: 1})] * 2)
+            await venue.withdraw(72)
+        lines = [await client.line(0, *asked) for asked in ((71, 2), (71, 3), (72, 1), (73, 1))]
+        assert [line.answer for line in lines] == ["committed", "spare", "withdrawn", "unused"]
+        assert [line.outcome is None for line in lines] == [False, True, True, True]
+        height, position = netted.receipts[0].header.height, netted.receipts[0].result.first_position
+        [moved] = [it async for _, it in client.statement(0, after=height - 1, until=height)]
+    ids = [it.movement_id for it in moved if it.account == 0]
+    assert ids == [f"p{position}-a0-0", f"p{position}-a0-1"]

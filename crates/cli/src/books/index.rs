@@ -38,7 +38,7 @@ pub struct Options {
     caller: Caller,
     #[command(flatten)]
     books: Where,
-    /// Keeps only this venue's accounts, and the transactions that concern it. On a private
+    /// Keeps only this venue's accounts, and the transactions that concern it. On an always private
     /// chain the default is the venue of your key.
     #[arg(long, value_name = "NUMBER")]
     venue: Option<u16>,
@@ -48,8 +48,8 @@ pub struct Options {
     /// Takes what it can from exported history, and only the rest from validators.
     #[arg(long, value_name = "FOLDER")]
     history: Option<PathBuf>,
-    /// For new books: the opening accounts, if the genesis names a file of them. On a private
-    /// chain, a venue gives its own opening, and one that was admitted later needs none.
+    /// For new books: the opening accounts, if the genesis names a file of them. On a chain that
+    /// began private, a venue gives its own opening, and one that was admitted later needs none.
     #[arg(long, value_name = "FILE", default_value = "accounts.csv")]
     accounts: PathBuf,
     /// For new books: the rows of a period, which should fit in the database's cache.

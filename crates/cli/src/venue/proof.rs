@@ -11,12 +11,7 @@ const MOST_LABELS: usize = 64;
 
 /// A line of the cycle with this id.
 pub fn line_of(id: &str, line: u64) -> Result<Sought, String> {
-    let id = parse_id(id).map_err(|why| why.to_string())?;
-    let nonces = Nonce::all_of(id);
-    match Nonce::is_number(id) && (1..=nonces.end().since(*nonces.start()) + 1).contains(&line) {
-        true => Ok(Sought::Line(id, line)),
-        false => Err("a cycle's lines are numbered from 1 to 1048576".into()),
-    }
+    parse_id(id).and_then(|id| Sought::line(id, line)).map_err(|why| why.to_string())
 }
 
 pub fn parse_sought(text: &str) -> Result<Sought, String> {

@@ -9,7 +9,7 @@ from typing import Any, Generic, Literal, Self, TypeAlias, TypeVar, final, overl
 from .batch import Batch, Part
 from .draft import Draft
 from .log import Cause, Record
-from .receipt import Answer, Paid, Receipt
+from .receipt import Answer, Line, Paid, Receipt
 from .rights import Rights
 from .state import Account, AccountRead, AccountsRead, AssetRead, Header, NonceRead
 from .transactions import Given
@@ -45,7 +45,7 @@ __all__ = [
 _T = TypeVar("_T")
 _Id: TypeAlias = int | str
 _Path: TypeAlias = str | PathLike[str]
-_Movement: TypeAlias = tuple[int, int, Cause, int, int, int, str | None]
+_Movement: TypeAlias = tuple[int, int, Cause, int, int, int, str | None, int]
 
 @final
 class Genesis:
@@ -124,6 +124,7 @@ class Client:
     def asset(self, asset: int, at_least: int | None) -> Call[AssetRead]: ...
     def nonces(self, venue: int, at_least: int | None) -> Call[NonceRead]: ...
     def latest_nonces(self, venue: int) -> Call[NonceRead]: ...
+    def line(self, venue: int, id: int | str, line: int) -> Call[Line]: ...
     def lookup(self, venue: int, nonce: int, at_least: int | None) -> Call[Receipt | NonceRead]: ...
     @overload
     def history(self, venue: None, after: int, epoch: int | None, trail: str) -> History[Record]: ...

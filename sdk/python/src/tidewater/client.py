@@ -10,7 +10,7 @@ from ._calls import wait
 from ._native import Genesis, Key
 from .batch import Batch
 from .log import Movement, Record
-from .receipt import Answer, Receipt
+from .receipt import Answer, Line, Receipt
 from .state import AccountRead, AccountsRead, AssetRead, Cursor, Header, NonceRead
 from .transactions import AT_ONCE
 
@@ -90,8 +90,15 @@ class Client:
         """The latest of f + 1 reads. Unlike `nonces` it waits for no commit, and may miss the last few."""
         return await wait(self._native.latest_nonces(venue))
 
+    async def line(self, venue: int, cycle_id: int | str, line: int) -> Line:
+        """What has become of a line of a cycle, from 1. In a cycle of only nets, each trade is a line."""
+        return await wait(self._native.line(venue, cycle_id, line))
+
     async def lookup(self, venue: int, nonce: int, *, at_least: int | None = None) -> Receipt | NonceRead:
-        """The receipt of the batch that used a nonce, or proof that it is unused so far."""
+        """The receipt of the batch that used a nonce, or proof that it is unused so far.
+
+        That batch may be a withdrawal, whose one outcome is `Ok`. Only `line` tells them apart.
+        """
         return await wait(self._native.lookup(venue, nonce, at_least))
 
     def log(self, *, after: int | Cursor = 0, until: int | None = None) -> AsyncIterator[Record]:

@@ -28,6 +28,12 @@ class Movement:
     venue: int
     nonce: int | None
     ref: str | None = None
+    nth: int = field(default=0, compare=False)  # Of its transaction's movements on this account, from 0.
+
+    @property
+    def movement_id(self) -> str:
+        """What names it for ever, here, in a gateway's events and in anyone's books."""
+        return f"p{self.position}-a{self.account}-{self.nth}"
 
 
 @dataclass(frozen=True)

@@ -173,7 +173,13 @@ impl Pass<'_> {
             }
         }
         for (amount, asset) in amounts.iter_mut().zip(partners.iter().cycle()) {
-            in_smallest_units(asset, amount)?;
+            // The directory may have named an account of the wrong asset, with other decimals.
+            let is_number = amount.as_str().is_some_and(|text| text.parse::<f64>().is_ok());
+            in_smallest_units(asset, amount).map_err(if is_number {
+                Refusal::for_now
+            } else {
+                Refusal::from
+            })?;
         }
         Ok(())
     }

@@ -224,7 +224,9 @@ async fn a_path_anchors_a_saved_receipt_however_far_below_the_base_it_is() {
     stage.cast(0, Role::Serves(lost.pay(1)));
     let found = stage.succeeds(&format!("nonce 0 {} --save old.json", NONCES[0])).await;
     assert_eq!(found["receipt"]["height"], 303);
-    assert_eq!(placement(&stage.succeeds("verify old.json").await), json!([0, true, true]));
+    let newest = stage.succeeds("epochs --ancestry-from 1803").await["digest"].take();
+    let verify = format!("verify old.json --trust {}", newest.as_str().unwrap());
+    assert_eq!(placement(&stage.succeeds(&verify).await), json!([0, true, true]));
 }
 
 /// Steps of under a minute are no leap, so the books follow them as the first release's did.

@@ -243,3 +243,15 @@ async fn a_nets_reference_lists_every_trade_that_paid_a_venue_of_a_private_chain
     let (found, paid) = (desk.moved("N", "books.db"), json!([[0, "900"], [0, "3"]]));
     assert_eq!(found, paid, "known issue a-payee-misses-a-nets-reference");
 }
+
+#[tokio::test]
+async fn too_many_decimals_for_the_account_that_a_directory_names_is_not_final() {
+    let desk = Desk::of_three_venues(true).await;
+    desk.write("names.csv", "account,id\n0,A\n1,B\n");
+    for (amount, class) in [("1.50", "person"), ("1,50", "final")] {
+        let line = json!({"settle": [["A", format!("-{amount}")], ["B", amount]]});
+        desk.write("cycle.jsonl", &line.to_string());
+        let said = desk.json(&format!("submit cycle.jsonl --directory names.csv {}", signer(0, 1)));
+        assert_eq!(said["error"]["class"], class, "{said}");
+    }
+}
