@@ -125,6 +125,7 @@ def test_status_names_a_validator_that_is_mostly_frozen_until_it_has_been_back_f
         finally:
             enough.set()
     until("all are healthy", lambda: chain.attempt("status", *READER)["healthy"] == 4)
+    until("it knows that it is back", lambda: 0.5 <= gauge(chain, 3, "attendance") <= 1)
 
 
 def test_status_names_a_convicted_validator_that_calls_itself_healthy(empty: Harbour) -> None:

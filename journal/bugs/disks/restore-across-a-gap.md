@@ -1,6 +1,6 @@
 # `history restore` takes another history if it has nothing to hold it against
 
-**State:** mended, for whoever has the hand-over
+**State:** partly mended: only for whoever has the hand-over
 **Cost:** files that do not join an archive's heights need `--across-gap`, so after a checkpoint a restore must wait until the export has reached it. A validator stops if a height that it logs does not join its neighbours, and may read two heights to see that
 
 ## How it showed
@@ -56,3 +56,5 @@ A fork now ends in [a hand-over](../../decisions/104-the-offline-hand-over.md), 
 - `migrate apply` takes given-up heights out of every segment, so damage cannot bring one back.
 
 A folder that is on the other side, and stopped below the plan's 256 heights, keeps its own. Clients refuse them, since they have no anchor. An archive stops with `diverged` when its gap reaches them, and must be emptied.
+
+With no hand-over, an empty folder still takes either side of a fork, and so does `--across-gap`. `an_empty_folder_takes_no_history_that_its_peers_contradict` is expected to fail. Asking the running peers for their header at the last restored height is untried.

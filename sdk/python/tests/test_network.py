@@ -98,19 +98,29 @@ async def test_a_statement_makes_one_read_for_a_page_of_opened_accounts(network:
         await ours.settle(ours.sign([Open(0)] * 250, first_nonce=0))
         await theirs.settle(theirs.sign([Open(0)] * 250, first_nonce=0))
         await ours.settle(ours.sign([Settle({0: -1, account: 1}) for account in opened], first_nonce=250))
-    reads = list[str]()
 
-    def count_reads(request: Request) -> bytes:
-        reads.extend(re.findall(r"/v1/accounts/(\d+)", request.path))
-        return request.forward()
+    async def reads_of_a_statement() -> list[tuple[str, str]]:
+        reads = list[tuple[str, str]]()
 
-    with intercepted(network, count_reads) as genesis:
-        async with Client(Genesis.load(genesis)) as reader:
-            statement = reader.statement(1, until=client.height)
-            credited = [movement.account async for _, movements in statement for movement in movements]
-    assert (credited, set(reads)) == (list(opened[250:]), {"8191", "8499"})
-    # A read that is slow or refused is repeated, so their number is not exact.
-    assert len(reads) < len(opened) // 10, reads
+        def count_reads(request: Request) -> bytes:
+            reads.extend((page, request.api) for page in re.findall(r"/v1/accounts/(\d+)", request.path))
+            return request.forward()
+
+        with intercepted(network, count_reads) as genesis:
+            async with Client(Genesis.load(genesis)) as reader:
+                statement = reader.statement(1, until=client.height)
+                credited = [movement.account async for _, movements in statement for movement in movements]
+        assert (credited, {page for page, _ in reads}) == (list(opened[250:]), {"8191", "8499"})
+        assert len(reads) < len(opened) // 10, reads
+        return reads
+
+    # A slow or refused read is repeated, so a busy machine can add to one statement's reads. A
+    # second call for a page would ask the same validator again in every statement.
+    for _ in range(10):
+        reads = await reads_of_a_statement()
+        if len(set(reads)) == len(reads):
+            return
+    pytest.fail(f"each statement asked a validator twice for one page: {reads}")
 
 
 def test_the_chain_id_covers_a_file_of_accounts_that_is_never_read(tmp_path: Path) -> None:

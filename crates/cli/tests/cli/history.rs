@@ -341,6 +341,21 @@ async fn files_that_do_not_join_the_folders_heights_are_restored_only_on_demand(
     assert_eq!(restore(&network, ("second", 1, last)), last - 2);
 }
 
+/// No hand-over has ended the fork, and the running validators are on its other side.
+#[tokio::test]
+#[should_panic(expected = "known issue restore-across-a-gap")]
+async fn an_empty_folder_takes_no_history_that_its_peers_contradict() {
+    let (mut network, last) = two_histories().await;
+    for id in OTHERS {
+        network.restart(id, Some(1000));
+        while network.venue.client().validator(id).status().await.is_err() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+    let answer = restore_parts(&network, &[("first", 1, last)], "");
+    assert!(answer != last, "known issue restore-across-a-gap");
+}
+
 /// Both are certified, and the folder has only the hand-over to hold them against.
 #[tokio::test]
 async fn another_history_is_not_restored_into_an_empty_folder() {
@@ -539,9 +554,26 @@ async fn an_archive_is_unhealthy_while_it_lacks_history_that_it_must_hold() {
     network.testnet.install(OTHERS[0], &settings).unwrap();
     let command = network.testnet.node_command(Path::new(PROGRAM), OTHERS[0]);
     network.fleet.start(OTHERS[0], &command, &network.folder.path().join("log.txt")).unwrap();
-    while late.health().await.is_err() {
-        tokio::time::sleep(Duration::from_millis(50)).await;
+    for id in OTHERS {
+        while network.venue.client().validator(id).health().await.is_err() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
     }
+}
+
+#[tokio::test]
+async fn a_new_archive_is_healthy_only_once_it_has_filled_its_gap() {
+    let mut network = Network::start().await;
+    while network.holds_first_height(OTHERS[0]).await {
+        network.pay().await;
+    }
+    network.restart(OTHERS[0], None);
+    let late = network.venue.client().validator(OTHERS[0]);
+    while late.health().await.is_err() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    assert_eq!(late.status().await.unwrap()["oldest_height"], 1);
+    network.until_ready().await;
 }
 
 #[tokio::test]

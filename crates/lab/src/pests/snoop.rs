@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tidewater_client::{Client, Options, Remote};
 use tidewater_types::api::{AccountRead, Awaited};
 use tidewater_types::state::layout;
@@ -18,6 +18,7 @@ use tidewater_types::{
     Answered, BatchResult, Chain, Digest, HeightRecord, Salt, Seen, Told, ValidatorId, VenueId,
     Wire, committed, view_leaf,
 };
+use tidewater_validator::Evidence;
 
 use super::target::Target;
 
@@ -78,7 +79,9 @@ impl Snoop {
             findings.nuisance.read_bytes += answer.len() as u64;
             let digests = answer.array_windows().map(|&bytes| Digest(bytes));
             let told = digests.filter_map(|digest| guesses.get(&digest).copied()).next();
-            let is_forbidden = !is_allowed || self.shows_an_account(&path, &answer);
+            let is_forbidden = !is_allowed
+                || self.shows_an_account(&path, &answer)
+                || path == "/v1/peers" && !tells_only_of_validators(&answer, &self.chain);
             let told = told.or(is_forbidden.then_some("what it may not read"));
             findings
                 .leaks
@@ -172,4 +175,24 @@ impl Snoop {
             _ => true,
         }
     }
+}
+
+/// Whether an answer of `/v1/peers` has attendances, proofs of twins, a version, and nothing else.
+fn tells_only_of_validators(answer: &[u8], chain: &Chain) -> bool {
+    let Ok(told) = serde_json::from_slice::<Value>(answer) else { return false };
+    let list = |name: &str| told[name].as_array().into_iter().flatten();
+    let attendance = list("attendance").map(
+        |it| json!({"validator": it["validator"].as_u64(), "percent": it["percent"].as_u64()}),
+    );
+    let evidence = list("evidence")
+        .filter_map(|it| serde_json::from_value::<Evidence>(it.clone()).ok())
+        .filter(|it| chain.in_epoch(it.epoch).is_none() || it.verify(chain).is_ok())
+        .map(|Evidence { validator, epoch, round, proof }| {
+            json!({"validator": validator, "epoch": epoch, "round": round, "proof": proof})
+        });
+    told == json!({
+        "attendance": Vec::from_iter(attendance),
+        "evidence": Vec::from_iter(evidence),
+        "newest_protocol": told["newest_protocol"].as_u64(),
+    })
 }

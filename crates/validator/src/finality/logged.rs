@@ -13,7 +13,7 @@
 use std::collections::VecDeque;
 
 use tidewater_consensus::Resume;
-use tidewater_types::{Epoch, Height, Protocol};
+use tidewater_types::{Epoch, Height, HeightRecord, Protocol};
 
 use super::MAX_UNCERTIFIED;
 use crate::disk::Withheld;
@@ -37,6 +37,11 @@ pub(crate) struct Extent {
 impl Extent {
     pub(crate) fn of(resume: &Resume) -> Self {
         Self { height: resume.height, weight: resume.load.total }
+    }
+
+    /// The log goes by a record's own height, whatever its signers have put in its resume state.
+    pub(super) fn of_record(record: &HeightRecord, after: &Resume) -> Self {
+        Self { height: record.height(), ..Self::of(after) }
     }
 }
 
@@ -75,6 +80,7 @@ impl Logged {
     }
 
     pub(super) fn certified(&mut self, extent: Extent) {
+        debug_assert!(extent.height > self.unsynced.back().unwrap_or(&self.synced).height);
         self.unsynced.push_back(extent);
     }
 

@@ -63,15 +63,24 @@ fn collected(network: &Network) -> u64 {
     Resume::decode(&network.chain, &last.resume).unwrap().collected.0
 }
 
-/// How many rounds validator 0 takes over forty batches of 20 kB of weight. In each round the liars
-/// show so many validators the venue's hoard, in parcels that name the round that `named` gives.
-fn rounds_beside_a_hoard(shown_to: u16, named: fn(&Network) -> u64) -> u64 {
+/// How many batches there are, and the postings of each: 20 kB of weight, or 200 kB, which
+/// must be drawn by lot.
+const LOADS: [(u64, u32); 2] = [(40, 1200), (8, 12_000)];
+
+/// How many rounds validator 0 takes over each of the loads. In each round the liars show so many
+/// validators the venue's hoard, in parcels that name the round that `named` gives.
+fn rounds_beside_a_hoard(shown_to: u16, named: fn(&Network) -> u64) -> [u64; 2] {
+    LOADS.map(|load| rounds_of(load, shown_to, named))
+}
+
+fn rounds_of((batches, postings): (u64, u32), shown_to: u16, named: fn(&Network) -> u64) -> u64 {
     let mut network = Network::of(31);
     network.tuning.queue_bytes = 8 << 20;
     let (mut network, liars) = started(network);
     let posting = |account| Posting { account: AccountId(account), delta: i64::MAX };
-    let wide = [Transaction::Settle((0..1200).map(posting).collect())];
-    let signed = Vec::from_iter((0..440).map(|nonce| network.batch(nonce, u64::MAX, &wide)));
+    let wide = [Transaction::Settle((0..postings).map(posting).collect())];
+    let signed =
+        Vec::from_iter((0..400 + batches).map(|nonce| network.batch(nonce, u64::MAX, &wide)));
     let (hoard, new) = signed.split_at(400);
     let has_all = |round: &u64| {
         for (liar, batch) in liars.clone().zip(&hoard[*round as usize % 40 * 10..]) {

@@ -62,6 +62,9 @@ struct Run {
     owed: [Vec<Instruction>; 2],
     /// Each id whose repeat was allowed, with the epoch in which it was.
     allowed: BTreeSet<(u64, Epoch)>,
+    /// Each id that a trade's signer has signed for, and each that was ever withdrawn or committed.
+    signed: BTreeSet<u64>,
+    used: BTreeSet<u64>,
     seen: BTreeSet<&'static str>,
 }
 
@@ -105,6 +108,8 @@ impl Run {
             sent_under: BTreeMap::new(),
             owed: Default::default(),
             allowed: BTreeSet::new(),
+            signed: BTreeSet::new(),
+            used: BTreeSet::new(),
             seen: BTreeSet::new(),
         }
     }
@@ -197,6 +202,7 @@ impl Run {
     }
 
     async fn send_from(&mut self, own: Venue, other: Venue, job: Job) {
+        let signed_ids = &mut self.signed;
         let sending = async {
             let Some(theirs) = job.theirs else {
                 return own.settle(job.id, Cycle::new(job.lines.clone())).await;
@@ -204,7 +210,10 @@ impl Run {
             let cosigners = [(other.id(), theirs)];
             let draft = own.draft(job.id, job.lines.clone(), &cosigners, Draft::USUAL_LIFE);
             let consent = Consent { renewal: true, ..Consent::default() };
-            let signed = [other.cosign(theirs, &draft.await?, consent).await?];
+            let draft = draft.await?;
+            signed_ids.insert(job.id);
+            let signed = [other.cosign(theirs, &draft, consent).await?];
+            signed_ids.insert(theirs);
             let settled = own.conclude(job.id, &signed).await?;
             if settled.receipt().is_some() {
                 other.conclude(theirs, &signed).await?;
@@ -248,13 +257,32 @@ impl Run {
             Err(Error::OnHold(_)) => _ = self.seen.insert("on_hold"),
             // One signer of a trade has ended its id, or knows of another history than the other.
             Err(Error::BadDraft(_) | Error::Superseded(_)) if job.theirs.is_some() => {}
-            Err(Error::RefusedInUse { why, .. })
-                if job.theirs.is_some() && why.starts_with("the draft is refused") => {}
+            Err(Error::RefusedInUse { id, state, why })
+                if job.theirs.is_some() && why.starts_with("the draft is refused") =>
+            {
+                self.note_used();
+                let is_so = match state {
+                    _ if state.starts_with("HAS BEEN USED") => self.used.contains(&id),
+                    _ if state.starts_with("has been signed for") => self.signed.contains(&id),
+                    _ => state.contains("before a restart") && job.begun_in < self.epoch,
+                };
+                assert!(is_so && [Some(job.id), job.theirs].contains(&Some(id)), "{id} {state}");
+            }
             Err(error) => panic!("{error}"),
         }
     }
 
+    fn note_used(&mut self) {
+        for record in self.branch.records() {
+            for id in record.results.iter().map(|it| it.first_nonce.cycle()) {
+                let cosigners = self.jobs.iter().find(|job| job.id == id).and_then(|it| it.theirs);
+                self.used.extend(cosigners.into_iter().chain([id]));
+            }
+        }
+    }
+
     async fn withdraw(&mut self, job: Job) {
+        self.used.insert(job.id);
         let machine = self.any_machine_of(job.venue).await;
         // Only a machine that knows the present history can say what was paid in it.
         machine.client().follow_epochs().await.unwrap();
@@ -298,6 +326,7 @@ impl Run {
     }
 
     fn restart_at(&mut self, base: u64) {
+        self.note_used();
         self.branch = self.branch.hand_over_at(base, true).idle(1).keep_time();
         self.stage.serve(&self.branch);
         (self.epoch, self.is_held) = (self.epoch + 1, [true; 2]);
