@@ -1,4 +1,4 @@
-// Package known marks a test as expected to fail, because of a bug in docs/known-issues.md.
+// Package known marks a test as expected to fail, because of a bug that the README lists.
 package known
 
 import "testing"

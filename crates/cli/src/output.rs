@@ -16,7 +16,7 @@ use tidewater_types::SigningError;
 #[derive(Clone, Copy, clap::Args)]
 pub struct Format {
     /// Print one JSON object: the result. If the command fails it has "error": {"code", "class",
-    /// "message"}.
+    /// "message"}. A streamed answer that fails midway is left unclosed, and ends with that error.
     #[arg(long)]
     pub json: bool,
 }

@@ -1,4 +1,4 @@
-//! The Merkle tree over a chain's headers, whose root each header of the next protocol holds.
+//! The Merkle tree over a chain's headers, whose root a header's extension holds.
 //!
 //! It is the tree of [RFC 6962](https://www.rfc-editor.org/rfc/rfc6962#section-2.1), with headers'
 //! digests as its leaves. So one path shows that a header is an ancestor of another, whichever keys

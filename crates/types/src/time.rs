@@ -1,4 +1,4 @@
-//! The chain's time in the next protocol.
+//! The chain's time.
 
 use std::ops::Add;
 

@@ -50,11 +50,13 @@ impl CycleTargets {
         let lied_to = |ms| Self { last_15_s_p99: Some(1600.0), longest: Some(5000.0), ..p99(ms) };
         match (workload, rate) {
             ("standard", Some(rate)) => p99([700.0, 1000.0, 1500.0][rate]),
-            ("crash", Some(0)) => p99(1200.0),
+            ("crash", Some(0)) => p99(1100.0),
             ("crash", Some(1)) => p99(1800.0),
             (_, None | Some(1..)) => Self::default(),
             ("dark", _) => dark,
-            ("dark-regions", _) => Self { last_15_s_p99: Some(1300.0), ..dark },
+            ("dark-regions", _) => Self { p99: Some(1400.0), last_15_s_p99: Some(1300.0), ..dark },
+            ("spoil", _) => lied_to(1500.0),
+            ("usurp", _) => Self { longest: Some(4000.0), ..lied_to(2500.0) },
             ("besieged" | "smother", _) => lied_to(1600.0),
             ("split" | "unseat", _) => lied_to(3000.0),
             _ if !scenario.liars.is_empty() => lied_to(2400.0),

@@ -1,4 +1,4 @@
-//! The next protocol's header commits to all earlier headers. A validator must compute the same
+//! A header commits to all earlier headers. A validator must compute the same
 //! root however it came by its state.
 
 use tidewater_sim::Count::*;

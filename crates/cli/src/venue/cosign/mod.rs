@@ -35,7 +35,8 @@ pub const EXPIRED: &str = "This draft has expired (verified), which does not end
 pub enum Step {
     /// Signs a batch that other venues must sign too, and writes the draft to hand to them.
     Draft(DraftOptions),
-    /// Says in plain words what signing a draft would agree to. It needs no network and no key.
+    /// Says in plain words what signing a draft would agree to. It needs no network. On a private
+    /// chain, `--key` or `--accounts` shows which accounts are yours.
     Review(ReviewOptions),
     /// Co-signs a draft that names your id. Of all that you sign under it, at most one commits.
     Sign(SignOptions),

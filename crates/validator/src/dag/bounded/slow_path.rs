@@ -62,8 +62,8 @@ pub(crate) enum Holdup {
     /// It is not held up, and echoes only vertices that `f + 1` others have echoed.
     None,
     /// Its round has timed out, perhaps because a peer is limited. It echoes any vertex that another
-    /// validator has echoed, but starts no broadcast itself. When late validators echoed everything,
-    /// that traffic slowed an overloaded network of 150 further, until it stopped.
+    /// validator has echoed, but starts no broadcast itself. If it echoed everything, that traffic
+    /// would slow an overloaded network further, until it stopped.
     Late,
     /// It holds vertices that it needs as parents, and the limit on history forbids citing them. Beside
     /// what a late validator echoes, it echoes every vertex from round `parents` on, except the parents

@@ -23,7 +23,7 @@ const COMPLAINT_ROUNDS: u64 = 2 * SCHEDULED_ROUNDS;
 
 /// The certificates for a slot of round `r` are in `r + 2`, and could be here when we propose in
 /// `r + 3`. But nobody waits for certificates, so they are given two more rounds. With only one
-/// more, liars that hurry the rounds had honest leaders replaced.
+/// more, liars that hurry the rounds could have honest leaders replaced.
 pub(super) const ROUNDS_TO_COMMIT: u64 = 5;
 
 #[derive(Default)]

@@ -46,9 +46,10 @@ const IDLE_ROUNDS: u64 = 4;
 
 /// How many more rounds a stall may last in a committee of this size, before the rounds slow down.
 ///
-/// A lying leader can leave its slot undecided, and that slot waits for the one three rounds later. So liars that lead
-/// every third round hold the heights back for up to a whole rotation (`cordon`). No wait helps against that, so those
-/// rounds must pass at an even pace, and the graph must hold them. A small committee's fit in the usual number.
+/// A lying leader can leave its slot undecided, and that slot waits for the one three rounds later.
+/// So liars hold the heights back for as long as they lead every third round (`cordon`), which lots
+/// make ever less likely. No wait helps against that, so those rounds must pass at an even pace,
+/// and the graph must hold them. A small committee's fit in the usual number.
 pub(crate) const fn rounds_for_liars(size: usize) -> u64 {
     (size as u64).saturating_sub(48)
 }

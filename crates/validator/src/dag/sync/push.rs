@@ -98,7 +98,7 @@ impl Pusher {
         self.fetched.retain(|&id, (authors, at)| {
             let peer = cx.peers.get_mut(id);
             // A peer that accuses well over `f` authors is lying, or its own link is congested. Nothing
-            // is pushed to it: sending such peers everything twice filled the uplinks of real machines.
+            // is pushed to it: sending such peers everything twice would fill our uplink.
             let is_congested = (peer.accusations & cited).len() > faulty + faulty / 4;
             let hiding =
                 if is_congested { ValidatorSet::default() } else { *authors & peer.accusations };
