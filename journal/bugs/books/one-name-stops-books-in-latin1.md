@@ -1,6 +1,6 @@
 # One name stopped the books for good, in a database that is not UTF-8
 
-**State:** mended
+**State:** partly mended: books that an earlier release began still stop
 **Cost:** new books need a UTF8 database. Old ones in another encoding must be copied when they meet such a name
 
 ## How it showed
@@ -17,4 +17,4 @@ New books are refused there, as `bad_books`. Books that an earlier release began
 
 ## The test
 
-`postgresql_in_latin1_gets_no_new_books_and_old_ones_go_on_or_can_be_moved` in `crates/books`.
+`postgresql_in_latin1_gets_no_new_books_and_old_ones_go_on_or_can_be_moved` in `crates/books`. `old_books_in_postgresql_in_latin1_go_on_past_any_name` is expected to fail.

@@ -1,6 +1,6 @@
 # After an unseat and pruning, the journal that withdrew an id said `used_before`
 
-**State:** mended
+**State:** partly mended: not for the libraries' `withdraw`
 **Cost:** None.
 
 ## How it showed
@@ -19,4 +19,4 @@ The libraries' `withdraw` returns a bare list, so it still says `used_before` th
 
 ## The tests
 
-`a_withdrawal_outlives_an_unseat_and_pruning_and_is_then_marked` in `crates/cli/tests/cli/venue/answers.rs`.
+`a_withdrawal_outlives_an_unseat_and_pruning_and_is_then_marked` in `crates/cli/tests/cli/venue/answers.rs`. `a_plain_withdraw_repeats_its_answer…`, beside it, is expected to fail.

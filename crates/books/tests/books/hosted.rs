@@ -7,11 +7,13 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use tidewater_books::{Books, Location, Moment, Settings};
-use tidewater_types::{AccountId, Height};
+use tidewater_books::{Books, Error, Location, Moment, Settings};
+use tidewater_types::{AccountId, Decree, Height, Time, Timestamp, Transaction};
 
+use crate::common::{World, batch, terms};
 use crate::databases::{Server, sql};
 use crate::hand_overs::history;
+use crate::history::History;
 
 const SETTINGS: Settings = Settings { venue: None, period_rows: Settings::PERIOD_ROWS };
 
@@ -143,4 +145,34 @@ fn postgresql_in_latin1_gets_no_new_books_and_old_ones_go_on_or_can_be_moved() {
     server.run("sh".as_ref(), ["-c", &format!("pg_dump '{old}' | psql '{new}'")]);
     assert_eq!(history.keeper(&new, SETTINGS).unwrap().height(), Height(10));
     crate::databases::assert_same_rows(&old, &new);
+}
+
+#[test]
+#[ignore = "needs a PostgreSQL server installed; see CONTRIBUTING.md"]
+#[should_panic(expected = "known issue one-name-stops-books-in-latin1")]
+fn old_books_in_postgresql_in_latin1_go_on_past_any_name() {
+    let (server, mut history) = (Server::start(), History::new(World::new(1, 0).genesis));
+    sql(&server.url(), "CREATE DATABASE old ENCODING 'UTF8' LOCALE 'C' TEMPLATE template0");
+    let old = server.url().replace("/postgres?", "/old?");
+    drop(history.keeper(&old, SETTINGS).unwrap());
+    let relabel = "UPDATE pg_database SET encoding = pg_char_to_encoding('LATIN1')";
+    sql(&server.url(), &format!("{relabel} WHERE datname = 'old'"));
+
+    // The ledger fails a decree that no councillor has signed, but the books still record it.
+    let listing = r#"{"list": {"name": "Złoty", "decimals": 2, "venue": 0, "supply": 0}}"#;
+    let decree = Decree {
+        chain: history.chain.id(),
+        serial: 1,
+        hand_over: history.chain.epoch_id(),
+        deadline: Time::MAX,
+        orders: vec![serde_json::from_str(listing).unwrap()],
+        contributions: Vec::new(),
+        signatures: Default::default(),
+    };
+    history.add(Timestamp(1), vec![batch(terms(0, 0), &[Transaction::Decree(decree.into())])]);
+    let mut keeper = history.keeper(&old, SETTINGS).unwrap();
+    if let Err(error) = keeper.enter(&history.records[0]).and_then(|()| keeper.commit()) {
+        assert!(matches!(error, Error::NotUnicode), "{error}");
+        panic!("known issue one-name-stops-books-in-latin1");
+    }
 }

@@ -92,8 +92,8 @@ async fn listen(routes: axum::Router) -> String {
     api
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_withdrawal_outlives_an_unseat_and_pruning_and_is_then_marked() {
+/// Venue 1 has withdrawn the id 1. A validator was then unseated, and that height pruned.
+async fn long_after_a_withdrawal() -> (Desk, Venue) {
     let mut desk = Desk::with_nodes(NodeConfig::default(), 1).await;
     desk.json(&format!("withdraw {}", signer(1, 1)));
     desk.replace(3, ValidatorId(4), 1);
@@ -111,8 +111,24 @@ async fn a_withdrawal_outlives_an_unseat_and_pruning_and_is_then_marked() {
     let options = Options { urls: urls.into_iter().collect(), ..Options::default() };
     let client = Client::connect(testnet.chain().clone(), options).await.unwrap();
     let venue = Venue::open(client, id, testnet.venue_key(id), &desk.path("1.journal")).unwrap();
+    (desk, venue)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_withdrawal_outlives_an_unseat_and_pruning_and_is_then_marked() {
+    let (_desk, venue) = long_after_a_withdrawal().await;
     let again = venue.withdraw_marked(1).await.unwrap();
     assert_eq!((again.batches.len(), again.is_withdrawn, again.is_anchored), (0, true, false));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue a-withdrawn-id-became-used-before")]
+async fn a_plain_withdraw_repeats_its_answer_after_an_unseat_and_pruning() {
+    let (_desk, venue) = long_after_a_withdrawal().await;
+    let again = venue.withdraw(1).await;
+    let is_unknown = matches!(again, Err(Error::UsedBefore(_)));
+    assert!(!is_unknown, "known issue a-withdrawn-id-became-used-before");
+    assert!(again.unwrap().is_empty());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
