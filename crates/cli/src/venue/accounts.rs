@@ -19,8 +19,7 @@ use crate::output::{Failure, Format};
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// Numbers and ranges, such as 0-999,4711. They must lie in at most 64 pages of 1,024. On
-    /// a private chain, a venue can name at most 1,024.
+    /// Numbers and ranges, such as 0-999,4711. They must lie in at most 64 pages of 1,024.
     numbers: Numbers,
     #[command(flatten)]
     genesis: Genesis,
