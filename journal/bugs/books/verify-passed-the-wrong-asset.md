@@ -1,6 +1,6 @@
 # `books verify` passed books in the wrong asset, or with 100 times the money
 
-**State:** mended
+**State:** partly mended: the past is not verified
 **Cost:** One more read.
 
 ## How it showed
@@ -15,6 +15,11 @@ Only the numbers of smallest units were compared.
 
 Each account's asset is compared with its proof, and each asset's name and decimals with the council's state. The report says what it has not verified. To verify the past is to index again, so the manual says that.
 
+## What is left to try
+
+Books whose earlier entries were altered still pass, and the promise that an auditor need not trust the database was dropped. An independent review noted that nothing makes this a limit: `verify` could replay the views or an export, and compare the rows.
+
 ## The tests
 
 `books_that_show_money_in_another_asset_or_unit_do_not_verify` in `crates/cli/tests/cli/venue/answers.rs`.
+`test_books_whose_past_was_altered_do_not_verify`, in `check/guards/test_open_bugs.py`, is expected to fail.

@@ -1,6 +1,6 @@
 # On a private chain, `account` gave no answer in a stall
 
-**State:** mended
+**State:** partly mended: it fails promptly, and still gives no balance
 **Cost:** the promise of an answer with `"current": false` is narrowed to open chains and auditors
 
 ## How it showed
@@ -15,6 +15,11 @@ It fell back on a read of the last height. A proof from the state shows the neig
 
 It fails as `not_current` at the end of the first wait. No proved answer exists then, and an unproved one would break the promise that everything is verified. `statement --until` now also says every 10 s that it is waiting.
 
+## What is left to try
+
+An independent review showed that "no proved answer exists" is false for the balance. Headers commit to each venue's views, and those are served in a stall. The opening, the books or the last answered question, carried forward by views, would give it with `"current": false`.
+
 ## The test
 
 `test_refreshing_the_epochs_loses_nothing_and_a_stall_is_named` in `check/guards/test_following.py`.
+`test_a_venue_reads_its_last_balance_in_a_stall`, in `check/guards/test_open_bugs.py`, is expected to fail.

@@ -516,7 +516,7 @@ async fn no_repeat_is_allowed_beside_a_lost_receipt_that_the_chain_contradicts()
 
 /// In the other of the two histories no journal was lost, and these ids are new.
 #[tokio::test]
-#[should_panic(expected = "known limit a-low-n-with-a-lost-journal")]
+#[should_panic(expected = "known issue a-low-n-with-a-lost-journal")]
 async fn a_lost_id_above_n_is_not_taken_for_new_although_its_journal_is_lost_too() {
     let (stage, lost) = Stage::start().await;
     let (venue, kept) = (stage.venue().await, lost.fork_at(2));
@@ -530,5 +530,5 @@ async fn a_lost_id_above_n_is_not_taken_for_new_although_its_journal_is_lost_too
     kept.commit(3, &[transaction(pay(1, 0, 1001))]);
     let before = balance(&kept, 0);
     _ = in_time(successor.settle(REOPENED_AT + 1, cycle(&first))).await;
-    assert_eq!(balance(&kept, 0), before, "known limit a-low-n-with-a-lost-journal");
+    assert_eq!(balance(&kept, 0), before, "known issue a-low-n-with-a-lost-journal");
 }
