@@ -1,0 +1,42 @@
+# Independent tests of `1e0b66df`, and of the first mends after it
+
+Each test was by someone who had not written the code, on the real programs as separate processes. They took 15 to 45 minutes each, on two to four cores of a shared machine. Each find repeated, and passed with its trigger left out. It has a page under [the bugs](../bugs/), which says whether it is mended.
+
+## Three tests of the release
+
+| Part | Finds | The worst |
+| --- | ---: | --- |
+| The core | 3 | Any decree disarmed the witness. A decree that shrank the committee halted the chain for good. |
+| The clients and connectors | 8 | A validator went on refusing an admitted venue's gateway, which then called a paid id `used_before`. A statement aborted that gateway. |
+| The operator's tools | 8 | A `resume` that never passed let a restart revive a stolen key. A successor forgot a pending `rekey`. |
+
+The test of the core also recorded what clients sent and got back, and judged that against the promises. Its nine storms on four to seven validators had 502 faults, 58 epochs, 8 restarts, 1.9 million transactions and 16,842 receipts. With at most `f` faults no receipt was lost, nothing forked, and no id paid twice. The judge found only three wrong answers that were already known, and caught 31 of 32 planted faults. The other had no place in that record.
+
+It did not try liars, the full size, wide-area delays, an HSM, an upgrade, a successor, a funder's meter, or a restart that undoes a receipt.
+
+## Tests of the mends
+
+| Mends | Finds | Of which the mend had caused | What held |
+| --- | ---: | ---: | --- |
+| The cold start | 4 | 1 | 84 restarts under load resumed by themselves. Among 13, one missing validator was borne, two were awaited, and `f + 1` signals released the rest. |
+| Restarts and the council's memory | 6 | 0 | Four disasters by the manual undid no surviving receipt. The release's notes, journals, exports and plans opened. |
+| Answers and clients | 11 | 5 | The release's books, journals and cursors opened. Old and new clients and validators worked together. |
+| Catching up, and the jams | 2 | 2 | A history forged with retired keys was not taken. Mixed committees changed epoch, and each program opened the other's folder. Every validator returned within 5 s through 32 epochs. |
+
+**The lesson is that a first mend covers the case that was shown.** Many of these finds were the same fault by another door: Python's binding, a CSV, a repeated command, a folder with no key. The tests also judged the changed tests, and found three that the cold start's new wait had made vacuous.
+
+## Leads that nobody has followed
+
+- One height that is lost everywhere may block the refilling of all lower heights of its epoch, once a key is retired.
+- A running validator never checks its checkpoints for damage.
+- A repeated answer to a challenge that its budget drops is not asked for again.
+- After every validator froze and was reset, the next payment took 11 to 20 s, against 1 to 4 s before dials had a budget.
+- Repeats of 256 abandoned cycles may queue behind new ids, which then get `too_many_runs`.
+- Every Python receipt and every draft carries all hand-overs, and so grows with each epoch.
+- `nonce` waits without limit if the validators stop between a receipt and its height. Python's `unfinished` and `close` do so on a frozen disk.
+- A successor remembers only venues' retired keys. `{"auditors": 0}` is drafted on a private chain with no warning.
+- `drops_pending`, `last_decree`, `rooms` and `undoes_receipt` in a plan are the drafter's unsigned word.
+- A converted folder with a witness never takes the base from a plan, and `apply` exits with 0.
+- `report --history` fails on an export that ends in views.
+- With a read-only config folder, `epochs.json.council` is lost with the data folder.
+- The Go check's driver plays no operator, so a schedule that kills everyone just after a liar falls silent would wait.
