@@ -38,7 +38,7 @@ Keeping the timer means that [fast clocks still fake a long outage](../bugs/time
 3. Liars and validators that were cut off before the receipt make `f + 1` that run, so the start is not cold. This needs a liar. Asking for more would stop one restart beside one dead validator, among four.
 4. Machines that resume with their memory make no start.
 
-An independent test showed the first with two images and one lost disk, of four: the empty folder answers, and so is not awaited. Awaiting it would bring no knowledge back, and would stop every restart of all that loses one disk, which is promised to resume by itself. With at most `f` images and liars, no number of lost disks forks the chain.
+A review checked these. The lost disks of the first are no impossibility, and are [an open bug](../bugs/disks/an-empty-disk-ends-the-wait.md). The third is impossible only among four. At 150 a start could stay cold until 100 run, at the price of as many signals.
 
 The last three leave the old bound of 52. Each needs state that no image holds, or a receipt that a venue shows in time.
 

@@ -75,16 +75,21 @@ async fn status_of(node: &Handle, (path, access): (&str, Access), it: MethodRout
     routes.add(path, access, it);
     let quota = Class::new(limits::MEMBERS, [].into()).quota(Party::Venue(VenueId(0)));
     let caller = Caller { quota, refusal: None, credential: None };
-    let request = Request::get(path).extension(caller).body(Body::empty());
+    let request = Request::get(path.replace("{venue}", "1")).extension(caller).body(Body::empty());
     let service = TowerToHyperService::new(routes.finish().with_state(shared));
     service.call(request.unwrap()).await.unwrap().status().as_u16()
 }
 
 #[tokio::test]
 async fn a_request_that_came_while_the_chain_was_open_gets_no_answer_once_it_is_private() {
-    for (access, expected) in [(Access::Auditors, 403), (Access::Readers, 200)] {
+    // The ledger has yet to say whether venue 0 may read as venue 1.
+    for (path, access, expected) in [
+        ("/", Access::Auditors, 403),
+        ("/{venue}", Access::OwnVenue, 503),
+        ("/", Access::Readers, 200),
+    ] {
         let (node, slow) = (open_chain(), get(async |api: Api| go_private(api.node.chain())));
-        assert_eq!(status_of(&node, ("/", access), slow).await, expected, "{access:?}");
+        assert_eq!(status_of(&node, (path, access), slow).await, expected, "{access:?}");
         assert!(node.chain().is_private());
     }
 }

@@ -335,6 +335,20 @@ fn images_of_any_age_wait_for_a_current_validator_however_late_it_starts() {
 }
 
 #[test]
+#[should_panic(expected = "known issue an-empty-disk-ends-the-wait")]
+fn images_ask_their_operators_if_the_current_validator_comes_back_with_an_empty_disk() {
+    let (mut network, _) = after_an_outage(0);
+    network.may_fork = true;
+    network.salts.insert(3, [77; 8]);
+    network.start_holding(3, &[]);
+    network.run_ms(10_000);
+    assert!(
+        (0..3).all(|id| network.status(id).proposals == 0),
+        "known issue an-empty-disk-ends-the-wait"
+    );
+}
+
+#[test]
 fn a_signal_that_comes_before_the_wait_does_not_end_it() {
     let (mut network, last) = after_an_outage(3_600_000);
     (0..3).for_each(|id| network.stop_waiting(id));
