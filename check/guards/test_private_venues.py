@@ -7,7 +7,7 @@ import subprocess
 from typing import Any
 
 import pytest
-from tidewater import Client, Draft, Genesis, Key, Ok, Receipt, Settle, TidewaterError, Venue
+from tidewater import Client, Draft, Genesis, Key, Ok, Receipt, Settle, Venue
 
 from consortium import PATIENCE_S
 from harbour import ASSETS, Harbour
@@ -104,8 +104,8 @@ def test_python_nets_co_signs_and_reads(private: Harbour) -> None:
 
         read = await first.accounts([0, 2, 3, 3000])
         assert {n: it.balance for n, it in read.accounts.items()} == {0: 40, 2: 155, 3000: 95}
-        with pytest.raises(TidewaterError, match="at most 1,024"):
-            await first.accounts([0, 4999])
+        far_apart = await first.accounts([0, 4999])
+        assert {n: it.balance for n, it in far_apart.accounts.items()} == {0: 40, 4999: 100}
         pages = second.statement(1, until=read.header.height)
         assert [it.delta async for _, movements in pages for it in movements] == [10, -20, -30]
         assert [(it.account, it.room) for it in (await south.rights()).limits] == [(4, 0)]
