@@ -289,3 +289,24 @@ def test_the_councils_own_listing_does_not_pass_for_a_listers(disaster: Disaster
 def test_any_decree_that_suspends_is_out_of_a_fast_clocks_reach(disaster: Disaster) -> None:
     review = sign_decree(disaster, "theft", SUSPEND, {"administer": {"venue": 1, "by": 1}})
     assert int(review["deadline"][1]) / 1000 > time.time() + 99 * 365 * 86400
+
+
+def test_no_correction_is_signed_whose_pledge_would_be_void(disaster: Disaster) -> None:
+    chain = disaster
+    chain.decree([SUSPEND, {"administer": {"venue": 1, "by": 0, "void_pledges": True}}])
+    chain.leave_behind(3)
+    chain.lose([0, 1, 2])
+    chain.migrate("--give-up", *COUNCIL)
+    chain.start()
+
+    def reopen(account: int) -> Any:
+        line = {"restrict": {"account": account, "to": {"pledged": {"venue": 2, "until": 9 * 10**12}}}}
+        return chain.attempt("reopen", chain.write_lines("corrections", [line]), *chain.desk(0, 1000))
+
+    assert code(reopen(100)) == "suspended"
+    assert code(reopen(1)) == "ok", "its own pledges are good, and the id is still free"
+
+
+def test_a_councillor_is_warned_of_a_version_that_the_chain_cannot_enter(disaster: Disaster) -> None:
+    [warning] = sign_decree(disaster, "raise", {"version": 13})["warnings"]
+    assert "CANNOT RUN version 13" in warning

@@ -201,6 +201,39 @@ def test_all_finishes_no_earlier_plan_that_lacked_its_receipts(disaster: Disaste
     assert chain.refusal(*restart, *shown) == "hand_over_under_way"
 
 
+@pytest.mark.parametrize("source", ["history", "v4"])
+def test_all_finishes_no_earlier_plan_whose_source_has_grown(disaster: Disaster, source: str) -> None:
+    """The export, or a folder that has no seat, is brought up to date under the same name."""
+    chain = disaster
+    chain.settle(1)
+    chain.run(*EXPORT, *AUDITOR)
+    shutil.copytree(chain.home / "history", chain.home / "stale-history")
+    chain.make_validator(4)
+    chain.set_up(chain.chain_id, *OPENING, "--number", 4, "--archive", validators=[4])
+    shutil.copytree(chain.home / "v4", chain.home / "stale-v4")
+    chain.leave_behind(3)
+    chain.settle(2)
+    chain.run(*EXPORT, *AUDITOR)
+    chain.run("history", "restore", "history", *config(4))
+    chain.lose([0, 1, 2])
+
+    def swap_copies() -> None:
+        for old, new in (source, "aside"), (f"stale-{source}", source), ("aside", f"stale-{source}"):
+            (chain.home / old).rename(chain.home / new)
+
+    given = ["--history", "history"] if source == "history" else configs([4])
+    restart = ["migrate", "all", *configs(EVERYONE), *given, *RESTART]
+    swap_copies()
+    hasty = chain.spawn(*restart)
+    until("a folder is sealed", lambda: list(chain.home.glob("v*/data/sealed*[0-9]")))
+    hasty.kill()
+    hasty.wait()
+    swap_copies()
+    assert code(chain.attempt(*restart)) == "hand_over_under_way"
+    swap_copies()
+    assert chain.run(*restart)["resumed"]
+
+
 def test_a_chosen_height_is_no_consent_to_undo_an_old_receipt_of_another_side(empty: Harbour) -> None:
     chain = empty
     # Only a test chain takes a copy of a new folder for a new one.

@@ -17,8 +17,8 @@ use tidewater_store::folders_lock;
 use tidewater_types::api::{Frames, put_frame};
 use tidewater_types::protocol::MAX_HEIGHT_WEIGHT;
 use tidewater_types::{
-    CertifiedHeader, Chain, Digest, Epoch, Header, Height, HeightRecord, Seen, Timestamp, VenueId,
-    View,
+    CertifiedHeader, Chain, Digest, Domain, Epoch, Header, Height, HeightRecord, Seen, Timestamp,
+    VenueId, View,
 };
 
 use crate::chain::explain;
@@ -26,6 +26,7 @@ use crate::files::cannot_write;
 use crate::output::Failure;
 use crate::sink::Sink;
 
+const FINGERPRINT: Domain = Domain::new("tidewater/history-folder");
 const EXTENSION: &str = ".log.zst";
 pub const EPOCHS: &str = "epochs.json";
 /// Comes before the epoch in the name of a file of any epoch but the first.
@@ -108,6 +109,19 @@ fn list(folder: &Path) -> Result<Vec<Listed>, Failure> {
         Some(file) => Err(file.damaged("its name is not a run of heights")),
         None => Ok(files),
     }
+}
+
+/// A digest that changes if the folder gains heights, or ends with others.
+///
+/// It is of the files, and not of what a [`Reader`] gives, which a later hand-over cuts short.
+pub fn fingerprint(folder: &Path) -> Result<Digest, Failure> {
+    let files = list(folder)?;
+    let runs = files.iter().map(|it| format!("{}-{}.{} ", it.first, it.last, it.epoch));
+    let mut bytes = String::from_iter(runs).into_bytes();
+    if let Some(newest) = files.iter().max_by_key(|it| (it.epoch, it.last)) {
+        bytes.extend(fs::read(&newest.path).map_err(|why| newest.damaged(why))?);
+    }
+    Ok(FINGERPRINT.hash(&bytes))
 }
 
 /// Verified heights without a gap, up to the last that the folder held when it was opened.

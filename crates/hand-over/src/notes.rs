@@ -104,11 +104,13 @@ fn note<T: PartialEq>(notes: &mut Vec<Note<T>>, what: T, decree: &Decree, epoch:
 /// The objections of the notes on each subject, but for those that a later one has replaced.
 ///
 /// A later note counts for that only if it is `settled`: a proved state is at least as late, and so
-/// shows what became of both.
+/// shows what became of both. It does not show that of a note which `outlasts` it, whose decree
+/// could still pass afterwards.
 fn of_the_latest<'a, T: 'a>(
     notes: impl Iterator<Item = &'a Note<T>>,
     (waived, settled): (&BTreeSet<String>, (Epoch, u64)),
     subject: impl Fn(&T) -> String,
+    outlasts: impl Fn(&Note<T>) -> bool,
     object: impl Fn(&Note<T>, String) -> Option<Refusal>,
 ) -> Vec<Objection> {
     let named = notes.map(|it| (it, it.name(&subject(&it.what))));
@@ -120,7 +122,7 @@ fn of_the_latest<'a, T: 'a>(
     }
     let objection = |(it, name): (&Note<T>, String)| {
         let is_replaced = latest.get(&subject(&it.what)).is_some_and(|place| *place > it.place());
-        let refusal = object(it, name.clone()).filter(|_| !is_replaced)?;
+        let refusal = object(it, name.clone()).filter(|_| !is_replaced || outlasts(it))?;
         let is_of_the_charter = matches!(refusal, Refusal::RestoresKey { .. });
         Some(Objection { name, serial: Some(it.serial), is_of_the_charter, refusal })
     };
@@ -228,19 +230,21 @@ impl Notes {
             Some(base) => base.could_suspend(it.what.order.venue, it.epoch, it.serial),
             None => ending.charter().rules().keeps_signed_suspensions(),
         };
+        // One that was signed in advance outlasts any `resume` or suspension that never passed.
+        let outlasts = |it: &Note<Suspended>| {
+            last.is_some_and(|state| state.could_suspend(it.what.order.venue, it.epoch, it.serial))
+        };
         let is_lifted = |it: &Note<Suspended>| {
             let Suspension { venue, .. } = it.what.order;
             let lifts = |by: &Note<Named>| {
                 by.what.venue == venue && it.place() < by.place() && by.place() <= settled
             };
-            // One that was signed in advance outlasts a `resume` that never passed.
-            self.resumptions.iter().any(lifts)
-                && !last.is_some_and(|state| state.could_suspend(venue, it.epoch, it.serial))
+            self.resumptions.iter().any(lifts) && !outlasts(it)
         };
         let lost = (self.suspensions.iter())
             .filter(|it| (may_be_lost(it.epoch) || was_waiting(it)) && !is_lifted(it));
         let subject = |it: &Suspended| format!("suspension-{}", it.order.venue);
-        all.extend(of_the_latest(lost, (waived, settled), subject, |it, name| {
+        all.extend(of_the_latest(lost, (waived, settled), subject, outlasts, |it, name| {
             let Suspension { venue, pledgees } = it.what.order;
             let is_kept = after.suspended.contains(venue)
                 && (has_new_key(venue, it.epoch) || after.suspended_keys.contains(venue))
@@ -253,6 +257,7 @@ impl Notes {
             lost,
             (waived, settled),
             |it| it.office.name(),
+            |_| false,
             |it, name| {
                 let former = it.what.exceeded_in(&after);
                 let (office, venue) = (it.what.office.in_words(), at_base.and(former));
@@ -267,6 +272,7 @@ impl Notes {
             lost,
             (waived, settled),
             |it| format!("key-{}", it.venue),
+            |_| false,
             |it, name| {
                 let venue = it.what.venue;
                 (after.has_working_key(venue) && !has_new_key(venue, it.epoch))

@@ -257,6 +257,11 @@ impl StoppedValidator<'_> {
             .map(drop)
     }
 
+    /// The highest header that the folder holds.
+    pub fn highest(&self) -> Result<Option<Header>, Refusal> {
+        Ok(self.open()?.highest().map(|it| it.certified.header))
+    }
+
     /// Whether the folder holds any header of `height`.
     pub fn holds(&self, height: Height) -> bool {
         self.open().is_ok_and(|folder| folder.height(height).is_some())

@@ -16,3 +16,6 @@ On 12 our clients refuse to sign or draft it, with the same code. That stops a m
 
 ## The test
 In `crates/ledger/tests/ledger/protocol_13.rs`, the scene `a_pledge_that_would_be_void_fails` holds on 13, and is expected to fail on a new chain. `a_pledge_that_the_council_has_voided_in_advance_is_not_signed`, among the tests of the commands, has the refusal.
+
+## `reopen` still signed one
+An independent review gave such a pledge as a correction after a restart. It was `ok`, and the keeper emptied the account. `reopen` signs by a path of its own, which lacked the check, and now has it. The test is `test_no_correction_is_signed_whose_pledge_would_be_void` in `check/guards/test_rights.py`.

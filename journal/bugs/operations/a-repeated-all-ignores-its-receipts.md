@@ -14,3 +14,10 @@ Their receipts, history and unseated folders must be the same too. The refusal s
 
 ## The test
 `test_all_finishes_no_earlier_plan_that_lacked_its_receipts` in `check/guards/test_survivors.py`.
+
+## It came back with a newer export
+An independent review interrupted `all --history` with a stale export, and repeated it with a whole one. It finished the first plan, and undid an exported payment. The fix had noted only that there was an export, and how many unseated folders.
+
+It now notes a digest of the export's file names and newest file, and each unseated folder's number and highest header. The export's last header would not do: once a folder is converted, a reader cuts the export short at the base, and a true repeat would be refused. The cost is that a repeat needs the export as it was, or else `sign` and `apply`.
+
+The test is `test_all_finishes_no_earlier_plan_whose_source_has_grown`, in the same file.

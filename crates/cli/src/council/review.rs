@@ -75,6 +75,16 @@ fn warnings(proposal: &Proposal) -> Vec<String> {
             _ => {}
         }
     }
+    for order in &decree.orders {
+        if let Order::Version(version) = *order
+            && version > proposal.chain.newest_version()
+        {
+            warnings.push(format!(
+                "This program CANNOT RUN version {version} on this chain. Unless the validators \
+                 have one that can, the decree will stay pending."
+            ));
+        }
+    }
     if let Some(pending) = state.pending.as_ref().filter(|_| decree.changes_charter()) {
         let serial = pending.decree.serial;
         warnings.push(format!("It replaces decree {serial}, which is waiting for its epoch."));

@@ -17,7 +17,7 @@ use tidewater_hand_over::{
     Attempt, Consent, FirstHand, Progress, Proposal, Refusal, Report, Reporting,
 };
 use tidewater_settings::sync_name;
-use tidewater_types::{Digest, Header, Height, Plan};
+use tidewater_types::{Digest, Header, Height, Plan, ValidatorId};
 
 use super::apply::{Converted, convert};
 use super::draft::{Asked, Terms};
@@ -26,6 +26,7 @@ use super::home::{Expected, Home};
 use super::review::Review;
 use super::sign::{approve, outwait_leases};
 use crate::files::unwritable;
+use crate::history_folder::fingerprint;
 use crate::output::{Failure, Format};
 
 #[derive(clap::Args)]
@@ -85,8 +86,21 @@ struct UnderWay {
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Sources {
     receipts: BTreeSet<Digest>,
-    has_history: bool,
-    unseated: usize,
+    /// The export's [`fingerprint`], since a folder can be brought up to date under its name.
+    history: Option<Digest>,
+    /// Whose each other folder is, and the digest of its highest header.
+    unseated: BTreeSet<(ValidatorId, Option<Digest>)>,
+}
+
+impl Sources {
+    fn of(options: &Options, unseated: &[Home]) -> Result<Self, Failure> {
+        let extent = |it: &Home| Ok((it.validator(), it.stopped.highest()?.map(|it| it.digest())));
+        Ok(Self {
+            receipts: options.terms.receipts()?.iter().map(|it| it.header.digest()).collect(),
+            history: options.history.as_deref().map(fingerprint).transpose()?,
+            unseated: unseated.iter().map(extent).collect::<Result<_, Refusal>>()?,
+        })
+    }
 }
 
 pub fn run(options: &Options) -> Result<Migrated, Failure> {
@@ -129,9 +143,7 @@ fn hand_over(options: &Options) -> Result<(Migrated, Plan), Failure> {
     ]
     .concat();
     let (asked, mut earlier) = (options.terms.asked()?, None);
-    let receipts = options.terms.receipts()?.iter().map(|it| it.header.digest()).collect();
-    let sources =
-        Sources { receipts, has_history: options.history.is_some(), unseated: unseated.len() };
+    let sources = Sources::of(options, unseated)?;
     for path in places.iter().filter(|path| path.exists()) {
         earlier = take_up(path, (&asked, &sources), homes)?.map(|it| (path, it)).or(earlier);
     }

@@ -55,6 +55,7 @@ impl Venue {
             }
             let _turn = self.turn(id).await;
             self.check_reopening(id).await?;
+            Box::pin(self.check_pledges(id, &cycle.transactions)).await?;
             let first_nonce = *Nonce::all_of(id).start();
             let signing =
                 self.0.sender.sign_all(cycle.clone(), cuts.clone(), first_nonce, Some(digest));

@@ -446,6 +446,29 @@ fn a_councillor_calls_for_no_plan_that_drops_a_suspension_which_it_has_signed() 
     }
 }
 
+/// Both were signed in advance, and another decree has passed after each. So either can still pass.
+#[test]
+fn a_mild_suspension_that_never_passed_silences_no_earlier_one() {
+    let (mut network, mut notes) = (Network::with_a_ledger(), Notes::default());
+    let suspend = |pledgees| vec![Order::Suspend(Suspension { venue: VenueId(1), pledgees })];
+    for (serial, pledgees) in [(1, Pledgees::Block), (2, Pledgees::Keep)] {
+        notes.add_decree(&decree(&network, serial, suspend(pledgees)), Epoch(0));
+        let other = Order::Asset { asset: AssetId(0), kind: None, issuer: Some(VenueId(0)) };
+        let mut passing = decree(&network, serial, vec![other]);
+        passing.signatures.truncate(1);
+        network.commit(0, serial, Transaction::Decree(passing.into()));
+    }
+    network.run_ms(1000);
+    network.stop_all();
+    for (pledgees, answer) in [(Pledgees::Keep, "bad_orders"), (Pledgees::Block, "ok")] {
+        let mut draft = Planner::new(&network.chain, None, true);
+        ALL.into_iter().for_each(|id| draft.add(network.report(id).unwrap()).unwrap());
+        let orders = Orders { orders: suspend(pledgees), ..Orders::default() };
+        let mut plan = draft.finish_with(orders).unwrap();
+        assert_eq!(code(plan.approve(&network.chain, &key(COUNCILLOR), &mut notes)), answer);
+    }
+}
+
 #[test]
 fn a_councillor_demands_nothing_that_a_decree_below_the_base_has_replaced() {
     let (mut network, mut notes) = (Network::with_a_ledger(), Notes::default());

@@ -175,6 +175,24 @@ fn a_decree_waits_until_a_quorum_of_those_who_stay_sign_vertices() {
     stage.goes_on(5);
 }
 
+/// The same, but that one has followed the chain for some time when the decree comes.
+#[test]
+fn a_decree_waits_for_one_that_has_long_followed_and_cannot_vote() {
+    let mut stage = Stage::of(7, &[]);
+    stage.stop(2);
+    stage.wipe(3);
+    stage.machine(3).is_frozen = true;
+    stage.start(3);
+    stage.run_ms(10_000);
+    stage.decree(vec![unseat(4), unseat(5), unseat(6)]);
+    stage.run_ms(5000);
+    assert_eq!(stage.seated().len(), 7);
+
+    stage.machine(3).is_frozen = false;
+    stage.within_s(20, "the decree passes", |it| it.seated().len() == 4);
+    stage.goes_on(5);
+}
+
 #[test]
 fn the_status_names_validators_by_their_numbers_after_an_unseating() {
     let mut stage = Stage::of(6, &[]);
