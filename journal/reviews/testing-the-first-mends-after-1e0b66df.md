@@ -22,8 +22,23 @@ It did not try liars, the full size, wide-area delays, an HSM, an upgrade, a suc
 | Restarts and the council's memory | 6 | 0 | Four disasters by the manual undid no surviving receipt. The release's notes, journals, exports and plans opened. |
 | Answers and clients | 11 | 5 | The release's books, journals and cursors opened. Old and new clients and validators worked together. |
 | Catching up, and the jams | 2 | 2 | A history forged with retired keys was not taken. Mixed committees changed epoch, and each program opened the other's folder. Every validator returned within 5 s through 32 epochs. |
+| Later mends of restarts, and the frame of protocol 13 | 3 | 0 | Two old and two new validators ran 22,000 random lines, and nothing diverged. A real chain could not be led onto the draft. |
 
 **The lesson is that a first mend covers the case that was shown.** Many of these finds were the same fault by another door: Python's binding, a CSV, a repeated command, a folder with no key. The tests also judged the changed tests, and found three that the cold start's new wait had made vacuous.
+
+Nobody independent has tried the mends of these finds, but for those of the restarts, or the rules of the draft of 13.
+
+## Proofs that a review refused
+
+Four bugs had been called limits, or mended by a narrower promise: too low an N with its journal lost, an empty disk beside images, `account` in a stall, and `books verify` of the past. The review showed a fix to try for each, and all four are now open. It accepted the limits of images beside a validator that was already away, and both of fast clocks.
+
+## Tests that are less strict than before
+
+- No test bounds the CPU that floods take together, since [the cap of 40% is gone](../decisions/601-no-waiting-for-an-idle-thread.md).
+- `receipts_hold_when_every_machine_with_validators_dies_and_resumes` accepts any signal by the lab, and does not check that only the crashed were excused.
+- A bug in the state `unconfirmed` needs no failing test.
+
+Both tests of the lab that fit a run in 90 MB failed in runs of all the checks at loads of 150 and more, beside other builds. [Slow rounds are known to do that](../bugs/tools/lab-outgrows-its-disk.md), but these failures were not traced. The tests are unchanged.
 
 ## Leads that nobody has followed
 

@@ -22,4 +22,4 @@ Checks also no longer keep a dropped client alive, which they would have done fo
 ## The test
 `crates/client/tests/rude_validators/dials.rs` counts connections on a paused clock. `all_the_clients_of_two_thousand_venues_can_dial_at_once_and_stay_connected` holds the validator's room.
 
-The first case was run again only on a busy machine, where six runs of seven had too little CPU to reach the pause. In the other, dials were back to none within 20 s, and the median cycle took 0.5 s from 30 to 50 s after the pause. Waits rose again at its end, while the venues got one core of their two. That was before trials were made stricter. It has yet to be run on a quiet machine.
+The first case was run again only on a busy machine, where six runs of seven had too little CPU to reach the pause. In the other, dials were back to none within 20 s, and the median cycle took 0.5 s from 30 to 50 s after the pause. Waits rose again at its end, while the venues got one core of their two. That was before trials were made stricter. [On a machine of its own](../../measurements/the-jams-before-and-after.md) the median wait after the pause was 0.2 s in three runs of three, against 18 and 22 s before.
