@@ -6,15 +6,6 @@ import (
 	"tidewater/check/wire"
 )
 
-// mayBeLate says whether a pledgee's debit of the account lacks a deadline within the pledge.
-func (s *State) mayBeLate(id uint64) bool {
-	p := s.profiles[id]
-	end := wire.Time{Setbacks: s.setbacks, Ms: p.Pledge.Until}
-	isExempt := p.Pledge.Until >= noEndMs || p.Pledge.Venue == s.actingKeeper(id) || p.Frozen || s.assetOf(id).HaltedSince.Set
-	return s.charter.Version >= 13 && s.isPledged(id) && !isExempt &&
-		slices.ContainsFunc(s.deadlines, func(d wire.Deadline) bool { return !d.Set || d.IsAfter(end) })
-}
-
 // areMandatesInDoubt says whether the account's keeper is due to reopen.
 func (s *State) areMandatesInDoubt(id uint64) bool {
 	return s.charter.Version >= 13 && s.Venues[s.profiles[id].Keeper].Reopening == wire.Reopening{Set: true}

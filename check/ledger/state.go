@@ -15,8 +15,6 @@ type State struct {
 	Secrets  wire.Secrets // of the last height if it is private, without its answers
 
 	nowMs     uint64           // of the height that is running
-	setbacks  uint64           // likewise
-	deadlines []wire.Deadline  // of the batch, or the joined nets, that are running
 	handOvers []*wire.HandOver // the offline ones that it has entered
 	balances  []uint64
 	profiles  []*wire.Profile // shared between accounts, and never changed in place

@@ -120,7 +120,7 @@ func (s *State) allow(signers []uint64, legs []leg) wire.Outcome {
 		}
 	}
 	for _, l := range legs {
-		if r := s.profiles[l.Account].Restriction; (r == wire.NoMovements && (l.debit || !s.isHidden(signers, l.Account))) || (l.debit && (r == wire.NoDebits || s.isDisputed(l.Account) || s.mayBeLate(l.Account))) {
+		if r := s.profiles[l.Account].Restriction; (r == wire.NoMovements && (l.debit || !s.isHidden(signers, l.Account))) || (l.debit && (r == wire.NoDebits || s.isDisputed(l.Account))) {
 			return naming(wire.Restricted, l.Account)
 		}
 	}

@@ -8,19 +8,19 @@
 
 use std::cmp::Ordering;
 
+use tidewater_types::Timestamp;
 use tidewater_types::state::{PledgeState, Restriction, Stops};
-use tidewater_types::{Time, Timestamp};
 
 use crate::State;
 
 impl State {
     /// Moves on to a height with this time.
-    pub(crate) fn set_time(&mut self, Time { setbacks, ms: now }: Time) {
+    pub(crate) fn set_time(&mut self, now: Timestamp) {
         let standing = &self.profiles.standing;
         if now < standing.now && standing.rules.lapses_are_final() {
             self.clear_lapsed_pledges();
         }
-        (self.profiles.standing.now, self.profiles.standing.setbacks) = (now, setbacks);
+        self.profiles.standing.now = now;
         self.date_stops(now);
         self.bound_notice(now);
     }

@@ -15,10 +15,7 @@ pub fn execute(state: &mut State, block: Block<'_>) -> Executed {
 pub(crate) fn run_stretch(state: &mut State, stretch: &[&Batch], outcomes: &mut Recorder<'_>) {
     let batches: Vec<_> = stretch.iter().map(|batch| batch.unpack()).collect();
     if let Some(nets) = batches.iter().map(|batch| batch.net()).collect::<Option<Vec<_>>>() {
-        // Slices may have waited for the last, so clocks have vouched only for the latest deadline.
-        let deadline = stretch.iter().map(|batch| batch.terms().expires_after()).max();
-        let signers = Signers { deadline, ..batches[0].signers().clone() };
-        let netted = rules::joined_nets(state, &signers, &nets);
+        let netted = rules::joined_nets(state, batches[0].signers(), &nets);
         return netted.into_iter().for_each(|outcome| outcomes.record(outcome));
     }
     let transactions = Cursor::new(&batches);

@@ -1,7 +1,7 @@
 //! Who signs a batch: its venue, and the other venues that it names as cosigners.
 
 use crate::protocol::MAX_COSIGNERS;
-use crate::{DecodeError, Reader, Time, VenueId, wire};
+use crate::{DecodeError, Reader, VenueId, wire};
 
 /// Comes before a list of cosigners. A batch that has none has its count of transactions in this
 /// place, which is never zero, so it spends no byte on saying so.
@@ -14,8 +14,6 @@ pub struct Signers {
     pub venue: VenueId,
     /// The others, in rising order.
     pub cosigners: Box<[VenueId]>,
-    /// The batch's deadline, which a right that ends must outlast.
-    pub deadline: Option<Time>,
 }
 
 impl Signers {

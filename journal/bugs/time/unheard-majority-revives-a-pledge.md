@@ -38,6 +38,5 @@ Once a header has passed the pledge's end, [it never acts again](../ledger/a-set
 The proof holds only for a plain debit that must be paid. From 13 a pledgee's debit needs a deadline within the pledge, for which a majority's clocks must vouch. So in the first run the pledgee loses the last stretch of its pledge, and in the second it is refused. No client adds that deadline yet: see [the decision](../../decisions/620-protocol-13.md).
 
 ## The test
-The scene `a_pledgees_debit_needs_a_deadline_within_the_pledge`, in `crates/ledger/tests/ledger/protocol_13.rs`, has that rule.
 In `crates/validator/tests/validator/backdating.rs`, `liars_and_slow_clocks_that_nobody_corrects…` fails without the first rule, and `a_paused_minority_waits…` without the third. `a_lapsed_decree_never_runs…` fails without the second.
 `three_slow_clocks_of_seven_backdate_nothing_while_two_right_ones_are_down` is the second run, and is expected to fail.

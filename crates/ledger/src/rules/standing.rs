@@ -4,12 +4,11 @@
 //! Invariant: a [`Standing`] is the same throughout a height, so the answers depend only on an
 //! account's profile and a batch's signers.
 
-use tidewater_types::protocol::holding::NO_END_MS;
 use tidewater_types::state::{
     CouncilState, Pledge, PledgeState, Profile, Restriction, Stops, VenueSet,
 };
 use tidewater_types::{
-    AccountId, Administration, Failure, Genesis, Rules, Signers, Time, Timestamp, VenueId,
+    AccountId, Administration, Failure, Genesis, Rules, Signers, Timestamp, VenueId,
 };
 
 use crate::Decision;
@@ -18,7 +17,6 @@ use crate::Decision;
 #[derive(Clone, Default)]
 pub struct Standing {
     pub(crate) now: Timestamp,
-    pub(crate) setbacks: u64,
     /// The venues whose mandates wait for them to reopen.
     pub(crate) unreviewed: VenueSet,
     pub(crate) rules: Rules,
@@ -233,18 +231,6 @@ impl Standing {
         self.unreviewed.contains(profile.venue)
     }
 
-    /// Whether a pledgee's debit may have been sent after the pledge's end. A minority of slow
-    /// clocks can hold a height's time back, but a majority has vouched for any deadline.
-    fn may_be_late(&self, profile: &Profile, pledge: Pledge, signers: &Signers) -> bool {
-        let end = Time { setbacks: self.setbacks, ms: pledge.until };
-        self.rules.dates_pledgees_debits()
-            && signers.deadline.is_none_or(|deadline| deadline > end)
-            && end.ms.0 < NO_END_MS
-            // Its end then takes nothing from the pledgee, or its clock has stopped.
-            && { pledge.venue } != self.acting_keeper(profile)
-            && self.issuers_bar(profile).is_none()
-    }
-
     /// Whether a failure must tell these signers nothing of the account's balance or restriction.
     #[inline]
     pub(super) fn hides(&self, profile: &Profile, signers: &Signers) -> bool {
@@ -274,10 +260,7 @@ impl Standing {
         let is_restricted = match profile.restriction {
             Restriction::None => false,
             Restriction::Debits | Restriction::All => true,
-            Restriction::Pledged(pledge) => {
-                matches!(right, Right::Pledge)
-                    && (pledge.disputed || self.may_be_late(profile, pledge, signers))
-            }
+            Restriction::Pledged(pledge) => matches!(right, Right::Pledge) && pledge.disputed,
         };
         is_restricted.then_some(Bar::Restricted).or(self.issuers_bar(profile))
     }

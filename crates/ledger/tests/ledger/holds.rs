@@ -22,8 +22,6 @@ pub struct Run {
     pub chain: Chain,
     pub state: State,
     pub now: Timestamp,
-    /// That of the batches which it signs.
-    pub deadline: Time,
     /// Each height so far, as the vectors have it.
     pub heights: Vec<Value>,
     noted_hand_overs: usize,
@@ -59,7 +57,6 @@ impl Run {
             chain,
             state,
             now: Timestamp(1000),
-            deadline: Time::MAX,
             heights: Vec::new(),
             noted_hand_overs: 0,
             next_id: 0,
@@ -97,7 +94,7 @@ impl Run {
 
     pub fn sign(&mut self, signers: &[u16], line: Value) -> Batch {
         self.next_id += 1;
-        let (deadline, first) = (Some(self.deadline), Nonce::all_of(self.next_id).start().0);
+        let (deadline, first) = (Some(Time::MAX), Nonce::all_of(self.next_id).start().0);
         let terms = BatchTerms { deadline, ..terms(signers[0], first) };
         cosigned(terms, &signers[1..], &[serde_json::from_value(line).unwrap()])
     }

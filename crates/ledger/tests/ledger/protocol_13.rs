@@ -3,7 +3,6 @@
 use std::panic::catch_unwind;
 
 use serde_json::{Value, json};
-use tidewater_types::protocol::holding::NO_END_MS;
 use tidewater_types::*;
 
 use crate::common::{NOW, batch, sliced, terms};
@@ -11,10 +10,9 @@ use crate::holds::{DAY_MS, KEEPER, OTHER, Run, mandate, pay, pledge, reopen};
 
 const THIRD: u16 = 2;
 
-const SCENES: [fn(u32) -> Run; 7] = [
+const SCENES: [fn(u32) -> Run; 6] = [
     halts_cost_a_pledgee_no_time,
     a_pledge_that_would_be_void_fails,
-    a_pledgees_debit_needs_a_deadline_within_the_pledge,
     room_comes_back_only_by_money_that_stays,
     adjacent_nets_settle_alike_in_one_height_or_two,
     a_debit_of_a_meter_meets_no_hold,
@@ -101,9 +99,7 @@ fn halts_cost_a_pledgee_no_time(version: u32) -> Run {
     run.now = Timestamp(9000);
     assert_eq!(run.send(THIRD, resume), "ok");
     let end = 9000 + DAY_MS;
-    run.deadline = Timestamp(end).into();
     assert_eq!(run.takers_at(end), [OTHER], "known issue a-halt-costs-a-pledgee-its-time");
-    run.deadline = Time::MAX;
     assert_eq!(run.takers_at(end + 1), [KEEPER]);
     assert_eq!(run.send(THIRD, halt), "ok");
     run.now = run.now + 1;
@@ -121,32 +117,6 @@ fn a_pledge_that_would_be_void_fails(version: u32) -> Run {
         assert_eq!(run.order(THIRD, order), "ok");
         assert_eq!(run.send(THIRD, pledge(9000)), outcome, "known issue a-void-pledge-is-ok");
     }
-    run
-}
-
-fn a_pledgees_debit_needs_a_deadline_within_the_pledge(version: u32) -> Run {
-    let mut run = issued(version);
-    assert_eq!(run.send(KEEPER, pledge(2000)), "ok");
-    let sweep = json!({"sweep": {"from": 0, "to": 2, "keep": 85}});
-    let after_a_setback = Time { setbacks: 1, ms: Timestamp(1500) };
-    for deadline in [Time::MAX, Timestamp(2001).into(), after_a_setback] {
-        run.deadline = deadline;
-        assert_eq!([pay(0, 2), sweep.clone()].map(|it| run.send(OTHER, it)), ["restricted"; 2]);
-        run.send(OTHER, json!({"net": [pay(0, 2)]}));
-    }
-    // Nor does one slice's deadline count for another's trades.
-    let slices = [(0, Timestamp(2000).into()), (1, Time::MAX)].map(|(index, deadline)| {
-        let terms = BatchTerms { deadline: Some(deadline), ..terms(OTHER, index.into()) };
-        sliced(&batch(terms, &[net_of(pay(0, 2))]), index, 2)
-    });
-    assert_eq!(run.height(&slices), ["ok"; 2]);
-    assert_eq!(run.state.balance(AccountId(0)), 100);
-
-    run.deadline = Timestamp(2000).into();
-    assert_eq!([pay(0, 2), sweep].map(|it| run.send(OTHER, it)), ["ok"; 2]);
-    run.deadline = Time::MAX;
-    assert_eq!(run.send(OTHER, json!({"restrict": {"account": 0, "to": "none"}})), "ok");
-    assert_eq!([run.send(KEEPER, pledge(NO_END_MS)), run.send(OTHER, pay(0, 2))], ["ok"; 2]);
     run
 }
 

@@ -93,8 +93,6 @@ rules! {
         gives_a_day_after_halts,
         /// A pledge that would be void fails.
         refuses_void_pledges,
-        /// A pledgee's debit needs a deadline that is no later than the pledge's end.
-        dates_pledgees_debits,
         /// A credit restores no room as far as its transaction draws the money out again.
         restores_only_what_stays,
         /// A decree that has waited is released only as a batch with its deadline would be.

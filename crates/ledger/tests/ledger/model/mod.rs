@@ -29,8 +29,6 @@ pub struct Model {
     pub ceilings: Vec<Option<u64>>,
     pub opened: Vec<u64>,
     pub council: Option<CouncilState>,
-    /// The latest of the batches that are running.
-    deadline: Time,
 }
 
 /// The balances and rooms that a transaction has changed so far.
@@ -92,7 +90,6 @@ impl Model {
             ceilings: vec![(genesis.protocol_version >= 12).then_some(FIRST_CEILING); venues],
             opened,
             council: None,
-            deadline: Time::MAX,
         };
         model.found_council();
         model
@@ -205,7 +202,6 @@ impl Model {
             are_nets && may_join && one.0 == next.0 && next.1.after == Some(one.1.first_nonce)
         });
         for run in runs {
-            self.deadline = run.iter().map(|it| it.1.expires_after()).max().unwrap();
             let ((signers, _, first, _), nets) =
                 (&run[0], Vec::from_iter(run.iter().filter_map(|it| it.2.net())));
             if nets.is_empty() {
@@ -227,15 +223,6 @@ impl Model {
 
     fn is_13(&self) -> bool {
         self.council.as_ref().is_some_and(|it| it.charter.version >= 13)
-    }
-
-    fn may_be_late(&self, id: AccountId, Pledge { until, .. }: Pledge) -> bool {
-        let keeper = self.administration(id).map_or(self.accounts[id.index()].venue, |it| it.by);
-        self.is_13()
-            && self.pledgee(id).is_some_and(|pledgee| pledgee != keeper)
-            && self.allow_by_issuer(&[id]).is_ok()
-            && until.0 < (1 << 53) - 1
-            && self.deadline > until.into()
     }
 
     /// The actor's meter on each account that has a posting, with its room.
@@ -506,10 +493,7 @@ impl Model {
         }
         for &Posting { account, delta } in postings {
             match self.get(account)?.restriction {
-                Restriction::None => {}
-                Restriction::Pledged(pledge) => {
-                    require(delta > 0 || !self.may_be_late(account, pledge), Restricted(account))?;
-                }
+                Restriction::None | Restriction::Pledged(_) => {}
                 Restriction::Debits => require(delta > 0, Restricted(account))?,
                 Restriction::All if delta > 0 && self.is_hidden(signers, account) => {}
                 Restriction::All => return Err(Restricted(account)),

@@ -23,15 +23,7 @@ fn open_to_all(range: AccountRange) -> AccountRange {
 
 fn run(state: &mut State, signers: &[u16], net: &Net) -> Netted {
     let cosigners = signers[1..].iter().copied().map(VenueId).collect();
-    match rules::net(
-        state,
-        &Signers {
-            venue: VenueId(signers[0]),
-            cosigners,
-            deadline: Some(crate::common::NOW.into()),
-        },
-        net,
-    ) {
+    match rules::net(state, &Signers { venue: VenueId(signers[0]), cosigners }, net) {
         Outcome::Netted(netted) => *netted,
         other => panic!("a net gave {other:?}"),
     }
