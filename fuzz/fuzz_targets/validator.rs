@@ -55,6 +55,7 @@ fn start() -> Validator {
     let nonces = Default::default();
     let recovered = Recovered {
         reads_from: Default::default(),
+        absentees: Default::default(),
         council: None,
         memory,
         height: None,

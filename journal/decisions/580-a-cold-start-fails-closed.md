@@ -27,7 +27,7 @@ Keeping the timer means that [fast clocks still fake a long outage](../bugs/time
 
 ## Details that attacks on the design added
 
-- **A young graph shows nobody's absence.** An image from an epoch's first round holds almost no vertices, so it would await nobody. With fewer than 8 rounds the start awaits everyone, or an offline hand-over's signers. That also covers images that never ran, and so a new chain waits for nearly all of its founders.
+- **A young graph shows nobody's absence.** An image from an epoch's first round holds almost no vertices, so it would await nobody. With fewer than 8 rounds the start awaits everyone, or an offline hand-over's signers, or [those who took part in the last epoch](../bugs/disks/a-new-epoch-awaits-the-long-dead.md). That also covers images that never ran, and so a new chain waits for nearly all of its founders.
 - **The answer that ends the wait restarts the 2 s.** That peer may be the only one with later heights, and the old timer had long run out. A signal does not restart them, so a start whose operator signals at once takes exactly as long as before.
 - **Presence is read once, from the disk.** Heights that are fetched later could only shrink the set.
 
@@ -38,7 +38,7 @@ Keeping the timer means that [fast clocks still fake a long outage](../bugs/time
 3. Liars and validators that were cut off before the receipt make `f + 1` that run, so the start is not cold. This needs a liar. Asking for more would stop one restart beside one dead validator, among four.
 4. Machines that resume with their memory make no start.
 
-A review checked these. The lost disks of the first are no impossibility, and are [an open bug](../bugs/disks/an-empty-disk-ends-the-wait.md). The third is impossible only among four. At 150 a start could stay cold until 100 run, at the price of as many signals.
+A review checked these. The lost disks of the first are no impossibility, and for images of under a minute are still [an open bug](../bugs/disks/an-empty-disk-ends-the-wait.md). The third is impossible only among four. At 150 a start could stay cold until 100 run, at the price of as many signals.
 
 The last three leave the old bound of 52. Each needs state that no image holds, or a receipt that a venue shows in time.
 

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_types::state::CouncilState;
 use tidewater_types::{
-    CertifiedHeader, Epoch, Height, HeightRecord, Parcel, Round, UsedNonces, VenueId, wire_struct,
+    CertifiedHeader, Digest, Epoch, Height, HeightRecord, Parcel, Round, UsedNonces, ValidatorSet,
+    VenueId, wire_struct,
 };
 
 /// One entry of the log. Entries become durable in the order that they were appended.
@@ -26,6 +27,8 @@ pub enum Record {
     Epoch(Epoch, Memory),
     /// It replaces the last, and is durable at once. `None` removes that.
     Witness(Option<KeptWitness>),
+    /// It replaces the last, and is durable at once.
+    Absentees(Absentees),
     /// A certified height. Heights rise by one, except across a checkpoint taken from peers, and a
     /// restart may repeat some. One that the disk has lost is logged again, however old it is.
     Height {
@@ -46,6 +49,24 @@ pub struct KeptWitness {
     pub ours: Option<Arc<CertifiedHeader>>,
 }
 wire_struct!(KeptWitness { shown, ours });
+
+/// The validators that were not taking part as an epoch ended. The next epoch's graph shows that
+/// only after some rounds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Absentees {
+    /// The epoch's id.
+    pub epoch: Digest,
+    /// Their seats in that epoch.
+    pub seats: ValidatorSet,
+}
+wire_struct!(Absentees { epoch, seats });
+
+impl Absentees {
+    /// Their seats, if they are of this `epoch`, and otherwise none.
+    pub fn of(&self, epoch: Digest) -> ValidatorSet {
+        if self.epoch == epoch { self.seats } else { ValidatorSet::EMPTY }
+    }
+}
 
 /// Bytes that the ordering core needs back after a restart.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -125,4 +146,6 @@ pub struct Recovered {
     pub witness: Option<KeptWitness>,
     /// Reads may have named any height up to this one, before a hand-over took its number back.
     pub reads_from: Height,
+    /// The last [`Record::Absentees`], or none if that is damaged.
+    pub absentees: Absentees,
 }

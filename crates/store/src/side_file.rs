@@ -1,11 +1,12 @@
-//! Certified headers that are kept beside the log, which drops what is of old rounds.
+//! Values that are kept beside the log, which drops what is of old rounds.
 //!
-//! Each file holds one value and is replaced whole. The signatures in it show any damage.
+//! Each file holds one value and is replaced whole. Its signatures, or a second copy, show any
+//! damage.
 
 use std::io;
 
 use bytes::Bytes;
-use tidewater_types::{Height, Wire};
+use tidewater_types::Wire;
 
 use crate::Disk;
 use crate::name::UNFINISHED;
@@ -14,6 +15,8 @@ use crate::name::UNFINISHED;
 pub(crate) const WITNESS: &str = "witness";
 /// The lowest height at which reads are served, since a hand-over dropped empty heights up to it.
 pub(crate) const READS_FROM: &str = "reads-from";
+/// The last [`crate::Absentees`].
+pub(crate) const ABSENTEES: &str = "absentees";
 /// More than any two certificates take.
 const MAX_BYTES: u64 = 1 << 20;
 
@@ -40,12 +43,13 @@ pub(crate) fn read<T: Wire>(disk: &dyn Disk, name: &str) -> io::Result<Option<T>
     Ok(T::decode(&Bytes::from(bytes)).ok())
 }
 
-/// Writes [`READS_FROM`]. The height is there twice, to show any damage.
-pub(crate) fn write_reads_from(disk: &dyn Disk, height: Height) -> io::Result<()> {
-    write(disk, READS_FROM, &(height, height))
+/// Writes a value that has no signatures. It is there twice, to show any damage.
+pub(crate) fn write_twice(disk: &dyn Disk, name: &str, value: impl Wire + Copy) -> io::Result<()> {
+    write(disk, name, &(value, value))
 }
 
-pub(crate) fn reads_from(disk: &dyn Disk) -> io::Result<Height> {
-    let copies = read::<(Height, Height)>(disk, READS_FROM)?;
+/// Reads what [`write_twice`] wrote, or the default if the copies differ.
+pub(crate) fn read_twice<T: Wire + Default + Eq>(disk: &dyn Disk, name: &str) -> io::Result<T> {
+    let copies = read::<(T, T)>(disk, name)?;
     Ok(copies.filter(|(one, other)| one == other).unwrap_or_default().0)
 }

@@ -102,9 +102,9 @@ impl Status {
         let end = if self.awaits_operator { "" } else { ", or its timer runs out" };
         (!awaited.is_empty()).then(|| {
             format!(
-                "is starting after an outage, and waits for validators {awaited:?}, which may hold \
-                 later heights, until they answer or its operator sends SIGUSR1{end}; see \"After \
-                 an outage\" in docs/operators/recovering.md"
+                "is starting after an outage, and waits for validators {awaited:?}, whose disks may \
+                 hold later heights, until they answer from those or its operator sends \
+                 SIGUSR1{end}; see \"After an outage\" in docs/operators/recovering.md"
             )
         })
     }

@@ -1,7 +1,7 @@
 # A restart of all as an epoch begins awaits a validator that was long dead
 
-**State:** open
-**Cost:** none yet
+**State:** mended
+**Cost:** Two more syncs as an epoch ends, if a validator is away.
 
 ## How it showed
 
@@ -9,16 +9,21 @@ An independent test of [the cold start's rule](../../decisions/580-a-cold-start-
 
 ## The cause
 
-A graph of under 8 rounds shows nobody's absence, so the start awaits everyone. The store has dropped the ended epoch's graph by then.
+A graph of under 8 rounds shows nobody's absence, so the start awaited everyone. The store has dropped the ended epoch's graph by then.
 
-## What was considered
+## The fix
 
-Nothing was built. The rule stays, since the fork that it prevents is worse, and SIGUSR1 ends the wait.
+When a validator learns that the epoch is ending, it writes who is away to the file `absentees`, under that epoch's id. A young graph then awaits the others, and whoever it has a vertex of. The last release ignores the file. If it is lost or damaged, the start awaits everyone.
+
+The file is written before the last height's sync, so every signer of the hand-over has it. One that did not sign may lack it, and is released by the `f + 1` that run.
+
+Two designs were rejected, and not built:
 
 - **Trust the young graph.** A validator that enters the epoch a moment late would not be awaited by images from that moment.
 - **Use the scores in the base's ordering state.** A start has that record only until the new epoch's first height.
-- **Keep the set of those present in a file of the data folder, written as an epoch ends.** This is the one to try. Format 5 must still open with the last release.
+
+Writing the file on entering the new epoch would have left a gap, since the hand-over is durable sooner.
 
 ## The test
 
-`a_restart_of_all_as_an_epoch_begins_resumes_beside_one_that_was_long_dead` in `crates/validator/tests/validator/epochs.rs` is expected to fail.
+`a_restart_of_all_as_an_epoch_begins_resumes_beside_one_that_was_long_dead` in `crates/validator/tests/validator/epochs.rs` was expected to fail, and now passes. `a_restart_of_all_as_an_epoch_begins_awaits_one_that_took_part_in_the_last` is its counterpart.

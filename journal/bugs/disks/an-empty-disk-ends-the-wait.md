@@ -1,7 +1,7 @@
 # An empty disk ends a cold start's wait for its validator
 
 **State:** open
-**Cost:** none yet
+**Cost:** After an outage of over a minute, a restart of all that loses over `f / 4` disks waits for its operators.
 
 ## How it showed
 
@@ -11,14 +11,18 @@ With at most `f` images and liars, no number of lost disks forks the chain.
 
 ## The cause
 
-A start counts every answer, also one that says that the peer has forgotten.
+A start counted every answer, also one that says that the peer has forgotten.
 
-## Why it is not mended
+## The fix, for images of a minute or more
 
-The three see the same bytes and messages as after a power cut that cost one disk. We first called it a limit for that reason, since such a restart is promised to resume by itself. A review refused the proof: the start could ask its operators, who know whether a disk was restored.
+A present peer whose last answer shows a lost disk now counts as silent, if the start's own last vertex is over a minute old. An image seems to have been down for as long as its age. The first sketch used the set that a new link clears, so that a peer that relinked would have ended the wait.
 
-The fix to try is one line. In `update_waits`, count a present peer in `Challenges::lost_disks` as missing. It was not built, since every restart of all that loses one disk among fewer than 13 would then wait for operators. That narrows the promise further than has been agreed.
+## What is left
 
-## The test
+Younger images, or images that keep their old clocks, still sign. They see the same bytes, messages and times as after a quick restart of all that cost one disk. That is within `f` faults, and is promised to resume by itself. The fork takes over `f` images, and the loss of every current disk, so the receipt's data is gone whatever the start does.
 
-`images_ask_their_operators_if_the_current_validator_comes_back_with_an_empty_disk` in `crates/validator/tests/validator/images.rs` is expected to fail.
+We first called the whole a limit for that reason. A review refused the proof: the start could ask its operators, who know whether a disk was restored. Dropping `follows_outage` from that line in `update_waits` does so. Every quick restart of all that loses one disk among fewer than 13 would then wait for operators, which we judged the worse of the two.
+
+## The tests
+
+In `crates/validator/tests/validator/images.rs`, `images_ask_their_operators_if_the_current_validator_comes_back_with_an_empty_disk` shows the fix, and `a_restart_of_all_that_loses_a_disk_needs_its_operators_only_after_a_long_outage` its price. `images_of_under_a_minute_ask_their_operators_beside_an_empty_disk` is expected to fail.

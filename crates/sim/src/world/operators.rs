@@ -1,9 +1,10 @@
 //! Plays the operator of a validator whose start no timer ends.
 //!
 //! Every honest validator comes back by the calm, so nobody gives up on those, and a start that
-//! waits for them in vain breaks the demand for progress. A liar may stay silent for ever.
+//! waits for them in vain breaks the demand for progress. A liar may stay silent for ever, and a
+//! lost disk never comes back.
 
-use tidewater_validator::Phase;
+use tidewater_validator::{Number, Phase};
 
 use super::World;
 use crate::network::HostId;
@@ -24,10 +25,17 @@ impl World<'_> {
             process.queues.running_in = Some(status.epoch);
         } else if status.awaits_operator
             && (is_left_to_witness
-                || status.awaited_peers.iter().any(|peer| traitors.contains_key(&peer.0)))
+                || status.awaited_peers.iter().any(|peer| traitors.contains_key(&peer.0))
+                || status.awaited_peers.iter().all(|peer| self.has_forgotten(peer)))
         {
-            process.validator.stop_waiting();
+            self.process(host).validator.stop_waiting();
             self.tally.add(Count::OperatorsSignals, 1);
         }
+    }
+
+    fn has_forgotten(&self, validator: Number) -> bool {
+        let hosts = self.hosts.iter().filter(|host| host.id == validator.0);
+        let mut processes = hosts.filter_map(|host| host.process.as_ref());
+        processes.any(|process| process.validator.status().phase == Phase::Forgotten)
     }
 }

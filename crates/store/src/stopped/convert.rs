@@ -22,7 +22,7 @@ use crate::compaction::rewrite;
 use crate::index::Summary;
 use crate::name::Name;
 use crate::page_roots::PAGE_ROOTS;
-use crate::side_file::{self, WITNESS};
+use crate::side_file::{self, READS_FROM, WITNESS};
 use crate::{CheckpointWrite, CheckpointWriter, LogWriter, Memory, Record, Retention, StoreError};
 
 /// The files beside the log that mean nothing in a new epoch. A retired key could have planted the
@@ -63,9 +63,9 @@ impl Stopped {
         assert!(self.needs_converting() || self.seal.is_none() && conversion.at_base.is_some());
         let Converting { keeps, unsigned_with } = self.decide(&conversion)?;
         released::rename_all(&*self.disk)?;
-        let earlier = side_file::reads_from(&*self.disk)?;
+        let earlier = side_file::read_twice(&*self.disk, READS_FROM)?;
         let reads_from = conversion.reads_from.map(|height| height.max(earlier));
-        side_file::write_reads_from(&*self.disk, reads_from.unwrap_or_default())?;
+        side_file::write_twice(&*self.disk, READS_FROM, reads_from.unwrap_or_default())?;
         self.cut_off_above(keeps)?;
 
         let is_unsigned = unsigned_with.is_some() && unsigned_with == self.token()?;

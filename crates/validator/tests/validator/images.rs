@@ -334,18 +334,30 @@ fn images_of_any_age_wait_for_a_current_validator_however_late_it_starts() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue an-empty-disk-ends-the-wait")]
-fn images_ask_their_operators_if_the_current_validator_comes_back_with_an_empty_disk() {
-    let (mut network, _) = after_an_outage(0);
+/// Whether images of this age sign, once the only current validator is back with an empty disk.
+fn images_sign_beside_an_empty_disk(age_ms: u64) -> bool {
+    let (mut network, _) = after_an_outage(age_ms);
     network.may_fork = true;
     network.salts.insert(3, [77; 8]);
     network.start_holding(3, &[]);
     network.run_ms(10_000);
-    assert!(
-        (0..3).all(|id| network.status(id).proposals == 0),
-        "known issue an-empty-disk-ends-the-wait"
-    );
+    network.link(3, false);
+    network.freeze_ms(3_600_000);
+    network.link(3, true);
+    network.run_ms(10_000);
+    (0..3).any(|id| network.status(id).proposals > 0)
+}
+
+#[test]
+fn images_ask_their_operators_if_the_current_validator_comes_back_with_an_empty_disk() {
+    assert!(!images_sign_beside_an_empty_disk(61_000));
+    assert!(!images_sign_beside_an_empty_disk(3_600_000));
+}
+
+#[test]
+#[should_panic(expected = "known issue an-empty-disk-ends-the-wait")]
+fn images_of_under_a_minute_ask_their_operators_beside_an_empty_disk() {
+    assert!(!images_sign_beside_an_empty_disk(0), "known issue an-empty-disk-ends-the-wait");
 }
 
 #[test]
@@ -426,6 +438,24 @@ fn a_restart_of_all_that_loses_more_waits_until_its_operators_say_to_go_on() {
         (0..=(size - 1) / 3).for_each(|id| network.stop_waiting(id));
         assert!(resumes_within(&mut network, 10_000));
     }
+}
+
+#[test]
+fn a_restart_of_all_that_loses_a_disk_needs_its_operators_only_after_a_long_outage() {
+    let with_empty_disk = |size, outage_ms| {
+        let mut network = after_losing(size, [0, 1, size - 1], outage_ms);
+        network.salts.insert(size - 1, [77; 8]);
+        network.start_holding(size - 1, &[]);
+        network
+    };
+    assert!(resumes_within(&mut with_empty_disk(4, 0), 10_000));
+    assert!(resumes_within(&mut with_empty_disk(13, 3_600_000), 10_000));
+
+    let mut network = with_empty_disk(4, 3_600_000);
+    assert!(!resumes_within(&mut network, 20_000));
+    assert!(network.status(0).start_warning().unwrap().contains("validators [3]"));
+    (0..2).for_each(|id| network.stop_waiting(id));
+    assert!(resumes_within(&mut network, 10_000));
 }
 
 #[test]

@@ -30,6 +30,8 @@ pub(super) struct Challenges {
     /// The peers whose last answer on this link said that they have forgotten, and lacked a vertex
     /// that we hold from before their start.
     pub(super) lost_disks: ValidatorSet,
+    /// The same, by their last answer on any link. A new link must not end a wait for them.
+    pub(super) last_seen_lost: ValidatorSet,
 }
 
 impl Challenges {
@@ -123,11 +125,13 @@ impl Ordering {
         }
         let held = self.intake.latest(from);
         self.challenges.lost_disks.remove(from);
+        self.challenges.last_seen_lost.remove(from);
         if forgotten && mine.as_ref().map(|it| it.vertex.round()) < held.map(Vertex::round) {
             // A vertex that the peer has signed since its start may have overtaken this answer.
             // Only one from an earlier start shows that the peer has lost its disk.
             if held.map(Vertex::salt).as_ref() != self.challenges.salts.get(&from) {
                 self.challenges.lost_disks.insert(from);
+                self.challenges.last_seen_lost.insert(from);
             }
             // This answer may also have been overtaken by a later one, so the peer is asked again.
             self.challenges.open.insert(from);

@@ -23,7 +23,7 @@ use bytes::Bytes;
 use tidewater_consensus::{
     Acknowledgements, Commit, Equivocation, Orderer, ParcelId, Resume, Vertex,
 };
-use tidewater_store::{CoreKind, CoreRecord};
+use tidewater_store::{Absentees, CoreKind, CoreRecord};
 use tidewater_types::{Header, Height, Note, Round, ValidatorId, ValidatorSet, Wire};
 
 use self::challenge::Challenges;
@@ -84,6 +84,7 @@ impl Ordering {
         orderer: Orderer,
         memory: Memory,
         logged: &[CoreRecord],
+        absentees: &Absentees,
         cx: &mut Context,
     ) -> Self {
         let chain = &config.chain;
@@ -112,7 +113,7 @@ impl Ordering {
         Self {
             config: config.clone(),
             top: (intake.graph.top(), cx.now),
-            start: StartWaits::new(chain, &intake.graph, cx.now),
+            start: StartWaits::new(chain, &intake.graph, absentees, cx.now),
             intake,
             fetcher: VertexFetcher::new(chain.committee(), config.tuning),
             server: Server::new(config.id),

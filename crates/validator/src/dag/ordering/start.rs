@@ -22,7 +22,8 @@
 use std::time::Duration;
 
 use tidewater_consensus::Graph;
-use tidewater_types::{Chain, Header, Height, Round, Timestamp, ValidatorSet};
+use tidewater_store::Absentees;
+use tidewater_types::{Chain, Header, Height, Round, Timestamp, ValidatorId, ValidatorSet};
 
 use super::Ordering;
 use crate::context::Context;
@@ -51,7 +52,8 @@ enum Wait {
     /// `f` may never answer.
     Stragglers,
     /// The start is cold, and over a quarter of `f` are silent among the peers that the disk shows
-    /// were present. No clock or timer ends this, since an image may have any age. The operator can.
+    /// were present, or after a long outage have lost their disks. No clock or timer ends this,
+    /// since an image may have any age. The operator can.
     Present,
     /// The graph does not lead to a certified height that was shown. No timer ends this.
     Witness,
@@ -74,41 +76,54 @@ pub(super) struct StartWaits {
     /// The graph's version, the last ordered height and the witness's height, when the graph last
     /// fell short of the witness. The answer is the same until one of them changes.
     short_at: Option<(u64, Height, Height)>,
+    /// See [`expected_in_epoch`].
+    expected: ValidatorSet,
     /// The validators that were taking part when the disk was last written.
     present: ValidatorSet,
     /// The silent peers of [`Wait::Outage`].
     awaited_for_a_time: ValidatorSet,
-    /// The silent peers of [`Wait::Present`].
+    /// The peers of [`Wait::Present`].
     awaited_for_good: ValidatorSet,
     /// Whether the operator has ended those two waits.
     is_excused: bool,
 }
 
 impl StartWaits {
-    /// `graph` is what the disk held.
-    pub(super) fn new(chain: &Chain, graph: &Graph, started: Duration) -> Self {
-        let rounds = graph.top().since(graph.collected());
-        let present = if rounds < ROUNDS_TO_SHOW_ABSENCE.min(chain.protocol().collection_depth) {
-            expected_in_epoch(chain)
-        } else {
-            chain.committee().members().filter(|id| graph.latest(*id) > graph.collected()).collect()
-        };
-        Self { started, present, ..Self::default() }
+    /// `graph` and `absentees` are what the disk held.
+    pub(super) fn new(
+        chain: &Chain,
+        graph: &Graph,
+        absentees: &Absentees,
+        started: Duration,
+    ) -> Self {
+        let expected = expected_in_epoch(chain, absentees);
+        Self { started, expected, present: present(chain, graph, expected), ..Self::default() }
     }
 }
 
+/// The validators that have a vertex in `graph`, and while it is young the `expected` too.
+fn present(chain: &Chain, graph: &Graph, expected: ValidatorSet) -> ValidatorSet {
+    let members = chain.committee().members();
+    let seen = members.filter(|id| graph.latest(*id) > graph.collected()).collect();
+    let rounds = graph.top().since(graph.collected());
+    let is_young = rounds < ROUNDS_TO_SHOW_ABSENCE.min(chain.protocol().collection_depth);
+    if is_young { expected | seen } else { seen }
+}
+
 /// The validators that were expected to take part when this epoch began. An offline hand-over was
-/// made to do without those who did not sign it. The genesis and a decree do without nobody.
-fn expected_in_epoch(chain: &Chain) -> ValidatorSet {
+/// made to do without those who did not sign it, and a decree passed without the `absentees`.
+fn expected_in_epoch(chain: &Chain, absentees: &Absentees) -> ValidatorSet {
     let members = chain.committee().members();
     let began = chain.hand_overs().into_iter().find(|it| it.plan.epoch() == chain.epoch());
-    let Some(hand_over) = began.filter(|it| it.plan.online.is_none()) else {
-        return members.collect();
-    };
-    // Its signers are named by their seats in the epoch that it ended.
+    let Some(hand_over) = began else { return members.collect() };
+    // Both are named by their seats in the epoch that ended.
     let ended = chain.in_epoch(chain.epoch() - 1).expect("a hand-over ends a known epoch");
     let signers = ValidatorSet::from_iter(hand_over.validators.iter().map(|(seat, _)| *seat));
-    let absent = ended.committee().members().filter(|seat| !signers.contains(*seat));
+    let is_absent = |seat: &ValidatorId| match hand_over.plan.online {
+        Some(_) => absentees.of(ended.epoch_id()).contains(*seat),
+        None => !signers.contains(*seat),
+    };
+    let absent = ended.committee().members().filter(is_absent);
     let absent = Vec::from_iter(absent.map(|seat| ended.validator_key(seat)));
     members.filter(|seat| !absent.contains(&chain.validator_key(*seat))).collect()
 }
@@ -156,6 +171,13 @@ impl Ordering {
             self.rejoin.forget(round);
             self.proposer.forbid();
         }
+    }
+
+    /// The validators that a start from the present graph would not await for good.
+    pub(crate) fn absent(&self) -> ValidatorSet {
+        let chain = &self.config.chain;
+        let members = ValidatorSet::from_iter(chain.committee().members());
+        members - present(chain, &self.intake.graph, self.start.expected)
     }
 
     /// The operator says to go on without the [awaited peers](Self::awaited_peers).
@@ -206,14 +228,19 @@ impl Ordering {
         }
         let committee = self.config.chain.committee();
         let is_cold = self.challenges.running() < committee.one_honest();
-        let silent =
-            if is_cold && !self.start.is_excused { self.silent() } else { ValidatorSet::EMPTY };
+        let awaits = is_cold && !self.start.is_excused;
+        let silent = if awaits { self.silent() } else { ValidatorSet::EMPTY };
+        let follows_outage = awaits && self.follows_long_outage(clock, now);
 
-        let is_patient = !silent.is_empty() && waited < self.wait_after_outage(clock, now);
+        let is_patient = follows_outage && waited < self.config.tuning.hear_all_after_outage;
         self.start.awaited_for_a_time =
             if is_patient { silent & self.may_have_gone_on() } else { ValidatorSet::EMPTY };
 
-        let missing = silent & self.start.present;
+        // A lost disk tells no more of later heights than a silent peer does. It is borne after a
+        // short outage, since a restart of all that loses one must resume by itself.
+        let lost =
+            if follows_outage { self.challenges.last_seen_lost } else { ValidatorSet::EMPTY };
+        let missing = (silent | lost) & self.start.present;
         if missing.len() > committee.max_faulty() / 4 {
             self.start.awaited_for_good = missing;
         } else if !std::mem::take(&mut self.start.awaited_for_good).is_empty() && is_cold {
@@ -233,21 +260,20 @@ impl Ordering {
     fn may_have_gone_on(&self) -> ValidatorSet {
         match self.proposer.last_sent() {
             Some(_) => self.config.chain.committee().members().collect(),
-            None => expected_in_epoch(&self.config.chain),
+            None => expected_in_epoch(&self.config.chain, &Absentees::default()),
         }
     }
 
-    /// How long [`Wait::Outage`] lasts. The outage is measured from our last vertex, so an image
-    /// seems to have been down for as long as its age.
-    fn wait_after_outage(&self, clock: Timestamp, now: Duration) -> Duration {
+    /// The outage is measured from our last vertex, so an image seems to have been down for as long
+    /// as its age.
+    fn follows_long_outage(&self, clock: Timestamp, now: Duration) -> bool {
         let (chain, last) = (&self.config.chain, self.proposer.last_sent());
         let base = chain.base().map(|base| base.timestamp);
         let Some(since) = last.map(|it| it.vertex.timestamp()).or(base) else {
-            return Duration::ZERO;
+            return false;
         };
         let age = Duration::from_millis(clock.since(since));
-        let outage = age.saturating_sub(now - self.start.started);
-        if outage < LONG_OUTAGE { Duration::ZERO } else { self.config.tuning.hear_all_after_outage }
+        age.saturating_sub(now - self.start.started) >= LONG_OUTAGE
     }
 
     /// Whether the graph fails to lead to the witness.

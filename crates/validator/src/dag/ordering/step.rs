@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_consensus::{Commit, Orderer, Resume};
-use tidewater_store::CoreRecord;
+use tidewater_store::{Absentees, CoreRecord};
 use tidewater_types::{HeightRecord, Round, ValidatorId, ValidatorSet};
 
 use super::Ordering;
@@ -22,6 +22,7 @@ impl Ordering {
         last: Option<&HeightRecord>,
         memory: Memory,
         logged: &[CoreRecord],
+        absentees: &Absentees,
         cx: &mut Context,
     ) -> Self {
         let chain = &config.chain;
@@ -34,7 +35,7 @@ impl Ordering {
             None => Orderer::first(chain),
         };
         let last_certified = last.map(|record| record.resume.clone());
-        Self { last_certified, ..Self::new(config, orderer, memory, logged, cx) }
+        Self { last_certified, ..Self::new(config, orderer, memory, logged, absentees, cx) }
     }
 
     /// Grows the graph, reads off it every height that it decides, and takes in parcels.

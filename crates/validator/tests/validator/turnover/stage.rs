@@ -76,6 +76,7 @@ impl Machine {
                 (self.log, self.memory) = ((epoch, Vec::new(), Vec::new()), memory);
             }
             tidewater_store::Record::Witness(witness) => self.witness = witness,
+            tidewater_store::Record::Absentees(_) => {}
             tidewater_store::Record::Height { record, collected } => {
                 self.collected.insert(record.height(), collected);
             }
@@ -115,6 +116,7 @@ impl Machine {
             parcels: self.log.2.iter().filter(|it| it.slot().round > floor).cloned().collect(),
             witness: self.witness.clone(),
             reads_from: Height(0),
+            absentees: self.disk.absentees,
         };
         (execution, recovered)
     }
