@@ -1,7 +1,7 @@
 //! Reconnection with exponential backoff: when and where to dial one peer. Of each pair, the
-//! validator with the lower number dials.
+//! validator with the lower number dials. The other only looks up where the calls will come from.
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -41,7 +41,6 @@ impl Dialler {
     /// Where to dial, if it is time. The next attempt waits longer, by a random share so that
     /// validators that lost a peer together do not all call it together.
     pub fn attempt(&mut self, timers: &NodeTimers, now: Instant) -> Option<SocketAddr> {
-        self.look_up(timers.name_lookup, now);
         if now < self.next_dial || self.addresses.is_empty() {
             return None;
         }
@@ -56,7 +55,13 @@ impl Dialler {
         self.pause = FIRST_PAUSE;
     }
 
-    fn look_up(&mut self, interval: Duration, now: Instant) {
+    /// Whether the peer's name has led to `host`.
+    pub fn is_at(&self, host: IpAddr) -> bool {
+        self.addresses.iter().any(|address| address.ip().to_canonical() == host.to_canonical())
+    }
+
+    /// Resolves the name anew, at most once in `interval`.
+    pub fn look_up(&mut self, interval: Duration, now: Instant) {
         if let Some(lookup) = self.lookup.take_if(|lookup| lookup.is_finished()) {
             match lookup.join() {
                 Ok(found) if !found.is_empty() => self.addresses = found,

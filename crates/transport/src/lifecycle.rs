@@ -85,12 +85,14 @@ impl Mesh {
             self.with_link(peer, now, |link, outlet| link.tend(outlet, timers, now));
         }
         self.pending.expire(now);
-        self.pending.accept(self.poll.registry(), now);
+        self.pending.accept(&self.diallers, self.poll.registry(), now);
 
         let reached = self.linked | self.pending.awaited(now).collect();
         for (peer, dialler) in self.diallers.iter_mut().filter(|(peer, _)| !reached.contains(*peer))
         {
-            if let Some(address) = dialler.attempt(&timers, now)
+            dialler.look_up(timers.name_lookup, now);
+            if *peer > self.me
+                && let Some(address) = dialler.attempt(&timers, now)
                 && !self.cut_off.contains(*peer)
                 && let Err(error) = self.pending.dial(*peer, address, self.poll.registry(), now)
             {
@@ -109,7 +111,7 @@ impl Mesh {
                 self.with_link(peer, now, |_, _| Err(LinkError::Replaced));
             }
         }
-        for (peer, entry) in roster.entries.iter().filter(|(peer, _)| **peer > self.me) {
+        for (peer, entry) in roster.entries.iter().filter(|(peer, _)| **peer != self.me) {
             if self.diallers.iter().all(|(dialled, _)| dialled != peer) {
                 self.diallers.push((*peer, Dialler::new(&entry.address, now)));
             }

@@ -1,7 +1,7 @@
 # A link whose round trip takes seconds counts as cut
 
 **State:** mended
-**Cost:** A stranger that sends a TLS hello [keeps its place among the 640 for 256 s](a-hello-holds-a-place.md), unless a newcomer evicts it.
+**Cost:** A stranger that sends a TLS hello [kept its place among the 640 for 256 s](a-hello-holds-a-place.md).
 
 ## How it showed
 By reading, while [the wait for a far holder](../mempool/a-far-holder-outlasts-the-wait.md) was mended, and then on real sockets with an imitated round trip of 6 s. The link did not come up.

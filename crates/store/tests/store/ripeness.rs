@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tidewater_store::{Disk, KeptWitness, Options, Record, Retention, SimulatedDisk, open};
-use tidewater_types::Height;
+use tidewater_store::{
+    Absentees, Disk, KeptWitness, Options, Record, Retention, SimulatedDisk, open,
+};
+use tidewater_types::{Digest, Height, ValidatorId};
 
 use crate::script::*;
 
@@ -45,6 +47,19 @@ fn a_witness_outlasts_a_loss_of_power() {
     disk.cut_power(&mut ChaCha8Rng::seed_from_u64(0));
     let store = ripening(&disk, Retention::Archive);
     assert_eq!(store.recovered.witness, witness);
+}
+
+#[test]
+fn an_epochs_absentees_outlast_a_loss_of_power() {
+    let disk = new_disk();
+    let mut store = ripening(&disk, Retention::Archive);
+    assert_eq!(store.recovered.absentees, Absentees::default());
+    let absentees =
+        Absentees { epoch: Digest([7; 32]), seats: [ValidatorId(3)].into_iter().collect() };
+    store.log.append(Record::Absentees(absentees)).unwrap();
+    drop(store);
+    disk.cut_power(&mut ChaCha8Rng::seed_from_u64(0));
+    assert_eq!(ripening(&disk, Retention::Archive).recovered.absentees, absentees);
 }
 
 #[test]
