@@ -1,6 +1,7 @@
 """A folder in which a test runs the `tidewater` on the PATH, as a venue's staff would."""
 
 import json
+import os
 import shlex
 import shutil
 import subprocess
@@ -62,12 +63,13 @@ class Workspace(ExitStack):
             time.sleep(0.05)
         return process
 
-    def start_network(self, ledger: str | None = None, validators: int = 4) -> None:
+    def start_network(self, ledger: str | None = None, validators: int = 4, has_past: bool = False) -> None:
         """Starts a chain in `net/`, and puts its `genesis.toml` where commands look for it.
 
         `ledger` is the text of a ledger file. By default, venue n keeps the accounts from 2000n on.
         """
         options = ["--validators", str(validators), "--dir", "net"]
+        options += ["--past"] * (has_past or "WITH_A_PAST" in os.environ)
         if ledger:
             options += ["--ledger", self.write("ledger.toml", ledger).name]
         self.callback(shutil.rmtree, self.folder / "net", ignore_errors=True)

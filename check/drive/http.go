@@ -33,7 +33,8 @@ type request struct {
 	timeout             time.Duration
 }
 
-// exchange makes a request, and records it with whatever comes back. Nothing else uses the network.
+// exchange makes a request, and records it with whatever comes back. Only the operator asks
+// anything else.
 func (d *driver) exchange(x record.Exchange, r request) *record.Exchange {
 	ctx, cancel := context.WithTimeout(d.ctx, r.timeout)
 	defer cancel()

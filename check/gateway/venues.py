@@ -52,6 +52,7 @@ class Chain:
         self.program, self.folder = program, folder
         self.processes: list[subprocess.Popen[str]] = []
         (folder / "ledger.toml").write_text(LEDGER)
+        flags += " --past" * ("WITH_A_PAST" in os.environ and "--past" not in flags)
         network = self.start(f"localnet --validators 4 --dir net --ledger ledger.toml {flags}")
         while not (folder / "net/localnet.json").exists():
             assert network.poll() is None

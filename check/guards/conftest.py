@@ -7,14 +7,30 @@ from pathlib import Path
 
 import pytest
 
+import harbour
+from past import Lenient, Past
+
+# `.ci/past` runs every test on a chain with a past, so this comes before anything names the class.
+if "WITH_A_PAST" in os.environ:
+    harbour.Harbour = Lenient
+
 from disasters import Disaster
 from harbour import Harbour
 
 
 @pytest.fixture
+def past(tmp_path: Path) -> Iterator[Past]:
+    """The chain for a new test."""
+    with closing(Past(tmp_path, Path(os.environ["PROGRAMS"], "tidewater"))) as chain:
+        chain.found_from()
+        chain.start()
+        yield chain
+
+
+@pytest.fixture
 def empty(tmp_path: Path) -> Iterator[Harbour]:
-    with closing(Harbour(tmp_path, Path(os.environ["PROGRAMS"], "tidewater"))) as harbour:
-        yield harbour
+    with closing(Harbour(tmp_path, Path(os.environ["PROGRAMS"], "tidewater"))) as chain:
+        yield chain
 
 
 @pytest.fixture

@@ -54,7 +54,7 @@ impl Bounds {
         let delay = plan.links.longest_delay().max(LEAST_DELAY);
         let memory_bytes =
             MEMORY_BYTES + MEMORY_BYTES_FOR_A_PEER * plan.size + bytes_for_load(plan.rate) as usize;
-        let sizes = (plan.size, plan.traitors.len());
+        let sizes = (plan.size - plan.departed().len(), plan.traitors.len());
         Self {
             wait: target.mul_f64(delay.div_duration_f64(Links::INTERNET.longest_delay())),
             memory_bytes,

@@ -98,7 +98,8 @@ pub(crate) fn draw(state: &CouncilState, plan: &Plan, rng: &mut impl Rng) -> Arc
         _ => orders.push(set_checkpoint_heights(pick(rng, &[3, 8, 16, 4096]))),
     }
     let seated = state.charter.validator_set();
-    let idle = ValidatorSet::below(plan.size) - seated - plan.traitors_who(|_| true);
+    let idle =
+        ValidatorSet::below(plan.size) - seated - plan.traitors_who(|_| true) - plan.departed();
     let count = rng.random_range(0..=tolerated(plan.founders()));
     let joiners = idle.iter().sample(rng, count);
     let count = rng.random_range(0..=seated.len() + joiners.len() - plan.founders());
@@ -132,6 +133,6 @@ pub(crate) fn decree(state: &CouncilState, orders: Vec<Order>) -> Arc<Decree> {
     council::approved(state, orders, keys, Time::MAX)
 }
 
-fn set_checkpoint_heights(heights: u64) -> Order {
+pub(crate) fn set_checkpoint_heights(heights: u64) -> Order {
     Order::Set(Parameters([("checkpoint_heights".into(), heights)].into()))
 }

@@ -41,7 +41,7 @@ impl Timekeeper {
         let parts_nobody = |incident: &Incident| match incident.fault {
             Fault::Skew(_) => true,
             Fault::Crash(Crash { moment: Moment::Now, harm: None, .. }) => {
-                incident.victims.len() == plan.size
+                incident.victims.len() == plan.size - plan.departed().len()
             }
             _ => false,
         };

@@ -34,7 +34,10 @@ class Network:
 
 @contextmanager
 def localnet(folder: Path, *options: str | Path, program: str | Path = PROGRAM) -> Iterator[Network]:
-    with subprocess.Popen([program, "localnet", "--validators", "4", "--dir", folder, *options]) as process:
+    """With `--past` it has a past, as a new test's chain should. `.ci/past` gives one to all."""
+    past = ["--past"] * ("WITH_A_PAST" in os.environ and program == PROGRAM and "--past" not in options)
+    command = [program, "localnet", "--validators", "4", "--dir", folder, *options, *past]
+    with subprocess.Popen(command) as process:
         try:
             while not (folder / "localnet.json").exists():
                 assert process.poll() is None, "the network did not start"

@@ -9,7 +9,7 @@ use tidewater_types::{
     Contribution, Council, Genesis, KeyUse, Protocol, Role, SecretKey, ValidatorId,
 };
 
-use super::{Endpoint, Testnet, replace_key, test_key};
+use super::{Endpoint, Testnet, past, replace_key, test_key};
 
 /// What a test chain has beside its members and its accounts.
 #[derive(Clone, Copy, Debug, Default)]
@@ -22,6 +22,8 @@ pub struct Founding {
     pub spares: usize,
     /// Whether it is private. It then has one auditor.
     pub private: bool,
+    /// Whether a local network first lives through [a past](Self::with_a_past).
+    pub has_past: bool,
 }
 
 impl From<Protocol> for Founding {
@@ -34,6 +36,9 @@ impl Founding {
     pub(super) fn write_into(self, genesis: &mut Genesis) {
         genesis.protocol = self.protocol;
         genesis.private = self.private;
+        if self.has_past {
+            past::write_into(genesis);
+        }
         genesis
             .auditors
             .extend(self.private.then(|| test_key(&genesis.name, "auditor", 0).public()));

@@ -9,9 +9,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_node::{Emulation, NodeConfig, load_chain};
 use tidewater_settings::load_epochs;
-use tidewater_types::{Chain, LedgerFile, MAX_VALIDATORS, Protocol, VenueId};
+use tidewater_types::{Chain, LedgerFile, MAX_VALIDATORS, Protocol, ValidatorId, VenueId};
 
-use super::{Fleet, Founding, Ports, Testnet, local_uplink_mbit, portable_profile, ready_for};
+use super::{
+    ARCHIVE, Fleet, Founding, Ports, Testnet, local_uplink_mbit, portable_profile, ready_for,
+};
 use crate::UNDER_WAY;
 
 /// Validators that have all committed. Dropping this kills them.
@@ -81,10 +83,18 @@ impl LocalNetwork {
         let mut reader = None;
         if settings.strangers_may_read == Some(false) {
             testnet = testnet.with_tls()?;
-            reader = Some(testnet.reader(VenueId(0)));
+            reader = match founding.has_past {
+                true => testnet.auditor(),
+                false => Some(testnet.reader(VenueId(0))),
+            };
         }
-        let members = || testnet.chain().committee().members();
-        members().chain(testnet.spares()).try_for_each(|id| testnet.install(id, &settings))?;
+        if founding.has_past && !testnet.data_dir(testnet.heir()).exists() {
+            testnet.live_past(program, &settings, founding).await?;
+        }
+        for id in testnet.chain().committee().members().chain(testnet.spares()) {
+            let archive = settings.archive || founding.has_past && id == ARCHIVE;
+            testnet.install(id, &NodeConfig { archive, ..settings.clone() })?;
+        }
         migrate_if_old(program, &testnet)?;
         let (latest, mut fleet) = (latest_epoch(&testnet)?, Fleet::new()?);
         for (id, _) in latest.entries() {
@@ -96,6 +106,11 @@ impl LocalNetwork {
         }
         fleet.until_ready(ready_for(&latest, reader)).await?;
         Ok(Self { fleet, testnet, _ports: ports, _lock: lock })
+    }
+
+    /// The numbers of the validators in the latest epoch that [`Self::testnet`] knows.
+    pub fn validators(&self) -> Vec<ValidatorId> {
+        self.testnet.chain().latest().entries().map(|(id, _)| id).collect()
     }
 }
 

@@ -6,6 +6,7 @@
 mod council;
 mod fleet;
 mod local;
+mod past;
 mod ports;
 mod scratch;
 
@@ -29,6 +30,7 @@ use tokio::task::JoinSet;
 pub use council::{CouncilSize, Founding};
 pub use fleet::{Exit, Fleet, Signal, asks_for_signal, until_interrupted};
 pub use local::LocalNetwork;
+pub use past::{ARCHIVE, PAST_ID};
 pub use ports::Ports;
 pub use scratch::Scratch;
 

@@ -19,7 +19,9 @@ use tidewater_books::{Books, Moment};
 use tidewater_cli::testnet::{LocalNetwork, Ports};
 use tidewater_client::{Cycle, Options, Sender};
 use tidewater_node::DelayProfile;
-use tidewater_types::{AccountId, Height, Instruction, ValidatorId, VenueId};
+use tidewater_types::{AccountId, Height, Instruction, VenueId};
+
+use crate::chains;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
 const LEDGER: &str = "
@@ -42,7 +44,7 @@ async fn network(folder: &TempDir) -> (LocalNetwork, Sender) {
 
 async fn network_of(folder: &TempDir, ledger: &str) -> (LocalNetwork, Sender) {
     let ledger = toml::from_str(ledger).unwrap();
-    let network = LocalNetwork::start(Path::new(PROGRAM), folder.path(), 4, &ledger, "none");
+    let network = chains::fresh(folder.path(), &ledger);
     let (network, delays) = (network.await.unwrap(), DelayProfile::named("none").unwrap());
     let venue = network.testnet.connect_venue(VenueId(0), &delays, Options::default()).await;
     (network, venue.unwrap())
@@ -421,8 +423,8 @@ async fn a_statement_up_to_a_height_needs_no_validator_to_have_rejoined() {
     let (mut network, venue) = network(&folder).await;
     settle(&venue, json!([{"open": {"asset": 0}}])).await;
     let paid = settle(&venue, json!([{"settle": [[0, -5], [ACCOUNTS, 5]], "ref": "T-1"}])).await;
-    let all = [0, 1, 2, 3].map(ValidatorId);
-    for id in all {
+    let all = network.validators();
+    for &id in &all {
         while venue.client().validator(id).header(paid + 20).await.is_err() {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }

@@ -12,9 +12,10 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::Value;
 use tempfile::TempDir;
-use tidewater_cli::testnet::LocalNetwork;
 use tidewater_client::{Client, LogStart, Options};
 use tidewater_types::{AccountId, Height, Nonce, VenueId};
+
+use crate::chains;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
 const PAIRS: u16 = 4;
@@ -102,7 +103,7 @@ async fn every_trade_is_paid_once_or_never_and_both_sides_know_which() {
     let accounts: String = (0..2 * PAIRS).map(range).collect();
     let ledger = format!("venues = {}\nassets = ['USD']\naccounts = [{accounts}]", 2 * PAIRS);
     let (folder, ledger) = (TempDir::new().unwrap(), toml::from_str(&ledger).unwrap());
-    let network = LocalNetwork::start(Path::new(PROGRAM), folder.path(), 4, &ledger, "none");
+    let network = chains::fresh(folder.path(), &ledger);
     let network = network.await.unwrap();
 
     let side = |venue: u16| {

@@ -12,9 +12,10 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::Value;
 use tempfile::TempDir;
-use tidewater_cli::testnet::LocalNetwork;
 use tidewater_client::{Client, Options};
 use tidewater_types::{AccountId, Nonce, VenueId};
+
+use crate::chains;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
 const VENUES: u32 = 8;
@@ -135,7 +136,7 @@ async fn every_cycle_is_paid_exactly_once() {
     let accounts: String = (0..VENUES).map(range).collect();
     let ledger = format!("venues = {VENUES}\nassets = ['USD']\naccounts = [{accounts}]");
     let (folder, ledger) = (TempDir::new().unwrap(), toml::from_str(&ledger).unwrap());
-    let network = LocalNetwork::start(Path::new(PROGRAM), folder.path(), 4, &ledger, "none");
+    let network = chains::fresh(folder.path(), &ledger);
     let network = network.await.unwrap();
 
     let days: Vec<_> = thread::scope(|scope| {

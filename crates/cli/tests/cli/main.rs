@@ -5,6 +5,7 @@
 mod accounts_file;
 mod books;
 mod ceremony;
+mod chains;
 mod cosigning_kills;
 mod files;
 mod following;
@@ -16,6 +17,7 @@ mod moving;
 mod netting;
 mod node;
 mod old_images;
+mod past;
 mod pruning;
 mod review;
 mod syncs;

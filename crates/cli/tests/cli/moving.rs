@@ -9,6 +9,8 @@ use tidewater_cli::testnet::{LocalNetwork, Ports, Signal};
 use tidewater_node::{NodeConfig, save_genesis};
 use tidewater_types::{Genesis, ValidatorId};
 
+use crate::chains;
+
 const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
 /// Only a hang takes this long.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -34,7 +36,7 @@ async fn a_validator_moves_while_the_others_run_and_their_logs_tell_the_story() 
     let (folder, ledger) =
         (TempDir::new().unwrap(), toml::from_str("venues = 1\nassets = ['USD']"));
     let ledger = ledger.unwrap();
-    let network = LocalNetwork::start(Path::new(PROGRAM), folder.path(), 4, &ledger, "none");
+    let network = chains::fresh(folder.path(), &ledger);
     let mut network = network.await.unwrap();
     let (testnet, start) = (network.testnet.clone(), until_logged(&network, 0, &["Running"]));
 

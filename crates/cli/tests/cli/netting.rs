@@ -1,7 +1,6 @@
 //! Netting a cycle through the command and the library, against real validator processes.
 
 use std::fs;
-use std::path::Path;
 use std::process::Command;
 
 use serde_json::{Value, json};
@@ -10,6 +9,8 @@ use tidewater_cli::testnet::LocalNetwork;
 use tidewater_client::{Options, Venue};
 use tidewater_node::{DelayProfile, NodeConfig};
 use tidewater_types::{Instruction, Protocol, VenueId};
+
+use crate::chains;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
 const SUBMIT: &str = "submit cycle.jsonl --key venues/venue-0.key --journal journal";
@@ -42,8 +43,7 @@ impl Desk {
     async fn open_with(protocol: Protocol) -> Self {
         let (folder, ledger) = (TempDir::new().unwrap(), toml::from_str(LEDGER).unwrap());
         let base = NodeConfig::default();
-        let (program, dir) = (Path::new(PROGRAM), folder.path());
-        let network = LocalNetwork::start_from(base, protocol, program, dir, 4, &ledger, "none");
+        let network = chains::fresh_from(base, protocol.into(), folder.path(), &ledger);
         let desk = Self { network: network.await.unwrap(), folder };
         desk.network.testnet.save_venue_key(VenueId(0)).unwrap();
         desk.write(CYCLE);

@@ -9,6 +9,8 @@ use tidewater_cli::testnet::LocalNetwork;
 use tidewater_node::NodeConfig;
 use tidewater_types::{Protocol, VenueId, Wire};
 
+use crate::chains;
+
 const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
 const LEDGER: &str = "
 venues = 3
@@ -57,7 +59,7 @@ fn run_in(folder: &TempDir, arguments: &str) -> String {
 #[tokio::test]
 async fn every_debit_that_may_be_the_cosigners_is_named_with_no_network() {
     let (folder, ledger) = (TempDir::new().unwrap(), toml::from_str(LEDGER).unwrap());
-    let network = LocalNetwork::start(Path::new(PROGRAM), folder.path(), 4, &ledger, "none");
+    let network = chains::fresh(folder.path(), &ledger);
     let network = network.await.unwrap();
     let run = |arguments: &str| run_in(&folder, arguments);
     for venue in [0, 1] {

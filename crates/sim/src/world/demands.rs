@@ -223,6 +223,7 @@ impl World<'_> {
 
     fn has_recovered(&self, calm: Height) -> bool {
         self.laggards(calm).next().is_none()
+            && !self.is_in_the_past()
             && self.judge.council().is_none_or(|council| council.pending.is_none())
             && self.venues.outstanding().next().is_none()
             && self.cycles.unanswered() == 0

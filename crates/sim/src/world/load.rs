@@ -19,6 +19,7 @@ use crate::agenda::Event;
 use crate::cycles::{Ending, Request, Turn};
 use crate::judge::Verdict;
 use crate::network::HostId;
+use crate::past::LEAVER;
 use crate::plan::{Fault, pick};
 use crate::tally::Count;
 use crate::venues::ACCOUNTS;
@@ -28,6 +29,7 @@ impl World<'_> {
     /// What the three awkward venues do at each tick.
     pub(super) fn trade(&mut self) -> Verdict {
         let now = self.agenda.now();
+        self.live_past();
         match self.act {
             Act::Trouble => {
                 let last = self.judge.log().last().map(|record| record.header().time());
@@ -77,6 +79,20 @@ impl World<'_> {
         Ok(())
     }
 
+    /// Whether the past has a decree still to pass, or to take effect.
+    pub(super) fn is_in_the_past(&self) -> bool {
+        self.plan.has_past && self.chain.latest().epoch().0 < self.plan.decrees.len() as u64
+    }
+
+    /// Passes the past's decrees, and then stops the validator that has left.
+    fn live_past(&mut self) {
+        if self.is_in_the_past() {
+            self.decree_as_planned();
+        } else if self.plan.has_past && self.hosts[LEAVER.index()].process.is_some() {
+            self.crash(LEAVER.index());
+        }
+    }
+
     /// Whether the pending decree waits for a spare that has lost its disk. Such a key is never
     /// seated, and says so.
     fn seats_the_unvouched(&self) -> bool {
@@ -115,7 +131,8 @@ impl World<'_> {
 
     /// Sends the council's next decree, if there is a council and its last has been answered.
     fn decree(&mut self, next: impl FnOnce(&CouncilState, &mut ChaCha8Rng) -> Option<Arc<Decree>>) {
-        let may_decree = self.plan.has_council && !self.venues.is_carrying();
+        let may_decree =
+            self.plan.has_council && !self.is_in_the_past() && !self.venues.is_carrying();
         let state = self.judge.council().filter(|_| may_decree);
         if let Some(decree) = state.and_then(|state| next(state, &mut self.rng)) {
             let batch = self.venues.carry(decree, self.agenda.now());
@@ -216,7 +233,7 @@ impl World<'_> {
         // The API checks a batch with the latest keys that it knows.
         let known = self.hosts[host].process.as_ref().map_or(&self.chain, |it| &it.chain);
         let is_false = |chain: &Chain| {
-            self.plan.changes_epochs
+            self.plan.has_epochs()
                 && Batch::verify_all(std::slice::from_ref(batch), &chain.latest()).is_err()
         };
         let is_stale = is_false(&self.chain);
@@ -228,7 +245,7 @@ impl World<'_> {
             validator.submit(Verified::vouch(own), hold).is_ok()
         });
         assert!(
-            taken != Some(false) || self.plan.rate > 0 || self.plan.changes_epochs,
+            taken != Some(false) || self.plan.rate > 0 || self.plan.has_epochs(),
             "the queue is ample"
         );
         let machine = &self.hosts[host];

@@ -61,6 +61,12 @@ impl Script {
         Self(self.0.changing_epochs(spares))
     }
 
+    /// The chain for a new test. Whatever the script says of validator 0 befalls its heir.
+    pub fn with_a_past(mut self) -> Self {
+        self.0.has_past = true;
+        self
+    }
+
     pub fn with_nets(mut self) -> Self {
         self.0.awkward_nets = true;
         self
@@ -123,7 +129,10 @@ impl Script {
     pub fn keeps_its_promises_on(self, seeds: u64, expected: &[Count]) -> Vec<Tally> {
         let mut tallies = Vec::new();
         for seed in 0..seeds {
-            let outcome = simulate(&Plan { seed, ..self.0.clone() });
+            let plan = Plan { seed, ..self.0.clone() };
+            // `.ci/past` gives one to every script.
+            let has_past = plan.has_past || std::env::var_os("WITH_A_PAST").is_some();
+            let outcome = simulate(&if has_past { plan.with_a_past() } else { plan });
             assert_eq!(outcome.violation, None, "with seed {seed}");
             tallies.push(outcome.tally);
         }

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tidewater_cli::testnet::{Founding, LocalNetwork};
+use tidewater_cli::testnet::Founding;
 use tidewater_client::{Client, Cycle, LogStart, Options, Sender};
 use tidewater_node::NodeConfig;
 use tidewater_types::api::{CouncilRead, Progress, Reply, ReplyEncoder};
@@ -14,6 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
 use super::{Desk, LEDGER, PROGRAM};
+use crate::chains;
 
 const EURO: &str = r#"{"list": {"name": "EUR", "decimals": 2, "venue": 1, "supply": 100000}}"#;
 
@@ -36,9 +37,7 @@ impl Desk {
         // Checkpoints come often, so that restarts and exports go through the council's state.
         let protocol = Protocol { checkpoint_heights: 8, ..Protocol::default() };
         let founding = Founding { council: "2/3".parse().ok(), spares, ..protocol.into() };
-        let program = Path::new(PROGRAM);
-        let network =
-            LocalNetwork::start_from(base, founding, program, folder.path(), 4, &ledger, "none");
+        let network = chains::fresh_from(base, founding, folder.path(), &ledger);
         let desk = Self { network: network.await.unwrap(), folder };
         let testnet = &desk.network.testnet;
         (0..2).for_each(|venue| drop(testnet.save_venue_key(VenueId(venue)).unwrap()));

@@ -12,7 +12,7 @@ mod status;
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -22,6 +22,8 @@ use tempfile::TempDir;
 use tidewater_cli::testnet::{LocalNetwork, Signal};
 use tidewater_client::{Client, Options};
 use tidewater_types::{Height, ValidatorId, VenueId};
+
+use crate::chains;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
 const SUBMIT: &str = "submit cycle.jsonl --key venues/venue-0.key --journal journal";
@@ -45,7 +47,7 @@ struct Desk {
 impl Desk {
     async fn open() -> Self {
         let (folder, ledger) = (TempDir::new().unwrap(), toml::from_str(LEDGER).unwrap());
-        let network = LocalNetwork::start(Path::new(PROGRAM), folder.path(), 4, &ledger, "none");
+        let network = chains::fresh(folder.path(), &ledger);
         let desk = Self { network: network.await.unwrap(), folder };
         desk.network.testnet.save_venue_key(VenueId(0)).unwrap();
         desk.write("cycle.jsonl", CYCLE);
@@ -70,9 +72,9 @@ impl Desk {
         self.json(&format!("{SUBMIT} --id {id_and_more}"))
     }
 
-    /// The body of validator 0's response.
+    /// The body of the first validator's response.
     fn ask(&self, request: &str, accept: &str, body: &str) -> Vec<u8> {
-        let api = &self.network.testnet.chain().genesis().validators[0].api;
+        let api = self.network.testnet.chain().latest().entry(ValidatorId(0)).api.clone();
         let mut stream = TcpStream::connect(api.trim_start_matches("http://")).unwrap();
         let (length, kind) = (body.len(), "Content-Type: application/json");
         let head = format!("Accept: application/{accept}\r\n{kind}\r\nContent-Length: {length}");
@@ -106,7 +108,7 @@ impl Desk {
     async fn until_everyone_has(&self, height: u64) {
         let chain = self.network.testnet.chain();
         let client = Client::unsurveyed(chain.clone(), Options::default()).unwrap();
-        for id in chain.committee().members() {
+        for id in self.network.validators() {
             while client.validator(id).at_least(Height(height)).latest_header().await.is_err() {}
         }
     }
@@ -131,7 +133,7 @@ async fn a_cycle_is_settled_read_back_and_verified_offline() {
     assert_eq!(desk.json("nonce 0 1 --save one.json")["outcome"], "insufficient_funds");
     assert_eq!(desk.code("nonce 2 0"), "unknown_venue");
 
-    desk.network.fleet.kill(&[0, 1, 2, 3].map(ValidatorId));
+    desk.network.fleet.kill(&desk.network.validators());
     assert_eq!(desk.json("verify one.json")["outcomes"], outcomes);
     assert!(desk.run("verify receipts/0-0.json").1.contains("1 ok, 1 failed"));
     let saved = fs::read_to_string(desk.path("receipts/0-0.json")).unwrap();
@@ -167,7 +169,7 @@ async fn an_id_settles_once_and_keeps_its_receipts_with_the_chain_down() {
     assert_eq!((&first["run"], &equal["run"]), (&json!("new"), &json!("new")));
     assert_eq!(desk.json("account 2")["account"]["balance"], "600");
 
-    desk.network.fleet.kill(&[0, 1, 2, 3].map(ValidatorId));
+    desk.network.fleet.kill(&desk.network.validators());
     let again = desk.submit("0 --receipts again --timeout 0");
     // No quorum can confirm that its height has not been given up since.
     let mut unconfirmed = first["batches"].clone();
@@ -189,7 +191,7 @@ async fn the_timeout_holds_for_an_id_of_which_the_journal_has_only_some_receipts
     desk.submit("1");
     assert_eq!(desk.code(&format!("cosign settle {standby}")), "id_reused");
 
-    desk.network.fleet.kill(&[0, 1, 2, 3].map(ValidatorId));
+    desk.network.fleet.kill(&desk.network.validators());
     let mut submit = desk.command(&format!("submit cycle.jsonl {standby} --timeout 1"));
     let mut waiting = submit.stdout(Stdio::null()).spawn().unwrap();
     for _ in 0..600 {

@@ -1,12 +1,11 @@
 //! Every command on a private chain.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tidewater_cli::testnet::{Founding, LocalNetwork};
+use tidewater_cli::testnet::Founding;
 use tidewater_client::{Client, Options, Relay};
 use tidewater_node::{KeyFile, NodeConfig};
 use tidewater_types::api::{Awaited, Code, Progress, Reply};
@@ -17,6 +16,7 @@ use tidewater_types::{
 
 use super::council::signer;
 use super::{Desk, PROGRAM};
+use crate::chains;
 
 /// Venue `v` keeps accounts `2v` and `2v + 1`.
 const LEDGER: &str = "
@@ -45,9 +45,7 @@ impl Desk {
         let (folder, ledger) = (TempDir::new().unwrap(), toml::from_str(LEDGER).unwrap());
         let protocol = Protocol { checkpoint_heights: 8, ..Protocol::default() };
         let founding = Founding { council: "2/3".parse().ok(), private, ..protocol.into() };
-        let (base, program) = (NodeConfig::default(), Path::new(PROGRAM));
-        let network =
-            LocalNetwork::start_from(base, founding, program, folder.path(), 4, &ledger, "none");
+        let network = chains::fresh_from(NodeConfig::default(), founding, folder.path(), &ledger);
         let desk = Self { network: network.await.unwrap(), folder };
         let testnet = &desk.network.testnet;
         (0..3).for_each(|venue| drop(testnet.save_venue_key(VenueId(venue)).unwrap()));

@@ -5,8 +5,10 @@ use std::process::Command;
 
 use serde_json::Value;
 use tempfile::TempDir;
-use tidewater_cli::testnet::{LocalNetwork, Signal};
+use tidewater_cli::testnet::Signal;
 use tidewater_types::ValidatorId;
+
+use crate::chains;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
 
@@ -14,7 +16,7 @@ const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
 async fn status_names_who_is_down_and_a_config_is_checked_beside_its_running_validator() {
     let folder = TempDir::new().unwrap();
     let ledger = toml::from_str("venues = 1\nassets = ['USD']").unwrap();
-    let network = LocalNetwork::start(Path::new(PROGRAM), folder.path(), 4, &ledger, "none");
+    let network = chains::fresh(folder.path(), &ledger);
     let mut network = network.await.unwrap();
     let testnet = network.testnet.clone();
     let run = |words: &str, file: &Path| {
