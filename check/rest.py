@@ -526,7 +526,7 @@ def forge(chain, frames, heights, field):
         reader = wire.Reader(frame)
 
         def header():
-            assert reader.take(4) == bytes([0, 12, 0, 0]), "the header is not of protocol 12 and epoch 0, with no setback"
+            assert reader.take(4) == bytes([0, 13, 0, 0]), "the header is not of protocol 13 and epoch 0, with no setback"
             _history, checkpoints, _body = reader.digest(), wire.unsigned(reader.unsigned()) + reader.take(8), reader.digest()
             return checkpoints, [reader.unsigned(), reader.digest(), *(reader.unsigned() for _ in range(3)), *(reader.digest() for _ in range(4))]
 
@@ -539,7 +539,7 @@ def forge(chain, frames, heights, field):
             body, fields[6] = body[:-1] + b"\4\1", wire.digest("result", frame[reader.offset : -1] + b"\4\1")
         elif number in heights:
             fields[field] = fields[field] + 1 if isinstance(fields[field], int) else flipped(fields[field], 0)
-        encoded = bytes([0, 12, 0, 0]) + merkle_root(earlier) + checkpoints + body_digest(body)
+        encoded = bytes([0, 13, 0, 0]) + merkle_root(earlier) + checkpoints + body_digest(body)
         encoded += b"".join(wire.unsigned(one) if isinstance(one, int) else one for one in fields)
         earlier.append(previous := wire.digest("header-10", encoded))
         votes = [bytes([v]) + key.sign(signed_message("header", chain.genesis.chain, previous)).signature for v, key in zip((1, 2), keys)]

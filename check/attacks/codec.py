@@ -16,7 +16,7 @@ T = TypeVar("T")
 
 CYCLE_NONCES = 1 << 20
 # What the header of a new chain's height 1 begins with.
-FIRST_EXTENSION = bytes([0, 12, 0, 0]) + bytes(32 + 1 + 8 + 32)
+FIRST_EXTENSION = bytes([0, 13, 0, 0]) + bytes(32 + 1 + 8 + 32)
 
 
 def digest(name: str, data: bytes) -> bytes:
@@ -116,7 +116,7 @@ class Reader:
         return [item() for _ in range(self.unsigned())]
 
     def header(self) -> Stamp:
-        assert (self.tag(), self.unsigned()) == (0, 12), "the header is not of protocol 12"
+        assert (self.tag(), self.unsigned()) == (0, 13), "the header is not of protocol 13"
         _epoch, _setbacks, _history = self.unsigned(), self.unsigned(), self.digest()
         _checkpoint, _ripening, _body = self.unsigned(), self.take(8), self.digest()
         height, _previous, timestamp_ms = self.unsigned(), self.digest(), self.unsigned()

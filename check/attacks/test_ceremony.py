@@ -225,7 +225,7 @@ def test_a_worthless_asset_does_not_read_like_dollars(
 def test_north_is_shown_that_the_genesis_names_an_old_protocol(members: Workspace) -> None:
     genesis = assemble(members)
     shown = []
-    for version in (12, 9):
-        members.write("genesis.toml", genesis.replace("_version = 12", f"_version = {version}"))
+    for version in (13, 12, 9):
+        members.write("genesis.toml", genesis.replace("_version = 13", f"_version = {version}"))
         shown.append(re.sub("Chain id.*", "", members.attempt(CONFIRM).stdout))
-    assert shown[0] != shown[1]
+    assert len(set(shown)) == 3

@@ -252,7 +252,6 @@ def test_a_founder_can_move_to_the_address_of_one_that_has_left(disaster: Disast
     assert code(chain.attempt("genesis", "update", "v0/genesis.toml", "moved")) == "ok"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue lifting-a-hold-revives-a-mandate")
 def test_no_mandate_whose_end_was_lost_acts_before_its_venue_has_reopened(disaster: Disaster) -> None:
     """A suspension is all that a council can put beside `lift_hold`, and it only puts the loss off."""
     chain = disaster
@@ -308,5 +307,5 @@ def test_no_correction_is_signed_whose_pledge_would_be_void(disaster: Disaster) 
 
 
 def test_a_councillor_is_warned_of_a_version_that_the_chain_cannot_enter(disaster: Disaster) -> None:
-    [warning] = sign_decree(disaster, "raise", {"version": 13})["warnings"]
-    assert "CANNOT RUN version 13" in warning
+    [warning] = sign_decree(disaster, "raise", {"version": 14})["warnings"]
+    assert "CANNOT RUN version 14" in warning

@@ -4,21 +4,23 @@ import json
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+from urllib.request import Request, urlopen
 
-from consortium import EVERYONE, Consortium, release, until
-from test_releases import CHAIR, INDEX, OTHER_VENUE, READER, assert_kept, pay
+from consortium import BALANCE, EVERYONE, PATIENCE_S, Consortium, release, until
+from test_releases import CHAIR, INDEX, OTHER_VENUE, READER, assert_goes_on, assert_kept, outcome, pay
 
 AUDITOR = ["--key", "regulator/auditor.key"]
 OWN_OPENING = ["--accounts", "openings/venue-0.csv"]
 EXPORT = ["history", "export", "log", *AUDITOR]
 
 
-def found(chain: Consortium, name: str) -> None:
+def found(chain: Consortium) -> None:
     chain.program = release(12)
     chain.run("keygen", "councillor", "chair")
     chain.run("keygen", "auditor", "regulator")
     council = ["--threshold", 1, "--notice-s", 0, "chair/councillor.toml"]
-    chain.found("--private", *council, "regulator/auditor.toml", name=name)
+    chain.found("--private", *council, "regulator/auditor.toml")
     chain.start()
 
 
@@ -55,7 +57,7 @@ class Load:
 
 def test_it_is_upgraded_one_validator_at_a_time_under_load_and_then_raised(programs: Consortium) -> None:
     chain, load = programs, Load(programs)
-    found(chain, "rehearsal")
+    found(chain)
     receipts = pay(chain, 1)
     chain.run(*INDEX, *OWN_OPENING, "--until", "now")
     chain.run(*EXPORT, "--until", "now")
@@ -116,11 +118,91 @@ def test_it_is_upgraded_one_validator_at_a_time_under_load_and_then_raised(progr
     assert audit["heights"] >= top
 
 
-def test_a_real_chain_cannot_enter_the_unfinished_protocol(programs: Consortium) -> None:
-    chain = programs
+def trade(chain: Consortium, number: int) -> None:
+    """Each venue pays the other. Venue 0 sees only a part of either, and venue 1's is a named net."""
+    named = [{"settle": [[1000, -900], [0, 900]], "ref": f"T{number}"}, {"settle": [[1000, -3], [0, 3]]}]
+    assert "netted" in outcome(chain, number, {"net": named, "ref": f"N{number}"}, OTHER_VENUE)
+    assert outcome(chain, number, {"settle": [[1000, 5], [0, -5]], "ref": f"S{number}"}) == "ok"
+
+
+def movements(found: list[Any], amount: str) -> list[tuple[int, int, int, str]]:
+    return [(int(it["position"]), it["line"], int(it[amount]), it["ref"]) for it in found]
+
+
+def stated(chain: Consortium) -> list[tuple[int, int, int, str]]:
+    printed = map(json.loads, chain.spawn("statement", 0, *READER).communicate()[0].splitlines())
+    return movements([it for it in printed if "delta" in it], "delta")
+
+
+def booked(chain: Consortium, books: str, *indexing: object) -> list[tuple[int, int, int, str]]:
+    chain.run("index", *indexing, "--books", books, "--until", "now")
+    return movements(chain.run("books", "statement", 0, "--books", books)["lines"], "amount")
+
+
+def events(chain: Consortium, count: int) -> list[tuple[int, int, int, str]]:
+    command = [chain.program, "gateway", *READER, "--journal", "gateway", "--listen", "127.0.0.1:0", "--json"]
+    with subprocess.Popen(command, cwd=chain.home, stdout=subprocess.PIPE) as gateway:
+        chain.children.append(gateway)
+        assert gateway.stdout
+        url = json.loads(gateway.stdout.readline())["url"].rstrip("/")
+        headers = {"Authorization": f"Bearer {(chain.home / 'gateway.token').read_text().strip()}"}
+        found: list[Any] = []
+        query = ""
+        while len(found) < count:
+            page = json.load(urlopen(Request(f"{url}/events{query}", headers=headers), timeout=PATIENCE_S))
+            found, query = found + page["events"], f"?after={page['cursor']}"
+        gateway.kill()
+    return movements(found, "delta")
+
+
+def test_both_releases_read_a_private_chain_alike_across_its_raise(programs: Consortium) -> None:
+    chain, own = programs, [*READER, *OWN_OPENING]
+    found(chain)
+    trade(chain, 10)
+    before = booked(chain, "upgraded.db", *own)
+    chain.kill()
     chain.program = chain.today
-    chain.run("keygen", "councillor", "chair")
-    chain.found("--threshold", 1, "--notice-s", 0, "chair/councillor.toml")
     chain.start()
-    refusal = chain.attempt(*sign_raising(chain))["error"]
-    assert all(f"validator {v} lacks it" in refusal["message"] for v in EVERYONE)
+    chain.run(*sign_raising(chain))
+    until("it is raised", lambda: chain.run("epochs", *READER)["protocol_version"] == 13)
+    trade(chain, 11)
+
+    chain.program = release(12)
+    trade(chain, 12)
+    all_nine = stated(chain)
+    assert [it[2] for it in all_nine] == [900, 3, -5] * 3
+    assert events(chain, 9) == all_nine
+    everyone = [*AUDITOR, "--accounts", "openings/accounts.csv"]
+    for books, indexing in ("old.db", own), ("old-all.db", everyone):
+        assert [it[2:] for it in booked(chain, books, *indexing)] == [it[2:] for it in all_nine]
+    assert chain.run("books", "verify", 0, *READER, "--books", "old.db")["differences"] == []
+    assert chain.run("account", 0, *READER)["account"]["balance"] == str(BALANCE + 3 * 898)
+    chain.run("history", "export", "views", *READER, "--until", "now")
+
+    chain.program = chain.today
+    assert stated(chain) == events(chain, 9) == all_nine
+    for books, indexing in ("upgraded.db", own), ("new.db", own), ("new-all.db", everyone):
+        numbered = booked(chain, books, *indexing)
+        assert numbered[3:] == all_nine[3:], "from the raise on, a movement has one position and line"
+        assert numbered[:3] == before != all_nine[:3], "earlier ones keep the numbers that were stored"
+    chain.run("history", "export", "new-views", *READER, "--until", "now")
+    for folder in "views", "new-views":
+        chain.run("index", "--venue", 0, *OWN_OPENING, "--history", folder, "--books", f"{folder}.db")
+    for books, amounts in ("new.db", [3, 900]), ("new-views.db", [3, 900]), ("views.db", [3]):
+        nets = chain.run("books", "reference", "N12", "--books", books)["transactions"]
+        assert sorted(int(it["amount"]) for net in nets for it in net["movements"]) == amounts
+
+
+def test_a_chain_with_no_council_is_raised_by_one_hand_over_that_orders_it(programs: Consortium) -> None:
+    chain = programs
+    chain.program = release(12)
+    chain.found("--open")
+    chain.start()
+    receipts = pay(chain, 1)
+    chain.upgrade()
+    assert chain.run("epochs", *READER)["protocol_version"] == 12
+    (chain.home / "orders").write_text('{"version": 13}')
+    chain.drain()
+    chain.migrate("--orders", "orders")
+    chain.start()
+    assert_goes_on(chain, receipts, 2)

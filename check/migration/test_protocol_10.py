@@ -53,7 +53,7 @@ def test_a_chain_keeps_its_rules_until_a_hand_over_and_audits_across_it(ten: Con
 
     chain.run(*ring, 30)
 
-    assert chain.upgrade()["protocol_version"] == 12
+    assert chain.upgrade()["protocol_version"] == 13
     assert chain.run(*ring, 31, "--receipts", "new")["failures"] == []
     standby = [word if word != "journal" else "standby" for word in ring]
     assert [chain.run(*it, 30)["run"] for it in (ring, standby)] == ["repeated"] * 2

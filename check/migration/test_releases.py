@@ -80,7 +80,7 @@ def assert_kept(chain: Consortium, receipts: Receipts) -> None:
 
 def assert_goes_on(chain: Consortium, receipts: Receipts, number: int) -> int:
     """A new cycle is paid, each old one was paid once, and all of history audits. Gives the top."""
-    assert chain.run("epochs", *READER)["protocol_version"] == 12
+    assert chain.run("epochs", *READER)["protocol_version"] == 13
     top = chain.pay(number)[-1][0]
     for v in EVERYONE:
         assert [chain.paid(it, v, top) for it in [*receipts, number]] == [TWO_BATCHES] * len(receipts) + [1]

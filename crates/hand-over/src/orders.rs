@@ -96,7 +96,7 @@ fn check(
         }
         Order::Version(version) => {
             if !Rules::of(*version).can_be_run() || *version > ending.newest_version() {
-                return Err(format!("sets version {version}, which this program cannot run here"));
+                return Err(format!("sets version {version}, which this program cannot run"));
             }
         }
         Order::Admit(_) | Order::Rekey(_) | Order::Remove(_) | Order::Suspend(_) => {}

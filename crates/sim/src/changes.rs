@@ -6,6 +6,7 @@ use std::time::Duration;
 use rand::seq::IteratorRandom;
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tidewater_types::protocol::VERSION;
 use tidewater_types::state::CouncilState;
 use tidewater_types::{
     Contribution, Decree, KeyUse, Order, Parameters, Role, SecretKey, Suspension, Time,
@@ -104,7 +105,11 @@ pub(crate) fn draw(state: &CouncilState, plan: &Plan, rng: &mut impl Rng) -> Arc
     let joiners = idle.iter().sample(rng, count);
     let count = rng.random_range(0..=seated.len() + joiners.len() - plan.founders());
     orders.extend(seated.iter().sample(rng, count).into_iter().map(Order::Unseat));
+    let keeps_committee = count == 0 && joiners.is_empty();
     orders.extend(joiners.into_iter().map(Order::Seat));
+    if keeps_committee && state.charter.version < VERSION {
+        orders.push(Order::Version(VERSION));
+    }
     decree(state, orders)
 }
 

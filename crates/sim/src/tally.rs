@@ -35,6 +35,8 @@ pub enum Count {
     ChangesAsked,
     /// Venues that got a new key.
     Rekeys,
+    /// Epochs that began a later version of the protocol.
+    Raises,
     /// Validators that took a seat.
     Seatings,
     /// Validators that left one.

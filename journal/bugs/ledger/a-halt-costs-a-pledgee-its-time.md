@@ -1,6 +1,6 @@
 # An issuer's halt costs a pledgee its collateral
 
-**State:** open. The draft of protocol 13 mends it, and no real chain can have that yet
+**State:** mended in protocol 13. A chain of 12 has it until it is raised
 **Cost:** protocol 13. The shortest halt keeps every pledge of its asset in force for a day, as a freeze does for one account
 
 ## How it showed
@@ -13,4 +13,4 @@ A pledge lasted as long again as its last halt, and the issuer chooses where one
 From 13, any halt that ends leaves the pledgee a day. [The decision](../../decisions/620-protocol-13.md) says why a stopped clock is not enough.
 
 ## The test
-In `crates/ledger/tests/ledger/protocol_13.rs`, the scene `halts_cost_a_pledgee_no_time` holds on 13, and is expected to fail on a new chain.
+In `crates/ledger/tests/ledger/protocol_13.rs`, the scene `halts_cost_a_pledgee_no_time` holds on 13, and fails on 12.

@@ -1,6 +1,6 @@
 # A pledge under `void_pledges` is `ok`, and worth nothing
 
-**State:** partly mended. Our clients refuse it, and so does the draft of protocol 13, which no real chain can have yet
+**State:** mended in protocol 13. A chain of 12 has it until it is raised
 **Cost:** protocol 13. Until then a cycle or a draft with a pledge first reads a header and the council's state, if the chain has a council
 
 ## How it showed
@@ -15,7 +15,7 @@ A review of the code found it, and an independent test showed it. After the manu
 On 12 our clients refuse to sign or draft it, with the same code. That stops a mistake, and not a keeper that signs by other means. A cosigner asks no validator, so it is not warned. A pledgee must look at `council show`.
 
 ## The test
-In `crates/ledger/tests/ledger/protocol_13.rs`, the scene `a_pledge_that_would_be_void_fails` holds on 13, and is expected to fail on a new chain. `a_pledge_that_the_council_has_voided_in_advance_is_not_signed`, among the tests of the commands, has the refusal.
+In `crates/ledger/tests/ledger/protocol_13.rs`, the scene `a_pledge_that_would_be_void_fails` holds on 13, and fails on 12. `a_pledge_that_the_council_has_voided_in_advance_is_not_signed`, among the tests of the commands, has the refusal.
 
 ## `reopen` still signed one
 An independent review gave such a pledge as a correction after a restart. It was `ok`, and the keeper emptied the account. `reopen` signs by a path of its own, which lacked the check, and now has it. The test is `test_no_correction_is_signed_whose_pledge_would_be_void` in `check/guards/test_rights.py`.

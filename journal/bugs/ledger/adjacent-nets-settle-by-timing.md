@@ -1,6 +1,6 @@
 # One file of adjacent nets settles or fails by timing
 
-**State:** open. The draft of protocol 13 mends it, and no real chain can have that yet
+**State:** mended in protocol 13. A chain of 12 has it until it is raised
 **Cost:** protocol 13. Adjacent `net` lines are never netted as one there, so trades that need each other must be sent with `--net`
 
 ## How it showed
@@ -13,4 +13,4 @@ Chained nets were netted together if they committed in one height. That rule is 
 From 13 only the slices of one net join. Views and books still give no balance between two chained nets, so that older clients read them as before.
 
 ## The test
-In `crates/ledger/tests/ledger/protocol_13.rs`, the scene `adjacent_nets_settle_alike_in_one_height_or_two` holds on 13, and is expected to fail on a new chain.
+In `crates/ledger/tests/ledger/protocol_13.rs`, the scene `adjacent_nets_settle_alike_in_one_height_or_two` holds on 13, and fails on 12.

@@ -1,7 +1,7 @@
 # `lift_hold` revives a mandate whose revocation a restart lost
 
-**State:** open
-**Cost:** None yet.
+**State:** mended in protocol 13. A chain of 12 has it until it is raised
+**Cost:** protocol 13. A council that wants a dead venue's mandates paid must name an administrator
 
 ## How it showed
 In an independent test of suspected losses, a venue revoked a mandate, and a restart lost that. The council lifted the venue's hold before it had reopened, and the old holder emptied the account. `council review` warns of this in capitals.
@@ -14,10 +14,10 @@ The tools could demand a suspension with every `lift_hold`, which needs no new p
 
 A new key can reopen while the accounts stay suspended. But to demand a `rekey` of every venue that was slow, and of no fault, was too much for a default.
 
-## What would mend it
-In the ledger, no mandate would act on an account until its keeper has reopened, whether or not the hold is lifted. A council that wants a dead venue's mandates paid would name an administrator. That changes outcomes, so it needs a new protocol.
+## The fix
+From 13 no mandate acts on an account until its keeper has reopened, whether or not the hold is lifted.
 
 A released pledge would still return. To let pledgees act is what the order is for.
 
 ## The test
-`test_no_mandate_whose_end_was_lost_acts_before_its_venue_has_reopened`, in `check/guards/test_rights.py`, is that attempt, and is expected to fail.
+`test_no_mandate_whose_end_was_lost_acts_before_its_venue_has_reopened`, in `check/guards/test_rights.py`, is that attempt. It failed on 12, and passes on 13. So does the scene `a_lifted_hold_revives_no_mandate` in `crates/ledger/tests/ledger/protocol_13.rs`.

@@ -1,6 +1,6 @@
 # A decree that has waited passes after it has expired
 
-**State:** open. The draft of protocol 13 mends it, and no real chain can have that yet
+**State:** mended in protocol 13. A chain of 12 has it until it is raised
 **Cost:** protocol 13. A decree whose `after` is used by a batch with no deadline must be sent again
 
 ## How it showed
@@ -13,4 +13,4 @@ A waiting batch is released only by one whose deadline a majority's clocks have 
 From 13 it reads `deadlines_of`, as the parcels do.
 
 ## The test
-In `crates/ledger/tests/ledger/early.rs`, `a_decree_is_not_released_by_a_batch_that_may_have_come_after_it` holds on 13, and is expected to fail on a new chain.
+In `crates/ledger/tests/ledger/early.rs`, `a_decree_is_not_released_by_a_batch_that_may_have_come_after_it` holds on 13, and fails on 12.

@@ -139,10 +139,10 @@ fn generated_blocks_of_a_private_chain_agree_at_1_to_32_threads() {
 }
 
 #[test]
-fn generated_blocks_of_protocol_13_agree_at_1_to_32_threads() {
+fn generated_blocks_of_protocol_12_agree_at_1_to_32_threads() {
     check_blocks(block_count() / 6, |seed, padding| {
         let mut world = World::with_nets(seed, padding);
-        world.genesis.protocol_version = 13;
+        world.genesis.protocol_version = 12;
         world
     });
 }

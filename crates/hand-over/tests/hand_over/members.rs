@@ -238,7 +238,9 @@ fn a_new_key_starts_as_new_under_a_number_whose_holder_sat_through_a_hand_over()
 
 #[test]
 fn a_hand_over_raises_the_version_only_when_it_is_ordered_to() {
-    let mut network = two_venues();
+    let council = Council { threshold: 1, notice_s: 0, members: vec![key(CHAIR).public()] };
+    let mut network = Network::of_protocol_12(Some(council));
+    network.pay(0, 0);
     drain(&mut network);
     let mut edited = draft(&mut network, None, Orders::default()).unwrap();
     assert_eq!(edited.plan().charter.version, 12);

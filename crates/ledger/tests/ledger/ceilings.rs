@@ -465,7 +465,7 @@ fn pin(name: &str, ledger: &Ledger, genesis_root: Digest) {
 pub fn hold_vectors(version: u32, name: &str, vectors: &Value) {
     let path =
         format!("{}/../../vectors/protocol-{version}/{name}.json", env!("CARGO_MANIFEST_DIR"));
-    if std::env::var_os("WRITE_VECTORS").is_some() && version == protocol::DRAFT_VERSION {
+    if std::env::var_os("WRITE_VECTORS").is_some() && version == protocol::VERSION {
         std::fs::write(&path, format!("{vectors:#}\n")).unwrap();
     }
     assert_eq!(*vectors, serde_json::from_slice::<Value>(&std::fs::read(path).unwrap()).unwrap());

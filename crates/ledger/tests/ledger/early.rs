@@ -228,7 +228,7 @@ fn a_decree_is_not_released_by_a_batch_that_may_have_come_after_it(version: u32)
         let line = Transaction::Decree(Decree { deadline: until(10), ..unsigned }.into());
         heights.order(&[batch(chained(0, 1), &[line])]);
         let first = batch(BatchTerms { deadline: first_until.map(until), ..chained(0, 0) }, &NOOP);
-        assert_eq!(heights.commits(&[first]), commits, "known issue a-waiting-decree-passes-late");
+        assert_eq!(heights.commits(&[first]), commits);
     }
 }
 
@@ -237,10 +237,15 @@ fn from_protocol_13_a_decree_that_has_waited_is_judged_by_its_deadline() {
     a_decree_is_not_released_by_a_batch_that_may_have_come_after_it(13);
 }
 
+/// Its heights must replay as they ran.
 #[test]
-#[should_panic(expected = "known issue a-waiting-decree-passes-late")]
-fn on_a_new_chain_a_decree_that_has_waited_is_judged_by_its_deadline() {
-    a_decree_is_not_released_by_a_batch_that_may_have_come_after_it(protocol::VERSION);
+fn in_protocol_12_any_batch_releases_a_decree() {
+    assert!(
+        std::panic::catch_unwind(|| {
+            a_decree_is_not_released_by_a_batch_that_may_have_come_after_it(12)
+        })
+        .is_err()
+    );
 }
 
 #[test]

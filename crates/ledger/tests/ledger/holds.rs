@@ -478,11 +478,11 @@ fn a_successor_holds_every_venue_and_disputes_a_pledge_that_only_a_hold_had_kept
 /// Random pledges, debits and reopenings through restarts and setbacks, which the Go ledger replays.
 #[test]
 fn the_vectors_of_holds_hold() {
-    let (mut run, mut rng) = (Run::new(protocol::VERSION), ChaCha8Rng::seed_from_u64(4));
+    let (mut run, mut rng) = (Run::new(12), ChaCha8Rng::seed_from_u64(4));
     let mut seen = BTreeSet::new();
     for height in 1..80 {
         let restarts = if height % 10 == 0 { rng.random_range(1..3) } else { 0 };
-        (0..restarts).for_each(|_| run.hand_over(protocol::VERSION, true));
+        (0..restarts).for_each(|_| run.hand_over(12, true));
         run.now = run.now + rng.random_range(0..300) + 300 * restarts - 50;
         let batches = [(); 3].map(|()| {
             let (account, anyone) = (rng.random_range(0..6), rng.random_range(0..3));

@@ -35,30 +35,6 @@ fn protocol_12_has_none_of_them() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue a-halt-costs-a-pledgee-its-time")]
-fn on_a_new_chain_halts_cost_a_pledgee_no_time() {
-    halts_cost_a_pledgee_no_time(protocol::VERSION);
-}
-
-#[test]
-#[should_panic(expected = "known issue a-void-pledge-is-ok")]
-fn on_a_new_chain_a_pledge_that_would_be_void_fails() {
-    a_pledge_that_would_be_void_fails(protocol::VERSION);
-}
-
-#[test]
-#[should_panic(expected = "known issue a-cap-rises-with-no-payment")]
-fn on_a_new_chain_room_comes_back_only_by_money_that_stays() {
-    room_comes_back_only_by_money_that_stays(protocol::VERSION);
-}
-
-#[test]
-#[should_panic(expected = "known issue adjacent-nets-settle-by-timing")]
-fn on_a_new_chain_adjacent_nets_settle_alike_in_one_height_or_two() {
-    adjacent_nets_settle_alike_in_one_height_or_two(protocol::VERSION);
-}
-
 /// The holder pays its own money in, and takes it back through an account that draws on the funder.
 #[test]
 #[should_panic(expected = "known issue a-cap-rises-with-no-payment")]
@@ -99,7 +75,7 @@ fn halts_cost_a_pledgee_no_time(version: u32) -> Run {
     run.now = Timestamp(9000);
     assert_eq!(run.send(THIRD, resume), "ok");
     let end = 9000 + DAY_MS;
-    assert_eq!(run.takers_at(end), [OTHER], "known issue a-halt-costs-a-pledgee-its-time");
+    assert_eq!(run.takers_at(end), [OTHER]);
     assert_eq!(run.takers_at(end + 1), [KEEPER]);
     assert_eq!(run.send(THIRD, halt), "ok");
     run.now = run.now + 1;
@@ -115,7 +91,7 @@ fn a_pledge_that_would_be_void_fails(version: u32) -> Run {
         let (venue, by) = (VenueId(KEEPER), VenueId(THIRD));
         let order = Order::Administer(Administration { venue, by, void_pledges });
         assert_eq!(run.order(THIRD, order), "ok");
-        assert_eq!(run.send(THIRD, pledge(9000)), outcome, "known issue a-void-pledge-is-ok");
+        assert_eq!(run.send(THIRD, pledge(9000)), outcome);
     }
     run
 }
@@ -148,7 +124,7 @@ fn room_comes_back_only_by_money_that_stays(version: u32) -> Run {
     ];
     for (line, room) in lines {
         assert_eq!(run.send(OTHER, line), "ok");
-        assert_eq!(run.state.balance(METER), room, "known issue a-cap-rises-with-no-payment");
+        assert_eq!(run.state.balance(METER), room);
     }
     run
 }
@@ -169,7 +145,7 @@ fn adjacent_nets_settle_alike_in_one_height_or_two(version: u32) -> Run {
     };
     nets(0).into_iter().for_each(|net| _ = run.height(&[net]));
     assert_eq!(run.height(&nets(2)), ["ok"; 2]);
-    assert_eq!(run.state.balance(AccountId(0)), 100, "known issue adjacent-nets-settle-by-timing");
+    assert_eq!(run.state.balance(AccountId(0)), 100);
     let [first, second] = nets(4);
     run.height(&[sliced(&first, 0, 2), sliced(&second, 1, 2)]);
     assert_eq!(run.state.balance(AccountId(0)), 90, "slices are netted as one");

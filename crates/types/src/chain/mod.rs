@@ -100,7 +100,7 @@ impl Chain {
     /// Whoever reads a test chain's genesis from a file also calls [`Genesis::check_members`].
     pub fn new(genesis: Genesis) -> Result<Self, Flaw> {
         genesis.check()?;
-        let (id, newest_version) = (genesis.chain_id(), genesis.newest_version());
+        let id = genesis.chain_id();
         let terms = Arc::new(Terms::first(id, &genesis));
         let epochs = Arc::new(Known::from_pointee(vec![terms.clone()]));
         let (accelerator, trusted) = (Arc::default(), Arc::default());
@@ -113,7 +113,7 @@ impl Chain {
             trusted,
             hearsay_from: Arc::default(),
             terms,
-            newest_version,
+            newest_version: crate::protocol::VERSION,
         })
     }
 
@@ -131,8 +131,8 @@ impl Chain {
     /// may, or one that is named `rehearsal`, since no later release could run it afterwards. Call
     /// this before any hand-over is followed.
     pub fn rehearsing_next_version(self) -> Result<Self, NotATestChain> {
-        let newest_version = crate::protocol::DRAFT_VERSION + 1;
-        let may = self.genesis.is_for_trials();
+        let newest_version = crate::protocol::VERSION + 1;
+        let may = self.genesis.test || self.genesis.name == "rehearsal";
         may.then_some(Self { newest_version, ..self }).ok_or(NotATestChain)
     }
 

@@ -162,8 +162,7 @@ impl CouncilState {
             Err("lists an asset whose name is not 1 to 64 bytes, or has a NUL")
         } else if decimals > MAX_DECIMALS {
             Err("lists an asset with more than 18 decimals")
-        } else if supply == 0 && self.test && self.charter.version > crate::protocol::DRAFT_VERSION
-        {
+        } else if supply == 0 && self.test && self.charter.version > crate::protocol::VERSION {
             // The one rule of `Chain::rehearsing_next_version`. No other program runs that version.
             Err("lists an asset with no supply")
         } else if supply >= 1 << 63 {

@@ -84,7 +84,7 @@ fn a_migration_keeps_every_header_up_to_its_base_and_gives_up_the_rest() {
     }
 
     let new = kept.grow(&chain, 2, 0);
-    assert_eq!((new.at(6).version(), new.at(6).epoch()), (12, Epoch(1)));
+    assert_eq!((new.at(6).version(), new.at(6).epoch()), (13, Epoch(1)));
     assert_eq!([6, 7].map(|at| verify(&elsewhere, new.at(at), 1)), [Ok(()), Ok(())]);
     let unaware = chain_of_version(9, "migrated", 4);
     let certified = certify(&chain.latest(), new.at(6), &[1, 2]);
@@ -323,12 +323,12 @@ fn a_real_chain_can_be_handed_over_to_protocol_10_but_not_to_a_preview() {
     let refusal = chain.follow(signed(&chain, previewing, &[0], &[])).unwrap_err().to_string();
     assert!(refusal.contains("only a test chain"), "{refusal}");
     assert_eq!(chain.follow(signed(&chain, plan, &[0], &[])), Ok(true));
-    assert_eq!([chain.version(), chain.latest().version()], [9, 12]);
+    assert_eq!([chain.version(), chain.latest().version()], [9, 13]);
 }
 
 #[test]
 fn after_a_fork_only_the_ancestors_of_the_base_can_be_anchored() {
-    for version in [9, 10, 11, 12] {
+    for version in [9, 10, 11, 12, 13] {
         let chain = chain_of_version(version, "forked", 4);
         let trunk = Branch::default().grow(&chain, 2, 0);
         let (kept, lost) = (trunk.clone().grow(&chain, 4, 0), trunk.grow(&chain, 2, 1));

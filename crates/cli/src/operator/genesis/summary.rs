@@ -151,7 +151,7 @@ impl Summary {
         writeln!(f, "Quota       each venue may open {} accounts or meters", self.open_quota)?;
         if self.protocol_version != Versions::OURS.protocol {
             let warning = match Rules::of(self.protocol_version).can_be_run() {
-                true => "it is UNFINISHED, and no later release need run this chain",
+                true => "it has FAULTS that the newest protocol mends",
                 false => "this program can migrate such a chain, and CANNOT found one",
             };
             writeln!(f, "Version     protocol {}: {warning}", self.protocol_version)?;

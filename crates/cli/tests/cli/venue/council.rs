@@ -210,7 +210,7 @@ async fn a_decree_is_signed_only_as_it_was_read_and_passes_once() {
         ("first.0", r#""supply":"100000""#, r#""supply":"900000""#),
         ("first", r#""name":"USD""#, r#""name":"GBP""#),
         ("first", r#""deadline":[0,"#, r#""deadline":[1,"#),
-        ("first", r#""orders":["#, r#""orders":[{"version":12},"#),
+        ("first", r#""orders":["#, r#""orders":[{"version":13},"#),
     ] {
         desk.write("altered", &fs::read_to_string(desk.path(file)).unwrap().replace(truth, lie));
         assert_eq!(desk.code("council review altered"), "bad_decree", "{lie}");

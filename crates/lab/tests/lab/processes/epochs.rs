@@ -22,7 +22,7 @@ fn five_changes_fail_no_cycle_even_while_f_validators_are_down() {
 fn the_next_program_keeps_the_old_rule_until_the_version_is_raised() {
     let report = Bench::generated("upgrade", 24).passes(&[]);
     assert_eq!(column(&report["decrees"], "outcome"), ["ok", "ok", "bad_orders"]);
-    assert_eq!(column(&report["epochs"], "protocol_version"), [12, 14]);
+    assert_eq!(column(&report["epochs"], "protocol_version"), [13, 14]);
 }
 
 /// The lab warns unless the new key pays above the thief's ids, and its replay checks every key.
