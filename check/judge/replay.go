@@ -48,7 +48,10 @@ func (t *trial) replay() {
 		}
 		// The views are this ledger's own. Answers to questions are taken from the log.
 		logged, _ := entry.Secrets()
-		secrets := append(state.Secrets.Leaves(), logged.Answers...)
+		own := state.Secrets
+		questions := max(0, len(logged.Answers)-len(own.Answers))
+		own.Answers = append(logged.Answers[:questions:questions], own.Answers...)
+		secrets := own.Leaves()
 		t.hold(SerialResults, wire.ResultsRoot(results, secrets...) == entry.Results, "the outcomes differ at height %d", height)
 		t.hold(SerialResults, state.Root() == entry.State, "the state root differs at height %d", height)
 		for _, c := range t.claims[height] {

@@ -12,7 +12,7 @@ import (
 type State struct {
 	Position uint64 // the next to be given
 	Venues   []wire.VenueLeaf
-	Secrets  wire.Secrets // of the last height if it is private, without its answers
+	Secrets  wire.Secrets // of the last height if it is private, without the answers to its questions
 
 	nowMs     uint64           // of the height that is running
 	handOvers []*wire.HandOver // the offline ones that it has entered

@@ -52,9 +52,14 @@ func (s *State) hide(ordered, committed []*wire.Batch, results []wire.Result) {
 			} else if outcome.Tag == wire.Listed {
 				decrees, passed = decrees.Decree(asDecree(b.Venue, tx.Listed)).Outcome(outcome), passed+1
 			}
+			hasLeaf := tx.Kind == wire.Net && tx.Ref != "" && s.charter.Version >= 13
+			if hasLeaf {
+				salt := s.Secrets.Seed.Salt(wire.NetReferenceSalt, offset)[:16]
+				s.Secrets.Answers = append(s.Secrets.Answers, wire.NetReferenceLeaf(salt, offset, tx.Ref))
+			}
 			for _, m := range movements(tx, outcome, noTrade) {
 				profile := s.profiles[m.account]
-				views[profile.Keeper].add(m, tx, offset, profile.Asset, b.Venue, net)
+				views[profile.Keeper].add(m, tx, offset, profile.Asset, b.Venue, net, hasLeaf)
 			}
 		}
 	}
@@ -118,8 +123,8 @@ type view struct {
 	referenced *[2]int // the offset and trade whose reference was written last
 }
 
-// add writes one line. Nets that are joined have the same number.
-func (v *view) add(m movement, tx wire.Tx, offset, asset, signer uint64, net int) {
+// add writes one line. Nets that are joined have the same number. hasLeaf is of a net's reference.
+func (v *view) add(m movement, tx wire.Tx, offset, asset, signer uint64, net int, hasLeaf bool) {
 	flags, ref, rest := m.cause, tx.Ref, wire.Writer{}
 	if tx.Kind == wire.Net {
 		if v.lastNet == net {
@@ -134,6 +139,9 @@ func (v *view) add(m movement, tx wire.Tx, offset, asset, signer uint64, net int
 		flags |= wire.SameRef
 	} else if ref != "" {
 		flags, v.referenced, rest = flags|wire.HasRef, &place, rest.Byte(0x80|byte(len(ref))).Raw([]byte(ref))
+		if hasLeaf && m.trade != noTrade && tx.Trades[m.trade].Ref != "" {
+			flags |= wire.SameRef
+		}
 	}
 	le := binary.LittleEndian
 	line := le.AppendUint64(le.AppendUint32(le.AppendUint32(v.Lines, uint32(offset)), uint32(m.account)), uint64(m.delta))

@@ -15,6 +15,7 @@ const (
 	NoncesSalt
 	BalancesSalt
 	ProfilesSalt
+	NetReferenceSalt
 )
 
 // After is the seed of a height that orders these batches.
@@ -43,7 +44,12 @@ func Blind(salt []byte, d Digest) Digest { return Hash("tidewater/blind", salt, 
 type Secrets struct {
 	Seed    Seed
 	Views   []Digest // each venue's contents, unless there are no transactions
-	Answers []Digest
+	Answers []Digest // and then the leaves of nets' references
+}
+
+// NetReferenceLeaf commits to the reference of the net at that offset in its height.
+func NetReferenceLeaf(salt []byte, offset uint64, ref string) Digest {
+	return Hash("tidewater/net-reference", salt, Writer{}.Count(int(offset)).Byte(0x80|byte(len(ref))), []byte(ref))
 }
 
 // Secrets reads them from the head of the resume, and gives what follows them too.

@@ -14,8 +14,8 @@ use tokio::sync::{oneshot, watch};
 const BARS_AT_ONCE: u64 = 1024;
 const HEIGHTS_FOR_A_BAR: u64 = 16;
 
-/// A question's answer, and the height that ordered it.
-type Answer = (Height, Told);
+/// The height that ordered a question, its answer, and that answer's cover.
+type Answer = (Height, Told, Option<Digest>);
 
 /// The latest news. Clones share it.
 #[derive(Clone, Default)]
@@ -53,7 +53,7 @@ impl LedgerNews {
         for question in execution.questions() {
             if let Some(asker) = self.awaited().remove(question) {
                 // The caller may have hung up.
-                let _ = asker.send((height, state.answer(question)));
+                let _ = asker.send((height, state.answer(question), state.cover(question)));
             }
         }
     }

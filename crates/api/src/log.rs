@@ -42,6 +42,8 @@ pub(super) struct Options {
     /// In binary, follow the log for this long. In JSON, wait this long for the first height.
     #[schemars(range(max = 30_000))]
     wait_ms: u64,
+    /// In a view, also give the reference of each net whose trade has one of its own.
+    net_references: bool,
 }
 
 /// `GET /v1/headers/{height}`
@@ -117,6 +119,7 @@ struct Cursor {
     api: Api,
     /// Whose views are given in place of private heights.
     venue: Option<VenueId>,
+    with_net_references: bool,
     next: Height,
     /// Heights that end at or before this position are passed over.
     from: Option<Position>,
@@ -140,7 +143,9 @@ impl Cursor {
             // It may be one of the key's own, which this validator has yet to reach.
             return Err(Refusal::behind(next));
         }
-        Ok(Self { api, venue, next, from, left: options.limit.unwrap_or(u64::MAX) })
+        let (with_net_references, left) =
+            (options.net_references, options.limit.unwrap_or(u64::MAX));
+        Ok(Self { api, venue, with_net_references, next, from, left })
     }
 
     /// Heights in JSON. It waits for the first only, and ends early if no more will fit.
@@ -208,7 +213,8 @@ impl Cursor {
     async fn lens(&self) -> Option<Option<Lens>> {
         let Some(venue) = self.venue else { return Some(None) };
         let keepers = timeout(self.api.timers.api_read, self.api.node.ledger().keepers(self.next));
-        Some(Some(Lens { venue, keepers: keepers.await.ok()? }))
+        let (keepers, with_net_references) = (keepers.await.ok()?, self.with_net_references);
+        Some(Some(Lens { venue, keepers, with_net_references }))
     }
 }
 

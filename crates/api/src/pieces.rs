@@ -15,8 +15,8 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use tidewater_types::api::BatchJson;
 use tidewater_types::{
-    BatchResult, CertifiedHeader, Decree, Height, HeightRecord, Keepers, Line, MerklePath, Outcome,
-    Salt, Stretches, VenueId, View, Wanted, Wire,
+    BatchResult, CertifiedHeader, Decree, Height, HeightRecord, Keepers, Line, MerklePath,
+    NetReference, Outcome, Salt, Stretches, VenueId, View, Wanted, Wire,
 };
 use tokio::sync::oneshot;
 
@@ -36,6 +36,7 @@ type Mark = (usize, usize);
 pub(super) struct Lens {
     pub venue: VenueId,
     pub keepers: Arc<Keepers>,
+    pub with_net_references: bool,
 }
 
 /// A piece that is charged to its reader.
@@ -125,7 +126,7 @@ fn cut(
     room: usize,
 ) -> (Vec<u8>, Option<Mark>, usize) {
     let record = &certified.record;
-    let Some(Lens { venue, keepers }) = lens else {
+    let Some(Lens { venue, keepers, with_net_references }) = lens else {
         let parts = record.batches.len() + record.results.len() + 3;
         let put = |index, out: &mut Vec<u8>| put_part(record, format, index, out);
         let (piece, next, written) = cut_parts((parts, 0), put, format, from, room);
@@ -142,7 +143,10 @@ fn cut(
         further_bytes: room,
         stand_alone: format == Format::Json,
     };
-    let (view, stretches) = record.view_in_stretches(*venue, certified.tree(), keepers, wanted);
+    let (mut view, stretches) = record.view_in_stretches(*venue, certified.tree(), keepers, wanted);
+    if !with_net_references {
+        view.net_references.clear();
+    }
     let search = if stretches.count == 0 { 0 } else { weight_of_height(record) / 8 };
     let search = search + stretches.all_bytes / 16;
     let unwritten = stretches.all_bytes - stretches.kept.iter().map(Bytes::len).sum::<usize>();
@@ -241,6 +245,8 @@ enum ViewJson {
         /// Each decree that passed, with its outcome.
         decrees: Vec<(Decree, Outcome)>,
         lines: Vec<Line>,
+        /// The proof of each `net_ref` in the lines.
+        net_references: Option<Vec<NetReference>>,
     },
 }
 
@@ -300,13 +306,17 @@ impl ViewParts {
     fn put_stretch(&self, format: Format, nth: usize, out: &mut Vec<u8>) {
         match (format, self.stretches.kept.get(nth - self.first_kept)) {
             (Format::Binary, Some(stretch)) => out.extend_from_slice(stretch),
-            (Format::Binary, None) => {}
+            (Format::Binary, None) => self.view.put_tail(out),
             (Format::Json, Some(stretch)) => {
                 for (at, line) in self.view.lines_in(stretch).enumerate() {
                     put_json(comma(nth + at), &line, out);
                 }
             }
-            (Format::Json, None) => out.extend(b"]}"),
+            (Format::Json, None) if self.view.net_references.is_empty() => out.extend(b"]}"),
+            (Format::Json, None) => {
+                put_json(r#"],"net_references":"#, &self.view.net_references, out);
+                out.push(b'}');
+            }
         }
     }
 }
@@ -421,10 +431,11 @@ mod tests {
         let mut more = keepers.extend();
         (0..postings).for_each(|at| more.push(1, (VenueId((at % 4 / 3) as u16), AssetId(0)), true));
         drop(more);
-        let views = view_digests(&record.batches, &record.results, &keepers, 2);
+        let views =
+            view_digests(&record.batches, &record.results, &keepers, 2, record.header().rules());
         let secrets = Secrets { seed: blank(), venues: 2, views, answers: Vec::new() };
         record.resume = secrets.add_to_resume(&record.resume);
-        let lens = Lens { venue: VenueId(0), keepers: keepers.into() };
+        let lens = Lens { venue: VenueId(0), keepers: keepers.into(), with_net_references: true };
         (Certified::new(record.into(), Vec::new()), lens)
     }
 

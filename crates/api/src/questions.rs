@@ -28,10 +28,11 @@ impl Api {
         let answer = self.node.ledger().answer(question);
         let answered = async {
             self.node.ask(asker, question).await?;
-            let (height, answer) = answer.await;
+            let (height, answer, cover) = answer.await;
             self.node.recent().reached(height).await;
             let certified = self.height(height).await;
-            let answered = certified.and_then(|certified| certified.answered(question, answer));
+            let answered =
+                certified.and_then(|certified| certified.answered(question, answer, cover));
             answered.ok_or_else(|| Refusal::not_ready("is catching up"))
         };
         let late = |_| {

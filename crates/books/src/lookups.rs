@@ -70,7 +70,15 @@ impl Books {
               AND NOT EXISTS (SELECT 1 FROM transactions t WHERE t.position = r.position
                 AND t.reference = $2 AND (nonce <> 0 OR body <> 'null'))
             ORDER BY position, trade LIMIT $6";
-        let queries = &[WHOLE, TRADES][..1 + usize::from(self.summary.has_trades)];
+        // Those of a withheld net that `TRADES` misses, since they have references of their own.
+        const NAMED_TRADES: &str = "SELECT r.position, trade
+            FROM transactions t JOIN trades r ON r.position = t.position
+            WHERE t.period = $1 AND t.reference = $2 AND t.position >= $3 AND t.position < $5
+              AND nonce = 0 AND body = 'null' AND r.reference <> $2
+              AND (t.position > $3 OR trade >= $4)
+            ORDER BY r.position, trade LIMIT $6";
+        let queries: &[_] =
+            if self.summary.has_trades { &[WHOLE, TRADES, NAMED_TRADES] } else { &[WHOLE] };
         // PostgreSQL takes no NUL in text, and no reference has one.
         let queries = if reference.contains('\0') { &[] } else { queries };
         let (mut found, next) =

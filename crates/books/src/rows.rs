@@ -187,6 +187,8 @@ impl Rows {
                 match trade {
                     None => reference = text(&next),
                     Some(trade) if last_trade.replace(trade) != Some(trade) => {
+                        reference =
+                            next.net_reference.as_ref().map(ToString::to_string).or(reference);
                         self.trades.push(row![position, trade, period, text(&next), ok]);
                     }
                     Some(_) => {}

@@ -1,10 +1,12 @@
 //! Whether a private chain's answer covers a venue's accounts.
 //!
-//! "You have nothing here" and "you may not read now" are the same certified bytes, and a validator
-//! that lags or lies can show either long afterwards. So an answer that has none of the venue's
-//! accounts counts only once the reader's rights at its very height are proved. Validators prove
-//! only their latest state, so that takes two proofs of the council, one from each side of the
-//! answer, with no decree or hand-over between them.
+//! "You have nothing here" and "you may not read now" are the same answer, and a validator that lags
+//! or lies can show either long afterwards. So an answer that has none of the venue's accounts
+//! counts only once the reader's rights at its very height are proved.
+//!
+//! From protocol 13 its path names the venues that it covers. On 12 it takes two proofs of the
+//! council, one from each side of the answer, with no decree or hand-over between them, since
+//! validators prove only their latest state.
 
 use std::sync::Mutex;
 
@@ -50,7 +52,7 @@ impl Remote {
             Told::Account(account) => account.as_ref().is_some_and(|it| shows_it(it.venue)),
             told => told.runs().iter().any(|run| shows_it(run.profile.venue)),
         };
-        if is_evident {
+        if is_evident || reader == venue && answered.covers_just(&[reader]) {
             return Ok(true);
         }
         let header = answered.certified.header;
@@ -68,6 +70,9 @@ impl Remote {
                 last.height
             );
             return Err(ApiError::new(Code::NotPermitted, why).into());
+        }
+        if header.rules().answers_say_whom_they_cover() {
+            return Ok(answered.covers_just(&council.read_by(reader)));
         }
         let genesis = Decided { place: Default::default(), decision: (council.chain, 0) };
         let (before, place) = (before.unwrap_or(genesis), (header.epoch(), header.height));

@@ -3,15 +3,14 @@
 //! Invariant: a state has a seed exactly if its charter is private. The root covers the seed, since
 //! each of its three trees is blinded with a salt from it.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidewater_types::protocol::PAGE_ACCOUNTS;
 use tidewater_types::protocol::notes::MAX_PAGES_IN_STRETCH;
 use tidewater_types::state::{Metering, Profile, ProfileRun, Restriction};
 use tidewater_types::{
-    Account, AccountId, Asked, Batch, BatchResult, Digest, Keepers, KeptRun, Question, Salted,
-    Secrets, Seed, Stretch, Told, VenueId, view_digests,
+    Account, AccountId, Asked, Batch, BatchResult, Digest, Keepers, KeptRun, NetReference,
+    Question, Salted, Secrets, Seed, Stretch, Told, VenueId, view_digests,
 };
 
 use crate::State;
@@ -56,14 +55,25 @@ impl State {
     ) -> impl FnOnce() -> Option<Secrets> + Send + use<'a> {
         let seed = self.seed.filter(|_| !results.is_empty() || !questions.is_empty());
         let venues = if results.is_empty() { 0 } else { self.venues.all().len() };
-        let answer = |asked: &Question| asked.leaf(&self.answer(asked));
-        let answers = seed.iter().flat_map(|_| questions).map(answer).collect();
-        let keepers = self.keepers.clone();
+        let answer = |asked: &Question| asked.place(&self.answer(asked), self.cover(asked)).0;
+        let mut answers = Vec::from_iter(seed.iter().flat_map(|_| questions).map(answer));
+        let (keepers, rules) = (self.keepers.clone(), self.rules());
         move || {
             let seed = seed?;
-            let views = view_digests(batches, results, &keepers, venues);
+            let views = view_digests(batches, results, &keepers, venues, rules);
+            if rules.shows_nets_references() {
+                answers.extend(
+                    NetReference::all_in(batches, results, seed).iter().map(NetReference::leaf),
+                );
+            }
             Some(Secrets { seed, venues, views, answers })
         }
+    }
+
+    /// The [cover](Question::cover) of a question's answer, if these rules have one.
+    pub fn cover(&self, question: &Question) -> Option<Digest> {
+        let has_one = self.rules().answers_say_whom_they_cover();
+        has_one.then(|| question.cover(&self.read_by(question.venue)))
     }
 
     /// What the venue that asks may know.
@@ -100,10 +110,8 @@ impl State {
     /// It looks only at pages in which the reader has accounts, so that neither the answer nor the
     /// number of questions depends on other venues'.
     fn stretch_for(&self, reader: VenueId, id: AccountId) -> Stretch {
-        let administered = self.council().into_iter().flat_map(|it| &it.administrations);
-        let venues = BTreeSet::from_iter(administered.map(|it| it.venue).chain([reader]));
         let mut pages = Vec::new();
-        for venue in venues.into_iter().filter(|&venue| self.reads_as(reader, venue)) {
+        for venue in self.read_by(reader) {
             let own = self.keepers.pages_from(id.0 / PAGE_ACCOUNTS as u32, venue);
             pages.extend(own.take(MAX_PAGES_IN_STRETCH + 1).map(|page| (page, venue)));
         }
@@ -166,6 +174,10 @@ impl State {
 
     fn reads_as(&self, reader: VenueId, venue: VenueId) -> bool {
         self.council().is_some_and(|council| council.reads_as(reader, venue))
+    }
+
+    fn read_by(&self, reader: VenueId) -> Vec<VenueId> {
+        self.council().map(|council| council.read_by(reader)).unwrap_or_default()
     }
 
     /// Gives the results of a block their salts.

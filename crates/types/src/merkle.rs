@@ -63,6 +63,13 @@ pub struct MerklePath {
 wire_struct!(MerklePath { sides, siblings });
 
 impl MerklePath {
+    /// This path, and then the one `above`, which begins where it ends.
+    pub fn then(mut self, above: Self) -> Self {
+        self.sides |= above.sides << self.siblings.len();
+        self.siblings.extend(above.siblings);
+        self
+    }
+
     /// The root that this path gives for `leaf`.
     ///
     /// There is none if `sides` has a bit that no sibling uses, or too few bits. Otherwise whoever

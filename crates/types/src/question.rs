@@ -17,6 +17,7 @@ use crate::{
 };
 
 const ANSWER: Domain = Domain::new("tidewater/answer");
+const COVER: Domain = Domain::new("tidewater/cover");
 
 /// What a venue asks of one account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
@@ -140,6 +141,21 @@ impl Question {
         answer.put(&mut bytes);
         ANSWER.hash(&bytes)
     }
+
+    /// Names the `venues` whose accounts its answer covers, in rising order.
+    pub fn cover(&self, venues: &[VenueId]) -> Digest {
+        let mut bytes = Vec::with_capacity(64);
+        self.put(&mut bytes);
+        crate::wire::put_list(venues, &mut bytes);
+        COVER.hash(&bytes)
+    }
+
+    /// What stands for this answer among a height's leaves, and the path up to that. A client of
+    /// protocol 12 takes the `cover` for any other sibling.
+    pub fn place(&self, answer: &Told, cover: Option<Digest>) -> (Digest, MerklePath) {
+        let path = MerklePath { sides: 0, siblings: Vec::from_iter(cover) };
+        (path.root(self.leaf(answer)).expect("no sibling is on the left"), path)
+    }
 }
 
 /// A question's answer at one height.
@@ -158,6 +174,12 @@ pub struct Answered {
 wire_struct!(Answered { certified, question, answer, path });
 
 impl Answered {
+    /// Whether it says that it covers the accounts of just these venues. None does before protocol
+    /// 13. The answer has been verified.
+    pub fn covers_just(&self, venues: &[VenueId]) -> bool {
+        self.path.siblings.first() == Some(&self.question.cover(venues))
+    }
+
     /// Checks that it answers what `venue` asked, for one who has already verified the header.
     pub fn verify_path(
         &self,

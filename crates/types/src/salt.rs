@@ -29,6 +29,8 @@ pub enum Salted {
     Balances,
     /// The root of the profile tree.
     Profiles,
+    /// The reference of the net at this offset in its height.
+    NetReference(u32),
 }
 
 impl Seed {
@@ -51,6 +53,7 @@ impl Seed {
             Salted::Nonces(venue) => (2, venue.index()),
             Salted::Balances => (3, 0),
             Salted::Profiles => (4, 0),
+            Salted::NetReference(offset) => (5, offset as usize),
         };
         let mut bytes = [kind; 41];
         bytes[..32].copy_from_slice(&self.0.0);

@@ -1,7 +1,7 @@
 # On a private chain, a net's reference omits a payee's trades that have their own
 
-**State:** open
-**Cost:** None yet.
+**State:** mended in protocol 13. A chain of 12 has it until it is raised
+**Cost:** protocol 13. A leaf for each net that has a reference, and a path of about 300 bytes in each view whose lines hide it. Not timed
 
 ## How it showed
 
@@ -11,10 +11,10 @@ An independent test of the books paid a venue 900.00 and 0.03 in one net. The pa
 
 A line of a view has one reference: its trade's, or else its net's. So a net named N with the trades T and an unnamed one gives the payee the very bytes of an unnamed net with the trades T and N. No client can tell those apart, and if every trade has a reference, the net's is not in the view at all.
 
-## What is left
+## The fix
 
-A view must carry the net's reference beside the trade's. A header commits to views, so that takes a new protocol. The books would then set the withheld transaction's `reference` from it. Until then, a payee looks a trade up by its own reference.
+From 13 such a net's reference has a leaf of its own, and a line says when it hides one. [The decision](../../decisions/621-additions-that-old-clients-skip.md) says why it is not in the line. The books keep it as the withheld net's reference, and a lookup lists that net's trades.
 
 ## The tests
 
-`a_nets_reference_lists_every_trade_that_paid_a_venue_of_a_private_chain` in `crates/cli/tests/cli/venue/answers.rs` is expected to fail.
+`a_nets_reference_lists_every_trade_that_paid_a_venue_of_a_private_chain` in `crates/cli/tests/cli/venue/answers.rs` failed before. `a_view_proves_the_reference_of_a_net_whose_trade_has_its_own`, among the ledger's tests of privacy, leaves one out and forges one. `check/migration/test_online.py` has the release of 12 read the same heights.

@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::common::{World, batch, block, genesis, range, restored, terms};
+use crate::holds::Run;
 use bytes::Bytes;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use serde_json::json;
 use tidewater_ledger::{Block, Listing, State, reference};
 use tidewater_types::state::{Profile, layout};
 use tidewater_types::*;
@@ -33,6 +35,8 @@ impl Private {
         let results = reference::execute(&mut self.state, block(&batches)).results;
         let secrets = self.state.secrets(&batches, &results, &[]);
         let mut certified: CertifiedHeader = Reader::new(&vec![0; 512].into()).take().unwrap();
+        let version = self.chain.version();
+        certified.header.extension = Some(Extension { version, ..Extension::default() });
         certified.header.first_position = block(&batches).first_position;
         certified.header.transactions = results.iter().map(|it| it.outcomes.len() as u64).sum();
         certified.header.results = HeightRecord::tree_of(&results, secrets.as_ref()).root();
@@ -80,6 +84,7 @@ fn the_views_of_a_height_have_every_movement_once_and_each_only_for_its_keeper()
                 let view = private.view(&record, venue);
                 assert_eq!(view.verify_parts(&private.chain), Ok(()), "seed {seed}");
                 assert_eq!(View::decode(&view.encode()).as_ref(), Ok(&view));
+                assert!(!view.lacks_net_references(), "seed {seed}");
                 let all = committed(&record.batches, &record.results).map(|(batch, _)| batch);
                 assert!(all.filter(|it| it.signers().contains(view.venue)).eq(&view.batches));
                 let mut last = None;
@@ -149,6 +154,59 @@ fn a_view_with_anything_dropped_added_moved_or_changed_is_refused() {
     for lie in lies {
         assert!(lie.verify_parts(&private.chain).is_err(), "{lie:?}");
     }
+}
+
+#[test]
+fn a_view_proves_the_reference_of_a_net_whose_trade_has_its_own() {
+    let mut private = three_venues();
+    let net = |nonce, name: Option<&str>, payee: u32| {
+        let own = json!({"settle": [[0, -3], [payee, 2], [payee + 1, 1]], "ref": "T"});
+        let trades = json!({"net": [own, {"settle": [[0, -1], [payee, 1]]}]});
+        let reference = name.map(|name| Reference::new(name).unwrap());
+        let line = Instruction { transaction: serde_json::from_value(trades).unwrap(), reference };
+        let terms = BatchTerms { chain: private.chain.id(), ..terms(0, nonce) };
+        Batch::sign(&private.chain, &SecretKey::from_seed([1; 32]), terms, &[line]).unwrap()
+    };
+    let nets = [(0, Some("A"), 4), (1, Some("B"), 2), (2, None, 2), (3, Some("C"), 2)];
+    let nets = nets.map(|(nonce, name, payee)| net(nonce, name, payee));
+    let record = private.execute(nets.into());
+    let view = private.view(&record, 1);
+    assert_eq!((view.verify_parts(&private.chain), view.lacks_net_references()), (Ok(()), false));
+    let names = view.lines().map(|line| json!([line.reference, line.net_reference]));
+    let of_net = |name: Option<&str>| [json!(["T", name]), json!(["T", name]), json!([name, null])];
+    assert_eq!(Vec::from_iter(names), [Some("B"), None, Some("C")].map(of_net).concat());
+
+    let with = |net_references: &[NetReference]| View {
+        net_references: net_references.into(),
+        ..view.clone()
+    };
+    let [b, c] = <[_; 2]>::try_from(view.net_references.clone()).unwrap();
+    let lacking = with(std::slice::from_ref(&c));
+    assert!(lacking.verify_parts(&private.chain).is_ok() && lacking.lacks_net_references());
+    let renamed = NetReference { reference: c.reference.clone(), ..b.clone() };
+    let moved = NetReference { offset: b.offset, ..c.clone() };
+    for lie in [[renamed, c.clone()], [moved, c.clone()], [c, b]] {
+        assert!(with(&lie).verify_parts(&private.chain).is_err());
+    }
+}
+
+#[test]
+fn an_empty_answer_says_whose_accounts_it_covers() {
+    let mut run = Run::new(protocol::VERSION);
+    let covers = |run: &Run, venue, venues: &[u16]| {
+        let (salt, venue, account) = (Salt::default(), VenueId(venue), AccountId(9999));
+        let question = Question { salt, venue, account, kind: Asked::Account };
+        let venues = Vec::from_iter(venues.iter().copied().map(VenueId));
+        run.state.cover(&question) == Some(question.cover(&venues))
+    };
+    assert!(covers(&run, 0, &[0]) && covers(&run, 2, &[2]));
+    let (venue, by) = (VenueId(0), VenueId(2));
+    assert_eq!(run.order(1, Order::Suspend(Suspension::blocking(venue))), "ok");
+    assert_eq!(
+        run.order(1, Order::Administer(Administration { venue, by, void_pledges: false })),
+        "ok"
+    );
+    assert!(covers(&run, 0, &[]) && !covers(&run, 0, &[0]) && covers(&run, 2, &[0, 2]));
 }
 
 /// Venue 0 knows exactly what the others did, and lacks only venue 1's signature.

@@ -87,6 +87,10 @@ rules! {
         /// Books number a private height's movements for each keeper, as its view does. They once
         /// counted other venues' too, and users have stored those numbers.
         counts_lines_by_keeper,
+        /// A view proves a net's reference where a trade's own stands in its place.
+        shows_nets_references,
+        /// The path of an answer begins with a digest of the venues that it covers.
+        answers_say_whom_they_cover,
         /// An epoch's first height gathers its batches under that epoch's charter.
         gathers_in_its_own_epoch,
         /// After any halt a pledge lasts a day, as after a freeze.

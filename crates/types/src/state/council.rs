@@ -287,6 +287,13 @@ impl CouncilState {
             && (reader == venue || self.administrator_of(venue) == Some(reader))
     }
 
+    /// Every venue that `reader` [reads as](Self::reads_as), in rising order.
+    pub fn read_by(&self, reader: VenueId) -> Vec<VenueId> {
+        let venues = self.administrations.iter().map(|it| it.venue).chain([reader]);
+        let venues = std::collections::BTreeSet::from_iter(venues);
+        venues.into_iter().filter(|&venue| self.reads_as(reader, venue)).collect()
+    }
+
     /// The state that `decree` leaves at a height with the time `now`, or why it fails. The ledger
     /// opens the accounts of the assets that it lists.
     ///

@@ -15,6 +15,9 @@ const HAS_TRADE: u8 = 1 << 5;
 const HAS_REFERENCE: u8 = 1 << 6;
 /// The line has the reference of the one before, which is of the same transaction and trade.
 const SAME_REFERENCE: u8 = 1 << 7;
+/// A reference follows, which is the trade's own, and its net has one too. A client of protocol 12
+/// reads this as [`HAS_REFERENCE`].
+const HIDES_NETS_REFERENCE: u8 = HAS_REFERENCE | SAME_REFERENCE;
 
 /// One change to one balance, as its keeper sees it. It has no nonce, which would show the
 /// payer's id.
@@ -43,6 +46,10 @@ pub struct Line {
     /// What the signer called the trade, or else the transaction.
     #[serde(rename = "ref", skip_serializing_if = "Option::is_none")]
     pub reference: Option<Reference>,
+    /// What the signer called the `net`, if the trade has a reference of its own. It needs the
+    /// view's `net_references`.
+    #[serde(rename = "net_ref", skip_serializing_if = "Option::is_none")]
+    pub net_reference: Option<Reference>,
 }
 
 /// What the lines of one transaction, or of one trade, have in common.
@@ -55,6 +62,8 @@ pub(super) struct Origin<'a> {
     pub net: Option<u32>,
     pub trade: Option<usize>,
     pub reference: Option<&'a str>,
+    /// Whether that is a trade's own, in a net whose reference has a leaf.
+    pub hides_nets_reference: bool,
 }
 
 /// Encodes one venue's lines.
@@ -93,7 +102,8 @@ impl LineWriter {
         self.referenced = None;
     }
 
-    fn put_names(&mut self, Origin { offset, net, trade, reference, .. }: Origin<'_>) {
+    fn put_names(&mut self, origin: Origin<'_>) {
+        let Origin { offset, net, trade, reference, hides_nets_reference, .. } = origin;
         let flags = self.bytes.len() - 1;
         if net.is_some() && std::mem::replace(&mut self.last_net, net) == net {
             self.bytes[flags] |= JOINED;
@@ -104,18 +114,23 @@ impl LineWriter {
         }
         if reference.is_some() {
             let is_same = self.referenced.replace((offset, trade)) == Some((offset, trade));
-            self.bytes[flags] |= if is_same { SAME_REFERENCE } else { HAS_REFERENCE };
+            self.bytes[flags] |= match (is_same, hides_nets_reference) {
+                (true, _) => SAME_REFERENCE,
+                (false, true) => HIDES_NETS_REFERENCE,
+                (false, false) => HAS_REFERENCE,
+            };
             put_reference(reference.filter(|_| !is_same), &mut self.bytes);
         }
     }
 }
 
-/// Decodes the lines of a height that begins at `first_position`. Stop at the first error.
+/// Decodes the lines of a height that begins at `first_position`, each with whether it hides its
+/// net's reference. Stop at the first error.
 pub(super) fn decode(
     bytes: &Bytes,
     first_position: Position,
-) -> impl Iterator<Item = Result<Line, DecodeError>> {
-    let (mut reader, mut last_reference) = (Reader::new(bytes), None);
+) -> impl Iterator<Item = Result<(Line, bool), DecodeError>> {
+    let (mut reader, mut last_reference, mut last_hides) = (Reader::new(bytes), None, false);
     let mut take = move |reader: &mut Reader<'_>| {
         let position = first_position + u32::from_le_bytes(reader.take()?).into();
         let account = AccountId(u32::from_le_bytes(reader.take()?));
@@ -128,10 +143,24 @@ pub(super) fn decode(
         let trade = (flags & HAS_TRADE != 0).then(|| reader.take()).transpose()?;
         if flags & HAS_REFERENCE != 0 {
             last_reference = take_reference(reader)?.and_then(|text| Reference::new(text).ok());
+            last_hides = flags >= HIDES_NETS_REFERENCE;
         }
         let reference = last_reference.as_ref().filter(|_| flags >= HAS_REFERENCE).cloned();
         let joined = flags & JOINED != 0;
-        Ok(Line { position, signer, trade, joined, account, asset, delta, cause, reference })
+        let (hides, net_reference) = (last_hides && reference.is_some(), None);
+        let line = Line {
+            position,
+            signer,
+            trade,
+            joined,
+            account,
+            asset,
+            delta,
+            cause,
+            reference,
+            net_reference,
+        };
+        Ok((line, hides))
     };
     std::iter::from_fn(move || (!reader.is_empty()).then(|| take(&mut reader)))
 }

@@ -4,11 +4,11 @@
 use bytes::Bytes;
 
 use super::lines::{LineWriter, Origin};
-use super::{Contents, Keepers, Passed, View, put_signed};
+use super::{Contents, Keepers, NetReference, Passed, View, put_signed};
 use crate::instruction::take_reference;
 use crate::transaction::{SETTLE_TAG, take_apart};
 use crate::{
-    AccountId, Batch, BatchResult, Cause, Digest, HeightRecord, MerkleTree, Outcome, Salted,
+    AccountId, Batch, BatchResult, Cause, Digest, HeightRecord, MerkleTree, Outcome, Rules, Salted,
     Transaction, VenueId, batch::CHECKED, for_each_movement_by_trade,
 };
 
@@ -57,10 +57,11 @@ pub fn view_digests(
     results: &[BatchResult],
     keepers: &Keepers,
     venues: usize,
+    rules: Rules,
 ) -> Vec<(VenueId, Digest)> {
     let mut lines = Vec::from_iter((0..venues).map(|_| LineWriter::default()));
     let mut begun: Vec<Option<Box<Contents>>> = vec![None; venues];
-    for_each_line(batches, results, |origin, account, delta, cause| {
+    for_each_line(batches, results, rules, |origin, account, delta, cause| {
         let (keeper, asset) = keepers.get(account);
         let lines = &mut lines[keeper.index()];
         lines.put(origin, (account, asset), delta, cause);
@@ -134,10 +135,14 @@ impl HeightRecord {
                 lines.forget_reference();
             }
         };
-        for_each_line(batches, results, |origin, account, delta, cause| {
+        let (rules, mut hidden) = (certified.header.rules(), Vec::new());
+        for_each_line(batches, results, rules, |origin, account, delta, cause| {
             let (keeper, asset) = keepers.get(account);
             if keeper == venue {
                 lines.put(origin, (account, asset), delta, cause);
+                if origin.hides_nets_reference && hidden.last() != Some(&origin.offset) {
+                    hidden.push(origin.offset);
+                }
                 count += 1;
                 if count % LINES_IN_A_STRETCH == 0 {
                     end_stretch(&mut lines);
@@ -146,6 +151,14 @@ impl HeightRecord {
         });
         if !lines.bytes.is_empty() {
             end_stretch(&mut lines);
+        }
+        if !hidden.is_empty() {
+            let all = NetReference::all_in(batches, results, secrets.seed);
+            let first_leaf = results.len() + secrets.venues + secrets.answers.len() - all.len();
+            let wanted =
+                (first_leaf..).zip(all).filter(|it| hidden.binary_search(&it.1.offset).is_ok());
+            let proved = wanted.map(|(leaf, net)| NetReference { path: tree.path(leaf), ..net });
+            view.net_references = proved.collect();
         }
         (View { decrees: decrees(batches, results), ..view }, stretches)
     }
@@ -176,6 +189,7 @@ pub(super) fn decrees(batches: &[Batch], results: &[BatchResult]) -> Vec<Passed>
 fn for_each_line(
     batches: &[Batch],
     results: &[BatchResult],
+    rules: Rules,
     mut moved: impl FnMut(Origin<'_>, AccountId, i64, Cause),
 ) {
     let (mut offsets, mut earlier, mut nets) = (0.., None, 0);
@@ -188,7 +202,14 @@ fn for_each_line(
         let mut outcomes = result.outcomes.reader();
         for (_, offset) in (0..batch.count()).zip(&mut offsets) {
             let reference = take_reference(&mut reader).expect(CHECKED);
-            let origin = Origin { offset, signer: result.venue, net, trade: None, reference };
+            let origin = Origin {
+                offset,
+                signer: result.venue,
+                net,
+                trade: None,
+                reference,
+                hides_nets_reference: false,
+            };
             if reader.peek() == Ok(SETTLE_TAG) && outcomes.skip_mark(&[Outcome::OK_TAG]) {
                 let (_, postings): (u8, usize) = reader.take().expect(CHECKED);
                 for _ in 0..postings {
@@ -204,7 +225,10 @@ fn for_each_line(
                     (Transaction::Net(net), Some(trade)) => net.trade(trade).reference,
                     _ => None,
                 };
-                let origin = Origin { trade, reference: own.or(reference), ..origin };
+                let hides_nets_reference =
+                    rules.shows_nets_references() && own.and(reference).is_some();
+                let origin =
+                    Origin { trade, reference: own.or(reference), hides_nets_reference, ..origin };
                 moved(origin, account, delta as i64, cause);
             });
         }

@@ -7,6 +7,7 @@
 mod keepers;
 mod lines;
 mod making;
+mod net_references;
 
 use std::sync::Arc;
 
@@ -15,10 +16,11 @@ use bytes::Bytes;
 pub use self::keepers::{Keepers, MoreKeepers};
 pub use self::lines::Line;
 pub use self::making::{Stretches, Wanted, committed, view_digests};
+pub use self::net_references::NetReference;
 use crate::{
     Batch, BatchResult, CertifiedHeader, Chain, DecodeError, Decree, Digest, Domain, Header,
-    Height, HeightRecord, MerklePath, Outcome, Proof, ProofError, Reader, Salt, Salted, Seed,
-    VenueId, Wire, wire, wire_struct,
+    Height, HeightRecord, MerklePath, Outcome, Position, Proof, ProofError, Reader, Salt, Salted,
+    Seed, VenueId, Wire, wire, wire_struct,
 };
 
 const CONTENTS: Domain = Domain::new("tidewater/view");
@@ -43,6 +45,8 @@ pub struct View {
     pub decrees: Vec<Passed>,
     /// The encoding of [`View::lines`].
     pub lines: Bytes,
+    /// Those that its lines hide, in order. A client of protocol 12 gets and exports none.
+    pub net_references: Vec<NetReference>,
 }
 
 impl Wire for View {
@@ -54,10 +58,11 @@ impl Wire for View {
         self.results.put(out);
         self.decrees.put(out);
         self.lines.put(out);
+        self.put_tail(out);
     }
 
     fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
-        Ok(Self {
+        let mut view = Self {
             certified: reader.take()?,
             venue: reader.take()?,
             salt: reader.take()?,
@@ -66,7 +71,13 @@ impl Wire for View {
             results: reader.take()?,
             decrees: reader.take()?,
             lines: reader.take()?,
-        })
+            net_references: Vec::new(),
+        };
+        // A view ends its frame.
+        while !reader.is_empty() {
+            view.net_references.push(reader.take()?);
+        }
+        Ok(view)
     }
 }
 
@@ -86,6 +97,11 @@ impl View {
         self.certified.put(out);
     }
 
+    /// Writes the end of its encoding, which follows the lines.
+    pub fn put_tail(&self, out: &mut Vec<u8>) {
+        self.net_references.iter().for_each(|net| net.put(out));
+    }
+
     fn empty(certified: Arc<CertifiedHeader>, venue: VenueId) -> Self {
         let (salt, path, lines) = (Salt::default(), MerklePath::default(), Bytes::new());
         Self {
@@ -97,6 +113,7 @@ impl View {
             results: vec![],
             decrees: vec![],
             lines,
+            net_references: vec![],
         }
     }
 
@@ -108,7 +125,23 @@ impl View {
     /// The lines of one of its [`Stretches`] that stands alone.
     pub fn lines_in(&self, stretch: &Bytes) -> impl Iterator<Item = Line> {
         let lines = lines::decode(stretch, self.certified.header.first_position);
-        lines.map(|line| line.expect("a verified view's lines decode"))
+        lines.map(|line| {
+            let (line, hides) = line.expect("a verified view's lines decode");
+            let net = hides.then(|| self.net_at(line.position)).flatten();
+            Line { net_reference: net.map(|it| it.reference.clone()), ..line }
+        })
+    }
+
+    fn net_at(&self, position: Position) -> Option<&NetReference> {
+        let offset = position.since(self.certified.header.first_position);
+        let at = self.net_references.binary_search_by_key(&offset, |net| net.offset.into());
+        at.ok().map(|at| &self.net_references[at])
+    }
+
+    /// Whether a line hides a net's reference that the view lacks. The view has been verified.
+    pub fn lacks_net_references(&self) -> bool {
+        let mut lines = lines::decode(&self.lines, self.certified.header.first_position).flatten();
+        lines.any(|(line, hides)| hides && self.net_at(line.position).is_none())
     }
 
     /// Checks every part against the header, for one who has already verified that header.
@@ -124,6 +157,11 @@ impl View {
         let digests = self.batches.iter().map(Batch::digest);
         let holds = digests.eq(self.results.iter().map(|result| result.batch))
             && self.path.root(leaf(self.salt, self.venue, self.digest())) == Some(header.results)
+            && self.net_references.is_sorted_by(|one, next| one.offset < next.offset)
+            && self
+                .net_references
+                .iter()
+                .all(|net| net.path.root(net.leaf()) == Some(header.results))
             && lines::decode(&self.lines, header.first_position).all(|line| line.is_ok());
         holds.then_some(()).ok_or(FALSE)
     }
@@ -191,7 +229,8 @@ pub struct Secrets {
     pub venues: usize,
     /// The [digest](View::digest) of each view that is not empty, in rising order of venue.
     pub views: Vec<(VenueId, Digest)>,
-    /// The leaf of each answer to a question, in the order of the notes.
+    /// The leaf of each answer to a question, in the order of the notes, and then that of each
+    /// [`NetReference`].
     pub answers: Vec<Digest>,
 }
 wire_struct!(Secrets { seed, venues, views, answers });

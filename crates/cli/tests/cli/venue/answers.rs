@@ -249,15 +249,35 @@ async fn a_large_venues_balances_in_several_pages_are_of_one_height_while_it_pay
     }
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue a-payee-misses-a-nets-reference")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_nets_reference_lists_every_trade_that_paid_a_venue_of_a_private_chain() {
     let desk = Desk::of_three_venues(true).await;
     let named = json!({"settle": [[2, -900], [0, 900]], "ref": "T"});
     desk.send(1, 1, json!({"net": [named, {"settle": [[2, -3], [0, 3]]}], "ref": "N"}));
     desk.json(&format!("index --venue 0 --until now {}", key(0)));
     let (found, paid) = (desk.moved("N", "books.db"), json!([[0, "900"], [0, "3"]]));
-    assert_eq!(found, paid, "known issue a-payee-misses-a-nets-reference");
+    assert_eq!(found, paid);
+
+    // No client takes those views from a validator that leaves the net's reference out.
+    let relay = Arc::new(desk.relay_for("venues/venue-0.key"));
+    let serve = move |request: axum::extract::Request| async move {
+        let (mut head, body) = request.into_parts();
+        head.uri = head.uri.to_string().replace("&net_references=true", "").parse().unwrap();
+        let request = axum::http::Request::from_parts(head, to_bytes(body, 1 << 20).await.unwrap());
+        relay.send(request).await.unwrap().map(Body::from_stream)
+    };
+    let urls = [(ValidatorId(0), listen(axum::Router::new().fallback(serve)).await)];
+    let options = Options { urls: urls.into_iter().collect(), ..Options::default() };
+    let client = Client::connect(desk.network.testnet.chain().clone(), options).await.unwrap();
+    let (liar, wait) = (client.validator(ValidatorId(0)), std::time::Duration::from_secs(20));
+    let mut views = liar.views(VenueId(0), Height(1), u64::MAX, wait).await.unwrap();
+    let fault = loop {
+        match views.next_seen().await {
+            Ok(view) => assert!(view.is_some(), "it took every view"),
+            Err(fault) => break fault,
+        }
+    };
+    assert!(fault.to_string().contains("leaves out a net's reference"), "{fault}");
 }
 
 #[tokio::test]
