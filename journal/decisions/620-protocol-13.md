@@ -22,7 +22,7 @@ The lab's stand-in for a later program is now 14, so its workload `upgrade` also
 
 ## The rules
 
-[The reference](../../docs/reference/protocol-13.md) states them. Only the chosen ones were built, and the others were argued.
+[The reference](../../docs/reference/old-formats.md#protocol-12) lists them. Only the chosen ones were built, and the others were argued.
 
 **A day after any halt.** Keeping the earlier time when a halt begins again in one height leaves gaps of one height. Stopping the pledge's clock gives the pledgee all its time, but in slivers of the issuer's choosing. A fixed day gives it one unbroken stretch. The price is that a halt of a second keeps a keeper's collateral for a day, which a freeze could already do.
 

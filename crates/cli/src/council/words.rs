@@ -63,10 +63,15 @@ pub fn orders(decree: &Decree, state: &CouncilState) -> Vec<String> {
             venue(charter, id)
         ),
         Order::LiftHold(id) => format!(
-            "LIFT THE HOLD on {}, which has not reviewed its rights. Every mandate and pledge on\n\
+            "LIFT THE HOLD on {}, which has not reviewed its rights. Every {} on\n\
              its accounts will work, EVEN IF THE RESTART UNDID ITS END. The assets that it issues\n\
              will move, even if the restart undid a halt or a freeze.",
-            venue(charter, id)
+            venue(charter, id),
+            if charter.rules().mandates_await_reopening() {
+                "pledge"
+            } else {
+                "mandate and pledge"
+            }
         ),
         Order::List(ref new) => format!(
             "LIST the asset {}, with {} decimals. It is {}.\n\

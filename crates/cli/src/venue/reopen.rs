@@ -97,7 +97,8 @@ impl fmt::Display for Report {
         if rights.hold_lifted {
             writeln!(
                 f,
-                "The council has lifted the hold, so these mandates and pledges ALREADY WORK."
+                "The council has lifted the hold, so these pledges ALREADY WORK. On protocol 12 the \
+                 mandates do too."
             )?;
         }
         write!(f, "At height {} (verified), venue {venue} ", rights.height)?;
