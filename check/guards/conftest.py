@@ -41,8 +41,14 @@ def chain(empty: Harbour) -> Harbour:
 
 
 @pytest.fixture
-def founded(tmp_path: Path) -> Iterator[Disaster]:
-    with closing(Disaster(tmp_path, Path(os.environ["PROGRAMS"], "tidewater"))) as chain:
+def version() -> int | None:
+    """A test names an earlier protocol by a parameter of this name."""
+    return None
+
+
+@pytest.fixture
+def founded(tmp_path: Path, version: int | None) -> Iterator[Disaster]:
+    with closing(Disaster(tmp_path, Path(os.environ["PROGRAMS"], "tidewater"), version)) as chain:
         yield chain
 
 

@@ -28,10 +28,13 @@ def code(answer: Any) -> str:
 class Disaster(Harbour):
     """Venue 1's id `n` pays 1 to account `n`, so that account's balance says how often it was paid."""
 
-    def __init__(self, home: Path, program: Path) -> None:
+    def __init__(self, home: Path, program: Path, version: int | None = None) -> None:
         super().__init__(home, program)
         self.seated, self.attempts = list(EVERYONE), count(1)
         self.chain_id = self.assemble(LEDGER, "--private", "--notice-s", 0)
+        if version:
+            self.edit("genesis.toml", "protocol_version = 13", f"protocol_version = {version}")
+            self.chain_id = self.run("genesis", "confirm", "genesis.toml")["chain_id"]
         self.set_up(self.chain_id, *OPENING)
 
     def payment(self, number: int, *flags: object) -> Any:

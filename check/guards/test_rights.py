@@ -290,7 +290,9 @@ def test_any_decree_that_suspends_is_out_of_a_fast_clocks_reach(disaster: Disast
     assert int(review["deadline"][1]) / 1000 > time.time() + 99 * 365 * 86400
 
 
+@pytest.mark.parametrize("version", [12])
 def test_no_correction_is_signed_whose_pledge_would_be_void(disaster: Disaster) -> None:
+    """From protocol 13 the ledger refuses it."""
     chain = disaster
     chain.decree([SUSPEND, {"administer": {"venue": 1, "by": 0, "void_pledges": True}}])
     chain.leave_behind(3)

@@ -1,6 +1,7 @@
 """The release of protocol 12 founds a private chain, and today's program takes it over while it runs."""
 
 import json
+import re
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -125,41 +126,43 @@ def trade(chain: Consortium, number: int) -> None:
     assert outcome(chain, number, {"settle": [[1000, 5], [0, -5]], "ref": f"S{number}"}) == "ok"
 
 
-def movements(found: list[Any], amount: str) -> list[tuple[int, int, int, str]]:
-    return [(int(it["position"]), it["line"], int(it[amount]), it["ref"]) for it in found]
+def movements(found: list[Any], amount: str = "delta", name: str = "ref") -> list[tuple[int, int, int, str]]:
+    return [(int(it["position"]), it["line"], int(it[amount]), it[name]) for it in found]
 
 
 def stated(chain: Consortium) -> list[tuple[int, int, int, str]]:
     printed = map(json.loads, chain.spawn("statement", 0, *READER).communicate()[0].splitlines())
-    return movements([it for it in printed if "delta" in it], "delta")
+    return movements([it for it in printed if "delta" in it])
 
 
 def booked(chain: Consortium, books: str, *indexing: object) -> list[tuple[int, int, int, str]]:
     chain.run("index", *indexing, "--books", books, "--until", "now")
-    return movements(chain.run("books", "statement", 0, "--books", books)["lines"], "amount")
+    return movements(chain.run("books", "statement", 0, "--books", books)["lines"], "amount", "reference")
 
 
 def events(chain: Consortium, count: int) -> list[tuple[int, int, int, str]]:
-    command = [chain.program, "gateway", *READER, "--journal", "gateway", "--listen", "127.0.0.1:0", "--json"]
-    with subprocess.Popen(command, cwd=chain.home, stdout=subprocess.PIPE) as gateway:
-        chain.children.append(gateway)
-        assert gateway.stdout
-        url = json.loads(gateway.stdout.readline())["url"].rstrip("/")
-        headers = {"Authorization": f"Bearer {(chain.home / 'gateway.token').read_text().strip()}"}
-        found: list[Any] = []
-        query = ""
-        while len(found) < count:
-            page = json.load(urlopen(Request(f"{url}/events{query}", headers=headers), timeout=PATIENCE_S))
-            found, query = found + page["events"], f"?after={page['cursor']}"
-        gateway.kill()
-    return movements(found, "delta")
+    command = [chain.program, "gateway", *READER, "--journal", "gateway", "--listen", "127.0.0.1:0"]
+    gateway = subprocess.Popen(command, cwd=chain.home, stdout=subprocess.PIPE, text=True)
+    chain.children.append(gateway)
+    assert gateway.stdout
+    [url] = re.findall(r"http://[\d.:]+", gateway.stdout.readline())
+    headers = {"Authorization": f"Bearer {(chain.home / 'gateway.token').read_text().strip()}"}
+    found: list[Any] = []
+    query = ""
+    while len(found) < count:
+        page = json.load(urlopen(Request(f"{url}/events{query}", headers=headers), timeout=PATIENCE_S))
+        found, query = found + page["events"], f"?after={page['cursor']}"
+    gateway.kill()
+    gateway.communicate()
+    return movements(found)
 
 
 def test_both_releases_read_a_private_chain_alike_across_its_raise(programs: Consortium) -> None:
     chain, own = programs, [*READER, *OWN_OPENING]
+    everyone = [*AUDITOR, "--accounts", "openings/accounts.csv"]
     found(chain)
     trade(chain, 10)
-    before = booked(chain, "upgraded.db", *own)
+    before = booked(chain, "upgraded.db", *own), booked(chain, "old-all.db", *everyone)
     chain.kill()
     chain.program = chain.today
     chain.start()
@@ -172,7 +175,6 @@ def test_both_releases_read_a_private_chain_alike_across_its_raise(programs: Con
     all_nine = stated(chain)
     assert [it[2] for it in all_nine] == [900, 3, -5] * 3
     assert events(chain, 9) == all_nine
-    everyone = [*AUDITOR, "--accounts", "openings/accounts.csv"]
     for books, indexing in ("old.db", own), ("old-all.db", everyone):
         assert [it[2:] for it in booked(chain, books, *indexing)] == [it[2:] for it in all_nine]
     assert chain.run("books", "verify", 0, *READER, "--books", "old.db")["differences"] == []
@@ -184,10 +186,10 @@ def test_both_releases_read_a_private_chain_alike_across_its_raise(programs: Con
     for books, indexing in ("upgraded.db", own), ("new.db", own), ("new-all.db", everyone):
         numbered = booked(chain, books, *indexing)
         assert numbered[3:] == all_nine[3:], "from the raise on, a movement has one position and line"
-        assert numbered[:3] == before != all_nine[:3], "earlier ones keep the numbers that were stored"
+        assert numbered[:3] == before[indexing is everyone] != all_nine[:3], "earlier ones keep theirs"
     chain.run("history", "export", "new-views", *READER, "--until", "now")
     for folder in "views", "new-views":
-        chain.run("index", "--venue", 0, *OWN_OPENING, "--history", folder, "--books", f"{folder}.db")
+        booked(chain, f"{folder}.db", *own, "--history", folder)
     for books, amounts in ("new.db", [3, 900]), ("new-views.db", [3, 900]), ("views.db", [3]):
         nets = chain.run("books", "reference", "N12", "--books", books)["transactions"]
         assert sorted(int(it["amount"]) for net in nets for it in net["movements"]) == amounts

@@ -24,6 +24,8 @@ pub struct Founding {
     pub private: bool,
     /// Whether a local network first lives through [a past](Self::with_a_past).
     pub has_past: bool,
+    /// The version of the protocol that it begins on, if that is not the newest.
+    pub earlier_version: Option<u32>,
 }
 
 impl From<Protocol> for Founding {
@@ -39,6 +41,7 @@ impl Founding {
         if self.has_past {
             past::write_into(genesis);
         }
+        genesis.protocol_version = self.earlier_version.unwrap_or(genesis.protocol_version);
         genesis
             .auditors
             .extend(self.private.then(|| test_key(&genesis.name, "auditor", 0).public()));

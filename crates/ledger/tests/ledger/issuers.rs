@@ -11,7 +11,11 @@ use crate::holds::{DAY_MS, KEEPER, OTHER, Run, mandate, pay, pledge, reopen};
 const ISSUER: u16 = 2;
 
 fn issued() -> Run {
-    let mut run = Run::new(protocol::VERSION);
+    issued_on(protocol::VERSION)
+}
+
+fn issued_on(version: u32) -> Run {
+    let mut run = Run::new(version);
     assert_eq!(run.order(ISSUER, issued_by(ISSUER)), "ok");
     run
 }
@@ -75,9 +79,12 @@ fn a_freeze_stops_debits_and_draws_at_once_and_only_the_issuer_ends_it() {
 }
 
 #[test]
-fn a_pledge_outlasts_a_halt_by_as_long_again_and_a_freeze_by_a_day() {
-    for (stop, until) in [(halt as fn(bool) -> Value, 9000), (freeze, 5000 + DAY_MS)] {
-        let mut run = issued();
+fn a_pledge_outlasts_a_halt_or_a_freeze_by_a_day_and_on_12_a_halt_by_as_long_again() {
+    let (halt, day) = (halt as fn(bool) -> Value, 5000 + DAY_MS);
+    for (version, stop, until) in
+        [(12, halt, 9000), (12, freeze, day), (13, halt, day), (13, freeze, day)]
+    {
+        let mut run = issued_on(version);
         assert_eq!([run.send(KEEPER, pledge(2000)), run.send(ISSUER, stop(true))], ["ok"; 2]);
         assert_eq!(run.takers_at(5000), [] as [u16; 0]);
         assert_eq!([true, false].map(|it| run.send(ISSUER, stop(it))), ["ok"; 2]);
@@ -121,7 +128,7 @@ fn after_a_restart_an_asset_waits_for_its_issuer_which_can_repeat_a_lost_halt_fi
     assert_eq!([halt(true), reopen()].map(|it| run.send(ISSUER, it)), ["ok"; 2]);
     assert_eq!(run.send(OTHER, pay(2, 3)), "halted");
     assert_eq!(run.send(ISSUER, halt(false)), "ok");
-    assert_eq!([9000, 9001].map(|ms| run.takers_at(ms)), [[OTHER], [KEEPER]]);
+    assert_eq!([5000, 5001].map(|ms| run.takers_at(ms + DAY_MS)), [[OTHER], [KEEPER]]);
 }
 
 #[test]

@@ -33,10 +33,14 @@ impl Desk {
     }
 
     pub(super) async fn with_nodes(base: NodeConfig, spares: usize) -> Self {
+        Self::founded(base, Founding { spares, ..Founding::default() }).await
+    }
+
+    async fn founded(base: NodeConfig, founding: Founding) -> Self {
         let (folder, ledger) = (TempDir::new().unwrap(), toml::from_str(LEDGER).unwrap());
         // Checkpoints come often, so that restarts and exports go through the council's state.
         let protocol = Protocol { checkpoint_heights: 8, ..Protocol::default() };
-        let founding = Founding { council: "2/3".parse().ok(), spares, ..protocol.into() };
+        let founding = Founding { council: "2/3".parse().ok(), protocol, ..founding };
         let network = chains::fresh_from(base, founding, folder.path(), &ledger);
         let desk = Self { network: network.await.unwrap(), folder };
         let testnet = &desk.network.testnet;
@@ -362,7 +366,9 @@ async fn a_later_decree_does_not_change_a_statements_currency() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_pledge_that_the_council_has_voided_in_advance_is_not_signed() {
-    let desk = Desk::with_council().await;
+    // From protocol 13 the ledger refuses it.
+    let founding = Founding { earlier_version: Some(12), ..Founding::default() };
+    let desk = Desk::founded(NodeConfig::default(), founding).await;
     let pledge = |account: u32| {
         let to = json!({"pledged": {"venue": 1, "until": 9_000_000_000_000_u64}});
         desk.write(

@@ -13,6 +13,11 @@ fn ledger(accounts: Vec<AccountRange>) -> State {
     State::genesis(&genesis(3, 1, 9, accounts))
 }
 
+/// Its nets join if they are chained, though they are no slices.
+fn ledger_of_12(accounts: Vec<AccountRange>) -> State {
+    State::genesis(&Genesis { protocol_version: 12, ..genesis(3, 1, 9, accounts) })
+}
+
 fn funded(count: u32, venue: u16, funder: u32) -> AccountRange {
     AccountRange { funder: Some(AccountId(funder)), ..range(count, 0, venue, 0) }
 }
@@ -195,11 +200,11 @@ fn commit(state: &mut State, batches: &[Batch]) -> Vec<Netted> {
 }
 
 #[test]
-fn slices_are_netted_as_one_only_if_they_commit_back_to_back() {
+fn on_12_chained_nets_are_netted_as_one_only_if_they_commit_back_to_back() {
     let (there, back) = (slice(0, [(0, 1)]), slice(1, [(1, 0)]));
     let other = batch(terms(1, 0), &[Transaction::Noop {}]);
     let settled = |batches: &[Batch]| {
-        let netted = commit(&mut ledger(vec![range(2, 0, 0, 0)]), batches);
+        let netted = commit(&mut ledger_of_12(vec![range(2, 0, 0, 0)]), batches);
         netted.iter().map(Netted::settled_count).sum::<usize>()
     };
     // The second copy is dropped.
@@ -210,7 +215,7 @@ fn slices_are_netted_as_one_only_if_they_commit_back_to_back() {
 #[test]
 fn joined_nets_may_draw_for_more_accounts_than_one_receipt_can_list() {
     const EACH: u32 = MAX_NET_TRADES as u32;
-    let mut state = ledger(vec![range(2, 0, 0, 1 << 20), funded(5 * EACH, 0, 0)]);
+    let mut state = ledger_of_12(vec![range(2, 0, 0, 1 << 20), funded(5 * EACH, 0, 0)]);
     let payers = |nth| (0..EACH).map(move |at| (2 + nth * EACH + at, 1));
     let slices = Vec::from_iter((0..5).map(|nth| slice(nth.into(), payers(nth))));
     let draws = Vec::from_iter(commit(&mut state, &slices).iter().map(|one| one.draws.len()));
