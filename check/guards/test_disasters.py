@@ -103,9 +103,10 @@ class Run:
             shutil.rmtree(chain.home / f"v{v}")
             self.leavers.remove(v)
             self.holds.pop(v, None)
-        if random.random() < 0.4:
-            for proof in chain.home.glob("v*/epochs.json.council"):
-                proof.unlink()
+        self.has_notes = random.random() >= 0.4
+        if not self.has_notes:
+            for note in [*chain.home.glob("v*/epochs.json.council"), *chain.home.glob("v*/epochs.json.ids-*")]:
+                note.unlink()
         return max(self.holds.values())
 
     def restart(self) -> None:
@@ -140,6 +141,9 @@ class Run:
         # Another machine reopens, with the lowest id that the chain takes.
         standby = ["--key", "w1/venue.key", "--journal", f"standby-{len(self.paid)}"]
         highest = int(chain.run("reopen", "--show", *standby)["highest_id"])
+        if self.has_notes:
+            assert highest == self.paid[-1]
+            assert chain.refusal("reopen", *standby, "--id", highest - 1) == "bad_id"
         chain.run("reopen", *standby, "--id", highest + 1 + highest % 2)
         for number in self.paid:
             if number not in kept:

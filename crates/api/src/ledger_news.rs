@@ -25,6 +25,8 @@ pub struct LedgerNews {
     awaited: Arc<Mutex<HashMap<Question, oneshot::Sender<Answer>>>>,
     /// A token bucket for each suspended venue, as the height at which it is full again.
     bars_earned_at: Arc<Mutex<HashMap<VenueId, Height>>>,
+    /// Each venue's first fresh id, in any history that the validator had seen before it started.
+    seen_ids: Arc<[u64]>,
 }
 
 #[derive(Default)]
@@ -42,6 +44,15 @@ struct Latest {
 struct Awaiting<'a>(&'a LedgerNews, Question);
 
 impl LedgerNews {
+    /// With each venue's first fresh id, as the validator had noted it before this start.
+    pub fn having_seen(ids: Vec<u64>) -> Self {
+        Self { seen_ids: ids.into(), ..Self::default() }
+    }
+
+    pub(crate) fn first_unseen_id(&self, venue: VenueId) -> u64 {
+        self.seen_ids.get(venue.index()).copied().unwrap_or_default()
+    }
+
     /// Takes the news. The execution thread calls this as it starts, and after each job.
     pub fn update(&self, execution: &Execution) {
         let (height, state) = (execution.height(), execution.state());

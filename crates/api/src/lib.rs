@@ -80,6 +80,7 @@ pub fn routes(node: Handle, config: &NodeConfig, interface: Interface) -> Router
     routes.add("/v1/accounts/{account}", BySight, unforked(get(reads::account)));
     routes.add("/v1/venues/{venue}/nonces", OwnVenue, unforked(get(reads::used_nonces)));
     routes.add("/v1/venues/{venue}/nonces/{nonce}", OwnVenue, unforked(get(reads::lookup)));
+    routes.add("/v1/venues/{venue}/seen", OwnVenue, unforked(get(reads::seen_ids)));
     routes.add("/v1/venues/{venue}/views", OwnVenue, history(get(log::views)));
     routes.add("/v1/pages/{pages}", Auditors, unforked(get(reads::pages)));
     routes.add("/v1/assets/{asset}", Readers, unforked(get(reads::asset)));

@@ -94,7 +94,7 @@ fn lock_draft(draft: &Path) -> io::Result<fs::File> {
 
 /// A fault of the disk has the same code as in the data folder, since the remedy is the same.
 /// `bad_epochs` would send the operator to replace a file that is sound.
-fn io_error(path: &Path, error: io::Error) -> FileError {
+pub(crate) fn io_error(path: &Path, error: io::Error) -> FileError {
     let kind = match error.raw_os_error() {
         _ if is_full(&error) => ON_FULL_DISK,
         // A file system turns read only after errors, and then even the data folder is.
@@ -227,7 +227,7 @@ impl NodeConfig {
             .map(|path| path.with_added_extension(extension))
     }
 
-    fn find(&self, extension: &str) -> Result<Vec<PathBuf>, FileError> {
+    pub(crate) fn find(&self, extension: &str) -> Result<Vec<PathBuf>, FileError> {
         let [named, spare] = self.places(extension);
         let is_named = named.try_exists().map_err(|error| io_error(&named, error))?;
         // Whoever opens the data folder says what is wrong with it, if it cannot be read.
@@ -235,11 +235,11 @@ impl NodeConfig {
         Ok(is_named.then_some(named).into_iter().chain(is_spare.then_some(spare)).collect())
     }
 
-    fn keep(
+    pub(crate) fn keep<T>(
         &self,
         extension: &str,
-        write: impl Fn(&Path) -> io::Result<()>,
-    ) -> Result<(), FileError> {
+        write: impl Fn(&Path) -> io::Result<T>,
+    ) -> Result<T, FileError> {
         let [named, spare] = self.places(extension);
         match write(&named) {
             Err(error) if is_read_only(&error) => create_folder(&self.data_dir, 0o700)
@@ -293,7 +293,8 @@ mod tests {
             (libc::ENOENT, "bad_epochs"),
             (libc::EACCES, "bad_epochs"),
         ] {
-            let error = config.keep("", |_| Err(io::Error::from_raw_os_error(errno))).unwrap_err();
+            let error =
+                config.keep::<()>("", |_| Err(io::Error::from_raw_os_error(errno))).unwrap_err();
             assert_eq!(error.code(), code, "{error}");
         }
     }

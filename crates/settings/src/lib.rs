@@ -12,6 +12,7 @@ mod openings;
 mod partition;
 mod pkcs11;
 mod retired;
+mod seen_ids;
 mod timers;
 mod tuning;
 
@@ -34,6 +35,7 @@ pub use openings::{Opening, Openings};
 pub use partition::{Partition, Partitions};
 pub use pkcs11::{TokenError, TokenKey};
 pub use retired::OldConfig;
+pub use seen_ids::{SeenIdsFile, raise_ids};
 pub use tidewater_types::KeyUse;
 pub use timers::{NodeTimers, Timers};
 pub use tuning::{Allowance, Tuning, Waits};

@@ -1,7 +1,7 @@
 # After too low an N, a lost id counts as new if its journal is lost too
 
-**State:** open
-**Cost:** None. A venue must reopen above every id that it has sent.
+**State:** fixed
+**Cost:** A validator makes one small write for each height that raises a venue's highest id, and one sync a second, off the path of payments. `reopen` asks a quorum. Neither was timed.
 
 ## How it showed
 In an independent test of suspected losses, a line failed as id 21 and was paid as id 22. A restart lost both, and their journal was lost too. The venue reopened at 10, and repeated both ids with another journal. The line was paid twice.
@@ -9,7 +9,7 @@ In an independent test of suspected losses, a line failed as id 21 and was paid 
 ## The cause
 Only the venue knows N.
 
-## What was tried
+## What was tried first
 [A journal that survives](a-second-journal-repeats-unasked.md) now proves N too low, and that was built. It does nothing here. The rest were worked through on paper.
 
 | Way to bound N | Why not |
@@ -21,11 +21,10 @@ Only the venue knows N.
 | A mark beside the key file notes the highest id that was signed. | It would pass this very test, whose two journals share a folder. But a machine that loses its journal loses the mark, and keys are often read only or in an HSM. |
 | After a restart, refuse an id that skips others. | Ids need not be consecutive, and a lost id can be the very next. |
 
-## Why it was taken for a limit
-Take a second run in which the lost machine never sent anything, and the venue sends 22 and then 21 as new cycles with the same lines. Every disk, report, hand-over and journal that is left is the same in both runs, and so is every request. The second must pay both, since its N is right. So a program pays twice in the first, unless it refuses ids in the second: all those that the lost heights could have held. Those are the ids below the ceiling, and to refuse them is to renumber.
+It was then taken for a limit, by [a proof](a-low-n-that-nobody-remembers.md) in which an independent review found a gap: nothing makes a validator keep all that it knows in its data folder, and in the test every validator's key folder survived.
 
-## What is left to try
-An independent review found a gap in that proof. The two runs leave the same files only because validators write nothing outside their data folders, and in the test every validator's key folder survives. Each could keep there each venue's highest ordered id, as it keeps the council's last decision. Reports would carry that, with the venue's signed batch as proof, and `reopen` would refuse a lower N. It is a limit only once those folders are lost too.
+## The fix
+[Validators note each venue's highest id outside the data folder,](../../decisions/650-validators-note-the-highest-ids.md) and `reopen` needs a quorum of them that have seen none from N up.
 
 ## The test
-`a_lost_id_above_n_is_not_taken_for_new_although_its_journal_is_lost_too` in `crates/cli/tests/cli/following/repeats.rs` is expected to fail.
+`a_venue_reopens_only_above_the_ids_that_validators_have_seen_whatever_one_says` in `crates/cli/tests/cli/following/repeats.rs`, and `check/guards/test_disasters.py` on real processes.

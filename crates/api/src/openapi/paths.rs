@@ -1,7 +1,7 @@
 //! Each of a validator's routes, with the types that its handler reads and writes.
 
 use schemars::JsonSchema;
-use tidewater_types::api::{ApiError, Confirmation, Epochs, Lookup, Shown};
+use tidewater_types::api::{ApiError, Confirmation, Epochs, Lookup, SeenIds, Shown};
 use tidewater_types::{
     AccountId, AssetId, CertifiedHeader, Epoch, Header, Height, HistoryPage, Nonce, VenueId,
 };
@@ -88,6 +88,19 @@ fn add_settling(it: &mut Document) {
         .query::<reads::Options>(&READ)
         .gives::<reads::NoncesJson>("The runs of used nonces")
         .or_binary();
+    for_venues(
+        it,
+        "GET /v1/venues/{venue}/seen",
+        "seen_ids",
+        "Ask how high a venue's ids had gone",
+    )
+    .with(
+        "description",
+        "It counts the heights that a restart has lost, and is not proved. Reopen only with an \
+             id that a quorum gives as fresh.",
+    )
+    .path::<VenueId>("venue")
+    .gives::<SeenIds>("What this validator had seen before it last started");
 }
 
 fn add_state(it: &mut Document) {

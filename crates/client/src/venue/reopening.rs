@@ -3,8 +3,10 @@
 //! A restart may have lost any batch, and the ledger cannot say which. So the venue names an id, N,
 //! that is above all that it has sent. Ids from N up are new. One below N may have been paid,
 //! refused or replaced in the lost heights, so only [its lost receipts](super::repeating) repeat it.
-//! A journal that has a receipt from before the restart, for an id from N up, proves N too low. For
-//! that journal, every id up to its highest such one is old as well.
+//!
+//! N must be above [what the validators have seen](super::seen_ids). If they have forgotten, a
+//! journal that has a receipt from before the restart, for an id from N up, still proves N too low.
+//! For that journal, every id up to its highest such one is old as well.
 //!
 //! Invariant: no answer for an id below N invites the caller to send its lines under a new id.
 
@@ -78,7 +80,8 @@ impl Venue {
         self.client().in_one_history(attempt).await
     }
 
-    /// Fails unless `id` is above all that the chain and the journal know of, or is N already.
+    /// Fails unless `id` is above all that the chain, the validators and the journal know of, or is
+    /// N already.
     async fn check_reopening(&self, id: u64) -> Result<(), Error> {
         let leaf = self.client().now().await?.nonce_read(self.id()).await?.proof.leaf;
         match leaf.reopening {
@@ -87,7 +90,9 @@ impl Venue {
             Some(_) => {}
         }
         // An open id may be an earlier call's, which got no further than its corrections.
-        let used = leaf.highest_id().filter(|&used| used != id || leaf.open_cycle(id).is_none());
+        let seen = Box::pin(self.highest_seen_id(&leaf, id)).await?;
+        let used =
+            leaf.highest_id().max(seen).filter(|&used| used != id || leaf.open_cycle(id).is_none());
         match used.max(self.0.journal.lock().await.highest_id(leaf.ceiling)) {
             Some(highest) if highest >= id => Err(Error::TooLowToReopen { id, highest }),
             _ => Ok(()),

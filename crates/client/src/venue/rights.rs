@@ -29,7 +29,8 @@ pub struct Rights {
     #[serde(serialize_with = "optional_id")]
     #[schemars(with = "Option<String>")]
     pub reopened_at: Option<u64>,
-    /// The highest id that the chain or this journal knows. Another journal may have a higher one.
+    /// The highest id that the chain or this journal knows, or on hold that the validators had seen.
+    /// Another journal may have a higher one.
     #[serde(serialize_with = "optional_id")]
     #[schemars(with = "Option<String>")]
     pub highest_id: Option<u64>,
@@ -119,6 +120,11 @@ impl Venue {
             let (holds, stops) = (reads.holds().await?, reads.stops().await?);
             // `undone` takes this lock too, so it must be free by then.
             let journals_highest = self.0.journal.lock().await.highest_id(leaf.ceiling);
+            let mut highest_id = leaf.highest_id().max(journals_highest);
+            if leaf.must_reopen() {
+                let above = highest_id.map_or(0, |id| id + 1);
+                highest_id = Box::pin(self.highest_seen_id(&leaf, above)).await?.or(highest_id);
+            }
             let (undone, swept) = self.undone().await?;
             let mut rights = Rights {
                 height: now.height,
@@ -128,7 +134,7 @@ impl Venue {
                     Some(Reopening::At(id)) => Some(id),
                     Some(Reopening::Due) | None => None,
                 },
-                highest_id: leaf.highest_id().max(journals_highest),
+                highest_id,
                 accounts: Vec::new(),
                 limits: Vec::new(),
                 undone,

@@ -8,9 +8,9 @@ use tidewater_api::LedgerNews;
 use tidewater_store::CheckpointWriter;
 use tidewater_validator::{CheckpointWrite, Execution, Job, Output};
 
-use super::decisions::Watcher;
 use super::timeline::Timeline;
 use super::{Inbox, Input};
+use super::{decisions, seen_ids};
 use crate::NodeError;
 use crate::metrics::Metrics;
 use crate::opening::Opening;
@@ -35,7 +35,7 @@ pub(crate) fn run(
     tasks: &Receiver<Task>,
     checkpoints: &SyncSender<CheckpointWrite>,
     ordering: &Inbox,
-    (news, mut decisions): (&LedgerNews, Watcher),
+    (news, mut decisions, seen_ids): (&LedgerNews, decisions::Watcher, seen_ids::Watcher),
     metrics: &Metrics,
 ) -> Result<(), NodeError> {
     news.update(&execution);
@@ -50,6 +50,7 @@ pub(crate) fn run(
                 let started = Instant::now();
                 timeline.began();
                 let outputs = execution.run(job);
+                seen_ids.look_at(&execution);
                 decisions.look_at(&mut execution);
                 for output in outputs {
                     match output {

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!  peers ◀─▶ ordering ─▶ log       ─▶ maintenance
-//!  API   ◀─▶          ─▶ execution ─▶ checkpoints
+//!  API   ◀─▶          ─▶ execution ─▶ checkpoints, seen ids
 //!                     ─▶ history
 //!                     ─▶ evidence, decisions
 //! ```
@@ -16,6 +16,7 @@ pub(crate) mod history;
 mod inbox;
 pub(crate) mod log;
 pub(crate) mod ordering;
+pub(crate) mod seen_ids;
 mod timeline;
 mod watch;
 

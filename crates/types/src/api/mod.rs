@@ -24,7 +24,7 @@ pub use epochs::{
 };
 pub use error::{ApiError, Code};
 pub use identity::{Delegation, Identity, Signer, issuer_name};
-pub use read::{AccountRead, CouncilRead, Lookup, NonceRead};
+pub use read::{AccountRead, CouncilRead, Lookup, NonceRead, SeenIds};
 pub use stream::{Frames, ReplyDecoder, ReplyEncoder, put_frame};
 pub use witness::{Shown, Standing};
 

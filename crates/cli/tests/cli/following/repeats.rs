@@ -3,9 +3,10 @@
 use serde_json::{Value, json};
 use tidewater_client::{Consent, Cycle, Draft, DraftError, Error, Sender, Settled, Venue};
 use tidewater_types::api::Answer;
+use tidewater_types::protocol::ceilings::FIRST_CEILING;
 use tidewater_types::{AccountId, Epoch, Instruction, Nonce, Plan, Transaction, VenueId};
 
-use super::stage::{Branch, REOPENED_AT, Stage, other_key, payment, venue_key};
+use super::stage::{Branch, REOPENED_AT, Role, Stage, other_key, payment, venue_key};
 use super::{in_time, settle_or_repeat};
 
 fn pay(from: u32, to: u32, amount: i64) -> Value {
@@ -514,10 +515,46 @@ async fn no_repeat_is_allowed_beside_a_lost_receipt_that_the_chain_contradicts()
     }
 }
 
+/// The least N with which a new journal reopens, if the validators have seen the ids below these.
+async fn least_n(seen: [Option<u64>; 4]) -> u64 {
+    let (stage, branch) = Stage::start().await;
+    let kept = branch.hand_over_at(2, true).idle(1).keep_time();
+    for (validator, first) in seen.into_iter().enumerate() {
+        let forgetful = Role::KeepsNoNote(kept.clone());
+        stage.cast(validator, first.map_or(forgetful, |it| Role::HasSeen(kept.clone(), it)));
+    }
+    let venue = stage.venue().await;
+    let least = in_time(venue.rights()).await.unwrap().highest_id.map_or(0, |id| id + 1);
+    if let Some(highest) = least.checked_sub(1) {
+        let refusal = in_time(venue.reopen(highest, Vec::new())).await.unwrap_err();
+        assert!(matches!(refusal, Error::TooLowToReopen { .. }), "{refusal}");
+    }
+    in_time(venue.reopen(least, Vec::new())).await.unwrap();
+    least
+}
+
+#[tokio::test]
+async fn a_venue_reopens_only_above_the_ids_that_validators_have_seen_whatever_one_says() {
+    for liar in 0..4 {
+        for lie in [0, u64::MAX] {
+            // One honest validator has been away.
+            let mut seen = [23, 23, 2, lie].map(Some);
+            seen.rotate_right(liar);
+            assert_eq!(least_n(seen).await, 23);
+        }
+    }
+    assert_eq!(least_n([None; 4]).await, 0);
+}
+
+#[tokio::test]
+async fn a_thief_that_took_the_last_id_in_lost_heights_leaves_the_venue_room_to_reopen() {
+    assert!(least_n([Some(FIRST_CEILING); 4]).await < FIRST_CEILING - 1_000_000_000);
+}
+
 /// In the other of the two histories no journal was lost, and these ids are new.
 #[tokio::test]
-#[should_panic(expected = "known issue a-low-n-with-a-lost-journal")]
-async fn a_lost_id_above_n_is_not_taken_for_new_although_its_journal_is_lost_too() {
+#[should_panic(expected = "known limit a-low-n-that-nobody-remembers")]
+async fn a_lost_id_above_n_is_not_taken_for_new_although_nobody_remembers_it() {
     let (stage, lost) = Stage::start().await;
     let (venue, kept) = (stage.venue().await, lost.fork_at(2));
     let (first, again) = ([pay(0, 1, 1001)], [pay(1, 0, 1000), pay(0, 1, 1001)]);
@@ -530,5 +567,5 @@ async fn a_lost_id_above_n_is_not_taken_for_new_although_its_journal_is_lost_too
     kept.commit(3, &[transaction(pay(1, 0, 1001))]);
     let before = balance(&kept, 0);
     _ = in_time(successor.settle(REOPENED_AT + 1, cycle(&first))).await;
-    assert_eq!(balance(&kept, 0), before, "known issue a-low-n-with-a-lost-journal");
+    assert_eq!(balance(&kept, 0), before, "known limit a-low-n-that-nobody-remembers");
 }

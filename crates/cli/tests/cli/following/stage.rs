@@ -403,6 +403,7 @@ impl Heights {
                     None => Lookup::Unused(self.leaf(venue)).encode().into(),
                 }
             }
+            ["venues", _, "seen"] => br#"{"first_fresh_id": 0}"#.into(),
             ["council"] => CouncilRead { certified: latest?, proof: self.state.prove_council()? }
                 .encode()
                 .into(),
@@ -437,6 +438,10 @@ pub enum Role {
     Rummages(Branch, Duration),
     /// It serves a branch, but tells of each read of an account, and never answers it.
     HidesAccounts(Branch, Arc<tokio::sync::Notify>),
+    /// It serves a branch, and says that it has seen every venue's ids below this one.
+    HasSeen(Branch, u64),
+    /// It serves a branch, as a release that keeps no note of the ids that it has seen.
+    KeepsNoNote(Branch),
 }
 
 impl Role {
@@ -459,6 +464,13 @@ impl Role {
         }
         let answer = match self {
             Self::Pruned(_) if is_of_log => None,
+            Self::HasSeen(_, first) if uri.path().ends_with("/seen") => {
+                Some(format!(r#"{{"first_fresh_id": {first}}}"#).into())
+            }
+            Self::KeepsNoNote(_) if uri.path().ends_with("/seen") => {
+                let unknown = ApiError::new(Code::UnknownPath, "no such path");
+                return (StatusCode::NOT_FOUND, serde_json::to_vec(&unknown).unwrap());
+            }
             Self::Silent => std::future::pending().await,
             Self::Withholds(_) if is_of_epochs => std::future::pending().await,
             Self::HidesAccounts(_, asked) if uri.path().starts_with("/v1/accounts") => {
@@ -482,6 +494,8 @@ impl Role {
             | Self::Withholds(branch)
             | Self::Invents(branch)
             | Self::Pruned(branch)
+            | Self::HasSeen(branch, _)
+            | Self::KeepsNoNote(branch)
             | Self::Rummages(branch, _)
             | Self::HidesAccounts(branch, _)
             | Self::Counts(branch, _) => branch.lock().answer(signer, uri.path(), &query, &body),

@@ -133,6 +133,7 @@ impl Network {
             let mut config = NodeConfig {
                 genesis: folder.path().join("genesis.toml"),
                 key_file: folder.path().join(format!("{id}.key")),
+                epochs_file: folder.path().join(format!("{id}.epochs.json")),
                 data_dir: folder.path().join(format!("{id}")),
                 peer_listen: SocketAddr::new(endpoint.listen, endpoint.port),
                 api_listen: SocketAddr::new(endpoint.listen, endpoint.port + 1),
