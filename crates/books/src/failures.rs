@@ -10,7 +10,7 @@ pub(crate) const NONE: i64 = -1;
 
 /// Rows of one period that have not been written: each has an account, a position and a trade.
 #[derive(Default)]
-pub(crate) struct Failures(Vec<(i64, u64, i64)>);
+pub(crate) struct Failures(pub Vec<(i64, u64, i64)>);
 
 impl Failures {
     pub fn add(&mut self, position: u64, trade: Option<u32>, asked: TransactionRef) {

@@ -20,27 +20,27 @@ use crate::failures::{Failures, NONE};
 pub(crate) struct Rows {
     assets: Vec<[Value; 3]>,
     asset_kinds: BTreeMap<(AssetId, Height), Option<AssetKind>>,
-    accounts: Vec<[Value; 4]>,
+    pub accounts: Vec<[Value; 4]>,
     asset_runs: Vec<[Value; 2]>,
-    heights: Vec<[Value; 4]>,
-    transactions: Vec<[Value; 11]>,
-    trades: Vec<[Value; 5]>,
-    entries: Vec<Entry>,
-    failures: Failures,
+    pub heights: Vec<[Value; 4]>,
+    pub transactions: Vec<[Value; 11]>,
+    pub trades: Vec<[Value; 5]>,
+    pub entries: Vec<Entry>,
+    pub failures: Failures,
     withheld_accounts: Vec<(u64, i64, u32)>,
     unnumbered_nets: Vec<[Value; 3]>,
     /// How many of them have their balances.
     struck: usize,
 }
 
-struct Entry {
-    account: AccountId,
-    position: u64,
+pub(crate) struct Entry {
+    pub account: AccountId,
+    pub position: u64,
     line: u32,
-    trade: Option<u32>,
-    amount: i64,
-    balance: u64,
-    cause: Cause,
+    pub trade: Option<u32>,
+    pub amount: i64,
+    pub balance: u64,
+    pub cause: Cause,
 }
 
 /// What all the rows of one height share.
@@ -52,7 +52,7 @@ struct Stamp {
 }
 
 /// The `body` of a transaction that a private chain shows only as lines. Its `nonce` means nothing.
-const WITHHELD: &str = "null";
+pub(crate) const WITHHELD: &str = "null";
 
 impl Rows {
     pub fn len(&self) -> usize {

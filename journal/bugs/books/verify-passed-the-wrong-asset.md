@@ -1,7 +1,7 @@
 # `books verify` passed books in the wrong asset, or with 100 times the money
 
-**State:** partly mended: the past is not verified
-**Cost:** One more read.
+**State:** fixed
+**Cost:** It reads the whole log again, and holds one period of rows in memory.
 
 ## How it showed
 
@@ -13,13 +13,17 @@ Only the numbers of smallest units were compared.
 
 ## The fix
 
-Each account's asset is compared with its proof, and each asset's name and decimals with the council's state. The report says what it has not verified. To verify the past is to index again, so the manual says that.
+Each account's asset is compared with its proof, and each asset's name and decimals with the council's state. The report says what it has not verified.
 
-## What is left to try
+## The past
 
-Books whose earlier entries were altered still pass, and the promise that an auditor need not trust the database was dropped. An independent review noted that nothing makes this a limit: `verify` could replay the views or an export, and compare the rows.
+At first only that was done, and the promise was narrowed. An independent review noted that nothing made this a limit.
+
+`verify` now makes each height into rows with the indexer's own code, and compares a period at a time. It begins from the books' own balances, so it needs no opening file: if every later row follows from the log and the last balances are proved, the first were true.
+
+To index into a scratch database and compare the two was rejected. It needs the opening file and the disk space, cannot begin at a pruned validator's first height, and books from views differ from those from whole heights. So only what both kinds have is compared, which leaves out the bodies and the failures of other venues' transactions. Heights that nobody holds are named in the report, and do not fail it, since it passed on pruned chains before.
 
 ## The tests
 
 `books_that_show_money_in_another_asset_or_unit_do_not_verify` in `crates/cli/tests/cli/venue/answers.rs`.
-`test_books_whose_past_was_altered_do_not_verify`, in `check/guards/test_open_bugs.py`, is expected to fail.
+`test_books_whose_past_was_altered_do_not_verify`, in `check/guards/test_the_past.py`, alters the books in 13 ways.

@@ -7,6 +7,7 @@ mod balances;
 mod failures;
 mod holders;
 pub mod index;
+mod past;
 mod reference;
 mod sheet;
 mod statement;
@@ -42,7 +43,7 @@ pub enum Question {
     Balances(balances::Options),
     /// Every account that holds an asset, as of a height or a time.
     Holders(holders::Options),
-    /// Holds a venue's balances against proofs from the chain. Only this needs the network.
+    /// Holds a venue's balances and entries against the chain. Only this needs the network.
     Verify(verify::Options),
 }
 

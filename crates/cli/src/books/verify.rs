@@ -1,23 +1,26 @@
 //! `tidewater books verify`: holds a venue's last balances in the books, and their assets, against
-//! the chain's state root.
+//! the chain's state root, and its [past](super::past) against the log.
 //!
 //! Validators prove only their latest height, which the books may not have reached. So the books'
 //! last balances are carried forward, through the verified log, to the height of each proof.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use serde::Serialize;
-use tidewater_books::{Books, Cut, Holding};
+use tidewater_books::{Books, Cut, FalseRow, FalseRows, Holding, Moment};
 use tidewater_client::{Client, Cursor, Scanned, pages_of};
 use tidewater_types::protocol::PAGE_ACCOUNTS;
 use tidewater_types::state::{AssetState, PagesProof};
 use tidewater_types::{AccountId, Asset, AssetId, Chain, Height, Position, VenueId, amount};
 
 use super::Where;
+use super::past::Log;
 use crate::anchored::Anchored;
 use crate::chain::{Caller, Genesis, with_client};
+use crate::feed::across_hand_overs;
 use crate::output::{Failure, Format};
 
 #[derive(clap::Args)]
@@ -26,6 +29,12 @@ pub struct Options {
     venue: u16,
     #[command(flatten)]
     books: Where,
+    /// Verifies the entries only after this height, date or time [default: all that validators hold].
+    #[arg(long, value_name = "MOMENT")]
+    from: Option<Moment>,
+    /// Takes what it can from exported history, and only the rest from validators.
+    #[arg(long, value_name = "FOLDER")]
+    history: Option<PathBuf>,
     #[command(flatten)]
     genesis: Genesis,
     #[command(flatten)]
@@ -42,8 +51,13 @@ struct Report {
     differences: Vec<Difference>,
     /// The assets that the books call otherwise than the chain, or give other decimals.
     asset_differences: Vec<AssetDifference>,
+    /// The first height from which on every row was held against the log.
+    from_height: Height,
+    /// The first of the rows that differ from the log, and how many do.
+    row_differences: Vec<FalseRow>,
+    row_difference_count: usize,
     /// What is still only the database's word.
-    not_verified: &'static str,
+    not_verified: String,
     #[serde(skip_serializing_if = "Anchored::holds")]
     anchored: Anchored,
 }
@@ -75,36 +89,61 @@ struct AssetDifference {
     chain: Option<Asset>,
 }
 
-const NOT_VERIFIED: &str = "earlier balances, the entries with their times and references, and \
-    whether each asset is a currency";
+const NOT_VERIFIED: &str = "other venues' transactions beyond their entries here, and whether each \
+    asset is a currency";
 
-/// Fails if any balance or asset differs.
+/// Fails if any balance, asset or row differs.
 pub fn run(options: &Options) -> ExitCode {
     options.format.finish_unless(verify(options), |report| {
-        let message =
-            "the books differ from the chain, as `differences` and `asset_differences` list";
+        let message = "the books differ from the chain, as `differences`, `asset_differences` and \
+                       `row_differences` list";
         (report.difference_count() > 0).then(|| Failure::new("books_differ", message))
     })
 }
 
 impl Report {
     fn difference_count(&self) -> usize {
-        self.differences.len() + self.asset_differences.len()
+        self.differences.len() + self.asset_differences.len() + self.row_difference_count
     }
 }
 
 fn verify(options: &Options) -> Result<Report, Failure> {
-    let (chain, venue) = (options.genesis.load()?, VenueId(options.venue));
+    let chain = options.genesis.load()?;
     let mut books = Books::open(&options.books.location)?;
     books.check_chain(&chain)?;
+    let venue = VenueId(options.venue);
     let (end, cursor) = (books.cut(books.end())?, books.cursor(&chain));
+    let from = options.from.map(|moment| books.cut(moment)).transpose()?.map(|cut| cut.height);
     let holdings = books.holdings(venue, end)?;
     let identity = options.caller.identity(&chain)?;
-    with_client(chain, identity, async |client| {
-        let report = compare(&client, venue, (end, cursor), &holdings).await?;
-        let listed = client.at_least(end.height).assets().await?.value;
+    let log =
+        Log { chain: &chain, identity: identity.clone(), history: options.history.as_deref() };
+    across_hand_overs(&chain, &identity, || {
+        let mut accounts = Vec::new();
+        let (report, last) = with_client(chain.clone(), identity.clone(), async |client| {
+            client.follow_epochs().await?;
+            // A hand-over may have dropped the books' last heights, if they are empty.
+            let cursor = client.carry_over(cursor).await?;
+            let report = compare(&client, venue, (end, cursor), &holdings, &mut accounts).await?;
+            let listed = client.at_least(end.height).assets().await?.value;
+            let asset_differences = compare_assets(books.assets(), &listed, &holdings);
+            Ok((Report { asset_differences, ..report }, cursor.next - 1))
+        })?;
+        let (span, mut rows) = ((from.unwrap_or_default(), last), FalseRows::default());
+        let skipped = log.compare(&mut books, (venue, &accounts), span, &mut rows)?;
+        let not_verified = match skipped {
+            Height(0) => NOT_VERIFIED.into(),
+            _ if Some(skipped) == from => format!("heights 1 to {skipped}, {NOT_VERIFIED}"),
+            _ => format!(
+                "heights 1 to {skipped}, which validators have pruned (pass --history), \
+                 {NOT_VERIFIED}"
+            ),
+        };
         Ok(Report {
-            asset_differences: compare_assets(books.assets(), &listed, &holdings),
+            from_height: skipped + 1,
+            row_differences: rows.listed,
+            row_difference_count: rows.count,
+            not_verified,
             ..report
         })
     })
@@ -127,28 +166,31 @@ fn compare_assets(
     (0..=u16::MAX).take(count).map(AssetId).filter_map(differ).collect()
 }
 
+/// It adds to `kept` each account that the chain proves the venue to have.
 async fn compare(
     client: &Client,
     venue: VenueId,
     (end, cursor): (Cut, Cursor),
     holdings: &[Holding],
+    kept: &mut Vec<AccountId>,
 ) -> Result<Report, Failure> {
     let mut balances =
         BTreeMap::from_iter(holdings.iter().map(|one| (one.account, i128::from(one.balance))));
     let asset_of = |account| {
         holdings.binary_search_by_key(&account, |it| it.account).ok().map(|at| holdings[at].asset)
     };
-    client.follow_epochs().await?;
     let (accounts, anchored) = (balances.len(), Anchored(client.knows_newest_epoch()));
     let mut report = Report {
         height: end.height,
         accounts,
         differences: Vec::new(),
         asset_differences: Vec::new(),
-        not_verified: NOT_VERIFIED,
+        from_height: end.height + 1,
+        row_differences: Vec::new(),
+        row_difference_count: 0,
+        not_verified: String::new(),
         anchored,
     };
-    let cursor = client.carry_over(cursor).await?;
     let (mut statement, mut height) = (client.statement(venue, cursor), cursor.next - 1);
     let mut pages = possible_pages(client.chain(), venue, end.position);
     pages.extend(pages_of(balances.keys()));
@@ -167,6 +209,7 @@ async fn compare(
             }
             let Scanned { pages, mut accounts } = proved.value;
             accounts.retain(|_, one| one.venue == venue && one.meter_of.is_none());
+            kept.extend(accounts.keys());
             // An account that the books lack must have been empty where they end.
             accounts.keys().for_each(|&account| _ = balances.entry(account).or_default());
             let onward = balances.range(AccountId(pages.start * PAGE_ACCOUNTS as u32)..);
@@ -230,12 +273,17 @@ impl fmt::Display for Report {
             });
             writeln!(f, "asset {asset}: {books} in the books, and {chain} on the chain")?;
         }
+        for FalseRow { table, key } in &self.row_differences {
+            let key = Vec::from_iter(key.iter().map(|(column, value)| format!("{column} {value}")));
+            writeln!(f, "{table}, at {}: not as the log has it", key.join(" and "))?;
+        }
         write!(f, "The books end at height {height}, with {accounts} accounts. ")?;
         match self.difference_count() {
             0 => write!(
                 f,
-                "Every balance agrees with the chain (verified), and so does its asset.\nNot \
-                 verified: {not_verified}.{anchored}"
+                "Every balance agrees with the chain (verified), and so does its asset, and every \
+                 entry from height {} on.\nNot verified: {not_verified}.{anchored}",
+                self.from_height
             ),
             count => write!(f, "{count} DIFFER from the chain. Index into new books.{anchored}"),
         }
