@@ -105,7 +105,10 @@ class Run:
             self.holds.pop(v, None)
         self.has_notes = random.random() >= 0.4
         if not self.has_notes:
-            for note in [*chain.home.glob("v*/epochs.json.council"), *chain.home.glob("v*/epochs.json.ids-*")]:
+            for note in [
+                *chain.home.glob("v*/epochs.json.council"),
+                *chain.home.glob("v*/epochs.json.ids-*"),
+            ]:
                 note.unlink()
         return max(self.holds.values())
 

@@ -63,7 +63,7 @@ def test_receipts_books_exports_and_cursors_go_on(chain: Consortium) -> None:
     chain.run("export-accounts", "accounts-now.csv", "--validator", 1, *READER)
 
     chain.kill()
-    assert chain.run("audit", "--history", "log") == audit
+    assert chain.run("audit", "--history", "log") == audit | {"anchored": None}
     chain.run(*INDEX, "--books", "again.db", "--history", "log", "--until", f"height:{last}")
     for table in TABLES:
         assert rows(chain, "books.db", table) == rows(chain, "again.db", table) != [], table

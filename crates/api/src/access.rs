@@ -90,7 +90,7 @@ impl Api {
             Party::Auditor(key) => {
                 chain.latest().charter().has_auditor(&PublicKey::from_bytes(key))
             }
-            Party::Stranger(_) => self.policy.strangers_see_private,
+            Party::Validators | Party::Stranger(_) => self.policy.strangers_see_private,
         };
         if sees_all { Sight::Everything } else { Sight::Nothing }
     }

@@ -20,6 +20,8 @@ pub(super) enum Party {
     Reader(VenueId),
     /// An auditor, by its key, since the council may revoke that.
     Auditor([u8; 32]),
+    /// All who hold a seated validator's key. They are one party, so liars gain only one share.
+    Validators,
     /// Whoever reaches `operator_listen`.
     Operator,
     /// Whoever has proved nothing, by address.
@@ -38,7 +40,7 @@ impl Party {
     pub fn venue(self) -> Option<VenueId> {
         match self {
             Self::Venue(venue) | Self::Reader(venue) => Some(venue),
-            Self::Auditor(_) | Self::Operator | Self::Stranger(_) => None,
+            Self::Auditor(_) | Self::Validators | Self::Operator | Self::Stranger(_) => None,
         }
     }
 
@@ -54,6 +56,7 @@ impl fmt::Display for Party {
             Self::Venue(venue) => write!(f, "venue {venue}"),
             Self::Reader(venue) => write!(f, "a reader of venue {venue}"),
             Self::Auditor(key) => write!(f, "the holder of key {}", hex::encode(key)),
+            Self::Validators => write!(f, "a validator"),
             Self::Operator => write!(f, "the operator"),
             Self::Stranger(address) => write!(f, "a stranger at {address}"),
         }

@@ -23,7 +23,9 @@ impl Api {
         let asker = match self.quota.party() {
             Party::Venue(venue) => Asker::Venue(venue),
             Party::Reader(venue) => Asker::Reader(venue),
-            Party::Auditor(_) | Party::Operator | Party::Stranger(_) => Asker::Other,
+            Party::Auditor(_) | Party::Validators | Party::Operator | Party::Stranger(_) => {
+                Asker::Other
+            }
         };
         let answer = self.node.ledger().answer(question);
         let answered = async {

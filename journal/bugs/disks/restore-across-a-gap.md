@@ -1,6 +1,6 @@
 # `history restore` takes another history if it has nothing to hold it against
 
-**State:** partly mended: only for whoever has the hand-over
+**State:** fixed
 **Cost:** files that do not join an archive's heights need `--across-gap`, so after a checkpoint a restore must wait until the export has reached it. A validator stops if a height that it logs does not join its neighbours, and may read two heights to see that
 
 ## How it showed
@@ -57,4 +57,12 @@ A fork now ends in [a hand-over](../../decisions/104-the-offline-hand-over.md), 
 
 A folder that is on the other side, and stopped below the plan's 256 heights, keeps its own. Clients refuse them, since they have no anchor. An archive stops with `diverged` when its gap reaches them, and must be emptied.
 
-With no hand-over, an empty folder still takes either side of a fork, and so does `--across-gap`. `an_empty_folder_takes_no_history_that_its_peers_contradict` is expected to fail. Asking the running peers for their header at the last restored height is untried.
+## With no hand-over
+
+An empty folder still took either side of a fork, and so did `--across-gap`. `restore` now asks every other validator for its header at the files' last height, or else its latest, and refuses if one differs. Two certificates for one height prove a fork, so a liar cannot refuse a chain's only history. It shows no header of the files, which would halt a validator on the other side.
+
+A real chain answers no stranger, and the manual's command has no `--key`. To demand one would have broken it, and a route for strangers would have widened what they see. So the API now knows a seated validator's key. All validators are one party, with one share, and see no private height.
+
+If no other validator answers, nothing on the machine can tell the sides apart. It then restores, says so, and the stops above remain. A validator that is out of reach costs it up to 10 s.
+
+`an_empty_folder_takes_no_history_that_its_peers_contradict` shows it, and `check/guards/test_the_past.py` has a real private chain. The two tests of an archive that stops now restore while its peers are down.

@@ -1,7 +1,7 @@
-# `audit --history` calls a folder's last epoch anchored, with nothing to show it
+# `audit --history` called a folder's last epoch anchored, with nothing to show it
 
-**State:** open
-**Cost:** none yet
+**State:** fixed
+**Cost:** `anchored` can be null.
 
 ## How it showed
 
@@ -11,10 +11,10 @@ By reading, while [`verify` was mended](../clients/a-forged-receipt-was-anchored
 
 The audit of files takes it as confirmed that no hand-over is hidden. It also trusts the folder's own `epochs.json`.
 
-## What is left to try
+## The fix
 
-Judge the last height by `Chain::placement_of`, as `verify` does, and say `null` unless `--trust` names the epoch. That changes the field's type, and what `export-accounts --history` must demand.
+It uses the judgement of `verify`, and the folder's own `epochs.json` counts as a receipt's hand-overs do: it can refute, and anchors nothing. `export-accounts --history` says the same, and still writes its file. To refuse would stop every offline export, and a successor's founders have to agree on the old chain's last state in any case.
 
 ## The test
 
-`test_an_audit_of_files_does_not_call_their_last_epoch_anchored`, in `check/guards/test_open_bugs.py`, is expected to fail.
+`test_an_audit_of_files_does_not_call_their_last_epoch_anchored`, in `check/guards/test_the_past.py`. `crates/cli/tests/cli/following/commands.rs` has a folder whose own file ends the epoch.

@@ -75,6 +75,9 @@ impl Member {
         if chain.latest().charter().has_auditor(&key) {
             return Some(Ok(Party::Auditor(key.to_bytes()).into()));
         }
+        if chain.latest().charter().validator_of(&key).is_some() {
+            return Some(Ok(Party::Validators.into()));
+        }
         let mut ended = (0..chain.epoch().0).filter_map(|epoch| chain.in_epoch(Epoch(epoch)));
         if let Some(venue) = ended.find_map(|then| then.charter().venue_of(&key)) {
             let advice = format!("this key of venue {venue} has been replaced; use its new one");
@@ -109,11 +112,15 @@ impl Member {
         chain.venue_key(venue).map(|_| unproved(party))
     }
 
-    /// Whether it is no longer an auditor, or its venue's key has changed since it was `known_in`.
+    /// Whether it is no longer an auditor, or its venue's key or the validators have changed since it
+    /// was `known_in`.
     pub fn is_revoked(&self, known_in: Epoch, chain: &Chain) -> bool {
         let (then, now) = (chain.in_epoch(known_in).expect("it was known"), chain.latest());
         if let Party::Auditor(key) = self.party {
             return now.charter().auditors.iter().all(|auditor| auditor.key.to_bytes() != key);
+        }
+        if self.party == Party::Validators {
+            return then.charter().validators != now.charter().validators;
         }
         self.party.venue().is_some_and(|venue| then.venue_key(venue) != now.venue_key(venue))
     }

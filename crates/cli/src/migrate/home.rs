@@ -94,7 +94,7 @@ impl Home {
         let (chain, disk) = (self.stopped.options.chain.clone(), self.stopped.disk.clone());
         let last = Reader::open(history, chain.clone(), None)?.last();
         let (id, key) = (self.validator(), self.stopped.options.key.clone());
-        let target = Target { config: self.file.path(), chain, disk, id, key };
+        let target = Target { config: self.file.path(), chain, disk, id, key, peers: None };
         match target.restore(history, Span::Onward) {
             // The command is repeated, for another plan.
             Err(Failure { code: "data_folder_sealed", .. }) if self.stopped.holds(last) => Ok(()),

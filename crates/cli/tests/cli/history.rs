@@ -185,7 +185,8 @@ async fn files_restore_an_archive_when_no_validator_holds_its_history() {
 
     network.lose_archive();
     assert_eq!(network.code("index --until 1 --books lost.db"), "not_held");
-    assert_eq!(network.json("audit --history history"), audited);
+    let trust = format!("--trust {}", network.testnet.chain().id());
+    assert_eq!(network.json(&format!("audit --history history {trust}")), audited);
     assert_eq!(network.json(RESTORE)["added"], exported);
     assert_eq!(network.json(RESTORE)["added"], 0);
     assert_eq!(network.code(&RESTORE.replace("-0", "-1")), "not_an_archive");
@@ -343,17 +344,12 @@ async fn files_that_do_not_join_the_folders_heights_are_restored_only_on_demand(
 
 /// No hand-over has ended the fork, and the running validators are on its other side.
 #[tokio::test]
-#[should_panic(expected = "known issue restore-across-a-gap")]
 async fn an_empty_folder_takes_no_history_that_its_peers_contradict() {
     let (mut network, last) = two_histories().await;
-    for id in OTHERS {
-        network.restart(id, Some(1000));
-        while network.venue.client().validator(id).status().await.is_err() {
-            tokio::time::sleep(Duration::from_millis(50)).await;
-        }
-    }
-    let answer = restore_parts(&network, &[("first", 1, last)], "");
-    assert!(answer != last, "known issue restore-across-a-gap");
+    network.restart_others(Some(1000)).await;
+    until_others_pass(&network, last).await;
+    assert_eq!(restore_parts(&network, &[("first", 1, last)], ""), "forked");
+    assert_eq!(restore_parts(&network, &[("second", 1, last)], ""), last);
 }
 
 /// Both are certified, and the folder has only the hand-over to hold them against.
@@ -438,7 +434,10 @@ async fn another_history_is_not_restored_into_a_folder_from_before_they_parted()
 #[tokio::test]
 async fn an_archive_that_was_restored_to_another_history_stops_at_its_peers_next_height() {
     let (mut network, last) = parted_histories().await;
+    // With nobody to ask, the restore cannot tell.
+    network.fleet.kill(&OTHERS);
     assert!(restore_parts(&network, &[("first", 1, last)], "").is_number());
+    network.restart_others(Some(1000)).await;
     until_others_pass(&network, last).await;
     for _ in 0..2 {
         let last_words = archives_last_words(&mut network).await;
@@ -473,7 +472,12 @@ async fn an_archive_stops_when_its_peers_heights_do_not_follow_those_restored_be
     for name in Vec::from_iter(names().filter(|name| !is_later_checkpoint(name))) {
         fs::remove_file(data.join(name)).unwrap();
     }
-    assert_eq!(restore_parts(&network, &[("first", 1, last)], " --across-gap"), last);
+    let restore =
+        |network: &Network| restore_parts(network, &[("first", 1, last)], " --across-gap");
+    assert_eq!(restore(&network), "forked");
+    network.fleet.kill(&OTHERS);
+    assert_eq!(restore(&network), last);
+    network.restart_others(Some(1000)).await;
     for _ in 0..2 {
         let last_words = archives_last_words(&mut network).await;
         assert!(last_words.contains(&format!("height {} differs", last + 1)), "{last_words}");

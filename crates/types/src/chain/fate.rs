@@ -88,7 +88,7 @@ impl Chain {
     }
 
     /// The same for a header of `epoch`, given whether the known epochs are shown to lead on from it.
-    pub(crate) fn placement(&self, epoch: Epoch, leads_on: bool) -> Placement {
+    pub fn placement(&self, epoch: Epoch, leads_on: bool) -> Placement {
         let (newest, epoch_ended) = (self.latest(), self.end_of(epoch).is_some());
         let is_sure = self.is_sure_of_ending(epoch) || newest.is_trusted();
         let anchored = (is_sure || !leads_on).then_some(leads_on);

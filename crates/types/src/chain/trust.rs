@@ -49,11 +49,16 @@ impl Chain {
     /// The same for those that came with a saved receipt. They can refute, but anchor nothing:
     /// whoever has an epoch's retired keys can sign a hand-over from it too.
     pub(crate) fn follow_hearsay(&self, hand_overs: &[Arc<HandOver>]) -> Result<(), ProofError> {
-        let next = self.latest().epoch() + 1;
-        if hand_overs.last().is_some_and(|last| last.plan.epoch() >= next) {
-            self.hearsay_from.get_or_init(|| next);
+        if hand_overs.last().is_some_and(|last| last.plan.epoch() > self.latest().epoch()) {
+            self.doubt_later_hand_overs();
         }
         self.follow_all(hand_overs)
+    }
+
+    /// Lets no hand-over that is followed from now on anchor anything, since it comes with the very
+    /// thing that is to be verified.
+    pub fn doubt_later_hand_overs(&self) {
+        self.hearsay_from.get_or_init(|| self.latest().epoch() + 1);
     }
 
     /// Whether the hand-over that ended `epoch` is trusted, or came from another source than a receipt.

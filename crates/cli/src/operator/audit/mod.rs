@@ -103,8 +103,9 @@ struct Passed {
     /// That of the last height.
     epoch: Epoch,
     /// False if exported history ends before it shows which side of a possible fork it is on,
-    /// or if too few validators answered to rule out a hand-over.
-    anchored: bool,
+    /// or if too few validators answered to rule out a hand-over. It is null for exported history
+    /// unless `--epochs` ends its epoch, or `--trust` names that epoch or a later one.
+    anchored: Option<bool>,
     #[serde(skip_serializing_if = "Option::is_none")]
     exported: Option<AccountsFile>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -120,7 +121,13 @@ impl fmt::Display for Passed {
         if self.from_height <= self.heights {
             writeln!(f, "No difference in heights {} to {}.", self.from_height, self.heights)?;
         }
-        if !self.anchored {
+        if self.anchored.is_none() {
+            writeln!(
+                f,
+                "They are NOT KNOWN to be anchored: the files may hide a hand-over that gave them \
+                 up, or retired their signers. Pass a later --epochs, or --trust the newest epoch."
+            )?;
+        } else if self.anchored == Some(false) {
             writeln!(
                 f,
                 "They are NOT ANCHORED: a hand-over may have given them up. Audit again with a \
@@ -154,8 +161,8 @@ pub fn export(options: &Export) -> ExitCode {
 struct Standing {
     /// Its epoch has not ended, or it is shown to lead to the base.
     leads_on: bool,
-    /// No hand-over can be hidden.
-    is_confirmed: bool,
+    /// And no hand-over can be hidden. It is `None` if nobody could be asked.
+    anchored: Option<bool>,
 }
 
 /// Only a state that has matched its certified root is ever exported.
@@ -163,11 +170,12 @@ fn audit(options: &Options, export_to: Option<&Path>) -> Result<Passed, Failure>
     export_to.map_or(Ok(()), refuse_to_replace)?;
     let chain = options.known.tell(load_chain(&options.genesis)?)?;
     let last = options.to_height.map(Height);
-    let (mut auditor, Standing { leads_on, is_confirmed }) = if let Some(folder) = &options.history
-    {
+    let (mut auditor, Standing { leads_on, anchored }) = if let Some(folder) = &options.history {
         let mut auditor = from_genesis(&chain, options)?;
+        chain.doubt_later_hand_overs();
         let leads_on = audit_files(&mut auditor, &chain, folder, last)?;
-        (auditor, Standing { leads_on, is_confirmed: true })
+        let epoch = auditor.last().expect("at least one height was asked for").epoch();
+        (auditor, Standing { leads_on, anchored: chain.placement(epoch, leads_on).anchored })
     } else {
         let usual = if export_to.is_some() { Start::Checkpoint } else { Start::Genesis };
         let id = ValidatorId(options.validator.expect("one of the two is required"));
@@ -207,7 +215,7 @@ fn audit(options: &Options, export_to: Option<&Path>) -> Result<Passed, Failure>
         header: header.digest(),
         state_root: header.state,
         epoch: header.epoch(),
-        anchored: leads_on && is_confirmed,
+        anchored,
         exported: export_to.map(export).transpose()?,
         council,
     })
@@ -296,7 +304,7 @@ async fn audit_validator<'a>(
         Some(leads_on) => leads_on,
         None => client.upholds(header).await.unwrap_or(false),
     };
-    Ok((auditor, Standing { leads_on, is_confirmed }))
+    Ok((auditor, Standing { leads_on, anchored: Some(leads_on && is_confirmed) }))
 }
 
 fn connect(chain: Arc<Chain>, options: &Options) -> Result<Client, Failure> {

@@ -3,6 +3,7 @@
 //! They hold nothing that a validator has signed for itself, so unlike a data folder they are safe
 //! to copy and to restore.
 
+mod peers;
 mod restoring;
 
 use std::fmt;
@@ -18,6 +19,7 @@ use tidewater_store::Folder;
 use tidewater_types::api::Identity;
 use tidewater_types::{Chain, Height};
 
+use self::peers::Peers;
 pub use self::restoring::{Restored, Span, Target};
 use super::setup::validator_of;
 use crate::anchored::Anchored;
@@ -162,12 +164,14 @@ fn restore(options: &Restore) -> Result<Restored, Failure> {
         return Err(Failure::new("not_an_archive", message));
     }
     let chain = Arc::new(config.load_chain()?);
-    let key = KeyFile::load_for(&config.key_file, &chain)?.public();
+    let secret = KeyFile::load_for(&config.key_file, &chain)?;
+    let key = secret.public();
     // It may await its seat, or have left.
     let id = config.number_in(&chain, &key).map_or_else(|| validator_of(&chain, &key), Ok)?;
     let disk = Arc::new(Folder::lock(&config.data_dir)?);
     let span = if options.across_gap { Span::AcrossGap } else { Span::Whole };
-    Target { config: &options.config, chain, disk, id, key }.restore(&options.folder, span)
+    let peers = Some(Peers::of(config.load_chain()?, id, secret));
+    Target { config: &options.config, chain, disk, id, key, peers }.restore(&options.folder, span)
 }
 
 impl fmt::Display for Exported {

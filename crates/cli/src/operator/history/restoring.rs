@@ -10,6 +10,7 @@ use serde::Serialize;
 use tidewater_store::{Disk, Import};
 use tidewater_types::{Chain, Header, Height, PublicKey, ValidatorId};
 
+use super::peers::Peers;
 use crate::history_folder::{EPOCHS, Reader};
 use crate::output::Failure;
 use crate::progress;
@@ -21,6 +22,8 @@ pub struct Target<'a> {
     pub disk: Arc<dyn Disk>,
     pub id: ValidatorId,
     pub key: PublicKey,
+    /// Whom to ask which history the chain runs. For a restart they are all stopped.
+    pub peers: Option<Peers>,
 }
 
 /// Which heights it takes.
@@ -39,11 +42,13 @@ pub struct Restored {
     /// The last height in the files.
     height: Height,
     added: u64,
+    /// How many other validators showed a header that is in the files.
+    confirmed_by: usize,
 }
 
 impl Target<'_> {
     pub fn restore(self, folder: &Path, span: Span) -> Result<Restored, Failure> {
-        let Self { config, chain, disk, id, key } = self;
+        let Self { config, chain, disk, id, key, peers } = self;
         if chain.is_protocol_9() {
             let message = "this validator knows only protocol 9, and nothing was added. If the \
                            chain has been migrated, run `tidewater migrate apply` first. If not, \
@@ -62,10 +67,10 @@ impl Target<'_> {
             );
             return Err(Failure::new("epoch_ended", message));
         }
-        let mut import = Import::open(disk, chain, id, &key)?;
+        let mut import = Import::open(disk, chain.clone(), id, &key)?;
         if let Some(state) = import.checkpoint().filter(|_| span == Span::Onward) {
             if reader.last() <= state {
-                return Ok(Restored { height: reader.last(), added: 0 });
+                return Ok(Restored { height: reader.last(), added: 0, confirmed_by: 0 });
             }
             reader.skip_to(state);
             ahead.skip_to(state);
@@ -93,6 +98,8 @@ impl Target<'_> {
             );
             return Err(damage.unwrap_or(Failure::new("history_gap", message)));
         }
+        let confirm = |peers: Peers| peers.confirm(folder, &chain, first..=last);
+        let confirmed_by = peers.map_or(Ok(0), confirm)?;
         let (mut added, progress) = (0, progress::heights(first, Some(last)));
         while reader.next_height() <= last
             && let Some(record) = reader.next()?
@@ -101,7 +108,7 @@ impl Target<'_> {
             progress.inc(1);
         }
         import.finish()?;
-        damage.map_or(Ok(Restored { height: last, added }), Err)
+        damage.map_or(Ok(Restored { height: last, added, confirmed_by }), Err)
     }
 }
 
@@ -129,6 +136,14 @@ fn refuse_another_history(
 
 impl fmt::Display for Restored {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Added the {} heights that it lacked, up to height {}.", self.added, self.height)
+        write!(
+            f,
+            "Added the {} heights that it lacked, up to height {}.",
+            self.added, self.height
+        )?;
+        if self.confirmed_by == 0 {
+            f.write_str("\nNo other validator could show that the chain runs this history.")?;
+        }
+        Ok(())
     }
 }

@@ -120,6 +120,9 @@ async fn books_exports_and_cursors_drop_empty_heights_above_the_base_and_go_on()
         }
         stage.fails("audit --validator 0 --to-height 23", "false_log").await;
         let early = stage.succeeds("audit --history log --to-height 3").await;
+        assert!(early["anchored"].is_null(), "only the files say how its epoch ended");
+        let early =
+            stage.succeeds("audit --history log --to-height 3 --epochs log/epochs.json").await;
         assert_eq!(early["anchored"], true, "the files lead to its epoch's end");
         stage.succeeds("export-accounts early.csv --history log --to-height 3").await;
         assert_eq!(stage.succeeds("statement 0 --cursor cursor --until 23").await["movements"], 4);
