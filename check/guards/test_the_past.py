@@ -18,7 +18,7 @@ ALTERATIONS = [
     ("entries", "UPDATE entries SET balance = balance + 1 WHERE amount = 9"),
     ("entries", "UPDATE brought_forward SET balance = balance + 1 WHERE period = 0 AND account = 1"),
     ("entries", "DELETE FROM entries WHERE amount = -9"),
-    ("entries", "INSERT INTO entries SELECT 1, account, position, 7, 0, balance, cause, trade FROM entries WHERE amount = 9"),
+    ("entries", "INSERT INTO entries SELECT 1, 0, position, 7, 0, 0, cause, trade FROM entries LIMIT 1"),
     ("entries", "UPDATE transactions SET reference = 'B' WHERE reference = 'FROM-OTHER'"),
     ("transactions", "UPDATE transactions SET reference = 'B' WHERE reference = 'A'"),
     ("transactions", "UPDATE transactions SET body = replace(body, '9', '8') WHERE reference = 'A'"),

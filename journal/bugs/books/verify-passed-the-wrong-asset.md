@@ -1,6 +1,6 @@
 # `books verify` passed books in the wrong asset, or with 100 times the money
 
-**State:** fixed
+**State:** mended
 **Cost:** It reads the whole log again, and holds one period of rows in memory.
 
 ## How it showed

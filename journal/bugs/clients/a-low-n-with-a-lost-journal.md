@@ -1,6 +1,6 @@
 # After too low an N, a lost id counts as new if its journal is lost too
 
-**State:** fixed
+**State:** mended
 **Cost:** A validator makes one small write for each height that raises a venue's highest id, and one sync a second, off the path of payments. `reopen` asks a quorum. Neither was timed.
 
 ## How it showed

@@ -1,6 +1,6 @@
 # `history restore` takes another history if it has nothing to hold it against
 
-**State:** fixed
+**State:** mended
 **Cost:** files that do not join an archive's heights need `--across-gap`, so after a checkpoint a restore must wait until the export has reached it. A validator stops if a height that it logs does not join its neighbours, and may read two heights to see that
 
 ## How it showed

@@ -1,6 +1,6 @@
 # `audit --history` called a folder's last epoch anchored, with nothing to show it
 
-**State:** fixed
+**State:** mended
 **Cost:** `anchored` can be null.
 
 ## How it showed
