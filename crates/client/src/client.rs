@@ -9,7 +9,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tidewater_types::api::{Identity, NonceRead};
 use tidewater_types::{
-    CertifiedHeader, Chain, Epoch, Header, Height, ProofError, ValidatorId, VenueId,
+    CertifiedHeader, Chain, Committee, Epoch, Header, Height, ProofError, ValidatorId, VenueId,
 };
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until};
@@ -232,9 +232,9 @@ impl Client {
     /// The latest of `f + 1` validators' reads, so no older than what some honest validator has.
     /// Unlike [`Client::used_nonces`] it waits for no commit, and may miss the last few.
     pub async fn latest_nonce_read(&self, venue: VenueId) -> Result<NonceRead, Error> {
-        let enough = self.committee().max_faulty() + 1;
         let question = |remote: Remote| async move { Ok(remote.read_nonces(venue).await?.0) };
-        let reads = self.ask_several(enough, self.rekeyed_at(venue), question).await?;
+        let reads =
+            self.ask_several(|it| it.one_honest(), self.rekeyed_at(venue), question).await?;
         Ok(reads.into_iter().max_by_key(|read| place(&read.certified)).expect("one at least"))
     }
 
@@ -246,14 +246,14 @@ impl Client {
     where
         F: Future<Output = Result<T, Fault>>,
     {
-        Ok(self.ask_several(1, floor, question).await?.swap_remove(0))
+        Ok(self.ask_several(|_| 1, floor, question).await?.swap_remove(0))
     }
 
     /// Puts a question to more and more validators, until `enough` different ones have answered
-    /// from `floor` or above.
+    /// from `floor` or above. It begins again, and counts anew, if the committee changes.
     pub(crate) async fn ask_several<T, F>(
         &self,
-        enough: usize,
+        enough: fn(Committee) -> usize,
         floor: Height,
         question: impl Fn(Remote) -> F,
     ) -> Result<Vec<T>, Error>
@@ -278,7 +278,7 @@ impl Client {
     /// Gives `None` if the committee has changed meanwhile, so that others must be asked.
     async fn ask_until_refused<T, F>(
         &self,
-        enough: usize,
+        enough: fn(Committee) -> usize,
         floor: Height,
         question: &impl Fn(Remote) -> F,
     ) -> Result<Option<Vec<T>>, Error>
@@ -287,6 +287,7 @@ impl Client {
     {
         let (verified, started) = (self.verified_height(), Instant::now());
         let (mut next_at, seated) = (started, self.validators());
+        let enough = enough(self.committee());
         let (mut deadline, mut is_pruned) = (started + self.options().read_timeout, false);
         let (order, mut pages) = (self.order().validators, self.ancestries().pages());
         let (mut last, mut may_extend) = ((order[0], Fault::TimedOut), true);
@@ -359,7 +360,7 @@ impl Client {
                 }
             }
         }
-        Ok(Some(answers.into_values().collect()))
+        Ok((self.validators() == seated).then(|| answers.into_values().collect()))
     }
 
     pub(crate) fn note_height(&self, header: &Header) {

@@ -1,12 +1,14 @@
 //! Verified reads of many accounts at one height.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use tidewater_types::state::PagesProof;
-use tidewater_types::{Account, AccountId, Seen};
+use tidewater_types::{Account, AccountId, CertifiedHeader, Header, Height, Outcome, Seen};
+use tokio::time::timeout;
 
 use crate::scan::onward;
-use crate::{Client, Cursor, Error, Proved, Reads, Remote};
+use crate::{Client, Cursor, Error, Fault, Proved, Reads, Remote};
 
 impl Client {
     /// The most pages that one read is sure to prove: 64, or 1 for a venue of a private chain.
@@ -44,44 +46,99 @@ impl Reads<'_> {
         Ok(Proved { value: value.into_iter().collect(), certified })
     }
 
-    /// Each answer of a private chain has a height of its own. So the earlier ones' balances are
-    /// carried forward to the last, through the views of their keepers.
+    /// Each answer of a private chain has a height of its own. So their balances are carried to the
+    /// last one's, through the views of their keepers.
     async fn own_pages(self, pages: &[u32]) -> Result<Proved<BTreeMap<AccountId, Account>>, Error> {
         let (client, wanted) = (self.client, BTreeSet::from_iter(pages.iter().copied()));
-        let ends = wanted.first().zip(wanted.last()).expect("there are several");
-        let first = onward(client, None, *ends.0..ends.1.saturating_add(1), self.floor).await?;
-        let mut scan = client.scan(&Vec::from_iter(wanted.range(first.value.pages.end..).copied()));
+        let (mut read, start, last) = self.read_apart(&wanted).await?;
+        let mut opened = read.carry_to(client, &start, last.header.height).await?;
+        opened.retain(|id| wanted.contains(&PagesProof::page_of(*id)));
+        if !opened.is_empty() {
+            // These were opened after their pages were answered, so they are carried back.
+            let pages = BTreeSet::from_iter(pages_of(&opened));
+            let (mut later, ..) = client.at_least(last.header.height).read_apart(&pages).await?;
+            later.0.retain(|id, _| opened.contains(id));
+            later.carry_to(client, &last.header, last.header.height).await?;
+            read.0.append(&mut later.0);
+        }
+        let value = read.0.into_iter().map(|(id, (account, _))| (id, account)).collect();
+        Ok(Proved { value, certified: last })
+    }
+
+    /// Also gives the headers of the first answer and the last.
+    async fn read_apart(
+        self,
+        pages: &BTreeSet<u32>,
+    ) -> Result<(ReadApart, Header, Arc<CertifiedHeader>), Error> {
+        let ends = pages.first().zip(pages.last()).expect("there are some");
+        let first =
+            onward(self.client, None, *ends.0..ends.1.saturating_add(1), self.floor).await?;
+        let rest = Vec::from_iter(pages.range(first.value.pages.end..).copied());
+        let mut scan = self.client.scan(&rest);
         let (start, mut last) = (first.certified.header, first.certified.clone());
         let (mut accounts, mut parts) = (BTreeMap::new(), vec![first]);
         while !parts.is_empty() {
             for Proved { value, certified } in parts {
-                let is_wanted = |it: &(AccountId, _)| wanted.contains(&PagesProof::page_of(it.0));
+                let is_wanted = |it: &(AccountId, _)| pages.contains(&PagesProof::page_of(it.0));
                 let read = value.accounts.into_iter().filter(is_wanted);
                 accounts.extend(read.map(|(id, account)| (id, (account, certified.header.height))));
                 last = certified;
             }
             parts = scan.next(last.header.height).await?;
         }
-        let end = last.header.height;
-        let earlier = accounts.values().filter(|(_, height)| *height < end);
-        for keeper in BTreeSet::from_iter(earlier.map(|(account, _)| account.venue)) {
-            let after = Cursor::after(client.chain(), start.epoch(), (&start).into());
+        Ok((ReadApart(accounts), start, last))
+    }
+}
+
+/// Accounts, each with the height at which it was read.
+struct ReadApart(BTreeMap<AccountId, (Account, Height)>);
+
+impl ReadApart {
+    /// Gives each account its balance at `end`. None was read below `start`. Returns the other
+    /// accounts that their keepers or this venue opened or moved up to `end`.
+    async fn carry_to(
+        &mut self,
+        client: &Client,
+        start: &Header,
+        end: Height,
+    ) -> Result<BTreeSet<AccountId>, Error> {
+        let highest = self.0.values().map(|(_, height)| *height).fold(end, Height::max);
+        let keepers = self.0.values().map(|(account, _)| account.venue);
+        let mut others = BTreeSet::new();
+        for keeper in BTreeSet::from_iter(keepers.chain(client.confined_to())) {
+            let after = Cursor::after(client.chain(), start.epoch(), start.into());
             let (mut views, mut height) = (client.views(keeper, after.into()), start.height);
-            while height < end {
-                let Seen::Part(view) = views.next().await? else { return Err(Error::NotHeld) };
+            while height < highest {
+                // The log outwaits any outage, and a read must not.
+                let next = timeout(client.options().read_timeout, views.next()).await;
+                let validator = client.order().validators[0];
+                let seen =
+                    next.map_err(|_| Error::Unanswered { validator, fault: Fault::TimedOut })?;
+                let Seen::Part(view) = seen? else { return Err(Error::NotHeld) };
                 height = view.certified.header.height;
                 for line in view.lines() {
+                    let Some((account, read_at)) = self.0.get_mut(&line.account) else {
+                        others.extend((height <= end).then_some(line.account));
+                        continue;
+                    };
                     // A posting may overdraw an account until a later line of its transaction.
-                    if let Some((account, _)) =
-                        accounts.get_mut(&line.account).filter(|it| it.1 < height)
-                    {
-                        account.balance = account.balance.wrapping_add_signed(line.delta);
-                    }
+                    let sign = i64::from(height <= end) - i64::from(height <= *read_at);
+                    account.balance = account.balance.wrapping_add_signed(sign * line.delta);
                 }
+                let outcomes = view.results.iter().flat_map(|result| result.outcomes.iter());
+                others.extend(outcomes.filter_map(|outcome| match outcome {
+                    Outcome::Opened(id)
+                    | Outcome::Metered(id)
+                    | Outcome::Listed { account: id, .. }
+                        if height <= end && !self.0.contains_key(&id) =>
+                    {
+                        Some(id)
+                    }
+                    _ => None,
+                }));
             }
         }
-        let value = accounts.into_iter().map(|(id, (account, _))| (id, account)).collect();
-        Ok(Proved { value, certified: last })
+        Ok(others)
     }
 }
 

@@ -78,7 +78,7 @@ impl Client {
                 }
             }
         };
-        self.ask_several(self.committee().one_honest(), Height(0), fresh).map_ok(highest).await
+        self.ask_several(|it| it.one_honest(), Height(0), fresh).map_ok(highest).await
     }
 
     /// The time by this machine's clock.
@@ -88,9 +88,8 @@ impl Client {
 
     /// The highest of the latest headers of `f + 1` validators. It waits for no commit.
     pub async fn header_of_an_honest_validator(&self) -> Result<Arc<CertifiedHeader>, Error> {
-        let among = self.committee().one_honest();
         let latest = |remote: Remote| async move { remote.latest_header().await };
-        self.ask_several(among, Height(0), latest).map_ok(highest).await
+        self.ask_several(|it| it.one_honest(), Height(0), latest).map_ok(highest).await
     }
 
     /// Follows one validator's headers above `known` until one is stamped after `time`, and notes the highest.

@@ -172,7 +172,7 @@ pub(super) fn bad_line(number: usize, name: &str, why: impl fmt::Display) -> Fai
     )
 }
 
-fn parse(line: &str) -> Result<Instruction, String> {
+pub(super) fn parse(line: &str) -> Result<Instruction, String> {
     let refusal = match serde_json::from_str::<Instruction>(line) {
         Ok(one) => return one.check().map(|()| one).map_err(|why| why.to_string()),
         Err(refusal) => refusal,

@@ -3,6 +3,7 @@
 //! Protocol 12 answers such a pledge `ok`, and its receipt would tell the pledgee that it has
 //! collateral.
 
+use std::borrow::Borrow;
 use std::collections::BTreeSet;
 
 use tidewater_types::state::{Restriction, Stops};
@@ -13,15 +14,23 @@ use super::committed_batches::is_touched;
 use crate::{Error, Reads};
 
 impl Venue {
-    /// Call it before `lines` are first signed for `id`. It reads nothing unless one is a pledge.
-    pub(super) async fn check_pledges(&self, id: u64, lines: &[Instruction]) -> Result<(), Error> {
-        let pledged = BTreeSet::from_iter(lines.iter().filter_map(|it| match it.transaction {
-            Transaction::Restrict { account, to: Restriction::Pledged(_) } => Some(account),
-            _ => None,
-        }));
+    /// Call it before `lines` are signed or sent for `id`. It reads nothing unless one is a pledge.
+    pub(super) async fn check_pledges(
+        &self,
+        id: u64,
+        lines: impl IntoIterator<Item: Borrow<Instruction>>,
+    ) -> Result<(), Error> {
         let client = self.client();
         let may_be_ok = |chain: Chain| chain.has_council() && !chain.rules().refuses_void_pledges();
-        if pledged.is_empty() || !may_be_ok(client.chain().latest()) {
+        if !may_be_ok(client.chain().latest()) {
+            return Ok(());
+        }
+        let pledged = lines.into_iter().filter_map(|line| match line.borrow().transaction {
+            Transaction::Restrict { account, to: Restriction::Pledged(_) } => Some(account),
+            _ => None,
+        });
+        let pledged = BTreeSet::from_iter(pledged);
+        if pledged.is_empty() {
             return Ok(());
         }
         // The first look waits for no commit, but may be from before a `resume`.

@@ -27,9 +27,10 @@ impl Venue {
         from: u64,
     ) -> Result<Option<u64>, Error> {
         let (client, venue) = (self.client(), self.id());
-        let quorum = client.committee().quorum();
         let ask = |remote| first_fresh_id(remote, venue);
-        let mut answers = BTreeMap::from_iter(client.ask_several(quorum, Height(0), ask).await?);
+        let mut answers =
+            BTreeMap::from_iter(client.ask_several(|it| it.quorum(), Height(0), ask).await?);
+        let quorum = answers.len();
         if answers.values().any(|&first| first > from) {
             // Those may be liars, whom the rest can outvote.
             let rest = client.validators().iter().filter(|id| !answers.contains_key(id));

@@ -15,7 +15,7 @@ use super::labels::{Objections, check_label, is_isin};
 use super::{Directory, Refusal};
 use crate::output::Failure;
 use crate::venue::assets::Assets;
-use crate::venue::cycle_file::{bad_line, lines_of};
+use crate::venue::cycle_file::{bad_line, lines_of, parse};
 
 /// The keys of a transaction that hold an account, and those that hold an amount.
 const ACCOUNT_KEYS: [&str; 3] = ["account", "from", "to"];
@@ -37,6 +37,12 @@ pub(super) struct Known {
 pub(super) struct Wanted {
     pub accounts: BTreeSet<AccountId>,
     pub witnesses: bool,
+}
+
+impl Wanted {
+    pub(super) fn is_empty(&self) -> bool {
+        self.accounts.is_empty() && !self.witnesses
+    }
 }
 
 /// One pass over a file.
@@ -79,7 +85,14 @@ impl Pass<'_> {
                 Ok(true) if has_repeated_key => {
                     return Err(bad_line(number, name, "a key is given twice"));
                 }
-                Ok(true) => serde_json::to_writer(&mut out, &json).expect("it was JSON"),
+                Ok(true) => {
+                    let line = json.to_string();
+                    if self.wanted.as_ref().is_none_or(Wanted::is_empty) {
+                        // A wrong row may be the cause, as when it gives a line one account twice.
+                        parse(&line).map_err(|why| bad_line(number, name, why).not_final())?;
+                    }
+                    out.extend_from_slice(line.as_bytes());
+                }
                 Ok(false) => out.extend_from_slice(line.as_bytes()),
             }
             out.push(b'\n');

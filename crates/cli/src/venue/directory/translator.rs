@@ -93,7 +93,7 @@ impl Translator {
             })
         };
         let (translated, wanted) = pass(edition.known(), Some(Wanted::default())).await?;
-        if wanted.accounts.is_empty() && !wanted.witnesses {
+        if wanted.is_empty() {
             return Ok(translated);
         }
         drop(translated);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use axum::body::{Body, Bytes, to_bytes};
 use axum::http::StatusCode;
@@ -78,11 +79,15 @@ async fn forgetful(relay: Relay) -> String {
             let refusal = ApiError::new(Code::NotHeld, "it is pruned");
             return (StatusCode::NOT_FOUND, axum::Json(refusal)).into_response();
         }
-        let (head, body) = request.into_parts();
-        let request = axum::http::Request::from_parts(head, to_bytes(body, 1 << 20).await.unwrap());
-        relay.send(request).await.unwrap().map(Body::from_stream)
+        forward(&relay, request).await
     };
     listen(axum::Router::new().fallback(serve)).await
+}
+
+async fn forward(relay: &Relay, request: axum::extract::Request) -> Response {
+    let (head, body) = request.into_parts();
+    let request = axum::http::Request::from_parts(head, to_bytes(body, 1 << 20).await.unwrap());
+    relay.send(request).await.unwrap().map(Body::from_stream)
 }
 
 async fn listen(routes: axum::Router) -> String {
@@ -290,4 +295,72 @@ async fn too_many_decimals_for_the_account_that_a_directory_names_is_not_final()
         let said = desk.json(&format!("submit cycle.jsonl --directory names.csv {}", signer(0, 1)));
         assert_eq!(said["error"]["class"], class, "{said}");
     }
+}
+
+#[tokio::test]
+async fn an_account_that_a_wrong_row_names_twice_is_not_final() {
+    let desk = Desk::of_three_venues(true).await;
+    desk.write("cycle.jsonl", &json!({"settle": [["A", "-1"], [1, 1]]}).to_string());
+    let submit = |account| {
+        desk.write("names.csv", &format!("account,id\n{account},A\n"));
+        desk.json(&format!("submit cycle.jsonl --directory names.csv {}", signer(0, 1)))
+    };
+    assert_eq!(submit(1)["error"]["class"], "person");
+    assert_eq!(submit(0)["failures"], json!([]));
+}
+
+#[tokio::test]
+async fn a_read_of_several_pages_has_the_accounts_that_were_opened_during_it() {
+    let desk = Desk::of_three_venues(true).await;
+    desk.write("open.jsonl", &"{\"open\": {\"asset\": 0}}\n".repeat(20_000));
+    desk.json(&format!("submit open.jsonl {}", signer(0, 1)));
+    let read = || desk.json(&format!("accounts 0-21000 {}", key(0)))["accounts"].take();
+    let total = |accounts: &Value| -> u64 {
+        let balance = |it: &Value| it["balance"].as_str().unwrap().parse::<u64>().unwrap();
+        accounts.as_object().unwrap().values().map(balance).sum()
+    };
+    let (before, is_done) = (read(), AtomicBool::new(false));
+    let last = before.as_object().unwrap().keys().map(|id| id.parse::<u64>().unwrap()).max();
+    let open_and_fund = |id: u64| {
+        let pay = json!({"settle": [[0, -1], [last.unwrap() + id - 1, 1]]});
+        desk.write("more.jsonl", &format!("{}\n{pay}", json!({"open": {"asset": 0}})));
+        desk.json(&format!("submit more.jsonl {}", signer(0, id)))
+    };
+    let totals = std::thread::scope(|scope| {
+        scope.spawn(|| (2..400).take_while(|_| !is_done.load(Relaxed)).map(open_and_fund).last());
+        let totals = scope.spawn(|| [(); 6].map(|()| total(&read()))).join();
+        is_done.store(true, Relaxed);
+        totals.unwrap()
+    });
+    assert_eq!(totals, [total(&before); 6]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_read_of_several_pages_ends_if_no_validator_gives_the_views() {
+    let desk = Desk::of_three_venues(true).await;
+    desk.write("open.jsonl", &"{\"open\": {\"asset\": 0}}\n".repeat(3000));
+    desk.json(&format!("submit open.jsonl {}", signer(0, 1)));
+    let (testnet, mut urls) = (&desk.network.testnet, BTreeMap::new());
+    for validator in desk.network.validators() {
+        let relay = Relay::new(testnet.chain().clone(), validator, testnet.reader(VenueId(0)));
+        let relay = Arc::new(relay.unwrap());
+        let serve = move |request: axum::extract::Request| async move {
+            if request.uri().path().ends_with("/views") {
+                std::future::pending::<()>().await;
+            }
+            forward(&relay, request).await
+        };
+        urls.insert(validator, listen(axum::Router::new().fallback(serve)).await);
+    }
+    let (urls, read_timeout) = (urls.into_iter().collect(), Duration::from_secs(5));
+    let options = Options { urls, read_timeout, ..Options::default() };
+    let client = Client::connect(testnet.chain().clone(), options).await.unwrap();
+    let _venue = Venue::open(
+        client.clone(),
+        VenueId(0),
+        testnet.venue_key(VenueId(0)),
+        &desk.path("new.journal"),
+    );
+    let read = client.at_least(Height(0)).pages(&[0, 1, 2]).await;
+    assert!(matches!(read, Err(Error::Unanswered { .. })), "{:?}", read.err());
 }

@@ -2,10 +2,11 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tidewater_cli::testnet::Founding;
+use tidewater_cli::testnet::{Founding, LocalNetwork};
 use tidewater_client::{Client, Cycle, LogStart, Options, Sender};
 use tidewater_node::NodeConfig;
 use tidewater_types::api::{CouncilRead, Progress, Reply, ReplyEncoder};
@@ -42,7 +43,11 @@ impl Desk {
         let protocol = Protocol { checkpoint_heights: 8, ..Protocol::default() };
         let founding = Founding { council: "2/3".parse().ok(), protocol, ..founding };
         let network = chains::fresh_from(base, founding, folder.path(), &ledger);
-        let desk = Self { network: network.await.unwrap(), folder };
+        Self::with_keys(network.await.unwrap(), folder)
+    }
+
+    fn with_keys(network: LocalNetwork, folder: TempDir) -> Self {
+        let desk = Self { network, folder };
         let testnet = &desk.network.testnet;
         (0..2).for_each(|venue| drop(testnet.save_venue_key(VenueId(venue)).unwrap()));
         (0..3).for_each(|number| drop(testnet.save_councillor_key(number).unwrap()));
@@ -389,14 +394,42 @@ async fn a_pledge_that_the_council_has_voided_in_advance_is_not_signed() {
     let kept_by = |venue: u16| {
         (0..).find(|id| desk.json(&format!("account {id}"))["account"]["venue"] == venue).unwrap()
     };
-    administer(1, false);
     pledge(kept_by(1));
+    desk.approve("decree", r#"{"suspend": {"venue": 0, "pledgees": "block"}}"#);
+    assert_eq!(desk.hand_in("decree.0 decree.2", 6)["outcome"], "ok");
+    assert!(!submit(5, "first").0, "it stays in the journal, unpaid");
+    desk.approve("decree", r#"{"resume": 0}"#);
+    desk.json(&format!("council submit decree.0 decree.2 {}", signer(1, 1)));
+
+    administer(1, false);
     assert!(submit(2, "first").0);
 
     administer(3, true);
-    let (is_signed, said) = submit(4, "first");
-    assert!(!is_signed && said.contains("would be worthless"), "{said}");
+    for id in [4, 5] {
+        let (is_sent, said) = submit(id, "first");
+        assert!(!is_sent && said.contains("would be worthless"), "{said}");
+    }
     assert!(submit(2, "second").0, "a repeat gets its receipt");
     pledge(kept_by(0));
     assert!(submit(4, "first").0, "its own pledges are good, and the id is still free");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_counts_its_answers_by_the_committee_that_it_ends_with() {
+    let (folder, ledger) = (TempDir::new().unwrap(), toml::from_str(LEDGER).unwrap());
+    let (base, program) = (NodeConfig::default(), Path::new(PROGRAM));
+    let founding = Founding { council: "2/3".parse().ok(), ..Founding::default() };
+    let network =
+        LocalNetwork::start_from(base, founding, program, folder.path(), 13, &ledger, "none");
+    let mut desk = Desk::with_keys(network.await.unwrap(), folder);
+    let chain = Arc::new(desk.network.testnet.chain().afresh());
+    let client = Client::connect(chain, Options::default()).await.unwrap();
+    let leavers = Vec::from_iter((4..13).map(ValidatorId));
+    desk.pass(
+        &String::from_iter(leavers.iter().map(|it| format!("{}\n", json!({"unseat": it})))),
+        1,
+    );
+    desk.until_epoch(1);
+    desk.network.fleet.kill(&leavers);
+    client.header_of_an_honest_validator().await.unwrap();
 }
