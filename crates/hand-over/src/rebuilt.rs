@@ -42,8 +42,8 @@ pub(crate) fn execute(
 ) -> Heights {
     let execute = |it: &UnloggedHeight| {
         let batches = it.batches.clone().filter(|_| !has_ended(execution, chain))?;
-        let Computed { header, resume, batches, executed } =
-            execution.execute(it.time, batches, it.resume.clone());
+        let Computed { header, resume, batches, executed, .. } =
+            execution.execute_with(it.time, batches, &it.doubts, it.resume.clone());
         let certified = Arc::new(CertifiedHeader { header, certificate: Certificate::default() });
         Some(Arc::new(HeightRecord { certified, resume, batches, results: executed.results }))
     };

@@ -24,6 +24,8 @@ pub(super) struct Timekeeper {
     stays_right: bool,
     /// True if no honest clock is ever slow. Nothing may then commit late, however many are fast.
     none_is_slow: bool,
+    /// True if a majority are honest and never have a wrong clock, whether or not they are heard.
+    most_are_right: bool,
     /// When an honest validator first signed each round, or a later one.
     begun: BTreeMap<Round, Timestamp>,
 }
@@ -49,6 +51,7 @@ impl Timekeeper {
         Self {
             stays_right: untrue <= tolerated(plan.founders()) || are_overruled,
             none_is_slow: (skewed(|ms| ms < 0) - traitors).is_empty(),
+            most_are_right: 2 * untrue < plan.founders(),
             begun: BTreeMap::new(),
         }
     }
@@ -69,6 +72,14 @@ impl Timekeeper {
             .holds_if((is_right || !self.stays_right) && (is_healed || !is_calm), || {
                 format!("at {now}, height {} has the time {time:?}", record.height())
             })
+    }
+
+    /// A pledge that was to last `until` has been paid, and its pledgee had `sent` for it then.
+    pub(super) fn paid_a_pledgee(&self, until: Timestamp, sent: Timestamp) -> Verdict {
+        let is_timely = sent.since(until) <= GRACE_MS + ERROR_MS;
+        Promise::Pledges.holds_if(is_timely || !self.most_are_right, || {
+            format!("a pledgee that came at {sent} is paid, and its pledge ended at {until}")
+        })
     }
 
     /// An anchor whose parents are of `round` has committed a batch with this `deadline`, which left

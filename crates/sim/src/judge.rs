@@ -46,6 +46,8 @@ pub enum Promise {
     RightTime,
     /// Nothing commits that has expired, came late, or needed a round begun after its deadline.
     Deadlines,
+    /// No pledgee is paid that came after its pledge's end.
+    Pledges,
     /// No validator halts, panics or spins.
     NoHalt,
     /// Once the faults end, every batch is answered and every honest validator takes part.

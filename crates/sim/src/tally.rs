@@ -19,6 +19,8 @@ pub enum Count {
     DroppedBatches,
     /// Batches with a deadline that committed.
     DeadlinesMet,
+    /// Pledges that their pledgees collected.
+    PledgesPaid,
     /// Times that the chain's time was set back.
     Setbacks,
     /// Trades of committed nets that settled.

@@ -15,6 +15,9 @@
 //! `H("tidewater/parcel", round ‖ carrier ‖ H("tidewater/parcel-contents", contents))`, where
 //! `contents` is without its length. A parcel weighs the sum of its batches, or 4,096 if that is
 //! more, and is invalid above 1,048,576.
+//!
+//! From protocol 13 `contents` may begin with the parcel's own deadline, as 16 `bytes`: `setbacks`
+//! and `ms`, each in eight bytes, little-endian. No batch is so short.
 
 use bytes::Bytes;
 
@@ -25,11 +28,12 @@ use crate::protocol::{
 };
 use crate::{
     Batch, Chain, Claim, DecodeError, Digest, Domain, Kind, NET_ITEM_WEIGHT, ParcelId, Reader,
-    SecretKey, Signature, Slot, Time, UnpackedAllowance, Wire,
+    SecretKey, Signature, Slot, Time, Timestamp, UnpackedAllowance, Wire,
 };
 
 const PARCEL: Domain = Domain::new("tidewater/parcel");
 const CONTENTS: Domain = Domain::new("tidewater/parcel-contents");
+const DEADLINE_BYTES: u8 = 16;
 
 /// What a batch adds to the weight of its parcel. Transactions' references (their free-text ids) count
 /// only as bytes. It stops at what a parcel may weigh, so that any batch fits one.
@@ -83,7 +87,22 @@ impl Parcel {
         slot: Slot,
         batches: impl IntoIterator<Item = &'a Bytes>,
     ) -> Self {
+        Self::sign_dated(chain, key, slot, None, batches)
+    }
+
+    /// The same, with a [deadline](Self::deadline) of its own.
+    pub fn sign_dated<'a>(
+        chain: &Chain,
+        key: &SecretKey,
+        slot: Slot,
+        deadline: Option<Time>,
+        batches: impl IntoIterator<Item = &'a Bytes>,
+    ) -> Self {
         let mut contents = Vec::new();
+        if let Some(Time { setbacks, ms }) = deadline {
+            contents.push(DEADLINE_BYTES);
+            contents.extend([setbacks, ms.0].map(u64::to_le_bytes).as_flattened());
+        }
         batches.into_iter().for_each(|batch| batch.put(&mut contents));
         contents.shrink_to_fit();
         let signature = key.sign(Kind::Parcel, chain, digest(slot, &contents));
@@ -100,12 +119,24 @@ impl Parcel {
         self.contents.len()
     }
 
+    /// A time by which its carrier asks the validators' clocks to show that they held it, as they
+    /// do for a batch's deadline. No batch expires with it.
+    pub fn deadline(&self) -> Option<Time> {
+        let (setbacks, rest) =
+            self.contents.strip_prefix(&[DEADLINE_BYTES])?.split_first_chunk()?;
+        let ms = Timestamp(u64::from_le_bytes(*rest.first_chunk()?));
+        Some(Time { setbacks: u64::from_le_bytes(*setbacks), ms })
+    }
+
     /// The bytes of each batch, unless its contents are not a list of such.
     pub fn batches(&self) -> Option<Vec<Bytes>> {
         /// No valid parcel has more batches, since each weighs at least one signature. A longer list
         /// could only be meant to use up memory.
         const MOST: usize = (MAX_PARCEL_WEIGHT / SIGNATURE_WEIGHT) as usize;
         let (mut reader, mut batches) = (Reader::new(&self.contents), Vec::new());
+        if self.deadline().is_some() {
+            reader.take::<Bytes>().ok()?;
+        }
         while !reader.is_empty() && batches.len() < MOST {
             batches.push(reader.take().ok()?);
         }
@@ -132,7 +163,7 @@ impl Parcel {
         let weight = u32::try_from(batches.iter().map(weight_of).sum::<usize>()).ok()?;
         (1..=MAX_PARCEL_WEIGHT).contains(&weight).then(|| {
             let (slot, weight) = (self.slot, weight.max(MIN_PARCEL_WEIGHT));
-            let has_deadline = batches.iter().any(has_deadline);
+            let has_deadline = self.deadline().is_some() || batches.iter().any(has_deadline);
             let id = ParcelId { slot, weight, has_deadline, digest: digest(slot, &self.contents) };
             Opened { id, parcel: self, batches }
         })

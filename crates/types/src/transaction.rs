@@ -443,6 +443,19 @@ impl TransactionRef<'_> {
         }
     }
 
+    /// Visits each account that it debits by its signers' right, and so no funder.
+    pub fn for_each_debit(&self, mut visit: impl FnMut(AccountId)) {
+        let postings = match *self {
+            Self::Settle(postings) => postings,
+            Self::Net(net) => net.postings(),
+            Self::Sweep { from: account, .. } | Self::Redeem { account, .. } => {
+                return visit(account);
+            }
+            _ => return,
+        };
+        postings.iter().filter(|it| it.delta < 0).for_each(|it| visit(it.account));
+    }
+
     /// Starts loading its postings.
     #[inline]
     pub fn prefetch(&self) {

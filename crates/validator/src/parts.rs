@@ -21,6 +21,8 @@ pub(crate) struct Decided {
     pub(crate) time: Time,
     /// In the order in which their batches run.
     pub(crate) parcels: Vec<ParcelId>,
+    /// Those that may have come after its time, in rising order.
+    pub(crate) in_doubt: Vec<ParcelId>,
     pub(crate) resume: Bytes,
 }
 
@@ -40,10 +42,10 @@ impl Parts {
         let Self { cx, parcels, finality, ordered, .. } = self;
         while finality.can_execute()
             && let Some(next) = ordered.front()
-            && let Some((batches, carriers)) = parcels.unpack(&next.parcels, cx.now)
+            && let Some((batches, doubts, carriers)) = parcels.unpack(next, cx.now)
             && let Some(Decided { height, time, resume, .. }) = ordered.pop_front()
         {
-            finality.execute(Ordered { height, time, batches, resume, carriers }, cx);
+            finality.execute(Ordered { height, time, batches, doubts, resume, carriers }, cx);
         }
         for waiting in ordered.iter().take(HEIGHTS_FETCHED_FOR) {
             parcels.need(&waiting.parcels, cx.now);

@@ -104,7 +104,15 @@ impl Orderer10 {
         schedule.advance(anchor, &decisions, &vertices, present, (&self.protocol, Rules::of(10)));
         round_robin.lapse((round - depth).since(floor));
         let (height, time) = (*height, *time);
-        Some(Commit { height, time, decisions, vertices, parcels, resume: self.prefix.encode() })
+        Some(Commit {
+            height,
+            time,
+            decisions,
+            vertices,
+            parcels,
+            in_doubt: Vec::new(),
+            resume: self.prefix.encode(),
+        })
     }
 
     fn advance_time(&mut self, graph: &Graph, anchor: Citation) {

@@ -150,7 +150,15 @@ impl Orderer9 {
         if self.standstill != Standstill::default() {
             self.standstill.put(&mut resume);
         }
-        Some(Commit { height, time, decisions, vertices, parcels, resume: resume.into() })
+        Some(Commit {
+            height,
+            time,
+            decisions,
+            vertices,
+            parcels,
+            in_doubt: Vec::new(),
+            resume: resume.into(),
+        })
     }
 
     /// `recent` are the vertices of those who are present, the newest first.

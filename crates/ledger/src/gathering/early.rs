@@ -6,9 +6,7 @@
 //! Invariants:
 //! - A link is listed again only once its `after` is used, or by a checkpoint. So nobody can have
 //!   the room logged over and over.
-//! - A link with a deadline is released only by an ordered batch whose own deadline is no later.
-//!   The validators' clocks have vouched for that one, and so for it. From protocol 13 a decree's
-//!   deadline counts too.
+//! - A link is released only if the batch that releases it [came in time](super::timing) for it.
 //! - When the room is full, the venue that has most in it loses its last link. So a venue loses
 //!   nothing while it is within an equal share.
 
@@ -17,11 +15,9 @@ use std::ops::RangeInclusive;
 
 use tidewater_types::protocol::early::{EARLY_HEIGHTS, EARLY_WEIGHT, LEAST_EARLY_WEIGHT};
 use tidewater_types::protocol::slices::MAX_NET_WEIGHT;
-use tidewater_types::{
-    Batch, Digest, Height, Nonce, Time, UsedNonces, VenueId, deadlines_of, weight_of,
-};
+use tidewater_types::{Batch, Digest, Height, Nonce, Time, UsedNonces, VenueId, weight_of};
 
-use super::is_live;
+use super::{Timing, is_live};
 use crate::block::{Trial, follows_in_net};
 use crate::{Block, State};
 
@@ -36,6 +32,12 @@ struct Link {
     weight: usize,
     /// The height that lets go of it.
     until: Height,
+}
+
+/// How a link comes to be in a height.
+enum Origin {
+    Ordered,
+    Waited,
 }
 
 #[derive(Default, PartialEq)]
@@ -62,10 +64,16 @@ impl Early {
 
     /// `ordered`, with each link that has waited, or is early here, straight after the batch that uses
     /// its `after`. Those that are still early come last.
-    pub fn complete(&self, ordered: Vec<Batch>, state: &State, now: Time) -> Vec<Batch> {
+    pub fn complete(
+        &self,
+        ordered: Vec<Batch>,
+        timing: &mut Timing<'_>,
+        state: &State,
+        now: Time,
+    ) -> Vec<Batch> {
         let is_chained = |batch: &Batch| batch.terms().after.is_some();
         if !state.rules().keeps_early_batches()
-            || self.links.is_empty() && !ordered.iter().any(is_chained)
+            || self.links.is_empty() && !timing.has_doubts() && !ordered.iter().any(is_chained)
         {
             return ordered;
         }
@@ -77,25 +85,34 @@ impl Early {
                 put_off.entry(key).or_default().push(link);
                 continue;
             }
-            // With each goes the earliest deadline of the ordered links that have led to it.
-            let mut due = vec![(link, last_expiry(link))];
-            while let Some((link, vouched_until)) = due.pop() {
+            // With each goes what is known of the ordered links that have led to it.
+            let mut due = vec![(link, timing.vouched(link), Origin::Ordered)];
+            while let Some((link, vouched, origin)) = due.pop() {
+                let is_in_time = match origin {
+                    Origin::Ordered => timing.admits(link),
+                    Origin::Waited => timing.releases(link, vouched),
+                };
+                if !is_in_time {
+                    continue;
+                }
                 list.extend_from_slice(link);
                 if !trial.admits(link) {
                     continue;
                 }
+                timing.note(link);
                 for keys in link.iter().flat_map(released_by) {
                     let here = BTreeMap::from_iter(put_off.extract_if(keys.clone(), |_, _| true));
-                    let waited = self.links.range(keys).filter(|(key, link)| {
-                        !here.contains_key(key) && link.may_be_released(vouched_until, state, now)
-                    });
-                    due.extend(waited.map(|(_, link)| (&link.batches[..], vouched_until)));
+                    let waited = self.links.range(keys).filter(|(key, _)| !here.contains_key(key));
+                    due.extend(waited.map(|(_, it)| (&it.batches[..], vouched, Origin::Waited)));
                     let here = here.into_values().flatten();
-                    due.extend(here.map(|link| (link, vouched_until.min(last_expiry(link)))));
+                    due.extend(
+                        here.map(|it| (it, timing.vouched(it).after(vouched), Origin::Ordered)),
+                    );
                 }
             }
         }
-        list.extend(put_off.into_values().flatten().flatten().cloned());
+        let still_early = put_off.into_values().flatten().filter(|link| timing.admits(link));
+        list.extend(still_early.flatten().cloned());
         list
     }
 
@@ -208,16 +225,6 @@ impl Early {
     }
 }
 
-impl Link {
-    fn may_be_released(&self, vouched_until: Time, state: &State, now: Time) -> bool {
-        let is_timely = |batch: &Batch| match state.rules().dates_waiting_decrees() {
-            true => deadlines_of(batch).all(|deadline| vouched_until <= deadline),
-            false => vouched_until <= batch.terms().expires_after(),
-        };
-        self.batches.iter().all(|batch| is_timely(batch) && is_live(batch, state, now))
-    }
-}
-
 /// The key under which a link waits, if it is early where its venue has `used` these nonces.
 fn awaited(link: &[Batch], used: Option<&UsedNonces>, state: &State, now: Time) -> Option<Key> {
     let (venue, after) = (link[0].terms().venue, link[0].terms().after?);
@@ -233,10 +240,6 @@ fn is_only_early(link: &[Batch], state: &State) -> bool {
 
 fn is_whole(link: &[Batch]) -> bool {
     link.len() == link[0].slice().map_or(1, |slice| slice.count.into())
-}
-
-fn last_expiry(link: &[Batch]) -> Time {
-    link.iter().map(|batch| batch.terms().expires_after()).max().expect("a link has a batch")
 }
 
 /// The keys of the links that follow a batch, its cosigners' too.

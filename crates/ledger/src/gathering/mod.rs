@@ -12,10 +12,11 @@
 //! - A height that orders nothing commits nothing.
 //!
 //! [Unfinished nets](nets) and [early batches](early) have a room each, since a net needs all its
-//! places at once and a chain can use any number.
+//! places at once and a chain can use any number. [`timing`] judges whether a batch is in time.
 
 mod early;
 mod nets;
+mod timing;
 
 use std::cell::LazyCell;
 use std::collections::HashSet;
@@ -24,6 +25,8 @@ use tidewater_types::{Batch, Digest, DropReason, Height, HeightRecord, Time};
 
 use self::early::Early;
 use self::nets::Nets;
+use self::timing::Timing;
+pub use self::timing::{InDoubt, LeftOut};
 use crate::{Block, State};
 
 /// The batches that have been ordered, and wait for others.
@@ -53,9 +56,17 @@ impl Gathering {
 
     /// The list of batches for the height that follows `state`, and has `ordered` these. Each net
     /// that they complete stands whole where the first of them stood, and each early batch straight
-    /// after the one that it waited for.
-    pub fn complete(&self, ordered: Vec<Batch>, state: &State, now: Time) -> Vec<Batch> {
-        self.early.complete(self.nets.complete(ordered, state, now), state, now)
+    /// after the one that it waited for. With it come those that are left out, for some `doubts`.
+    pub fn complete(
+        &self,
+        ordered: Vec<Batch>,
+        doubts: &InDoubt,
+        state: &State,
+        now: Time,
+    ) -> (Vec<Batch>, Vec<LeftOut>) {
+        let mut timing = Timing::new(state, now, doubts);
+        let ordered = self.nets.complete(ordered, state, now);
+        (self.early.complete(ordered, &mut timing, state, now), timing.left_out)
     }
 
     /// What a checkpoint at `height` lists in place of these [completed](Self::complete) `batches`.

@@ -188,7 +188,7 @@ impl Standing {
 
     /// The administrator of the account's keeper, or else its keeper.
     #[inline]
-    pub(super) fn acting_keeper(&self, profile: &Profile) -> VenueId {
+    pub(crate) fn acting_keeper(&self, profile: &Profile) -> VenueId {
         self.administration(profile).map_or(profile.venue, |one| one.by)
     }
 

@@ -21,5 +21,6 @@ mod reference;
 mod root;
 mod rules;
 mod suspensions;
+mod timing;
 mod untrusted;
 mod vectors;

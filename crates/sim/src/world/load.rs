@@ -30,6 +30,14 @@ impl World<'_> {
     pub(super) fn trade(&mut self) -> Verdict {
         let now = self.agenda.now();
         self.live_past();
+        if self.plan.pledges {
+            let clock = self.true_time();
+            let batches = match self.act {
+                Act::Trouble => self.pledges.tick(&mut self.venues, (clock, now), &mut self.rng),
+                _ => self.pledges.finish(&mut self.venues, (clock, now)),
+            };
+            batches.iter().for_each(|batch| self.send_batch(batch));
+        }
         match self.act {
             Act::Trouble => {
                 let last = self.judge.log().last().map(|record| record.header().time());

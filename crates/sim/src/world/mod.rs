@@ -34,6 +34,7 @@ use super::gauges::Gauges;
 use super::judge::{Judge, Verdict, Violation};
 use super::network::{HostId, Network};
 use super::plan::{Plan, Traitor};
+use super::pledges::Pledges;
 use super::process::Thread;
 use super::tally::{Count, Tally};
 use super::venues::{self, Venues};
@@ -74,6 +75,7 @@ pub(super) struct World<'a> {
     /// The numbers of the incidents that have begun and not ended.
     current: Vec<usize>,
     venues: Venues,
+    pledges: Pledges,
     pub cycles: Cycles,
     pub judge: Judge,
     timekeeper: Timekeeper,
@@ -106,6 +108,7 @@ impl<'a> World<'a> {
         Self {
             hosts: ids.iter().map(|&id| Host::new(plan, &chain, id, &mut rng)).collect(),
             venues: Venues::new(chain.clone(), plan.awkward_nets),
+            pledges: Pledges::default(),
             cycles: Cycles::new(chain.clone(), plan, &network, &mut rng),
             judge: Judge::new(chain.clone(), plan.size),
             agenda: Agenda::default(),

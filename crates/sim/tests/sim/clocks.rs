@@ -63,6 +63,34 @@ fn the_time_heals_after_any_clocks_at_all() {
     });
 }
 
+/// The slow clocks start while two right ones are down, so nothing corrects them.
+#[test]
+fn a_slow_minority_that_holds_the_time_back_pays_no_pledgee_late() {
+    for liars in [&[][..], &LEADERS] {
+        on_two_seeds(&[PledgesPaid], || {
+            validators(7)
+                .traitors(liars.iter().copied(), Traitor::FalseWitness)
+                .with_pledges()
+                .during(3500..18_000, [3, 4, 5], Skew(-8000))
+                .during(3000..18_000, [0, 1], KILL)
+                .during(4000..5000, 2..7, KILL)
+        });
+    }
+}
+
+#[test]
+fn drawn_faults_pay_no_pledgee_late() {
+    let seeds = std::env::var("PLEDGE_SEEDS").map_or(4, |it| it.parse().unwrap());
+    let mut paid = 0;
+    for seed in 0..seeds {
+        let drawn = Plan::draw(4 + seed as usize % 4, seed, Rigour::MET);
+        let outcome = simulate(&Plan { pledges: true, rate: 0, ..drawn });
+        assert_eq!(outcome.violation, None, "with seed {seed}");
+        paid += outcome.tally.of(PledgesPaid);
+    }
+    assert!(paid > 0);
+}
+
 /// Most clocks jump an hour while nearly all are down, beside a validator that was already dead.
 #[test]
 #[should_panic(expected = "known limit fast-clocks-fake-an-outage")]

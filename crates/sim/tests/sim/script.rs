@@ -72,6 +72,11 @@ impl Script {
         self
     }
 
+    pub fn with_pledges(mut self) -> Self {
+        self.0.pledges = true;
+        self
+    }
+
     pub fn with_slices(mut self) -> Self {
         self.0.sliced = true;
         self

@@ -97,6 +97,9 @@ rules! {
         gives_a_day_after_halts,
         /// A pledge that would be void fails.
         refuses_void_pledges,
+        /// A height leaves out a pledgee's debit unless a right clock held it before the pledge's
+        /// end. To show that, a parcel may have a deadline of its own.
+        lists_only_in_time,
         /// A credit restores no room as far as its transaction draws the money out again.
         restores_only_what_stays,
         /// A decree that has waited is released only as a batch with its deadline would be.

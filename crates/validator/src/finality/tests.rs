@@ -56,7 +56,7 @@ fn a_header_commits_to_each_chunk_of_its_record() {
     let chain = config(4).chain;
     let mut execution = Execution::new(chain.clone(), 1, State::genesis(chain.genesis()), None);
     let batches = vec![batch(&chain, 0, 11_000), batch(&chain, 1, 11_000)];
-    let Computed { header, resume, batches, executed } =
+    let Computed { header, resume, batches, executed, .. } =
         execution.execute(Default::default(), batches, Bytes::from("resume"));
     let certified = crate::fixture::certify(&chain, header);
     let record = HeightRecord { certified, resume, batches, results: executed.results };
@@ -122,7 +122,14 @@ fn reads_open_with_the_first_height_that_says_so_and_stay_open() {
     let mut execution = Execution::new(chain.clone(), 1, State::genesis(chain.genesis()), None);
     let read_at = [false, true, false].map(|opens_reads| {
         let (time, batches, resume, certified) = Default::default();
-        execution.run(Job(Task::Execute { time, batches, resume, opens_reads, certified }));
+        execution.run(Job(Task::Execute {
+            time,
+            batches,
+            doubts: Default::default(),
+            resume,
+            opens_reads,
+            certified,
+        }));
         execution.read(|_| ()).map(|(height, ())| height.0)
     });
     assert_eq!(read_at, [None, Some(2), Some(3)]);

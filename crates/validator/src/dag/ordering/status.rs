@@ -133,6 +133,7 @@ mod tests {
             decisions: (1..=100).map(skip).collect(),
             vertices: Vec::new(),
             parcels: Vec::new(),
+            in_doubt: Vec::new(),
             resume: Default::default(),
         });
         assert_eq!((tallies.skipped, tallies.recent.len() as u64), (100, ROUNDS_SHOWN + 1));

@@ -50,8 +50,8 @@ impl Ordering {
             if opens_reads {
                 finality.open_reads_from(commit.height);
             }
-            let Commit { height, time, parcels, resume, .. } = commit;
-            ordered.push_back(Decided { height, time, parcels, resume });
+            let Commit { height, time, parcels, in_doubt, resume, .. } = commit;
+            ordered.push_back(Decided { height, time, parcels, in_doubt, resume });
         }
         parcels.step(self.progress(), cx);
         if has_risen {

@@ -9,8 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use tidewater_consensus::legacy::AnyOrderer;
 use tidewater_consensus::{Commit, Graph, Valid};
+use tidewater_ledger::InDoubt;
 use tidewater_store::{CoreKind, CoreRecord};
-use tidewater_types::{Batch, Chain, Header, Height, HeightRecord, Parcel, Time, Wire};
+use tidewater_types::{Batch, Chain, Header, Height, HeightRecord, Opened, Parcel, Time, Wire};
 
 use crate::Hinted;
 
@@ -32,6 +33,8 @@ pub struct UnloggedHeight {
     pub time: Time,
     /// `None` if one of its parcels is not at hand.
     pub batches: Option<Vec<Batch>>,
+    /// Those that may have come after its time.
+    pub doubts: InDoubt,
     /// The ordering state after it.
     pub resume: Bytes,
     /// Whether the ordinary commit rule gives it too. If not, later rounds could give another.
@@ -45,11 +48,12 @@ impl UnloggedHeight {
     }
 
     /// Whether `record` is of this very ordering. Only execution can check the rest of it, which
-    /// includes the batches that may wait, since it gathers those.
+    /// includes the batches that may wait or be left out, since it gathers those.
     pub fn is_ordered_in(&self, record: &HeightRecord) -> bool {
         let header = record.header();
         let is_plain = |batch: &&Batch| {
             batch.slice().is_none()
+                && !(self.doubts.contains(batch) && header.rules().lists_only_in_time())
                 && (batch.terms().after.is_none() || !header.rules().keeps_early_batches())
         };
         let is_listed = |ordered: &Vec<Batch>| {
@@ -105,17 +109,26 @@ impl UnloggedGraph {
         let mut ordinary = orderer.clone();
         let decided = std::iter::from_fn(|| ordinary.next(&graph)).count();
         let mut closing = Closing::default();
-        while let Some(Commit { height, time, parcels, resume, .. }) =
+        while let Some(Commit { height, time, parcels, in_doubt, resume, .. }) =
             orderer.next_at_the_end(&graph)
         {
             let each: Option<Vec<_>> = parcels.iter().map(|id| held.get(id)).collect();
             closing.evidence.parcels.extend(each.iter().flatten().map(|it| it.parcel.encode()));
+            let is_in_doubt = |it: &Opened| in_doubt.binary_search(&it.id).is_ok();
+            let doubts = InDoubt::new(each.as_deref().unwrap_or_default(), is_in_doubt);
             let batches = each.map(|each| {
                 let all = each.into_iter().flat_map(|it| &it.batches);
                 all.filter(|batch| orderer.keeps(batch)).cloned().collect()
             });
             let is_decided = closing.heights.len() < decided;
-            closing.heights.push(UnloggedHeight { height, time, batches, resume, is_decided });
+            closing.heights.push(UnloggedHeight {
+                height,
+                time,
+                batches,
+                doubts,
+                resume,
+                is_decided,
+            });
         }
         closing.evidence.vertices = (graph.upwards_from(graph.collected() + 1))
             .map(|vertex| Hinted { hints: graph.hints(vertex), vertex: vertex.clone() }.encode())

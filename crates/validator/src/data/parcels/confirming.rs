@@ -4,7 +4,8 @@
 //! still say what time it is, and that is all that a deadline needs of them.
 //!
 //! Invariant: an acknowledgement that [`confirms`] a parcel is given only if, for each batch that can
-//! still commit, a majority's clocks were read after it first came here and showed it to be good.
+//! still commit, a majority's clocks were read after it first came here and showed it to be good,
+//! by its own deadlines and by its parcel's.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -64,7 +65,8 @@ impl Parcels {
             let arrivals = arrivals.entry(id.carrier()).or_default();
             let mut is_good = true;
             for batch in held.opened.batches.iter().filter(|batch| !spent.is_dead(batch)) {
-                let open = deadlines_of(batch).filter(|it| *it >= spent.time());
+                let deadlines = deadlines_of(batch).chain(held.opened.parcel.deadline());
+                let open = deadlines.filter(|it| *it >= spent.time());
                 let Some(deadline) = open.min_by_key(|it| it.ms) else { continue };
                 if arrivals.len() == MOST_ARRIVALS {
                     arrivals.clear();

@@ -17,11 +17,11 @@ mod tests;
 pub(crate) mod waste;
 mod watch;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
 use tidewater_consensus::{Acknowledgements, ParcelId, Resume, Slot};
-use tidewater_ledger::TariffChange;
+use tidewater_ledger::{InDoubt, LeftOut, TariffChange};
 use tidewater_types::protocol::MAX_PARCEL_WEIGHT;
 use tidewater_types::{
     Batch, Digest, Height, HeightRecord, Opened, Parcel, Round, Timestamp, UnpackedAllowance,
@@ -41,6 +41,7 @@ use crate::context::Context;
 use crate::data::mempool::Uplink;
 use crate::data::mempool::{Capacity, Elsewhere, Queue};
 use crate::data::mempool::{CarrierWindow, MAX_LEAD};
+use crate::parts::Decided;
 use crate::{Config, Effect, Message, QueueFull, Record, Status, Urgency, Waits};
 
 /// Parcels whose heights are certified are kept for peers only while all parcels take less than this. It is
@@ -84,6 +85,8 @@ pub(crate) struct Parcels {
     slow_carriers: ValidatorSet,
     store: ParcelStore,
     unconfirmed: Unconfirmed,
+    /// What our queue has lost to each height that may yet leave some batches out.
+    may_return: BTreeMap<Height, HashSet<Digest>>,
     /// The memory in which batches wait for execution decoded.
     unpacked: UnpackedAllowance,
     spent: Spent,
@@ -118,6 +121,7 @@ impl Parcels {
             slow_carriers: ValidatorSet::EMPTY,
             store,
             unconfirmed,
+            may_return: BTreeMap::new(),
             unpacked: UnpackedAllowance::new(config.tuning.unpacked_bytes),
             spent: Spent::default(),
             fetcher: ParcelFetcher::new(committee, config.id, config.tuning),
@@ -284,19 +288,39 @@ impl Parcels {
         }
     }
 
-    /// The batches of an ordered height's parcels, if all of those are here, and who carried how
-    /// many of them.
+    /// The batches of an ordered height's parcels, if all of those are here, which of them are in
+    /// doubt, and who carried how many of them.
     pub(crate) fn unpack(
         &mut self,
-        parcels: &[ParcelId],
+        Decided { height, parcels, in_doubt, .. }: &Decided,
         now: Duration,
-    ) -> Option<(Vec<Batch>, Vec<Carried>)> {
+    ) -> Option<(Vec<Batch>, InDoubt, Vec<Carried>)> {
         let opened = parcels.iter().map(|id| self.store.get(id).map(|held| &held.opened));
         let opened: Vec<_> = opened.collect::<Option<_>>()?;
         let batches = Vec::from_iter(opened.iter().flat_map(|one| &one.batches).cloned());
+        let doubts = InDoubt::new(&opened, |it| in_doubt.binary_search(&it.id).is_ok());
+        if !doubts.is_empty() {
+            let queued = batches.iter().map(Batch::digest).filter(|it| self.queue.has(it));
+            self.may_return.insert(*height, queued.collect());
+        }
         batches.iter().for_each(|batch| self.queue.ordered(batch, now));
         let carried = |one: &&Opened| (one.id.carrier(), one.batches.len());
-        Some((batches, opened.iter().map(carried).collect()))
+        Some((batches, doubts, opened.iter().map(carried).collect()))
+    }
+
+    /// Carries those of our batches that `height` has left out, in parcels that can show them to be
+    /// in time. A standby does so at once too, since a lying carrier could be left out for ever.
+    pub(crate) fn carry_again(&mut self, height: Height, left_out: Vec<LeftOut>, now: Duration) {
+        let ours = self.may_return.remove(&height).unwrap_or_default();
+        self.may_return.retain(|later, _| *later > height);
+        for LeftOut { batch, due } in left_out {
+            if ours.contains(&batch.digest()) {
+                let batch = Verified::vouch(batch.detached());
+                // If the queue is full, the venue sends it again.
+                _ = self.submit(batch.clone(), Duration::ZERO, now);
+                self.queue.set_due(&batch, due);
+            }
+        }
     }
 
     /// Follows a change in what batches cost.
@@ -495,7 +519,9 @@ impl Parcels {
 
     /// Opens a parcel that is likely to be executed.
     fn open(&self, parcel: Parcel) -> Option<Opened> {
-        parcel.open_keeping(Some(&self.unpacked))
+        let is_allowed =
+            parcel.deadline().is_none() || self.config.chain.rules().lists_only_in_time();
+        is_allowed.then(|| parcel.open_keeping(Some(&self.unpacked)))?
     }
 
     fn shows_waste(&self, parcel: &Parcel, now: Duration) -> bool {
@@ -507,7 +533,9 @@ impl Parcels {
         let on_course = |held: &Held| held.ordered || clock < held.seen_at + timeout;
         let just_carried = life_rounds(&self.config) / 4;
         let is_repeated = |held: &Held| {
-            held.ordered || held.opened.id.slot.round + just_carried > parcel.id.slot.round
+            let may_have_been_left_out = parcel.is_dated && held.opened.parcel.deadline().is_none();
+            !may_have_been_left_out
+                && (held.ordered || held.opened.id.slot.round + just_carried > parcel.id.slot.round)
         };
         self.spent.waste_in(parcel, &self.store, on_course, is_repeated)
     }
@@ -555,7 +583,9 @@ impl Parcels {
                 uplink.wait(cx.now).into_iter().for_each(|wait| queue.look_at(clock + wait));
             } else {
                 let bytes = batches.iter().map(|batch| batch.bytes());
-                let parcel = Parcel::sign(&config.chain, &config.key, slot, bytes);
+                let dues = batches.iter().filter_map(|batch| queue.due_of(batch));
+                let due = dues.filter(|it| *it >= self.spent.time()).min_by_key(|it| it.ms);
+                let parcel = Parcel::sign_dated(&config.chain, &config.key, slot, due, bytes);
                 tracing::debug!(round = %slot.round, batches = batches.len(), "carrying");
                 cx.outbox.broadcast(&Message::Parcel(parcel.clone()), Urgency::Now);
                 self.uplink.sent(parcel.bytes(), cx.now);

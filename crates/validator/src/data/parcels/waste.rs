@@ -79,12 +79,18 @@ impl Item {
 /// A parcel's batches, as far as they are known.
 pub(crate) struct Contents {
     pub(super) id: ParcelId,
+    /// Whether it has a deadline of its own.
+    pub(super) is_dated: bool,
     items: Vec<Item>,
 }
 
 impl Contents {
     pub(crate) fn of(opened: &Opened) -> Self {
-        Self { id: opened.id, items: opened.batches.iter().map(Item::of).collect() }
+        Self {
+            id: opened.id,
+            is_dated: opened.parcel.deadline().is_some(),
+            items: opened.batches.iter().map(Item::of).collect(),
+        }
     }
 
     /// What a glance shows, unless the parcel is malformed. It misses a batch that has lost only
@@ -96,7 +102,11 @@ impl Contents {
             Some(Item { terms, digest, nonces, weight: bytes.len() })
         };
         let items = parcel.batches()?.iter().map(item).collect::<Option<_>>()?;
-        Some(Self { id: ParcelId::before(parcel.slot()), items })
+        Some(Self {
+            id: ParcelId::before(parcel.slot()),
+            is_dated: parcel.deadline().is_some(),
+            items,
+        })
     }
 }
 

@@ -31,7 +31,7 @@ use std::time::Duration;
 
 use tidewater_consensus::Slot;
 use tidewater_types::protocol::MAX_PARCEL_WEIGHT;
-use tidewater_types::{Batch, Digest, Nonce, Round, Timestamp, VenueId, Verified};
+use tidewater_types::{Batch, Digest, Nonce, Round, Time, Timestamp, VenueId, Verified};
 
 use super::chains::Chains;
 use super::kinds::Sorter;
@@ -88,6 +88,8 @@ struct Entry {
     /// Whether it follows a batch that has not run.
     is_early: bool,
     deadline: Option<Timestamp>,
+    /// The deadline that its parcel needs, if a height has left it out.
+    due: Option<Time>,
     stage: Stage,
     /// The graph's round when it was submitted.
     came_in: Round,
@@ -291,6 +293,7 @@ impl Queue {
             cost,
             is_early,
             deadline,
+            due: None,
             stage,
             came_in,
             forced_in: None,
@@ -298,6 +301,24 @@ impl Queue {
         };
         line.entries.insert(self.arrivals, entry);
         Ok(())
+    }
+
+    /// Whether it has the batch with this digest.
+    pub(crate) fn has(&self, batch: &Digest) -> bool {
+        self.by_digest.contains_key(batch)
+    }
+
+    /// Has a batch that a height left out carried in a parcel with this deadline.
+    pub(crate) fn set_due(&mut self, batch: &Batch, due: Time) {
+        if let Some(entry) = self.entry(batch) {
+            entry.due = Some(due);
+            entry.deadline = entry.deadline.into_iter().chain([due.ms]).min();
+        }
+    }
+
+    /// That deadline.
+    pub(crate) fn due_of(&mut self, batch: &Batch) -> Option<Time> {
+        self.entry(batch)?.due
     }
 
     /// Has every entry looked at again by `clock`.
@@ -514,10 +535,12 @@ impl Queue {
                     continue;
                 }
                 let depth = entry.depth(&self.chains);
-                let Entry { batch, deadline, stage, came_in, forced_in, .. } = entry;
+                let Entry { batch, deadline, due, stage, came_in, forced_in, .. } = entry;
                 // While we hold the batch back, one of the venue's standbys may carry it. So from now
-                // on we check for that before carrying it ourselves.
-                if matches!(stage, Stage::Ready) && line.held_back_since.is_some() {
+                // on we check for that before carrying it ourselves. One that was left out would seem
+                // to be ordered already.
+                if matches!(stage, Stage::Ready) && line.held_back_since.is_some() && due.is_none()
+                {
                     *stage = Stage::StandingBy { until: clock, hold: Duration::ZERO };
                 }
                 let may_be_queued = self.round < *came_in + rounds_in_a_queue;
