@@ -97,7 +97,7 @@ impl Orderer10 {
             .select(tallies.into_iter().map(|(id, it)| (id, it.holders)));
 
         let Prefix { height, time, schedule, round_robin, load, .. } = &mut self.prefix;
-        let parcels = round_robin.take(ready, floor, self.protocol.height_weight);
+        let parcels = round_robin.take(ready, floor, self.protocol.height_weight, Rules::of(10));
         let weight = parcels.iter().map(|parcel| u64::from(parcel.weight)).sum();
         *load = Load { of_last_height: weight, total: load.total + weight };
         *height = *height + 1;

@@ -137,7 +137,7 @@ impl Orderer9 {
         // No kind of parcel ran ahead of the others.
         let alike = ready.values().map(|id| ParcelId { has_deadline: false, ..*id }).collect();
         let Prefix { height, time, schedule, round_robin, load, .. } = &mut self.prefix;
-        let taken = round_robin.take(alike, floor, self.protocol.height_weight);
+        let taken = round_robin.take(alike, floor, self.protocol.height_weight, Rules::of(9));
         let parcels = Vec::from_iter(taken.iter().map(|id| ready[&id.slot]));
 
         let weight = parcels.iter().map(|parcel| u64::from(parcel.weight)).sum();

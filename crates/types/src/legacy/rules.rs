@@ -100,6 +100,8 @@ rules! {
         /// A height leaves out a pledgee's debit unless a right clock held it before the pledge's
         /// end. To show that, a parcel may have a deadline of its own.
         lists_only_in_time,
+        /// A full height keeps room for each carrier's lightest parcels with deadlines.
+        keeps_room_for_deadlines,
         /// A credit restores no room as far as its transaction draws the money out again.
         restores_only_what_stays,
         /// A decree that has waited is released only as a batch with its deadline would be.
