@@ -41,7 +41,7 @@ func (e *early) next(h wire.Header, batches []*wire.Batch, reasons []string, sta
 				(!b.Deadline.Set || b.Deadline.Time.IsAfter(w.Deadline.Time))
 		}
 		isDue := isEarly(w.Batch) && isCheckpoint && h.Height < w.until ||
-			!isEarly(w.Batch) && !slices.ContainsFunc(batches, outlasts)
+			!isEarly(w.Batch) && !slices.ContainsFunc(batches, outlasts) && !state.DebitsAPledge(w.Batch)
 		isListed := func(b *wire.Batch) bool { return b.Digest() == digest }
 		if isDue && isLive(w.Batch) && !slices.ContainsFunc(batches, isListed) {
 			missing = append(missing, digest)

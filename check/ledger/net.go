@@ -15,7 +15,6 @@ func (s *State) net(signers []uint64, trades []wire.Tx) wire.Outcome {
 	netted := wire.Outcome{Tag: wire.Netted, Trades: make([]wire.Outcome, len(trades))}
 	n := netting{tentative{s, map[uint64]*big.Int{}}, signers, nil}
 	var remaining, takenOut []int
-	rooms := s.rooms(signers, trades)
 	posted := map[uint64]bool{}
 	for i, trade := range trades {
 		if netted.Trades[i] = s.admit(signers, trade.Postings); netted.Trades[i].Tag == wire.OK {
@@ -81,7 +80,7 @@ func (s *State) net(signers []uint64, trades []wire.Tx) wire.Outcome {
 	if s.charter.Version >= 11 {
 		s.repay(signers, &netted)
 	}
-	return s.takeBackRoom(rooms, netted)
+	return s.spendRooms(signers, netted)
 }
 
 // repay is step 6.

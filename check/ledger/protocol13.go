@@ -17,34 +17,33 @@ func (s *State) isSuspendedFunder(id uint64) bool {
 	return s.isSuspended(funder) || s.profiles[funder].Keeper != s.profiles[id].Keeper && s.areMandatesInDoubt(funder)
 }
 
-// room is an actor's meter, and what it held before a transaction.
-type room struct{ meter, before uint64 }
-
-// rooms has one for each account with a posting, if its actor has a meter on it.
-func (s *State) rooms(signers []uint64, trades []wire.Tx) map[uint64]room {
-	rooms := map[uint64]room{}
-	for _, trade := range trades {
-		for _, p := range trade.Postings {
-			if s.charter.Version < 13 || !s.isAccount(p.Account) {
-				continue
-			}
-			if meter := s.movedMeter(signers, p.Account, true); meter.Set {
-				rooms[p.Account] = room{meter.Value, s.balances[meter.Value]}
-			}
-		}
-	}
-	return rooms
-}
-
-// takeBackRoom lowers each room that has risen by the draws on its account that did not move it.
-func (s *State) takeBackRoom(rooms map[uint64]room, outcome wire.Outcome) wire.Outcome {
+// spendRooms takes each listed draw off the meter that its account's actor has on the funder,
+// unless that actor is the account's keeper.
+func (s *State) spendRooms(signers []uint64, outcome wire.Outcome) wire.Outcome {
 	for _, each := range append([]wire.Outcome{outcome}, outcome.Trades...) {
 		for _, draw := range each.Draws {
-			r, has := rooms[draw.Funder]
-			if now := s.balances[r.meter]; has && now > r.before && !slices.Contains(s.sources(draw.Account), r.meter) {
-				s.setBalance(r.meter, now-min(draw.Amount, now-r.before))
+			actor := s.actor(signers, draw.Account).Value
+			meter := s.profiles[draw.Funder].Meter(actor)
+			if s.charter.Version >= 13 && meter.Set && actor != s.profiles[draw.Account].Keeper {
+				room := s.balances[meter.Value]
+				s.setBalance(meter.Value, room-min(room, draw.Amount))
 			}
 		}
 	}
 	return outcome
+}
+
+// DebitsAPledge says whether a batch debits an account that is pledged to one of its signers.
+// Validators let such a batch go, if the one that it waited for may have come too late.
+func (s *State) DebitsAPledge(b *wire.Batch) bool {
+	isPledged := func(id uint64) bool {
+		return s.isAccount(id) && s.isPledged(id) && slices.Contains(b.Signers(), s.profiles[id].Pledge.Venue)
+	}
+	var debits func(wire.Tx) bool
+	debits = func(tx wire.Tx) bool {
+		return (tx.Kind == wire.Sweep || tx.Kind == wire.Redeem) && isPledged(tx.Account) ||
+			slices.ContainsFunc(tx.Postings, func(p wire.Posting) bool { return p.Delta < 0 && isPledged(p.Account) }) ||
+			slices.ContainsFunc(tx.Trades, debits)
+	}
+	return s.charter.Version >= 13 && slices.ContainsFunc(b.Txs, debits)
 }

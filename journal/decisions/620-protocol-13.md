@@ -26,9 +26,7 @@ The lab's stand-in for a later program is now 14, so its workload `upgrade` also
 
 **A day after any halt.** Keeping the earlier time when a halt begins again in one height leaves gaps of one height. Stopping the pledge's clock gives the pledgee all its time, but in slivers of the issuer's choosing. A fixed day gives it one unbroken stretch. The price is that a halt of a second keeps a keeper's collateral for a day, which a freeze could already do.
 
-**A deadline on a pledgee's debit.** A majority's clocks vouch for a deadline, and the evidence is in the batch, so replay needs nothing new. Any deadline will not do: after 16 rounds a parcel is confirmed against its own deadline, and so is a batch that has waited. A net counts its latest slice's, since the others may have waited. A co-signed trade must be drafted to expire within the pledge.
-
-**Room only for what stays.** This follows from the outcome and the profiles, as the parallel executor demands.
+[A pledgee's debit](625-a-height-lists-a-pledgees-debit-only-in-time.md), [a full height](626-a-full-height-keeps-room-for-deadlines.md) and [a cap's room](627-a-draw-spends-its-actors-room.md) have pages of their own.
 
 **Only slices join.** Views keep their flag for chained nets, so that no older client reads a view differently.
 
@@ -40,13 +38,7 @@ The independent tests' scripts ran on real processes, on private chains named `r
 
 ## What is left, in order
 
-1. **Clients must add a pledgee's deadline.** Today the debit fails as `restricted` and uses its id, unless the caller gives `--not-after`. Reading every debited account first would slow each clearing house. A program that signs its own batches must add one too. That is the largest break in the draft: the independent test that showed the halt's bug debits without one, so it fails on 13 for this reason alone. Three designs:
-   - Drop the batch, with a reason that carries the pledge's end. The client signs a twin with that deadline, and goes on sending the first, which fails as ever once the pledge has lapsed. A false hint costs only time. Admission needs a set of the venues that are pledgees, or it would decode every batch. The present rule stays, for a pledge that is made in the same height.
-   - Read first, but only at a venue that knows itself to be a pledgee. On a private chain nothing tells it so.
-   - Ask nothing of clients, and take the rule out of the ledger. A height would list a pledgee's debit only from a parcel whose timely acknowledgements are a majority, and report any other as dropped. Its carrier would then send it in a parcel that waits for those, and that no confirmation can order. Replay needs nothing, and nothing breaks. But ordering must tell execution which parcels those are, and a batch that has waited needs the same of the one that releases it. **Weigh this one first.**
-2. **[A cap still rises over two transactions.](../bugs/ledger/a-cap-rises-with-no-payment.md)** Let every draw lower its actor's room on the funder, stopping at 0. That needs the exact room in the outcome, or a run in place. It also spends room that the keeper has set, which is a break.
-3. **[A full height can postpone a draft,](../bugs/time/a-full-height-postpones-a-draft.md)** so that a withdrawal overtakes it. Not begun. Slices that wait are also completed by a last slice with a later deadline, which only their own venue can sign.
-4. **[A transaction should weigh what it can cost.](../bugs/ledger/cpu-beyond-weight.md)** Not begun.
-5. **Two additions to what a private chain answers.** An answer could name the venues that it covers, and a payee's line could have its net's own reference. Both change bytes that clients of 12 must go on verifying, so each needs a form that those can skip.
-6. **Release it.** Set `VERSION` to 13, and delete `DRAFT_VERSION` and the limit in `Genesis::newest_version`. The tests named `on_a_new_chain_…` then stop failing. Pin to 12 the tests that write that protocol's vectors with `VERSION`. Pin a transcript of 13. Move the reference into `ledger.md`, and 12's rules into `old-formats.md`. Rewrite what the manual and `council review` say of halts, adjacent nets and `lift_hold`. Tell councils in the changelog what stays exposed until they raise the version.
-7. **Check it:** the upgrade at 31 validators among liars, 2,000 fresh simulated seeds, a chain of an earlier release straight to 13, and an independent attack on the rules.
+1. **[A transaction should weigh what it can cost.](../bugs/ledger/cpu-beyond-weight.md)** Not begun.
+2. **Two additions to what a private chain answers.** An answer could name the venues that it covers, and a payee's line could have its net's own reference. Both change bytes that clients of 12 must go on verifying, so each needs a form that those can skip.
+3. **Release it.** Set `VERSION` to 13, and delete `DRAFT_VERSION` and the limit in `Genesis::newest_version`. The tests named `on_a_new_chain_…` then stop failing. Pin to 12 the tests that write that protocol's vectors with `VERSION`. Pin a transcript of 13. Move the reference into `ledger.md`, and 12's rules into `old-formats.md`. Rewrite what the manual and `council review` say of halts, adjacent nets and `lift_hold`. Tell councils in the changelog what stays exposed until they raise the version.
+4. **Check it:** the upgrade at 31 validators among liars, 2,000 fresh simulated seeds, a chain of an earlier release straight to 13, and an independent attack on the rules.

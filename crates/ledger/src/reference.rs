@@ -36,7 +36,9 @@ fn run(state: &mut State, signers: &Signers, transaction: TransactionRef) -> Out
     }
     rules::amend(state, signers.venue, transaction).unwrap_or_else(|| {
         let outcome = rules::decide(&mut &*state, signers, transaction);
+        let spent = rules::spent_rooms(&mut &*state, signers, transaction, &outcome);
         let State { profiles, balances, .. } = state;
+        spent.into_iter().for_each(|(meter, delta)| _ = balances.add(meter, delta));
         rules::for_each_movement(&*profiles, signers, transaction, &outcome, |account, delta| {
             balances.add(account, delta);
         });

@@ -1,18 +1,16 @@
-# A mandate's holder raises its own cap with no payment
+# A mandate's holder raised its own cap with no payment
 
-**State:** open. The draft of protocol 13 mends it within one transaction, and no real chain can have that yet
-**Cost:** protocol 13. A `settle` or a `net` that draws, on a chain with meters, goes through its draws and postings once more
+**State:** mended in protocol 13
+**Cost:** a draw now spends room that the keeper has set. On a chain with meters, each draw looks for one more
 
 ## How it showed
 An independent test of the ledger gave a clearing house a mandate on an empty account, and a cap of 0 on that account's funder. The house paid the funder from the account, which drew the money straight back. Its room became 10^15, and it later took 1,000,000.
 
 ## The cause
-A credit moves the actor's meter. A draw moves only the meter of the short account's keeper.
+A credit moved the actor's meter. A draw moved only the meter of the short account's keeper.
 
 ## The fix
-From 13, a room rises in one `settle` or `net` only by what its draws leave in the account.
-
-**Two transactions still do it.** The holder pays its own money in, and then takes it back through the account that draws. Each round adds that sum to its room. [The decision](../../decisions/620-protocol-13.md) has a rule that would close this, and its price.
+[A draw spends its actor's room on the funder too.](../../decisions/627-a-draw-spends-its-actors-room.md) A first fix looked only within one transaction, so the holder could pay its own money in and draw it back in the next.
 
 ## The test
-In `crates/ledger/tests/ledger/protocol_13.rs`, the scene `room_comes_back_only_by_money_that_stays` holds on 13, and is expected to fail on a new chain. `room_comes_back_only_by_money_that_stays_beyond_its_transaction` is expected to fail on 13.
+The scene `room_comes_back_only_by_money_that_stays`, in `crates/ledger/tests/ledger/protocol_13.rs`, holds on 13 and fails on 12. `draws_that_spend_their_actors_room_agree…` holds the parallel executor to the reference.

@@ -1,6 +1,6 @@
 # Slow clocks that no majority corrected let a lapsed pledge or decree act
 
-**State:** partly mended. The draft of protocol 13 has a rule for the rest, and no real chain can have that yet
+**State:** mended, for pledges only in protocol 13
 **Cost:** protocol 11. A decree waits for a majority's clocks, like any batch with a deadline. If clocks leap just as validators are lost, the rounds can wait 12 s. The simulated waits did not change
 
 ## How it showed
@@ -19,8 +19,8 @@ A slow validator corrects its stamps only by a majority that it hears itself. Ov
 
 [The decision](../../decisions/205-no-minority-holds-the-time-back.md) has the options.
 
-## What is left
-A pledge, while part of the right majority is in no recent history. Those validators may be down, far behind, or cut off from over `f` others, which makes them suspects. **No rule can mend this and keep the other promises.** Take two runs of seven, with two down in both:
+## What protocol 12 cannot do
+Protect a pledge, while part of the right majority is in no recent history. Those validators may be down, far behind, or cut off from over `f` others, which makes them suspects. **No rule can pay the debit in just one of these runs.** Take two runs of seven, with two down in both:
 
 | | Three validators | Two others | The pledge |
 | --- | --- | --- | --- |
@@ -30,13 +30,14 @@ A pledge, while part of the right majority is in no recent history. Those valida
 The five see the same messages and readings in both, so they do the same. In the first only `f` clocks are wrong and a quorum is up. There the pledgee's plain debit must be ordered, at the right time, and so must be paid. Then it is paid in the second too.
 To hold it back or fail it would let two fast clocks take a good pledge from its pledgee, and a minority's clocks would again have decided.
 
-The test of repeated pauses beside validators 800 ms away still shows it: in a run after the third rule, the fourth pause let a debit run 2.7 s before it was sent. That run was not traced.
+The test of repeated pauses beside validators 800 ms away still showed it: in a run after the third rule, the fourth pause let a debit run 2.7 s before it was sent. That run was not traced.
 
 Once a header has passed the pledge's end, [it never acts again](../ledger/a-setback-revives-a-pledge.md).
 
 ## Protocol 13
-The proof holds only for a plain debit that must be paid. From 13 a pledgee's debit needs a deadline within the pledge, for which a majority's clocks must vouch. So in the first run the pledgee loses the last stretch of its pledge, and in the second it is refused. No client adds that deadline yet: see [the decision](../../decisions/620-protocol-13.md).
+It pays in neither run, until it has heard more clocks. [A height lists a pledgee's debit only if a right clock held it in time.](../../decisions/625-a-height-lists-a-pledgees-debit-only-in-time.md) So in the first run [the pledgee can lose the end of its pledge](unheard-clocks-cost-a-pledgee-its-time.md).
 
 ## The test
 In `crates/validator/tests/validator/backdating.rs`, `liars_and_slow_clocks_that_nobody_corrects…` fails without the first rule, and `a_paused_minority_waits…` without the third. `a_lapsed_decree_never_runs…` fails without the second.
-`three_slow_clocks_of_seven_backdate_nothing_while_two_right_ones_are_down` is the second run, and is expected to fail.
+`slow_clocks_pay_no_pledgee_after_the_end…`, in `pledging.rs` beside it, is the second run on both protocols. It replaces a test that asked for a right time in the header, which the proof rules out.
+`crates/ledger/tests/ledger/timing.rs` has batches that wait, slices, drafts and pledges of the same height. The simulator's promise `pledges` is held by `a_slow_minority_that_holds_the_time_back…` and `drawn_faults_pay_no_pledgee_late`.

@@ -320,3 +320,41 @@ fn the_largest_settle_can_run_again_and_draw_for_every_debit() {
     assert_eq!(pair.state.account(AccountId(1)).unwrap().balance, 0);
     assert_eq!(pair.executor.stats().max_executions, 2);
 }
+
+/// No outcome shows how much room a draw has spent, so a wrong guess of it shows only in the roots.
+#[test]
+fn draws_that_spend_their_actors_room_agree_at_any_number_of_threads() {
+    for (seed, threads, funders) in [(0, 1, 4), (1, 4, 4), (2, 4, 400), (3, 8, 40), (4, 8, 4000)] {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mandated = AccountRange { mandates: Some(Mandates::All), ..range(funders, 0, 0, 500) };
+        let trading = (0..funders).map(|funder| AccountRange {
+            count: 1,
+            balance: 0,
+            funder: Some(AccountId(funder)),
+            ..mandated.clone()
+        });
+        let accounts = [mandated.clone()].into_iter().chain(trading).collect::<Vec<_>>();
+        let accounts = [accounts, vec![range(64, 0, 1, 1 << 40)]].concat();
+        let mut pair = Pair::always_guessing(&genesis(2, 1, 1 << 20, accounts), threads);
+        let mut nonces = (0..).step_by(1000);
+        let mut send = |venue, lines: Vec<Transaction>| {
+            let sign = |lines| batch(terms(venue, nonces.next().unwrap()), lines);
+            assert!(pair.results_agree(&Vec::from_iter(lines.chunks(1000).map(sign))));
+            assert!(pair.roots_agree(), "seed {seed}");
+        };
+        let cap = |account| Transaction::Cap { account: AccountId(account), venue: VenueId(1) };
+        send(0, (0..funders).map(cap).collect());
+        for _ in 0..6 {
+            let line = |_| {
+                let funder = rng.random_range(0..funders);
+                let (trading, own) = (funders + funder, 2 * funders + rng.random_range(0..64));
+                let ways = [(own, funder), (trading, own), (funder, own), (trading, funder)];
+                let (&(from, to), amount) =
+                    (ways.choose(&mut rng).unwrap(), rng.random_range(1..90));
+                let posting = |(account, delta)| Posting { account: AccountId(account), delta };
+                Transaction::Settle([(from, -amount), (to, amount)].map(posting).into())
+            };
+            send(1, (0..3000).map(line).collect());
+        }
+    }
+}

@@ -21,7 +21,7 @@ mod supply;
 mod transfer;
 
 pub use amendment::amend;
-pub use movement::for_each_movement;
+pub use movement::{for_each_movement, spent_rooms};
 pub(crate) use net::joined_nets;
 pub use net::net;
 pub use standing::{Powers, Standing};

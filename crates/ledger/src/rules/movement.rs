@@ -1,11 +1,12 @@
-//! What a transfer moves, once its outcome is known. This reads no balance, so an executor can
-//! take a wrong guess back exactly.
+//! What a transfer moves, once its outcome is known. But for [`spent_rooms`] this reads no
+//! balance, so an executor can take a wrong guess back exactly.
 
-use tidewater_types::{AccountId, Draw, Outcome, Posting, Signers, Transaction, TransactionRef};
+use std::collections::BTreeMap;
 
-use super::Directory;
+use tidewater_types::{AccountId, Draw, Outcome, Signers, Transaction, TransactionRef};
+
 use super::settle::credit_line;
-use crate::tally::Tally;
+use super::{Directory, View};
 
 /// Calls `add` with every change to a balance or a room that `transaction` makes when it has
 /// `outcome`. They are in range only once all are added, so they are to be added modulo 2^64.
@@ -48,47 +49,75 @@ fn for_each_consequence<'a>(
                 [draw.funder].into_iter().chain(meter).for_each(|source| add(source, -amount));
                 add(draw.account, amount);
             }
-            if let Transaction::Settle(postings) = transaction
-                && directory.may_have_meters()
-                && directory.standing().rules.restores_only_what_stays()
-            {
-                take_back_room(directory, signers, postings, draws, add);
-            }
         }
         (Transaction::Room(change), &Outcome::RoomChanged(delta)) => add(change.meter, delta),
         _ => {}
     }
 }
 
-/// Takes back the room that a `settle`'s credits have given for money that its draws took out again.
-fn take_back_room<'a>(
-    directory: impl Directory<'a>,
+/// The further changes to rooms that `transaction` makes when it has `outcome`: each draw spends
+/// [its actor's room](meter_spent_by), as far as there is any. Call it before anything has moved.
+///
+/// No outcome shows that room, so an executor must keep these beside its guess.
+#[inline(always)]
+pub fn spent_rooms<'a>(
+    view: &mut impl View<'a>,
     signers: &Signers,
-    postings: &[Posting],
-    draws: &[Draw],
-    add: &mut impl FnMut(AccountId, i64),
-) {
-    let mut drawn = Tally::default();
-    for draw in draws {
-        let line = directory.profile(draw.account).and_then(|of| credit_line(directory, of));
-        for source in [draw.funder].into_iter().chain(line.and_then(|line| line.meter)) {
-            *drawn.sum(source.0) += i128::from(draw.amount);
+    transaction: TransactionRef,
+    outcome: &Outcome,
+) -> Vec<(AccountId, i64)> {
+    match outcome {
+        Outcome::Drew(draws) if view.directory().may_have_meters() => {
+            rooms_spent_by(view, signers, transaction, outcome, draws)
         }
-    }
-    for &Posting { account, delta } in postings.iter().filter(|posting| posting.delta > 0) {
-        let meter = |of| directory.standing().meter(of, signers, delta);
-        if let Some(meter) = directory.profile(account).and_then(meter) {
-            let [from_account, from_meter] = [account, meter].map(|it| *drawn.sum(it.0));
-            let rise = i128::from(delta) - from_meter;
-            add(meter, -(unearned_room(rise, from_account - from_meter) as i64));
-        }
+        _ => Vec::new(),
     }
 }
 
-/// How much of a meter's `rise` in one transaction is for money that has left its account again, by
-/// `unmetered` draws. Without this a holder could pay a funder with that funder's own money.
-pub(super) fn unearned_room(rise: i128, unmetered: i128) -> i128 {
-    rise.clamp(0, unmetered)
+#[inline(never)]
+fn rooms_spent_by<'a>(
+    view: &mut impl View<'a>,
+    signers: &Signers,
+    transaction: TransactionRef,
+    outcome: &Outcome,
+    draws: &[Draw],
+) -> Vec<(AccountId, i64)> {
+    // For each meter, what is drawn against it, and what else it gains.
+    let (directory, mut meters) = (view.directory(), BTreeMap::<AccountId, (i128, i128)>::new());
+    for draw in draws {
+        if let Some(meter) = meter_spent_by(directory, signers, draw.account) {
+            meters.entry(meter).or_default().0 += i128::from(draw.amount);
+        }
+    }
+    if !meters.is_empty() {
+        for_each_movement(directory, signers, transaction, outcome, |number, delta| {
+            meters.entry(number).and_modify(|(_, gained)| *gained += i128::from(delta));
+        });
+    }
+    let spend = |(meter, (drawn, gained)): (AccountId, (i128, i128))| {
+        // An exact room is what a guess most often gets wrong.
+        let needed = u64::try_from((drawn - gained).max(0)).unwrap_or(u64::MAX);
+        let has_room = view.holds(meter, needed);
+        let spent = if has_room { drawn } else { i128::from(view.balance(meter)) + gained };
+        (meter, (spent as i64).wrapping_neg())
+    };
+    meters.into_iter().map(spend).filter(|(_, delta)| *delta != 0).collect()
+}
+
+/// The meter that a mandate's holder has on the funder of an account which it overdraws.
+///
+/// That meter does not limit the draw, which rests on the keeper's right. But the holder could
+/// otherwise pay into the funder, draw the money back, and keep the room that it had gained.
+#[inline]
+pub(super) fn meter_spent_by<'a>(
+    directory: impl Directory<'a>,
+    signers: &Signers,
+    short: AccountId,
+) -> Option<AccountId> {
+    let standing = directory.standing();
+    let short = directory.profile(short).filter(|_| standing.rules.draws_spend_room())?;
+    let holder = standing.mandate_holder(short, signers).filter(|it| *it != short.venue)?;
+    directory.profile(short.funder?)?.meter(holder)
 }
 
 /// The movements that the signers ask for: a `settle`'s postings, or both sides of a `sweep`.

@@ -7,6 +7,7 @@
 use tidewater_types::state::{Profile, Restriction};
 use tidewater_types::{AccountId, Draw, Failure, Outcome, Posting, Shortfall, Shortfalls, Signers};
 
+use super::movement::meter_spent_by;
 use super::standing::Bar;
 use super::transfer::has_room;
 use super::{Directory, Standing, View, require};
@@ -39,7 +40,7 @@ pub(super) fn settle<'a>(
             plain &= directory.standing().issuers_bar(profile).is_none();
             covered &= view.holds(account, delta.unsigned_abs());
             if profile.funder.is_some() {
-                name_credit_line(view, profile);
+                name_credit_line(view, signers, account, profile);
             }
         }
     }
@@ -112,10 +113,18 @@ fn may_draw(standing: &Standing, short: &Profile) -> bool {
 }
 
 #[inline(never)]
-fn name_credit_line<'a>(view: &mut impl View<'a>, debited: &Profile) {
+fn name_credit_line<'a>(
+    view: &mut impl View<'a>,
+    signers: &Signers,
+    account: AccountId,
+    debited: &Profile,
+) {
     if let Some(CreditLine { funder, meter }) = credit_line(view.directory(), debited) {
         view.may_ask(funder);
-        meter.into_iter().for_each(|meter| view.may_ask(meter));
+        let directory = view.directory();
+        let spent =
+            directory.may_have_meters().then(|| meter_spent_by(directory, signers, account));
+        meter.into_iter().chain(spent.flatten()).for_each(|meter| view.may_ask(meter));
     }
 }
 

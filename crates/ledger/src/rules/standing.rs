@@ -281,9 +281,15 @@ impl Standing {
         if delta > 0 && !signers.cosigners.is_empty() {
             return None;
         }
+        profile.meter(self.mandate_holder(profile, signers)?)
+    }
+
+    /// The account's actor, if that acts by a mandate.
+    #[inline(always)]
+    pub(super) fn mandate_holder(&self, profile: &Profile, signers: &Signers) -> Option<VenueId> {
         match self.right(profile, signers)? {
             Right::Control | Right::Pledge => None,
-            Right::Mandate(holder) => profile.meter(holder),
+            Right::Mandate(holder) => Some(holder),
         }
     }
 }

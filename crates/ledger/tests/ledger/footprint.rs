@@ -58,6 +58,7 @@ fn imagine(
     let (asked, named, debits) = Default::default();
     let mut view = Imagined { profiles, rng, asked, named, debits };
     let outcome = rules::decide(&mut view, signers, transfer);
+    rules::spent_rooms(&mut view, signers, transfer, &outcome);
     if outcome == Outcome::Ok {
         let mut debits = Vec::new();
         rules::for_each_movement(profiles, signers, transfer, &outcome, |account, delta| {

@@ -35,18 +35,6 @@ fn protocol_12_has_none_of_them() {
     }
 }
 
-/// The holder pays its own money in, and takes it back through an account that draws on the funder.
-#[test]
-#[should_panic(expected = "known issue a-cap-rises-with-no-payment")]
-fn room_comes_back_only_by_money_that_stays_beyond_its_transaction() {
-    let mut run = capped(13);
-    assert_eq!(
-        [moves(2, FUNDER, 50), moves(TRADING, 2, 50)].map(|it| run.send(OTHER, it)),
-        ["ok"; 2]
-    );
-    assert_eq!(run.state.balance(METER), 0, "known issue a-cap-rises-with-no-payment");
-}
-
 fn moves(from: u32, to: u32, amount: i64) -> Value {
     json!({"settle": [[from, -amount], [to, amount]]})
 }
@@ -120,12 +108,22 @@ fn room_comes_back_only_by_money_that_stays(version: u32) -> Run {
         (json!({"net": [moves(2, FUNDER, 50), moves(TRADING, 2, 50)]}), 0),
         (json!({"settle": [[TRADING, -30], [2, -7], [FUNDER, 37]]}), 7),
         (json!({"net": [moves(TRADING, FUNDER, 30), moves(2, FUNDER, 5)]}), 12),
-        (moves(TRADING, 2, 30), 12),
+        // It pays its own money in, and takes that back later.
+        (moves(2, FUNDER, 50), 62),
+        (moves(TRADING, 2, 50), 12),
+        (moves(2, FUNDER, 50), 62),
+        (json!({"net": [moves(TRADING, 2, 30), moves(TRADING, 3, 20)]}), 12),
+        // The cap does not limit a draw.
+        (moves(TRADING, 2, 30), 0),
+        (json!({"net": [moves(TRADING, 2, 30)]}), 0),
+        (moves(2, FUNDER, 9), 9),
     ];
     for (line, room) in lines {
         assert_eq!(run.send(OTHER, line), "ok");
         assert_eq!(run.state.balance(METER), room);
     }
+    assert_eq!(run.send(KEEPER, moves(TRADING, 2, 5)), "ok");
+    assert_eq!(run.state.balance(METER), 9, "the keeper's own draw spends none");
     run
 }
 

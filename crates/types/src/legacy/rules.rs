@@ -102,8 +102,8 @@ rules! {
         lists_only_in_time,
         /// A full height keeps room for each carrier's lightest parcels with deadlines.
         keeps_room_for_deadlines,
-        /// A credit restores no room as far as its transaction draws the money out again.
-        restores_only_what_stays,
+        /// A draw spends the room that its actor has on the funder.
+        draws_spend_room,
         /// A decree that has waited is released only as a batch with its deadline would be.
         dates_waiting_decrees,
         /// Only the slices of one net are netted together.

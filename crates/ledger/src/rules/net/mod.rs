@@ -16,7 +16,7 @@ use tidewater_types::{Draw, Failure, Net, Netted, Outcome, Shortfall, Shortfalls
 use self::cells::{Cells, Leg, MOST};
 use self::repaying::repay;
 use self::unwinding::take_out_until_covered;
-use super::movement::unearned_room;
+use super::movement::meter_spent_by;
 use super::require;
 use super::standing::Bar;
 use crate::State;
@@ -59,16 +59,15 @@ pub(crate) fn joined_nets(state: &mut State, signers: &Signers, nets: &[&Net]) -
     if state.rules().repays_needless_draws() {
         repay(&mut cells, &mut draws, &mut outcomes);
     }
-    if state.rules().restores_only_what_stays() {
-        take_back_room(state, &mut cells, &draws, &outcomes);
+    cells.write(state);
+    if state.profiles.has_meters() {
+        spend_rooms(state, signers, &draws, &outcomes);
     }
     let mut outcomes = outcomes.into_iter();
-    let netted = Vec::from_iter(nets.iter().zip(draws).map(|(net, draws)| {
+    Vec::from_iter(nets.iter().zip(draws).map(|(net, draws)| {
         let trades = outcomes.by_ref().take(net.trade_count()).collect();
         Outcome::Netted(Box::new(Netted { trades, draws }))
-    }));
-    cells.write(state);
-    netted
+    }))
 }
 
 /// Step 1: the failures of a `settle` that depend on no balance.
@@ -164,28 +163,19 @@ fn settle_alone(cells: &mut Cells, legs: &[Leg]) -> Result<Outcome, Failure> {
     Ok(if draws.is_empty() { Outcome::Ok } else { Outcome::Drew(draws) })
 }
 
-/// Step 7: takes back the room that credits have given for money that draws took out again.
-fn take_back_room(state: &State, cells: &mut Cells, covering: &[Vec<Draw>], outcomes: &[Outcome]) {
+/// Step 7: each draw spends its actor's room on the funder, as far as there is any.
+fn spend_rooms(state: &mut State, signers: &Signers, covering: &[Vec<Draw>], outcomes: &[Outcome]) {
     let alone = outcomes.iter().flat_map(|outcome| match outcome {
         Outcome::Drew(draws) => &draws[..],
         _ => &[],
     });
-    let mut owed = Tally::default();
+    let (balances, profiles) = state.accounts_mut();
     for draw in covering.iter().flatten().chain(alone) {
-        *owed.sum(draw.account.0) += i128::from(draw.amount);
-    }
-    if owed.all_zero() || !state.profiles.has_meters() {
-        return;
-    }
-    let mut drawn = vec![0; cells.count()];
-    for cell in cells.posted() {
-        for source in cells[cell].sources() {
-            drawn[source as usize] += *owed.sum(cells[cell].number.0);
+        if let Some(meter) = meter_spent_by(profiles, signers, draw.account) {
+            let spent = draw.amount.min(balances.get(meter));
+            if spent > 0 {
+                balances.add(meter, -(spent as i64));
+            }
         }
-    }
-    for cell in cells.posted() {
-        let Some(meter) = cells[cell].meter() else { continue };
-        let rise = cells[meter].held - i128::from(state.balance(cells[meter].number));
-        cells[meter].held -= unearned_room(rise, drawn[cell as usize] - drawn[meter as usize]);
     }
 }

@@ -34,8 +34,6 @@ pub struct Model {
 /// The balances and rooms that a transaction has changed so far.
 type Tentative = BTreeMap<AccountId, i128>;
 
-type Rooms = BTreeMap<AccountId, (AccountId, u64)>;
-
 fn draws_of(outcome: &Outcome) -> Vec<Draw> {
     if let Outcome::Drew(draws) = outcome { draws.clone() } else { Vec::new() }
 }
@@ -225,21 +223,15 @@ impl Model {
         self.council.as_ref().is_some_and(|it| it.charter.version >= 13)
     }
 
-    /// The actor's meter on each account that has a posting, with its room.
-    fn rooms(&self, signers: &[VenueId], postings: &[Posting]) -> Rooms {
-        let accounts = postings.iter().map(|it| it.account).filter(|&id| self.get(id).is_ok());
-        let meters = accounts.filter_map(|id| Some((id, self.actors_meter(signers, id)?)));
-        meters.map(|(id, meter)| (id, (meter, self.accounts[meter.index()].balance))).collect()
-    }
-
-    fn take_back_room(&mut self, rooms: Rooms, draws: &[Draw]) {
-        for draw in draws.iter().filter(|_| !rooms.is_empty()) {
-            if let Some(&(meter, before)) = rooms.get(&draw.funder)
-                && self.is_13()
-                && !self.sources(draw.account).unwrap().contains(&meter)
+    fn spend_rooms(&mut self, signers: &[VenueId], draws: &[Draw]) {
+        for draw in draws {
+            let actor = self.actor(signers, draw.account).unwrap();
+            if self.is_13()
+                && actor != self.accounts[draw.account.index()].venue
+                && let Some(meter) = meter(actor, &self.accounts[draw.funder.index()])
             {
                 let room = &mut self.accounts[meter.index()].balance;
-                *room -= draw.amount.min(room.saturating_sub(before));
+                *room = room.saturating_sub(draw.amount);
             }
         }
     }
@@ -277,9 +269,8 @@ impl Model {
         let signer = signers[0];
         match transaction {
             Transaction::Settle(postings) => {
-                let (rooms, outcome) =
-                    (self.rooms(signers, postings), self.settle(signers, postings)?);
-                self.take_back_room(rooms, &draws_of(&outcome));
+                let outcome = self.settle(signers, postings)?;
+                self.spend_rooms(signers, &draws_of(&outcome));
                 return Ok(outcome);
             }
             Transaction::Net(_) => unreachable!("it runs with those that join it"),

@@ -10,7 +10,6 @@ impl Model {
     pub(super) fn net(&mut self, signers: &[VenueId], nets: &[&Net]) -> Vec<Outcome> {
         let trades: Vec<_> =
             nets.iter().flat_map(|net| net.trades()).map(|trade| trade.postings).collect();
-        let rooms = self.rooms(signers, &trades.concat());
         let refusals: Vec<_> = trades.iter().map(|one| self.allow(signers, one).err()).collect();
         let mut remaining: Vec<_> = (0..trades.len()).filter(|&n| refusals[n].is_none()).collect();
         let mut refusals_met = 0;
@@ -65,7 +64,7 @@ impl Model {
             self.repay(signers, &mut draws, &mut all);
         }
         let every_draw = draws.iter().cloned().chain(all.iter().flat_map(draws_of));
-        self.take_back_room(rooms, &Vec::from_iter(every_draw));
+        self.spend_rooms(signers, &Vec::from_iter(every_draw));
         let share = |net: &&Net| {
             let trades = all.drain(..net.trade_count()).collect();
             let is_named = |it: &mut Draw| net.postings().iter().any(|p| p.account == it.account);
