@@ -10,7 +10,7 @@ use tidewater_client::{Class, Client, Error, Options};
 use tidewater_node::load_chain;
 use tidewater_settings::{KeyFile, load_epochs};
 use tidewater_types::api::Identity;
-use tidewater_types::{Chain, Digest, Header, Height, ProofError, VenueId};
+use tidewater_types::{Chain, Digest, Header, Height, ProofError, ValidatorId, VenueId};
 
 use crate::output::Failure;
 
@@ -170,6 +170,33 @@ pub fn find_venue(
     let is_known = || known_venue(chain, venue).is_ok();
     follow_until(is_known, &format!("venue {venue}"), chain, identity, read_timeout())?;
     known_venue(chain, venue)
+}
+
+/// Fails unless some epoch has had a validator with this number. One that `chain` lacks may.
+pub fn find_validator(
+    chain: &Chain,
+    identity: Option<Identity>,
+    id: ValidatorId,
+) -> Result<(), Failure> {
+    let is_known = || chain.last_entry(id).is_some();
+    follow_until(is_known, &format!("validator {id}"), chain, identity, Duration::ZERO)?;
+    known_validator(chain, id)
+}
+
+/// The same, without asking anyone.
+pub fn known_validator(chain: &Chain, id: ValidatorId) -> Result<(), Failure> {
+    chain.last_entry(id).map(drop).ok_or_else(|| {
+        let seated = seated(chain);
+        let message = format!(
+            "there is no validator {id}; they are {seated}, and a later one needs --epochs"
+        );
+        Failure::new("not_in_genesis", message)
+    })
+}
+
+/// The numbers of the latest known committee, for a message.
+pub fn seated(chain: &Chain) -> String {
+    Vec::from_iter(chain.latest().entries().map(|(id, _)| id.to_string())).join(", ")
 }
 
 /// How long a command that has no `--timeout` waits for validators.

@@ -93,7 +93,7 @@ pub use delay::{Distance, Packets, delayed};
 pub use draft::{Consent, Draft, DraftError};
 pub use error::{Error, Fault};
 pub use id::parse_id;
-pub use journal::{JournalError, Stage};
+pub use journal::{JournalError, Stage, find_key_in_journal};
 pub use labels::{Label, Labelled};
 pub use lines::{Committed, LineFate, Sought, is_withdrawal};
 pub use log::{Cursor, Log, LogStart, MOST_DROPPED, Trail, Views};

@@ -134,7 +134,7 @@ impl Genesis {
 
 /// A venue's secret key, or a key that may only read.
 #[pyclass(frozen, module = "tidewater")]
-pub struct Key(KeyFile);
+pub struct Key(pub KeyFile);
 
 #[pymethods]
 impl Key {

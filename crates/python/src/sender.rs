@@ -1,7 +1,9 @@
 //! A venue's key with no journal.
 
+use std::path::PathBuf;
+
 use pyo3::prelude::*;
-use tidewater_client::{Cycle, Draft, DraftError};
+use tidewater_client::{Cycle, Draft, DraftError, find_key_in_journal};
 use tidewater_types::{Batch, Nonce, SecretKey};
 
 use crate::arguments::{Decoded, Number, Seconds};
@@ -30,8 +32,12 @@ impl Sender {
         key: &Key,
         lifetime_s: Option<Seconds>,
         trust_chain_time: bool,
+        journal: Option<PathBuf>,
     ) -> PyResult<Self> {
         let Connection { client, patience, .. } = client.scope.get()?;
+        if let Some(journal) = journal {
+            py.detach(|| find_key_in_journal(&journal, client.chain(), &key.0.key.public()));
+        }
         key.look_for(py, client.chain(), patience)?;
         let (venue, key) = key.venue(client.chain())?;
         let sender = tidewater_client::Sender::new(client, venue, key.clone(), Nonce(0));

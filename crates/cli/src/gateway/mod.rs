@@ -152,7 +152,10 @@ async fn serve(options: &Options) -> Result<Infallible, Failure> {
         loaded => loaded?,
     };
     let timeout = Duration::from_secs(options.timeout.into());
-    let payer = options.journal.as_ref().map(|_| load_venue_key(&options.key, &chain, timeout));
+    let payer = options
+        .journal
+        .as_deref()
+        .map(|it| load_venue_key(&options.key, Some(it), &chain, timeout));
     let payer = payer.transpose()?;
     let (id, identity) = match &payer {
         Some((id, key)) => (*id, Identity::venue(&chain, key.clone())),

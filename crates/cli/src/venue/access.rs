@@ -95,8 +95,10 @@ pub fn client_certificate(options: &ClientCertificateOptions) -> ExitCode {
 }
 
 pub fn certificate(options: &ValidatorOptions) -> ExitCode {
-    let pem = |(chain, id): (Arc<Chain>, _)| authority_pem(&chain, id).expect("it is a validator");
-    options.format.finish(options.load().map(pem).map(|pem| Authority { pem }))
+    options.format.finish(options.load().and_then(|(chain, id)| {
+        crate::chain::known_validator(&chain, id)?;
+        Ok(Authority { pem: authority_pem(&chain, id).expect("it is a validator") })
+    }))
 }
 
 fn write_client_certificate(options: &ClientCertificateOptions) -> Result<Certified, Failure> {
@@ -111,7 +113,7 @@ fn write_client_certificate(options: &ClientCertificateOptions) -> Result<Certif
 
 fn make_read_key(options: &DelegateOptions) -> Result<Delegated, Failure> {
     let chain = options.genesis.load()?;
-    let (venue, key) = load_venue_key(&options.key, &chain, crate::chain::read_timeout())?;
+    let (venue, key) = load_venue_key(&options.key, None, &chain, crate::chain::read_timeout())?;
     let identity = Identity::venue(&chain, key.clone());
     // A give-up ends the read keys that do not name it.
     let current = crate::chain::block_on(async {
@@ -140,14 +142,7 @@ fn make_read_key(options: &DelegateOptions) -> Result<Delegated, Failure> {
 
 impl ValidatorOptions {
     pub(super) fn load(&self) -> Result<(Arc<Chain>, ValidatorId), Failure> {
-        let (chain, id) = (self.genesis.load()?, ValidatorId(self.validator));
-        if chain.last_entry(id).is_none() {
-            let message = format!(
-                "there is no validator {id}; they are numbered from 0, and a later one needs --epochs"
-            );
-            return Err(Failure::new("not_in_genesis", message));
-        }
-        Ok((chain, id))
+        Ok((self.genesis.load()?, ValidatorId(self.validator)))
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidewater_client::{
     Class, Client, Consent, Draft, Error, JournalError, Sender, Settled, Stage, Unused, Venue,
-    parse_id, venue_of,
+    find_key_in_journal, parse_id, venue_of,
 };
 use tidewater_node::KeyFile;
 use tidewater_types::api::Identity;
@@ -90,7 +90,8 @@ impl Desk {
     pub fn load(&self) -> Result<Signer<'_>, Failure> {
         let id = parse_id(&self.id)?;
         let chain = self.genesis.load()?;
-        let (venue, key) = load_venue_key(&self.key, &chain, Duration::from_secs(self.timeout))?;
+        let patience = Duration::from_secs(self.timeout);
+        let (venue, key) = load_venue_key(&self.key, Some(&self.journal), &chain, patience)?;
         Ok(Signer { desk: self, chain, venue, key, id, valid_for: None, trusts_chain_time: false })
     }
 }
@@ -98,10 +99,14 @@ impl Desk {
 /// Reads a key, and finds the venue whose key it is.
 pub fn load_venue_key(
     path: &Path,
+    journal: Option<&Path>,
     chain: &Chain,
     patience: Duration,
 ) -> Result<(VenueId, SecretKey), Failure> {
     let key = KeyFile::load_for(path, chain)?;
+    if let Some(journal) = journal {
+        find_key_in_journal(journal, chain, &key.public());
+    }
     crate::chain::follow_for_key(path, chain, patience)?;
     let venue = venue_of(chain, &key.public()).map_err(|why| {
         Failure::new(why.code(), format!("{} cannot be used: {why}", path.display()))

@@ -74,6 +74,7 @@ pub fn run(options: &Options) -> ExitCode {
 async fn serve(options: &Options) -> Result<(), Failure> {
     let (chain, id) = options.validator.load()?;
     let identity = crate::chain::load_identity(&options.key, &chain)?;
+    crate::chain::find_validator(&chain, Some(identity.clone()), id)?;
     let secret = format!("{:032x}", rand::random::<u128>());
     let proxy =
         Proxy { relay: Relay::new(chain, id, identity)?, secret: SECRET.hash(secret.as_bytes()) };

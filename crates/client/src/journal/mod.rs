@@ -22,8 +22,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_types::{
-    Batch, CertifiedHeader, Chain, Digest, Epoch, HandOver, Height, Receipt, Timestamp, VenueId,
-    Wire,
+    Batch, CertifiedHeader, Chain, Digest, Epoch, HandOver, Height, PublicKey, Receipt, Timestamp,
+    VenueId, Wire,
 };
 
 use self::entry::Event;
@@ -232,6 +232,26 @@ impl Index {
                 }
                 self.hand_overs.push(hand_over.clone());
             }
+        }
+    }
+}
+
+/// Follows a journal's hand-overs until `chain` knows `key`, so that a venue whose key a decree has
+/// brought in needs no validator to open its journal.
+///
+/// Hand-overs prove themselves, so a journal that is missing, damaged or another's only teaches
+/// nothing. Opening it then says what is wrong.
+pub fn find_key_in_journal(path: &Path, chain: &Chain, key: &PublicKey) {
+    // Until the trusted hand-over has been seen, nothing shows that these lead to it.
+    let is_needless =
+        || chain.awaited().is_some() || chain.latest().charter().venue_of(key).is_some();
+    let owner = Owner { chain: chain.id(), venue: VenueId(0) };
+    let mut entries = JournalFile::peek(path, owner).into_iter().flatten();
+    while !is_needless()
+        && let Some(entry) = entries.next()
+    {
+        if let Ok((_, Event::HandedOver(hand_over))) = <(u64, Event)>::decode(&entry) {
+            _ = chain.follow(hand_over);
         }
     }
 }

@@ -19,7 +19,7 @@ class Sender:
     """
 
     def __init__(self, client: Client, key: _native.Key, *, lifetime_s: float | None = None) -> None:
-        self._native = _native.Sender(client._native, key, lifetime_s, False)
+        self._native = _native.Sender(client._native, key, lifetime_s, False, None)
         self._client, self._key = client, key
         self.number = self._native.number()
 

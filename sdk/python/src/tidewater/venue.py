@@ -49,7 +49,7 @@ class Venue:
         lifetime_s: float | None = None,
         trust_chain_time: bool = False,
     ) -> None:
-        sender = _native.Sender(client._native, key, lifetime_s, bool(trust_chain_time))
+        sender = _native.Sender(client._native, key, lifetime_s, bool(trust_chain_time), journal)
         self.number = sender.number()
         self._native = _native.Venue(client._native, sender, journal)
 

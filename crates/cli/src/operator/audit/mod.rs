@@ -20,7 +20,7 @@ use std::time::Duration;
 use indicatif::ProgressBar;
 use serde::Serialize;
 use tidewater_books::Time;
-use tidewater_client::{Client, Fault, LogStart, Remote};
+use tidewater_client::{Class, Client, Fault, LogStart, Remote};
 use tidewater_node::{load_chain, opening_state, save_accounts, survey_accounts};
 use tidewater_types::api::Code;
 use tidewater_types::{AccountsFile, Chain, Digest, Epoch, Height, Timestamp, ValidatorId};
@@ -255,18 +255,14 @@ async fn audit_validator<'a>(
     exports: bool,
     options: &Options,
 ) -> Result<(Auditor<'a>, Standing), Failure> {
-    if chain.last_entry(id).is_none() {
-        let last = chain.committee().size() - 1;
-        let message = format!(
-            "there is no validator {id}; they are numbered 0 to {last}, and a later one needs --epochs"
-        );
-        return Err(Failure::new("not_in_genesis", message));
-    }
     // A wrong file of accounts is named before any validator is asked.
     let opening = (start == Start::Genesis).then(|| from_genesis(chain, options)).transpose()?;
+    crate::chain::find_validator(chain, options.caller.identity(chain)?, id)?;
     let client = connect(chain.clone(), options)?;
     let remote = client.validator(id);
-    check_chain(&remote, id, chain.id()).await?;
+    if let Err(failure) = check_chain(&remote, id, chain.id()).await {
+        return Err(unless_it_has_left(failure, id, &client).await);
+    }
     client.follow_epochs().await?;
     let is_confirmed = client.knows_newest_epoch()
         || options.api.is_some() && newest::is_running(&remote, chain).await;
@@ -312,6 +308,23 @@ fn connect(chain: Arc<Chain>, options: &Options) -> Result<Client, Failure> {
     let urls = options.validator.map(ValidatorId).zip(options.api.clone()).into_iter().collect();
     let options = tidewater_client::Options { identity, urls, ..Default::default() };
     Ok(Client::unsurveyed(chain, options)?)
+}
+
+/// A validator that has left is stopped for good, so its silence is no reason to try again.
+async fn unless_it_has_left(failure: Failure, id: ValidatorId, client: &Client) -> Failure {
+    if failure.code != "unanswered" {
+        return failure;
+    }
+    _ = client.ask_for_hand_overs().await;
+    if client.chain().latest().seat_of(id).is_some() {
+        return failure;
+    }
+    let seated = crate::chain::seated(client.chain());
+    let message = format!(
+        "{failure}. It has no seat any more, so audit one of {seated}",
+        failure = failure.message
+    );
+    Failure { message, class: Some(Class::Person), ..failure }
 }
 
 /// So that the wrong genesis is not blamed on the validator. It may keep its status for its operator.
