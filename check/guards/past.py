@@ -2,6 +2,9 @@
 
 import subprocess
 from collections.abc import Iterable
+from itertools import count, pairwise
+from pathlib import Path
+from typing import Any
 
 from consortium import EVERYONE, until
 from harbour import LEDGER, Harbour
@@ -70,7 +73,7 @@ class Past(Harbour):
     def live(self, pruners: list[int]) -> None:
         (self.home / "past").mkdir()
         desk = ["--key", "w0/venue.key", "--journal", "past/journal", "--id"]
-        filler = self.write_lines("past/filler", [{"noop": {}, "ref": "the past" * 8}] * 10_000)
+        filler = self.write_lines("past/filler", [{"noop": {}, "ref": "the past" * 8}] * 3000)
         number = FIRST_ID
         while not all(map(self.has_pruned, pruners[1:])):
             self.run("submit", filler, *desk, number := number + 1)
@@ -101,21 +104,38 @@ class Past(Harbour):
 class Lenient(Past):
     """Gives a past to a test that was written without one, and amends its commands to suit."""
 
+    def __init__(self, home: Path, program: Path) -> None:
+        super().__init__(home, program)
+        self.ids = count(FIRST_ID + 1000)
+
     def spawn(self, *words: object) -> subprocess.Popen[bytes]:
         return super().spawn(*amended(words))
 
     def words(self, *words: object) -> str:
         return super().words(*amended(words))
 
+    def write_lines(self, name: str, lines: list[Any]) -> str:
+        is_past = name.startswith("past/")
+        return super().write_lines(
+            name, [{"unseat": HEIR} if it == {"unseat": 0} and not is_past else it for it in lines]
+        )
+
 
 def amended(given: Iterable[object]) -> list[str]:
-    """A read that has no key gets the auditor's, and the number 0 becomes the heir's."""
+    """The number 0 becomes the heir's, and the auditor reads what anyone could on an open chain."""
     words = [f"--absent={HEIR}" if word == "--absent=0" else str(word) for word in given]
-    for at in range(1, len(words)):
-        if words[at - 1] in ("--validator", "--absent", "--without") and words[at] == "0":
+    reads_all = words[0] in ("audit", "export-accounts")
+    for at, pair in enumerate(pairwise(words), 1):
+        if pair == ("--validator", "0") and reads_all and "--api" not in words:
+            words[at] = str(ARCHIVE)
+        elif pair[1] == "0" and pair[0] in ("--validator", "--absent", "--without", "certificate"):
             words[at] = str(HEIR)
-    if (words[0] in READS or " ".join(words[:2]) in READS) and "--key" not in words:
+        elif pair == ("--key", "w0/venue.key") and reads_all:
+            words[at] = AUDITOR[1]
+    if words[0] == "certificate" and "--epochs" not in words:
+        words += ["--epochs", f"v{ARCHIVE}/epochs.json"]
+    if (words[0] in READS or " ".join(words[:2]) in READS) and not {"--key", "--api"} & {*words}:
         words += AUDITOR
-    if words[0] in ("audit", "index", "export-accounts") and not {"--accounts", "--from"} & {*words}:
+    if (reads_all or words[0] == "index") and not {"--accounts", "--from"} & {*words}:
         words += OPENING
     return words

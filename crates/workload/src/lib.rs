@@ -4,6 +4,7 @@
 mod casting;
 mod decrees;
 pub mod netting;
+mod past;
 mod pest;
 mod regions;
 mod scenario;
@@ -40,6 +41,8 @@ pub fn to_ms(seconds: f64) -> u64 {
 #[derive(Clone, Debug)]
 pub struct Workload {
     dir: PathBuf,
+    /// How much later each line is due than the trace's file says.
+    delay_ms: u64,
     /// The network and its faults.
     pub scenario: Scenario,
     /// The genesis accounts.
@@ -53,7 +56,7 @@ impl Workload {
         let mut ledger = load_ledger(&dir.join(&scenario.ledger))?;
         // A trace's outcomes depend on the quota, so a workload's default is not a chain's.
         ledger.open_quota.get_or_insert(ledger.fitting_quota().min(1_000_000));
-        Ok(Self { dir: dir.into(), scenario, ledger })
+        Ok(Self { dir: dir.into(), delay_ms: 0, scenario, ledger })
     }
 
     /// Reads the trace, on all cores.
@@ -65,7 +68,10 @@ impl Workload {
             Flaw::unless(is_known, "via", "names a validator that the scenario does not have")?;
             Flaw::unless_distinct(line.via.iter().map(|id| (format!("via {id}"), id)))
         })?;
-        trace.lines.iter_mut().for_each(|line| line.refuse_unknown_cosigners(venues));
+        for line in &mut trace.lines {
+            line.refuse_unknown_cosigners(venues);
+            line.at_ms += self.delay_ms;
+        }
         Ok(trace)
     }
 

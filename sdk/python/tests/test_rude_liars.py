@@ -95,8 +95,13 @@ async def test_a_false_tls_record_is_the_validators_fault(
             network.genesis_file.read_text().replace(network.genesis.apis[0], api)
         )
         words = sys.executable, "-c", SETTLE, network.key_files[0]
-        venue = await asyncio.create_subprocess_exec(*words, cwd=tmp_path)
-        assert await venue.wait() == 0
+        # A venue needs no answer from the liar, and may have ended before that has had its turn.
+        for _ in range(20):
+            venue = await asyncio.create_subprocess_exec(*words, cwd=tmp_path)
+            assert await venue.wait() == 0
+            if has_lied.is_set():
+                break
+            (tmp_path / "journal").unlink()
     assert has_lied.is_set()
 
 

@@ -33,7 +33,8 @@ impl Founding {
     /// The same chain with a past. Unless it has a council, it gets one of two out of three.
     pub fn with_a_past(self) -> Self {
         let council = self.council.or(Some(CouncilSize { threshold: 2, size: 3 }));
-        Self { council, spares: self.spares + 1, private: true, has_past: true, ..self }
+        let spares = self.spares + usize::from(!self.has_past);
+        Self { council, spares, private: true, has_past: true, ..self }
     }
 }
 

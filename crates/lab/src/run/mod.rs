@@ -41,6 +41,7 @@ const LATE: &str = "the network was not ready at --start-at; set it later";
 pub fn run(options: &Options) -> Result<bool> {
     options.hosts.check()?;
     let workload = Workload::open(&options.dir)?;
+    let workload = if options.past { workload.with_a_past() } else { workload };
     if options.print_cuts || options.real_cuts {
         ensure!(
             workload.scenario.cast_at_ms().is_none(),

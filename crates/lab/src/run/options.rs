@@ -29,6 +29,9 @@ pub struct Options {
     /// Have venues reach the validators by TLS, as on a real chain.
     #[arg(long)]
     pub tls: bool,
+    /// Begin with a past: a private chain on which validator 0 is replaced, and a venue has come.
+    #[arg(long)]
+    pub past: bool,
     /// Do not imitate the scenario's cuts: someone else makes them in the network, on time.
     #[arg(long, requires = "hosts")]
     pub real_cuts: bool,

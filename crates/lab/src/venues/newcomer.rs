@@ -11,13 +11,18 @@ use tidewater_types::ValidatorId;
 use tidewater_types::api::Code;
 use tidewater_workload::to_ms;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::Outlook;
 use crate::record::VenuesRecord;
 
 const EVERY_MS: usize = 500;
 const PATIENCE: Duration = Duration::from_secs(3);
+/// A busy machine slows a visitor and the chain alike, so a visitor is also given this many heights.
+/// On an idle one they take less than [`PATIENCE`], even across the world.
+const PATIENCE_HEIGHTS: u64 = 15;
+/// In a stall no heights pass.
+const MOST_PATIENCE: Duration = Duration::from_secs(60);
 const RETRY: Duration = Duration::from_millis(50);
 
 /// Whether each visitor had a key, and why it did not get in, if it did not.
@@ -65,7 +70,7 @@ pub async fn visit(outlook: Arc<Outlook>) -> Visits {
         visits.spawn(async move {
             if is_restarting {
                 // One that takes longer than this turns the visitor away.
-                _ = timeout(PATIENCE, until_it_listens(&outlook, id)).await;
+                _ = patiently(&outlook, until_it_listens(&outlook, id)).await;
             }
             let visit = async {
                 loop {
@@ -76,12 +81,27 @@ pub async fn visit(outlook: Arc<Outlook>) -> Visits {
                     }
                 }
             };
-            let visit = timeout(PATIENCE, visit).await;
-            let failure = visit.unwrap_or_else(|_| Err(anyhow!("no height in {PATIENCE:?}"))).err();
+            let failure = patiently(&outlook, visit).await.err();
             (has_key, failure.map(|why| format!("validator {id}: {why:#}")))
         });
     }
     Visits(visits.join_all().await)
+}
+
+/// Gives up on `work` once both [`PATIENCE`] and [`PATIENCE_HEIGHTS`] have passed.
+async fn patiently(outlook: &Outlook, work: impl Future<Output = Result<()>>) -> Result<()> {
+    let (began, last) = (Instant::now(), outlook.tip() + PATIENCE_HEIGHTS);
+    let patience = async {
+        sleep(PATIENCE).await;
+        while outlook.tip() < last && began.elapsed() < MOST_PATIENCE {
+            sleep(RETRY).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        done = work => done,
+        () = patience => Err(anyhow!("no height in {:.1?}", began.elapsed())),
+    }
 }
 
 async fn until_it_listens(outlook: &Outlook, id: ValidatorId) -> Result<()> {

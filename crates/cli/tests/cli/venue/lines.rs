@@ -7,6 +7,7 @@ use std::thread;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
+use tidewater_cli::testnet::Founding;
 
 use super::Desk;
 use super::council::signer;
@@ -156,15 +157,16 @@ fn is_proved(gateway: &Gateway, cycle: &Cycle, number: usize) -> bool {
     true
 }
 
-/// Sends a cycle while its last line is asked about, and then asks about every line.
+/// Sends a cycle while its lines are asked about, from the last, and then asks about every line.
 fn send_and_ask(desk: &Desk, gateway: &Gateway, cycle: &Cycle) {
     let (id, last, is_sent) = (cycle.id, cycle.numbered().len(), AtomicBool::new(false));
     let report = thread::scope(|scope| {
-        scope.spawn(|| (0..).find(|_| is_sent.load(Relaxed) || is_proved(gateway, cycle, last)));
-        scope.spawn(|| {
-            while !is_sent.load(Relaxed) {
-                let said = by_command(desk, 0, id, last);
-                assert!(["unused", "unknown", cycle.fate(last)].contains(&&*said), "{id}: {said}");
+        let meanwhile = || (1..=last).rev().cycle().take_while(|_| !is_sent.load(Relaxed));
+        scope.spawn(move || meanwhile().for_each(|number| _ = is_proved(gateway, cycle, number)));
+        scope.spawn(move || {
+            for number in meanwhile() {
+                let (said, fate) = (by_command(desk, 0, id, number), cycle.fate(number));
+                assert!(["unused", "unknown", fate].contains(&&*said), "{id}:{number}: {said}");
             }
         });
         let report = scope.spawn(|| cycle.send(desk)).join();
@@ -269,13 +271,17 @@ fn change_rights(desk: &Desk, orders: &str, id: u64) {
     });
 }
 
-async fn every_interface_tells_the_truth_of_every_line(private: bool, seed: u64) {
+fn random_cycles(seed: u64) -> Vec<Cycle> {
     use Kind::*;
-    let (desk, mut rng) = (Desk::of_three_venues(private).await, StdRng::seed_from_u64(seed));
-    let gateway = Gateway::start(&desk);
+    let mut rng = StdRng::seed_from_u64(seed);
     let kinds =
         [Plain, Netted, Nets, NetFirst, NetLast, Withdrawn, Late, Cosigned, Netted, NetFirst];
-    let cycles = Vec::from_iter((1..).zip(kinds).map(|(id, it)| Cycle::random(id, it, &mut rng)));
+    (1..).zip(kinds).map(|(id, kind)| Cycle::random(id, kind, &mut rng)).collect()
+}
+
+async fn every_interface_tells_the_truth_of_every_line(private: bool, seed: u64) {
+    let desk = Desk::of_three_venues(private).await;
+    let (gateway, cycles) = (Gateway::start(&desk), random_cycles(seed));
     for cycle in &cycles {
         send_and_ask(&desk, &gateway, cycle);
         match cycle.id {
@@ -295,4 +301,25 @@ async fn every_interface_tells_the_truth_of_every_line_on_a_private_chain() {
 #[tokio::test]
 async fn every_interface_tells_the_truth_of_every_line_on_an_open_chain() {
     every_interface_tells_the_truth_of_every_line(false, 2).await;
+}
+
+/// Venue 2 is suspended, given to venue 0 and resumed, over and over, while the cycles commit.
+/// `SEED` draws other cycles.
+#[tokio::test]
+async fn every_interface_tells_the_truth_of_every_line_after_a_past_and_while_rights_change() {
+    let desk = Desk::of_three_venues_by(Founding::default().with_a_past()).await;
+    let seed = std::env::var("SEED").map_or(3, |seed| seed.parse().unwrap());
+    let (gateway, cycles) = (Gateway::start(&desk), random_cycles(seed));
+    let orders = [
+        r#"{"suspend": {"venue": 2, "pledgees": "keep"}}"#,
+        r#"{"administer": {"venue": 2, "by": 0}}"#,
+        r#"{"resume": 2}"#,
+    ];
+    for (cycle, orders) in cycles.iter().zip(orders.iter().cycle()) {
+        thread::scope(|scope| {
+            scope.spawn(|| change_rights(&desk, orders, 100 + cycle.id));
+            send_and_ask(&desk, &gateway, cycle);
+        });
+    }
+    check_records(&desk, &gateway, &cycles);
 }

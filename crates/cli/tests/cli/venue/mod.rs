@@ -64,7 +64,10 @@ impl Desk {
 
     fn command(&self, arguments: &str) -> Command {
         let mut command = Command::new(PROGRAM);
-        command.current_dir(&self.folder).args(arguments.split(' '));
+        let first = format!("--validator {}", self.network.validators()[0]);
+        command
+            .current_dir(&self.folder)
+            .args(arguments.replace("--validator 0", &first).split(' '));
         command
     }
 

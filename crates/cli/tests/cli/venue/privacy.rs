@@ -34,17 +34,21 @@ pub(super) fn key(venue: u16) -> String {
 }
 
 impl Desk {
-    /// A connection to validator 0, with this key.
+    /// A connection to the first validator, with this key.
     pub(super) fn relay_for(&self, key: &str) -> Relay {
         let chain = self.network.testnet.chain();
         let identity = KeyFile::load_identity(&self.path(key), chain).unwrap();
-        Relay::new(chain.clone(), ValidatorId(0), identity).unwrap()
+        Relay::new(chain.clone(), self.network.validators()[0], identity).unwrap()
     }
 
     pub(super) async fn of_three_venues(private: bool) -> Self {
+        Self::of_three_venues_by(Founding { private, ..Founding::default() }).await
+    }
+
+    pub(super) async fn of_three_venues_by(founding: Founding) -> Self {
         let (folder, ledger) = (TempDir::new().unwrap(), toml::from_str(LEDGER).unwrap());
         let protocol = Protocol { checkpoint_heights: 8, ..Protocol::default() };
-        let founding = Founding { council: "2/3".parse().ok(), private, ..protocol.into() };
+        let founding = Founding { council: "2/3".parse().ok(), protocol, ..founding };
         let network = chains::fresh_from(NodeConfig::default(), founding, folder.path(), &ledger);
         let desk = Self { network: network.await.unwrap(), folder };
         let testnet = &desk.network.testnet;
@@ -251,7 +255,7 @@ async fn a_caller_with_no_key_sees_nothing_of_any_venue_by_default() {
     let desk = Desk::of_three_venues(true).await;
     desk.send(0, 1, json!({"settle": [[0, -1], [2, 1]]}));
     let client = Client::unsurveyed(desk.network.testnet.chain().clone(), Options::default());
-    let stranger = client.unwrap().validator(ValidatorId(0));
+    let stranger = client.unwrap().validator(desk.network.validators()[0]);
     let log = stranger.log(tidewater_client::LogStart::Height(Height(1)), Duration::ZERO).await;
     assert_eq!(log.err().and_then(|it| it.code()), Some(Code::NotPermitted));
 }
@@ -328,7 +332,8 @@ async fn a_venue_is_told_of_an_early_batch_that_is_let_go_by_a_height_that_does_
     let terms = BatchTerms { first_nonce: Nonce(1), after: Some(Nonce(0)), deadline, ..terms };
     let early = Batch::sign(chain, &key, terms, &noop).unwrap();
     let options = Options { identity: Some(testnet.reader(venue)), ..Options::default() };
-    let carrier = Client::unsurveyed(chain.clone(), options).unwrap().validator(ValidatorId(0));
+    let carrier =
+        Client::unsurveyed(chain.clone(), options).unwrap().validator(desk.network.validators()[0]);
 
     let submitted = carrier.submit(vec![early], Duration::ZERO, Duration::from_secs(30));
     let mut replies = submitted.await.unwrap();

@@ -19,6 +19,21 @@ fn five_changes_fail_no_cycle_even_while_f_validators_are_down() {
 }
 
 #[test]
+fn after_a_past_the_heir_loses_its_disk_and_comes_back() {
+    let scenario = r#"
+        validators = 4
+        faults = [
+            { at_s = 1, action = "wipe", validators = [0] },
+            { at_s = 2, action = "restart", validators = [0] },
+        ]
+    "#;
+    let report =
+        Bench::generated("standard", 4).with("scenario.toml", scenario).passes(&["--past"]);
+    assert_eq!(column(&report["epochs"], "validators")[2], &json!([1, 2, 3, 4]));
+    assert!(report["catch_up_s"][0].is_f64() && count(&report["checked"]["lines_of_views"]) > 0);
+}
+
+#[test]
 fn the_next_program_keeps_the_old_rule_until_the_version_is_raised() {
     let report = Bench::generated("upgrade", 24).passes(&[]);
     assert_eq!(column(&report["decrees"], "outcome"), ["ok", "ok", "bad_orders"]);

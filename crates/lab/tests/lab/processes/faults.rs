@@ -6,7 +6,7 @@ use std::path::Path;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use super::{Bench, count, eventually, list, processes_in, report};
+use super::{Bench, count, eventually, excused, list, processes_in, report};
 
 #[track_caller]
 fn assert_all_caught_up(report: &Value, returns: usize) {
@@ -162,5 +162,8 @@ fn the_lab_plays_the_operators_of_a_restart_from_which_one_does_not_return() {
     let report = report(&output);
     assert!(output.status.success() && report["unanswered"] == 0, "{report}");
     let warnings = list(&report["warnings"]);
-    assert!(warnings.iter().any(|it| it.as_str().unwrap().contains("SIGUSR1")), "{warnings:?}");
+    assert!(
+        warnings.iter().any(|it| excused(it.as_str().unwrap()) == Some(vec![6])),
+        "{warnings:?}"
+    );
 }

@@ -9,8 +9,9 @@ use std::time::{Duration, SystemTime};
 
 use serde_json::Value;
 use tidewater_cli::testnet::Ports;
+use tidewater_workload::Workload;
 
-use super::{Bench, count, eventually, lab, list, processes_in};
+use super::{Bench, count, eventually, excused, lab, list, processes_in};
 
 /// How far ahead the start is set. A start takes some twenty syncs in a row, so on a busy disk the
 /// network can miss it. It must then show that it was only slow, and is set up anew before anything is judged.
@@ -34,7 +35,12 @@ fn receipts_hold_when_every_machine_with_validators_dies_and_resumes() {
 
     // The crash came so shortly before that the others' starts may wait for their operators.
     let merged = lab(["merge", "--out"]).arg(bench.out()).arg(bench.out()).output().unwrap();
-    let report = super::passed_but_for(|warning| warning.contains("SIGUSR1"), &merged);
+    let crashed = Workload::open(&bench.workload()).unwrap().scenario.faults.remove(0).validators;
+    let has_crashed = |id: &u64| crashed.iter().any(|it| u64::from(it.0) == *id);
+    let excuses_the_crashed = |warning: &str| {
+        excused(warning).is_some_and(|ids| !ids.is_empty() && ids.iter().all(has_crashed))
+    };
+    let report = super::passed_but_for(excuses_the_crashed, &merged);
     assert_eq!(report["offered_tps"], 1000.0);
     assert!(count(&report["checked"]["receipts_looked_up_again"]) > 0);
     assert_eq!(list(&report["catch_up_s"]), [] as [Value; 0]);

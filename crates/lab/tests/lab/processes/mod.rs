@@ -58,6 +58,10 @@ impl Bench {
     fn command(&self, flags: &[&str]) -> Command {
         let mut run = lab(["run"]);
         run.arg(self.workload()).arg("--out").arg(self.out()).args(flags);
+        // A new test should ask for this itself. `.ci/past` gives it to all.
+        if std::env::var_os("WITH_A_PAST").is_some() && !flags.contains(&"--past") {
+            run.arg("--past");
+        }
         run
     }
 
@@ -106,6 +110,11 @@ fn passed_but_for(expected: impl Fn(&str) -> bool, output: &Output) -> Value {
     );
     assert!(report["unanswered"] == 0 && count(&report["checked"]["receipts"]) > 0, "{said}");
     report
+}
+
+/// The validators that a warning says were excused by SIGUSR1, if it is of that kind.
+fn excused(warning: &str) -> Option<Vec<u64>> {
+    serde_json::from_str(warning.split_once("SIGUSR1")?.1.split_once("silent peers ")?.1).ok()
 }
 
 fn list(value: &Value) -> &[Value] {
