@@ -13,6 +13,15 @@ type View struct {
 	Batches              [][]byte
 	Committed            []Result
 	Salt, Decrees, Lines []byte
+	NetRefs              []NetRef
+}
+
+// NetRef proves the reference of a net whose trade has one of its own.
+type NetRef struct {
+	Salt          []byte
+	Offset, Sides uint64
+	Ref           string
+	Siblings      []Digest
 }
 
 // Line is one change to one of the venue's balances.
@@ -21,6 +30,7 @@ type Line struct {
 	Delta                            int64 `json:",string"`
 	Trade                            *uint64
 	Ref                              string
+	NetRef                           string `json:"net_ref"`
 }
 
 // The flags of a line, above its cause.
@@ -36,6 +46,12 @@ func ReadView(r *Reader) *View {
 	list(r, func(r *Reader) []any { return []any{readDecree(r), readOutcome(r)} })
 	v.Decrees = rest[:len(rest)-len(r.rest)]
 	v.Lines = r.bytes()
+	for len(r.rest) > 0 {
+		net := NetRef{Salt: r.raw(16), Offset: r.u32()}
+		net.Ref = string(r.raw(int(r.byte() ^ 0x80)))
+		net.Sides, net.Siblings = r.u64(), listOfAtMost(r, 64, (*Reader).digest)
+		v.NetRefs = append(v.NetRefs, net)
+	}
 	return v
 }
 
@@ -73,12 +89,19 @@ func (v *Verifier) View(view *View) ([]Line, error) {
 	if !isEmpty && (view.Sides>>len(view.Siblings) != 0 || climb(leaf, view.Sides, view.Siblings) != view.Results) {
 		return nil, errors.New("the path does not lead to the header's results")
 	}
-	lines, err := Decode(view.Lines, func(r *Reader) []Line { return readLines(r, view.FirstPosition) })
+	nets := map[uint64]string{}
+	for _, net := range view.NetRefs {
+		if net.Sides>>len(net.Siblings) != 0 || climb(NetReferenceLeaf(net.Salt, net.Offset, net.Ref), net.Sides, net.Siblings) != view.Results {
+			return nil, errors.New("a net's reference is not under the header's results")
+		}
+		nets[view.FirstPosition+net.Offset] = net.Ref
+	}
+	lines, err := Decode(view.Lines, func(r *Reader) []Line { return readLines(r, view.FirstPosition, nets) })
 	return lines, errors.Join(err, v.Certified(view.Certified))
 }
 
-func readLines(r *Reader, first uint64) (lines []Line) {
-	le, ref := binary.LittleEndian, ""
+func readLines(r *Reader, first uint64, nets map[uint64]string) (lines []Line) {
+	le, ref, hides := binary.LittleEndian, "", false
 	for len(r.rest) >= 21 {
 		b := r.raw(21)
 		line := Line{Position: first + uint64(le.Uint32(b)), Account: uint64(le.Uint32(b[4:])),
@@ -88,10 +111,13 @@ func readLines(r *Reader, first uint64) (lines []Line) {
 			line.Trade = &trade
 		}
 		if b[20]&HasRef != 0 {
-			ref = string(r.raw(int(r.byte() & 0x7f)))
+			ref, hides = string(r.raw(int(r.byte()&0x7f))), b[20]&SameRef != 0
 		}
 		if b[20]&(HasRef|SameRef) != 0 {
 			line.Ref = ref
+			if hides {
+				line.NetRef = nets[line.Position]
+			}
 		}
 		lines = append(lines, line)
 	}

@@ -7,6 +7,7 @@ import (
 )
 
 func TestWhatAVenueOfAPrivateChainVerifies(t *testing.T) {
+	t.Run("13", func(t *testing.T) { testPrivateHeight(t, "protocol-13/") })
 	t.Run("12", func(t *testing.T) { testPrivateHeight(t, "protocol-12/") })
 	t.Run("10", func(t *testing.T) { testPrivateHeight(t, "") })
 }

@@ -42,7 +42,15 @@ pub(super) struct Options {
     /// In binary, follow the log for this long. In JSON, wait this long for the first height.
     #[schemars(range(max = 30_000))]
     wait_ms: u64,
-    /// In a view, also give the reference of each net whose trade has one of its own.
+    /// Only views have it. To describe it for the log would change the calls of generated clients.
+    #[schemars(skip)]
+    net_references: bool,
+}
+
+#[derive(Default, JsonSchema)]
+#[serde(default)]
+pub(super) struct ViewOptions {
+    /// Also give the reference of each net whose trade has one of its own.
     net_references: bool,
 }
 

@@ -89,7 +89,7 @@ async def pay_from_python():
 
 async def credits_in_python(top):
     async with Client(Genesis.load("genesis.toml"), key=Key.load("venues/venue-3.key")) as client:
-        assert (await client.account(6001)).balance == OPENING + LINES
+        assert (await client.account(6001)).account.balance == OPENING + LINES
         return sum([it.delta async for _, moved in client.statement(3, until=top) for it in moved])
 
 

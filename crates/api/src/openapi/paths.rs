@@ -22,7 +22,7 @@ const REFUSALS: [(&str, &str); 8] = [
     ("503", "`not_ready`, `forked`"),
 ];
 const READ: [&str; 2] = ["min_height", "proof"];
-const RANGE: [&str; 5] = ["from_height", "from_position", "limit", "wait_ms", "net_references"];
+const RANGE: [&str; 4] = ["from_height", "from_position", "limit", "wait_ms"];
 const PAGE: &str = "A page of heights in JSON, or a stream of them in binary";
 
 /// Numbers of pages, such as `0,5`.
@@ -194,6 +194,7 @@ fn add_history(it: &mut Document) {
         )
         .path::<VenueId>("venue")
         .query::<log::Options>(&RANGE)
+        .query::<log::ViewOptions>(&["net_references"])
         .gives::<ViewsPage>(PAGE)
         .or_binary();
     for_venues(it, "POST /v1/witness", "show", "Show a certified header")

@@ -9,6 +9,7 @@ use axum::body::{Body, Bytes, to_bytes};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde_json::{Value, json};
+use tidewater_cli::testnet::Founding;
 use tidewater_client::{Client, Error, LogStart, Options, Relay, Venue};
 use tidewater_node::NodeConfig;
 use tidewater_types::api::{ApiError, Code};
@@ -138,7 +139,13 @@ async fn a_plain_withdraw_repeats_its_answer_after_an_unseat_and_pruning() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_statement_takes_no_answer_from_a_time_when_its_reader_could_not_see_the_accounts() {
-    let desk = Desk::of_three_venues(false).await;
+    for earlier_version in [None, Some(12)] {
+        let founding = Founding { earlier_version, ..Founding::default() };
+        an_old_answer_hides_no_credit(Desk::of_three_venues_by(founding).await).await;
+    }
+}
+
+async fn an_old_answer_hides_no_credit(desk: Desk) {
     assert_eq!(desk.outcome(2, 1, json!({"open": {"asset": 0}})), json!({"opened": 6}));
     let paid = desk.send(0, 1, json!({"settle": [[0, -7], [6, 7]]}))["batches"][0]["height"].take();
     desk.go_private(2);

@@ -1,7 +1,7 @@
 //! Pins the formats to the files in `/vectors`, which other implementations test against.
 //!
-//! Those at the top are protocol 10's, as it was released. `protocol-11/` and `protocol-12/` have
-//! what those versions add. This rewrites the unreleased ones, for review:
+//! Those at the top are protocol 10's, as it was released. The later versions' folders have
+//! what each adds. This rewrites the unreleased ones, for review:
 //!
 //! ```sh
 //! scripts/write_vectors.sh

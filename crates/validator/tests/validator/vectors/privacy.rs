@@ -14,6 +14,7 @@ fn private(protocol_version: u32) -> Genesis {
 #[test]
 fn views_and_salted_proofs() {
     pin_a_height("protocol-12/privacy", private(12));
+    pin_a_height("protocol-13/privacy", private(13));
 }
 
 #[test]
@@ -28,7 +29,10 @@ fn pin_a_height(name: &str, genesis: Genesis) {
     let chain = Chain::new(genesis).unwrap();
     let drawn =
         json!([{"settle": [[1, -1500], [2, 1500]], "ref": "T-1"}, {"settle": [[1, -1], [2, 2]]}]);
-    let net = json!([{"net": [{"settle": [[3, -5], [0, 5]], "ref": "T-2"}, {"settle": [[4, -6], [3, 6]]}]}]);
+    let mut net = json!([{"net": [{"settle": [[3, -5], [0, 5]], "ref": "T-2"}, {"settle": [[4, -6], [3, 6]]}]}]);
+    if chain.rules().shows_nets_references() {
+        net[0]["ref"] = json!("N-1");
+    }
     let trade = batch(&chain, 3, 20_000, None, json!([{"settle": [[0, -7], [5, 7]]}]));
     let [drawn, net] =
         [(0, drawn), (2, net)].map(|(nonce, txs)| batch(&chain, nonce, 20_000, None, txs));
@@ -45,14 +49,19 @@ fn pin_a_height(name: &str, genesis: Genesis) {
         let question =
             Question { salt: Salt([7; 16]), venue, account: AccountId(0), kind: Asked::Account };
         let answer = state.answer(&question);
-        json!({
+        let mut vectors = json!({
             "lines": Vec::from_iter(view.lines()),
             "view": bytes(&Seen::<HeightRecord, _>::Part(view)),
             "nonces": bytes(&nonces),
             "question": bytes(&question),
             "answer": bytes(&answer),
             "answer_leaf": question.leaf(&answer),
-        })
+        });
+        if let Some(cover) = state.cover(&question) {
+            vectors["covers"] = json!([venue]);
+            vectors["cover"] = json!(cover);
+        }
+        vectors
     };
     pin(
         name,

@@ -16,6 +16,12 @@ fn line(record: &Arc<HeightRecord>) -> String {
 }
 
 #[test]
+fn transcript_of_protocol_13() {
+    let transcript = json!({"headers": History::play(13).heights().map(line).collect::<Vec<_>>()});
+    pin_to_version("protocol-13/transcript", Versioned::Protocol, transcript);
+}
+
+#[test]
 fn transcript_of_protocol_12() {
     let constants = [
         protocol::ceilings::CONSTANTS,
