@@ -1,19 +1,21 @@
 """Seeded disasters on a private chain, from which operators recover by the manual.
 
 No surviving receipt is undone, no line is paid twice, and no right returns. `SEEDS=0-20` runs more.
-An image here is a copy of a validator's whole folder, with the files beside its config.
+An image here is a copy of a validator's whole folder, with the files beside its config. A harsher
+run has exact images, stolen keys and lost journals too.
 """
 
 import os
 import re
 import shutil
 from itertools import count
+from pathlib import Path
 from random import Random
 from typing import Any
 
 import pytest
 
-from consortium import until
+from consortium import PATIENCE_S, until
 from disasters import Disaster, code, config
 from test_epochs import AUDITOR, await_epoch
 
@@ -73,6 +75,16 @@ class Run:
         self.chain.run("history", "export", "history", "--from", self.began, "--until", "now", *AUDITOR)
         self.holds["export"] = len(self.paid)
 
+    def take_image(self, home: Path, image: Path) -> None:
+        shutil.copytree(home, image)
+        self.chain.start([self.survivor])
+
+    def last_steps(self) -> None:
+        """What happens just before the disaster."""
+
+    def highest_sent(self) -> int:
+        return self.paid[-1]
+
     def suffer(self) -> int:
         """Runs until a disaster, and says how many of the payments something that is left holds."""
         chain, random = self.chain, self.random
@@ -86,8 +98,7 @@ class Run:
         self.holds[self.survivor] = len(self.paid)
         home, image = chain.home / f"v{self.survivor}", chain.home / "image"
         if is_imaged := random.random() < 0.5:
-            shutil.copytree(home, image)
-            chain.start([self.survivor])
+            self.take_image(home, image)
 
         steps = [self.take_a_right, self.take_a_right, self.replace_the_council, self.unseat, self.export]
         for step in random.sample(steps, 4):
@@ -95,6 +106,7 @@ class Run:
             step()
             self.pay()
 
+        self.last_steps()
         chain.lose(v for v in chain.seated if v != self.survivor)
         if is_imaged:
             shutil.rmtree(home)
@@ -145,7 +157,7 @@ class Run:
         standby = ["--key", "w1/venue.key", "--journal", f"standby-{len(self.paid)}"]
         highest = int(chain.run("reopen", "--show", *standby)["highest_id"])
         if self.has_notes:
-            assert highest == self.paid[-1]
+            assert highest == self.highest_sent()
             assert chain.refusal("reopen", *standby, "--id", highest - 1) == "bad_id"
         chain.run("reopen", *standby, "--id", highest + 1 + highest % 2)
         for number in self.paid:
@@ -156,15 +168,77 @@ class Run:
         assert [chain.times_paid(number) for number in self.paid] == [1] * len(self.paid)
 
 
-@pytest.mark.parametrize("seed", range(FIRST, LAST + 1))
-def test_operators_recover_from_disasters(founded: Disaster, seed: int) -> None:
+class HarshRun(Run):
+    def __init__(self, chain: Disaster, seed: int) -> None:
+        super().__init__(chain, seed)
+        self.stolen: list[str] = []
+
+    def take_image(self, home: Path, image: Path) -> None:
+        """A copy is noticed, so the copy runs on, and the untouched folder comes back."""
+        home.rename(image)
+        shutil.copytree(image, home)
+        self.chain.start([self.survivor])
+
+    def council(self) -> Any:
+        return until("it serves reads", lambda: self.chain.get(self.chain.seated[0], "/v1/council"))[
+            "council"
+        ]
+
+    def last_steps(self) -> None:
+        chain, epoch = self.chain, self.chain.run("epochs", *AUDITOR)["epoch"]
+        self.stolen.append(self.council()["charter"]["venues"][2]["key"])
+        name = f"new-{len(self.stolen)}"
+        chain.run("keygen", "venue", name)
+        chain.decree([{"rekey": 2, "files": [f"{name}/venue.toml"]}])
+        await_epoch(chain, epoch + 1)
+        self.pay()
+        # A line fails, and is sent again, by a machine whose journal the disaster takes.
+        self.failed, self.retried = next(self.ids), next(self.ids)
+        assert self.send(self.failed, "doomed")["failures"] != []
+        assert self.send(self.retried, "doomed")["failures"] == []
+        for file in chain.home.glob("doomed*"):
+            file.unlink()
+
+    def highest_sent(self) -> int:
+        return self.retried
+
+    def send(self, number: int, journal: str) -> Any:
+        """The retry first fills the payer's account, with enough for the line to be paid twice."""
+        payer = 100 + self.retried
+        funding = [{"settle": [[payer + k, -1000], [payer, 1000]]} for k in (-1, 1)]
+        line = {"settle": [[payer, -1001], [self.retried, 1001]]}
+        file = self.chain.write_lines("payment", [*funding * (number == self.retried), line])
+        desk = ["--key", "w1/venue.key", "--journal", journal, "--id", number]
+        return self.chain.attempt("submit", file, *desk, "--timeout", PATIENCE_S)
+
+    def check_rights(self) -> None:
+        council = self.council()
+        assert council["charter"]["venues"][2]["key"] not in self.stolen
+        # A new key works beside its suspended accounts, but must have no office back.
+        assert 2 in council["suspended"] or "pay" not in self.taken
+        has = {"pay": False, "issue": council["assets"][0]["issuer"] == 2, "list": "listers" in council}
+        assert 2 in council["suspended_keys"] or not any(has[right] for right in self.taken)
+
+    def repeat(self, surviving: int) -> None:
+        super().repeat(surviving)
+        # With no note left, only the venue can know that its N is too low.
+        for number in (self.retried, self.failed) if self.has_notes else ():
+            self.send(number, f"heir-{number}")
+        assert self.chain.times_paid(self.retried) in (0, 1001)
+
+
+@pytest.mark.parametrize(
+    ("kind", "seed"),
+    [*((Run, seed) for seed in range(FIRST, LAST + 1)), *((HarshRun, seed) for seed in range(FIRST, LAST))],
+)
+def test_operators_recover_from_disasters(founded: Disaster, kind: type[Run], seed: int) -> None:
     chain = founded
     for v in chain.seated:
         # An archive would wait for heights that only a validator which has left still holds.
         settings = chain.home / config(v)[1]
         settings.write_text(settings.read_text().replace("archive = true", "archive = false"))
     chain.start()
-    run = Run(chain, seed)
+    run = kind(chain, seed)
     for _ in range(ROUNDS):
         surviving = run.suffer()
         run.restart()

@@ -64,6 +64,71 @@ def test_a_waiver_silences_one_objection_to_one_plan(disaster: Disaster) -> None
     assert code(chain.call(*flags[:2])) == "bad_orders"
 
 
+def give_notice(chain: Disaster, *orders: Any) -> None:
+    chain.decree([{"set": {"notice_s": 86400}}, *orders])
+    await_epoch(chain, 1)
+
+
+def await_proof(chain: Disaster, serial: int) -> None:
+    saved = chain.home / "v0/epochs.json.council"
+    until("it has saved that", lambda: json.loads(saved.read_text())["proof"]["state"]["serial"] == serial)
+
+
+def test_a_restart_carries_out_no_pending_decree_that_a_lost_one_had_replaced(disaster: Disaster) -> None:
+    chain = disaster
+    give_notice(chain)
+    chain.run("keygen", "venue", "impostor")
+    chain.decree([{"rekey": 1, "files": ["impostor/venue.toml"]}])
+    chain.leave_behind(3)
+    chain.decree([{"remove": 2}])
+    await_proof(chain, 3)
+    chain.lose([0, 1, 2])
+    chain.report(EVERYONE)
+    [change] = chain.draft()["venues"]
+    assert change.startswith("REMOVE the key of venue 2")
+    flags = ["--waive", 2, "--waive", 3]
+    while code(answer := chain.call(*flags)) != "ok":
+        flags += waiver(answer)
+        assert len(flags) <= 6
+    assert code(chain.seal(3)) == "ok"
+
+    # A serial waives only the objection about an epoch, which is shown first.
+    forget(chain)
+    chain.report(EVERYONE)
+    chain.draft()
+    flags = flags[:4]
+    while code(answer := chain.call(*flags)) != "ok":
+        flags += waiver(answer)
+        assert len(flags) <= 8
+    assert [name.rsplit("-", 1)[0] for name in map(str, flags[5::2])] == ["key-2", "new-key-1"]
+
+
+def test_a_restart_gives_no_new_key_to_a_venue_that_would_have_an_office_back(disaster: Disaster) -> None:
+    chain = disaster
+    give_notice(chain, {"allow_listing": LISTER})
+    chain.leave_behind(3)
+    chain.run("keygen", "venue", "new")
+    rekey = {"rekey": 1, "files": ["new/venue.toml"]}
+    chain.decree([{"allow_listing": LISTER | {"count": 0}}, rekey])
+    await_proof(chain, 2)
+    chain.lose([0, 1, 2])
+    chain.report(EVERYONE)
+    assert code(chain.draft("--orders", chain.write_lines("orders", [rekey]))) == "bad_orders"
+    assert any(it.startswith("REMOVE the key of venue 1") for it in chain.draft()["venues"])
+    assert code(chain.call("--waive", "epoch-2")) == "ok"
+
+
+def test_a_suspension_that_is_signed_in_advance_outlasts_a_setback(disaster: Disaster) -> None:
+    setbacks, _ = sign_decree(disaster, "ready", SUSPEND)["deadline"]
+    assert int(setbacks) > 2**32
+    assert disaster.run("council", "submit", "ready", *disaster.desk(0))["outcome"] == "ok"
+
+
+def test_a_decree_that_leaves_a_private_chain_no_auditor_says_so(disaster: Disaster) -> None:
+    [warning] = sign_decree(disaster, "none", {"auditors": 0})["warnings"]
+    assert "NO AUDITOR" in warning
+
+
 def test_waiving_a_later_suspension_does_not_forget_an_earlier_one(disaster: Disaster) -> None:
     chain = disaster
     chain.settle(1)
@@ -83,7 +148,8 @@ def test_a_suspension_outlives_its_heights_and_the_council_that_passed_it(disast
     chain = disaster
     chain.settle(1)
     chain.leave_behind(3)
-    chain.decree([SUSPEND])
+    sign_decree(chain, "lost", SUSPEND)
+    chain.run(*(submit := ["council", "submit", "lost", *chain.desk(0)]))
     chain.run("keygen", "councillor", "heir")
     chain.decree([{"council": {"threshold": 1, "size": 1}, "files": ["heir/councillor.toml"]}])
     await_epoch(chain, 1)
@@ -106,6 +172,8 @@ def test_a_suspension_outlives_its_heights_and_the_council_that_passed_it(disast
     assert code(chain.call()) == "ok"
     chain.finish()
     assert code(chain.attempt("reopen", *chain.desk(1, 100))) == "suspended"
+    # Its carrier is still on hold, and a repeat is answered by the ledger.
+    assert chain.attempt(*submit)["outcome"] in ("wrong_epoch", "not_approved")
 
 
 @pytest.mark.parametrize(
@@ -241,7 +309,29 @@ def test_a_successor_takes_no_key_that_a_pending_decree_ends(disaster: Disaster)
     assert exported["council"]["pending"] == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue a-founders-address-is-never-freed")
+def test_a_successor_from_an_earlier_height_takes_no_key_that_was_retired_since(disaster: Disaster) -> None:
+    chain = disaster
+    height = chain.payment(1)["batches"][0]["height"]
+    for role, name in ("venue", "new"), ("councillor", "heir"):
+        chain.run("keygen", role, name)
+    council = {"council": {"threshold": 1, "size": 1}, "files": ["heir/councillor.toml"]}
+    chain.decree([{"rekey": 1, "files": ["new/venue.toml"]}, council])
+    await_epoch(chain, 1)
+    chain.run("export-accounts", "accounts.csv", "--validator", 0, "--to-height", height, *AUDITOR, *OPENING)
+    (chain.home / "ledger.toml").write_text(ASSETS)
+    (chain.home / "next").mkdir()
+
+    def assemble(venue: str, councillor: str) -> Any:
+        venues = [VENUES[0], f"{venue}/venue.toml", VENUES[2]]
+        members = ["v0/validator.toml", *venues, f"{councillor}/councillor.toml", "regulator/auditor.toml"]
+        terms = ["--name", "next", "--ledger", "ledger.toml", "--accounts", "accounts.csv", "--threshold", 1]
+        return chain.attempt("genesis", "assemble", *terms, "--out", "next/genesis.toml", *members)
+
+    assert "removed venue's key" in assemble("w1", "heir")["error"]["message"]
+    assert "retired" in assemble("new", "chair")["error"]["message"]
+    assert code(assemble("new", "heir")) == "ok"
+
+
 def test_a_founder_can_move_to_the_address_of_one_that_has_left(disaster: Disaster) -> None:
     chain = disaster
     chain.swap(old=3, new=4)
@@ -249,7 +339,14 @@ def test_a_founder_can_move_to_the_address_of_one_that_has_left(disaster: Disast
     chain.attempt(
         "genesis", "move", "--key", "v2/validator.key", "--address", peers, "--api", api, "--out", "moved"
     )
+    assert (
+        "validator 3 has it too"
+        in chain.attempt("genesis", "update", "genesis.toml", "moved")["error"]["message"]
+    )
+    assert chain.run("genesis", "update", "genesis.toml", "moved", *chain.known())["takes_over_from"] == 3
+    until("it has saved the hand-over", (chain.home / "v0/epochs.json").exists)
     assert code(chain.attempt("genesis", "update", "v0/genesis.toml", "moved")) == "ok"
+    chain.settle(1)
 
 
 def test_no_mandate_whose_end_was_lost_acts_before_its_venue_has_reopened(disaster: Disaster) -> None:

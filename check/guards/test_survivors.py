@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+import subprocess
 
 import pytest
 
@@ -48,7 +49,9 @@ def test_a_restart_keeps_the_receipts_that_only_the_exported_history_holds(disas
     assert code(chain.seal(0)) == "would_give_up"
     assert review["undoes_receipt"] > review["height"]
 
-    # The same attempt goes on, and the folder that was behind takes the history.
+    assert code(chain.seal(3, "--discard-to", 10**9)) == "ok"
+
+    # The same attempt goes on, and the folder that was behind takes the history, though it is sealed.
     again = ["--attempt", chain.name, "--history", "history", "--out", f"{chain.name}/3"]
     for _ in range(2):
         chain.run("migrate", "report", *config(3), *again)
@@ -95,6 +98,29 @@ def test_heights_that_retired_keys_could_have_forged_are_taken_from_nobody(disas
     assert code(chain.draft()) == "unanchored"
     assert chain.draft("--height", exported)["height"] == exported
 
+    # With no such folder left, an operator vouches for the export in the same way.
+    report = ["migrate", "report", *config(3), "--history", "history", "--out", "report"]
+    assert f"--height {exported}" in chain.attempt(*report)["error"]["message"]
+    chain.run(*report, "--height", exported)
+    chain.report(chain.seated)
+    assert chain.draft("--height", exported)["height"] == exported
+
+
+def test_an_export_that_begins_late_goes_to_a_folder_that_leads_there(disaster: Disaster) -> None:
+    chain = disaster
+    first = chain.payment(1)["batches"][0]["height"]
+    chain.leave_behind(3)
+    chain.settle(2)
+    exported = chain.run(*EXPORT, *AUDITOR, "--from", first)["height"]
+    chain.lose([0, 1, 2])
+    report = ["migrate", "report", "--out", "report"]
+    assert chain.refusal(*report, *config(0), "--history", "history") == "history_gap"
+    # It stops for want of a councillor, once the history has been given.
+    assert (
+        chain.refusal("migrate", "all", *configs(EVERYONE), "--give-up", "--history", "history") == "too_few"
+    )
+    assert chain.run(*report, *config(3))["height"] == exported
+
 
 def test_a_plain_plan_needs_the_report_of_each_validator_that_was_running(disaster: Disaster) -> None:
     """To the drafter, three old images look just like these three folders."""
@@ -138,6 +164,9 @@ def test_an_export_turns_to_one_venues_views_only_if_asked(empty: Harbour) -> No
     shutil.copytree(chain.home / "history", chain.home / "whole")
 
     chain.run(*EXPORT, *venue, "--views")
+    chain.kill([3])
+    shutil.rmtree(chain.home / "v3/data")
+    assert chain.run("migrate", "report", *config(3), "--history", "history", "--out", "report")["height"] > 0
     message = chain.attempt(*EXPORT, *AUDITOR)["error"]["message"]
     [first] = re.findall(r"remove (\S+) and every later file", message)
     for file in chain.home.glob("history/*/*.zst"):
@@ -155,7 +184,8 @@ def test_whole_history_is_anchored_at_any_height_before_an_unseat(disaster: Disa
     chain.run(*EXPORT, *AUDITOR)
     chain.lose([])
     files = ["--history", "history", *OPENING, "--to-height", height]
-    assert chain.run("audit", *files)["anchored"]
+    assert chain.run("audit", *files)["anchored"] is None, "only the files say how its epoch ended"
+    assert chain.run("audit", *files, *chain.known())["anchored"]
     chain.run("export-accounts", "accounts.csv", *files)
 
 
@@ -198,7 +228,10 @@ def test_all_finishes_no_earlier_plan_that_lacked_its_receipts(disaster: Disaste
     until("a folder is sealed", lambda: list(chain.home.glob("v*/data/sealed*[0-9]")))
     hasty.kill()
     hasty.wait()
-    assert chain.refusal(*restart, *shown) == "hand_over_under_way"
+    refusal = chain.attempt(*restart, *shown)["error"]
+    # A councillor may have picked the plan, and would then sign no other.
+    assert refusal["code"] == "hand_over_under_way"
+    assert "remove" not in refusal["message"]
 
 
 @pytest.mark.parametrize("source", ["history", "v4"])
@@ -231,7 +264,13 @@ def test_all_finishes_no_earlier_plan_whose_source_has_grown(disaster: Disaster,
     swap_copies()
     assert code(chain.attempt(*restart)) == "hand_over_under_way"
     swap_copies()
-    assert chain.run(*restart)["resumed"]
+    # Its answer, which names the loss, is lost in turn.
+    with open("/dev/full", "w") as full:
+        assert (
+            subprocess.run([chain.program, *map(str, restart)], cwd=chain.home, stdout=full).returncode == 1
+        )
+    again = chain.run(*restart)
+    assert again["resumed"]
 
 
 def test_a_chosen_height_is_no_consent_to_undo_an_old_receipt_of_another_side(empty: Harbour) -> None:

@@ -113,6 +113,11 @@ def test_a_venue_without_room_is_named_in_time_to_free_the_thiefs_ids(chain: Con
     chain.run("migrate", "draft", *(f"report-{v}" for v in range(4)), "--out", "plan")
     named = chain.run("migrate", "review", "plan")["ids"]
     assert [(it["venue"], it["is_exhausted"]) for it in named] == [(0, True)]
+    plan = json.loads((chain.home / "plan").read_text())
+    (chain.home / "silent").write_text(json.dumps(plan | {"rooms": []}))
+    agree = ["--agree", chain.run("migrate", "review", "silent")["digest"], "--out", "signed"]
+    refusal = chain.attempt("migrate", "sign", "silent", "--config", "v0/config.toml", *agree)
+    assert "without room" in refusal["error"]["message"]
     configs = (f"v{v}/config.toml" for v in range(4))
     assert chain.refusal("migrate", "all", *configs, *CHAIR, "--without-room", 1) == "without_room"
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 from pathlib import Path
 from typing import Any
@@ -219,7 +220,10 @@ def test_a_restart_goes_back_behind_a_decrees_epoch_and_keeps_its_keys(
         for saved in chain.home.glob("v*/epochs.json"):
             saved.unlink()
         assert chain.refusal(*restart) == "epoch_ending"
-        assert chain.run(*restart, "--waive", 1)["epoch"] == 1
+        # The last release's form waives only that, and the replaced key is a second objection.
+        message = chain.attempt(*restart, "--waive", 1)["error"]["message"]
+        [key] = re.findall(r"--waive (key-1-\w+)`", message)
+        assert chain.run(*restart, "--waive", 1, "--waive", key)["epoch"] == 1
         return
 
     chain.run("migrate", "apply", "v0/epochs.json", *config(3))

@@ -49,9 +49,5 @@ Both tests of the lab that fit a run in 90 MB failed in runs of all the checks a
 - Repeats of 256 abandoned cycles may queue behind new ids, which then get `too_many_runs`.
 - Every Python receipt and every draft carries all hand-overs, and so grows with each epoch.
 - `nonce` waits without limit if the validators stop between a receipt and its height. Python's `unfinished` and `close` do so on a frozen disk.
-- A successor remembers only venues' retired keys. `{"auditors": 0}` is drafted on a private chain with no warning.
-- `drops_pending`, `last_decree`, `rooms` and `undoes_receipt` in a plan are the drafter's unsigned word.
-- A converted folder with a witness never takes the base from a plan, and `apply` exits with 0.
-- `report --history` fails on an export that ends in views.
-- With a read-only config folder, `epochs.json.council` is lost with the data folder.
+- With a read-only config folder, `epochs.json.council` is lost with the data folder. No other place is then writable, so the manual asks for an `epochs_file` on another disk. Councillors' notes stand in for it.
 - The Go check's driver plays no operator, so a schedule that kills everyone just after a liar falls silent would wait.

@@ -20,7 +20,7 @@ use tidewater_validator::UnloggedGraph;
 use crate::ending::closing_decree;
 use crate::fork::Sides;
 use crate::pool::Pool;
-use crate::suspensions::{Suspensions, proved};
+use crate::suspensions::{Suspensions, parted, proved};
 use crate::testimony::{Heard, Statement};
 use crate::{Proposal, Refusal, Report};
 
@@ -189,7 +189,7 @@ impl FirstHand {
         if disputes_enough { Ok(()) } else { Err(Refusal::MisstatesFork) }
     }
 
-    /// Refuses a plan that lifts a suspension which these reports show.
+    /// Refuses a plan that lifts a suspension, or hides a lost decree, which these reports show.
     pub(crate) fn check_suspensions(
         &self,
         proposal: &Proposal,
@@ -197,7 +197,8 @@ impl FirstHand {
     ) -> Result<(), Refusal> {
         let (plan, kept) =
             (proposal.plan(), proposal.heights.followed_by(proposal.rebuilt.as_ref()));
-        let is_left_out = |it: &Header| kept.leave_out_payments_of(it);
+        let parted = parted((&plan.base, at_base), &self.councils);
+        let is_left_out = |it: &Header| kept.leave_out_payments_of(it) || parted.contains(it);
         let undone = Suspensions::undone(
             &self.chain,
             (&plan.base, at_base),
@@ -205,6 +206,14 @@ impl FirstHand {
             &self.councils,
             is_left_out,
         );
-        undone.check(plan)
+        undone.check(plan, &self.chain)?;
+
+        // A review, and a councillor, know of the lost decrees only by the proof in the plan.
+        let lost = self.councils.iter().filter(|(header, _)| is_left_out(header));
+        let shown =
+            proposal.lost_council(&self.chain).map(|it| it.serial).max(at_base.map(|it| it.serial));
+        let hidden =
+            lost.map(|(_, state)| state.serial).max().filter(|&last| last > shown.unwrap_or(0));
+        hidden.map_or(Ok(()), |serial| Err(Refusal::HidesDecree(serial)))
     }
 }

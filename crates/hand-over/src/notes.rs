@@ -12,10 +12,12 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::state::CouncilState;
-use tidewater_types::{Chain, Decree, Digest, Epoch, Header, Order, Pledgees, Suspension, VenueId};
+use tidewater_types::{
+    Chain, Decree, Digest, Epoch, Header, Order, Pledgees, PublicKey, Suspension, VenueId,
+};
 
 use crate::offices::Tenure;
-use crate::orders::{key_stopped_by, state_in};
+use crate::orders::{keys_stopped_by, pending_in, state_in};
 use crate::pool::Pool;
 use crate::suspensions::{Suspensions, proved};
 use crate::{Proposal, Refusal};
@@ -36,7 +38,7 @@ pub struct Notes {
     appointments: Vec<Note<Tenure>>,
     /// The venues whose keys it has agreed to replace or remove.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    keys: Vec<Note<Named>>,
+    keys: Vec<Note<Rekeyed>>,
     /// The epoch and the serial of each decree that it has signed to change the charter.
     #[serde(default)]
     endings: BTreeSet<(Epoch, u64)>,
@@ -70,13 +72,19 @@ struct Named {
     venue: VenueId,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Rekeyed {
+    venue: VenueId,
+    /// Its new key, unless it is left with none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    key: Option<PublicKey>,
+}
+
 /// A reason to refuse a plan, which only the councillor's own word can overrule.
 struct Objection {
     name: String,
     /// The serial of its decree, if it is about one.
     serial: Option<u64>,
-    /// Whether it falls if that decree began no epoch.
-    is_of_the_charter: bool,
     refusal: Refusal,
 }
 
@@ -123,8 +131,7 @@ fn of_the_latest<'a, T: 'a>(
     let objection = |(it, name): (&Note<T>, String)| {
         let is_replaced = latest.get(&subject(&it.what)).is_some_and(|place| *place > it.place());
         let refusal = object(it, name.clone()).filter(|_| !is_replaced || outlasts(it))?;
-        let is_of_the_charter = matches!(refusal, Refusal::RestoresKey { .. });
-        Some(Objection { name, serial: Some(it.serial), is_of_the_charter, refusal })
+        Some(Objection { name, serial: Some(it.serial), refusal })
     };
     standing.into_iter().filter_map(objection).collect()
 }
@@ -133,6 +140,9 @@ impl Notes {
     /// Notes a decree of this `epoch` that the councillor signs.
     pub fn add_decree(&mut self, decree: &Decree, epoch: Epoch) {
         self.endings.extend(decree.changes_charter().then_some((epoch, decree.serial)));
+        for (venue, key) in keys_stopped_by(decree) {
+            note(&mut self.keys, Rekeyed { venue, key }, decree, epoch);
+        }
         for order in &decree.orders {
             if let Some(tenure) = Tenure::given_by(order) {
                 // A later order of the same decree replaces it.
@@ -140,9 +150,6 @@ impl Notes {
                 self.appointments
                     .retain(|it| (it.what.office, it.decree) != (tenure.office, digest));
                 note(&mut self.appointments, tenure, decree, epoch);
-            }
-            if let Some(venue) = key_stopped_by(order) {
-                note(&mut self.keys, Named { venue }, decree, epoch);
             }
             match *order {
                 Order::Suspend(order) => {
@@ -157,7 +164,7 @@ impl Notes {
     /// Overrules the objection with this name to the next plan, on the councillor's word that its
     /// decree never took effect, or that a later one has replaced it.
     ///
-    /// A decree's serial stands for its objections about a new epoch. If there are none, it stands
+    /// A decree's serial stands for its objection about a new epoch. If there is none, it stands
     /// for its only objection.
     pub fn waive(&mut self, name: impl ToString) {
         self.waiving.insert(name.to_string());
@@ -179,8 +186,11 @@ impl Notes {
         // A command that is repeated must not waive the next objection of the same serial.
         let bare = self.objections(proposal, ending, &BTreeSet::new())?;
         for serial in serials.iter().map(|it| it.parse().ok()) {
-            let all = Vec::from_iter(bare.iter().filter(|it| it.serial == serial));
-            let meant = all.iter().filter(|it| it.is_of_the_charter || all.len() == 1);
+            let mut all = Vec::from_iter(bare.iter().filter(|it| it.serial == serial));
+            all.dedup_by_key(|it| &it.name);
+            let is_of_an_epoch =
+                |it: &Objection| matches!(it.refusal, Refusal::MayHaveBegun { .. });
+            let meant = all.iter().find(|it| is_of_an_epoch(it) || all.len() == 1);
             waived.extend(meant.map(|it| it.name.clone()));
         }
         waived.extend(names);
@@ -205,7 +215,7 @@ impl Notes {
             Vec::from_iter(proposal.lost_council.iter().filter_map(|it| proved(it, ending)));
         if !later.is_empty() {
             Suspensions::undone(ending, (&plan.base, at_base), &Pool::default(), &later, |_| true)
-                .check(plan)?;
+                .check(plan, ending)?;
         }
         let last = later.first().map(|(_, state)| &**state).or(at_base);
         let settled = last.map(|it| (it.charter.epoch, it.serial)).unwrap_or_default();
@@ -220,9 +230,8 @@ impl Notes {
         let mut all = Vec::from_iter(endings.map(|&(_, serial)| {
             let name = format!("epoch-{serial}");
             let refusal = Refusal::MayHaveBegun { serial, name: name.clone() };
-            Objection { name, serial: Some(serial), is_of_the_charter: true, refusal }
+            Objection { name, serial: Some(serial), refusal }
         }));
-        all.retain(|it| !waived.contains(&it.name));
 
         // One of an earlier epoch may have passed only after the base, unless that is proved to
         // have ended it.
@@ -280,10 +289,43 @@ impl Notes {
             },
         ));
 
-        all.extend(
-            former_council(proposal, ending, &later).filter(|it| !waived.contains(&it.name)),
-        );
+        let states = at_base.into_iter().chain(last);
+        let withdrawn = states.flat_map(|it| self.withdrawn_keys(it, settled.1, proposal, ending));
+        all.extend(withdrawn.chain(former_council(proposal, ending, &later)));
+        all.retain(|it| !waived.contains(&it.name));
         Ok(all)
+    }
+
+    /// The plan may take a key from the decree that is pending in `state`. A later decree that
+    /// changes the charter replaces that one, as when the key turns out to be an impostor's.
+    fn withdrawn_keys(
+        &self,
+        state: &CouncilState,
+        settled: u64,
+        proposal: &Proposal,
+        ending: &Chain,
+    ) -> Vec<Objection> {
+        let Some(pending) = pending_in(state, ending) else { return Vec::new() };
+        // A decree up to `settled` has replaced it only if a proof shows so.
+        let proved = proposal.pending_decree(ending, None).map_or(0, |it| it.serial);
+        let may_replace =
+            |serial| serial > pending.serial && (serial > settled || serial == proved);
+        let later = self.endings.iter().filter(|it| it.0 == ending.epoch() && may_replace(it.1));
+        let mut all = Vec::new();
+        for (venue, key) in keys_stopped_by(pending) {
+            if key.is_none() || proposal.plan().charter.venue_key(venue) != key.as_ref() {
+                continue;
+            }
+            let what = Rekeyed { venue, key };
+            for &(epoch, serial) in later.clone() {
+                if !self.keys.iter().any(|it| it.what == what && it.place() == (epoch, serial)) {
+                    let name = format!("new-key-{venue}-{serial}");
+                    let refusal = Refusal::InstallsKey { venue, serial, name: name.clone() };
+                    all.push(Objection { name, serial: Some(serial), refusal });
+                }
+            }
+        }
+        all
     }
 }
 
@@ -313,6 +355,6 @@ fn former_council(
     let is_lost = plan.base.epoch() < epoch && plan.base.next_position() < end.next_position();
     let name = format!("council-{epoch}");
     let refusal = Refusal::FormerCouncil { epoch, name: name.clone() };
-    let objection = Objection { name, serial: None, is_of_the_charter: false, refusal };
+    let objection = Objection { name, serial: None, refusal };
     (is_lost && !lost.iter().any(is_proved)).then_some(objection)
 }

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 use tidewater_types::state::{CouncilState, VenueSet};
 use tidewater_types::{
-    Chain, Charter, Contribution, Council, Decree, Flaw, NOTICE_S, Order, Pledgees, Rules,
-    Suspension, Time, VenueId,
+    Chain, Charter, Contribution, Council, Decree, Flaw, NOTICE_S, Order, Pledgees, PublicKey,
+    Rules, Suspension, Time, VenueId,
 };
 
 use crate::Refusal;
@@ -23,12 +23,23 @@ impl Orders {
     /// Adds each order by which a `pending` decree stops a venue's key, unless these have one for
     /// that venue. A hand-over drops the decree, and a council that took it for done would resume
     /// the venue, and so the thief.
-    pub(crate) fn adopt_new_keys(&mut self, pending: &Decree) -> Result<(), Flaw> {
+    ///
+    /// A new key ends a key's suspension. So a venue that is `ousted` from an office only loses its
+    /// old one, and the council gives it the new one after it has taken the office again.
+    pub(crate) fn adopt_new_keys(
+        &mut self,
+        pending: &Decree,
+        ousted: &VenueSet,
+    ) -> Result<(), Flaw> {
         let own = VenueSet::from_iter(self.orders.iter().filter_map(key_stopped_by));
         for (order, joining) in pending.orders_with_keys()? {
-            if key_stopped_by(order).is_some_and(|venue| !own.contains(venue)) {
-                self.orders.push(order.clone());
-                self.contributions.extend_from_slice(joining);
+            match key_stopped_by(order).filter(|venue| !own.contains(*venue)) {
+                Some(venue) if ousted.contains(venue) => self.orders.push(Order::Remove(venue)),
+                Some(_) => {
+                    self.orders.push(order.clone());
+                    self.contributions.extend_from_slice(joining);
+                }
+                None => {}
             }
         }
         Ok(())
@@ -129,11 +140,19 @@ pub(crate) fn state_in(
 }
 
 /// The venue whose present key `order` replaces or removes.
-pub(crate) fn key_stopped_by(order: &Order) -> Option<VenueId> {
+fn key_stopped_by(order: &Order) -> Option<VenueId> {
     match *order {
         Order::Rekey(venue) | Order::Remove(venue) => Some(venue),
         _ => None,
     }
+}
+
+/// Each venue whose present key `decree` ends, and the key that it gives in its place.
+pub(crate) fn keys_stopped_by(decree: &Decree) -> Vec<(VenueId, Option<PublicKey>)> {
+    let stop = |(order, joining): (_, &[Contribution])| {
+        Some((key_stopped_by(order)?, joining.first().map(|it| it.key.clone())))
+    };
+    decree.orders_with_keys().into_iter().flatten().filter_map(stop).collect()
 }
 
 /// The decree in `state` that is waiting to end the epoch of `ending`. Before protocol 12 none

@@ -22,8 +22,9 @@ use crate::equivocations::thinned;
 use crate::fork::Sides;
 use crate::orders::pending_in;
 use crate::pool::Pool;
+use crate::proposal::lateness;
 use crate::rebuilt::execute;
-use crate::suspensions::{Suspensions, proved};
+use crate::suspensions::{Suspensions, parted, proved};
 use crate::testimony::{Heard, Testimony, share};
 use crate::{Heights, Landmarks, Orders, Proposal, Rebuilt, Refusal, Report, Room, Snapshot};
 
@@ -60,8 +61,8 @@ pub struct Planner {
     certified: Vec<Header>,
     /// The council's state at some of those.
     councils: Vec<(Header, Arc<CouncilState>)>,
-    /// The proof of the latest of them.
-    latest_council: Option<CouncilRead>,
+    /// Their proofs, by the header's digest.
+    proofs: BTreeMap<Digest, CouncilRead>,
 }
 
 /// What is kept of every report.
@@ -104,7 +105,7 @@ impl Planner {
             shared: BTreeSet::new(),
             certified: Vec::new(),
             councils: Vec::new(),
-            latest_council: None,
+            proofs: BTreeMap::new(),
         }
     }
 
@@ -253,10 +254,7 @@ impl Planner {
     fn add_council(&mut self, read: CouncilRead) {
         let Some((header, state)) = proved(&read, &self.chain) else { return };
         self.certified.extend([header, *read.certified.signed_header()]);
-        let place = |it: &Header| (it.epoch(), it.height);
-        if self.councils.iter().all(|(other, _)| place(other) < place(&header)) {
-            self.latest_council = Some(read);
-        }
+        self.proofs.insert(header.digest(), read);
         self.councils.push((header, state));
     }
 
@@ -337,9 +335,15 @@ impl Planner {
         {
             landmarks.merge(&on_side.landmarks, &self.chain);
         }
+        let proof = (executed.iter().chain(self.all_reported().flat_map(|(_, it)| &it.council)))
+            .find(|it| self.gives_up && it.verify(base.state).is_ok())
+            .cloned();
+        let at_base = (&base, proof.as_ref().map(|it| &*it.state));
+        let parted = parted(at_base, &self.councils);
         let is_of_a_fork = |it: &Header| kept.contradict(it) || landmarks.contradict(it);
         let is_left_out = |header: &Header| {
             kept.leave_out_payments_of(header)
+                || parted.contains(header)
                 || kept.get(header.height).is_none()
                     && self.pool.down_from(header).any(|it| is_of_a_fork(it.header()))
         };
@@ -350,14 +354,9 @@ impl Planner {
         }
         let shown = self.receipts.iter().map(|it| &it.header);
         let undoes_receipt = shown.filter(|it| is_left_out(it)).map(|it| it.height).max();
-        let proof = (executed.iter().chain(self.all_reported().flat_map(|(_, it)| &it.council)))
-            .find(|it| self.gives_up && it.verify(base.state).is_ok())
-            .cloned();
-        let at_base = (&base, proof.as_ref().map(|it| &*it.state));
-        let lost = self.councils.iter().filter(|(header, _)| is_left_out(header));
-        let last_decree = lost.map(|(_, council)| council.serial).max();
-        let lost_council =
-            self.latest_council.clone().filter(|it| is_left_out(&it.certified.header));
+        let lost = self.proofs.values().filter(|it| is_left_out(&it.certified.header));
+        let lost_council = lost.max_by_key(|it| lateness(it)).cloned();
+        let last_decree = lost_council.as_ref().map(|it| it.proof.state.serial);
         let undone =
             Suspensions::undone(&self.chain, at_base, &self.pool, &self.councils, is_left_out);
         for venue in undone.keys.iter() {
@@ -371,10 +370,17 @@ impl Planner {
             |it: &Header| it.next_position() == base.next_position() && !is_left_out(it);
         let council = self.councils.iter().find(|(header, _)| is_as_base(header));
         let later = self.councils.iter().filter(|(header, _)| is_left_out(header)).map(|it| &it.1);
-        let states = proof.iter().map(|it| &it.state).chain(council.map(|it| &it.1)).chain(later);
-        let pending =
-            states.filter_map(|it| pending_in(it, &self.chain)).max_by_key(|it| it.serial);
-        pending.into_iter().try_for_each(|decree| orders.adopt_new_keys(decree))?;
+        let own = proof.iter().map(|it| &it.state).chain(council.map(|it| &it.1));
+        let newest = |states: Vec<_>| {
+            let all = states.into_iter().filter_map(|it: &Arc<_>| pending_in(it, &self.chain));
+            all.max_by_key(|it| it.serial)
+        };
+        // After a fork the two may differ, and signers know only of the one that the plan proves.
+        let shown = lost_council.iter().map(|it| &it.proof.state).chain(own.clone());
+        let pending = newest(later.chain(own).collect());
+        for decree in pending.into_iter().chain(newest(shown.collect())) {
+            orders.adopt_new_keys(decree, &undone.ousted)?;
+        }
         let drops_pending = pending.map(|decree| decree.serial);
         let (charter, suspends, honours_pledges) =
             orders.carry_out(&self.chain, council.map(|it| &*it.1))?;
@@ -397,6 +403,7 @@ impl Planner {
         plan.suspends_accounts =
             undone.accounts.iter().filter(|it| !plan.suspends.contains(*it)).collect();
         plan.check(&chain)?;
+        undone.check(&plan, &chain)?;
         let mut proposal = Proposal {
             rebuilt,
             state,

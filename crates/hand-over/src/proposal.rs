@@ -7,12 +7,12 @@ use serde::{Deserialize, Serialize};
 use tidewater_types::api::CouncilRead;
 use tidewater_types::state::{CouncilProof, CouncilState};
 use tidewater_types::{
-    CertifiedHeader, Chain, HandOver, Height, Plan, ProofError, Signature, ValidatorId,
+    CertifiedHeader, Chain, Decree, HandOver, Height, Plan, ProofError, Signature, ValidatorId,
 };
 use tidewater_validator::{UnloggedGraph, UnloggedHeight};
 
 use crate::council::{call_for, sift};
-use crate::orders::{key_stopped_by, pending_in};
+use crate::orders::{keys_stopped_by, pending_in};
 use crate::suspensions::proved;
 use crate::{Heights, Landmarks, Orders, Rebuilt, Refusal, Room, Snapshot, Testimony};
 
@@ -63,7 +63,7 @@ pub struct Proposal {
     /// If it gives heights up, what the council had decided at the base. A councillor has no ledger.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub council: Option<CouncilProof>,
-    /// The same at the latest height that it leaves out, and of which a report has that.
+    /// The same after the last decree that it leaves out, and of which a report has that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lost_council: Option<CouncilRead>,
     /// The serial of the last decree that the drafter knows to have passed in the lost heights.
@@ -136,9 +136,31 @@ impl Proposal {
     }
 
     /// The serials of the decrees that it undoes, as far as its drafter knows.
-    pub fn undone_decrees(&self) -> Option<(u64, u64)> {
+    pub fn undone_decrees(&self, ending: &Chain) -> Option<(u64, u64)> {
         let first = self.council_at_base()?.serial + 1;
-        self.last_decree.filter(|last| *last >= first).map(|last| (first, last))
+        let last = self.last_decree.max(self.lost_council(ending).map(|it| it.serial));
+        last.filter(|last| *last >= first).map(|last| (first, last))
+    }
+
+    /// The serial of the pending decree that it drops.
+    pub fn dropped_decree(&self, ending: &Chain) -> Option<u64> {
+        self.drops_pending.max(self.pending_decree(ending, None).map(|it| it.serial))
+    }
+
+    /// The council's state after the last decree that it leaves out, if the proposal proves that.
+    pub(crate) fn lost_council(&self, ending: &Chain) -> Option<Arc<CouncilState>> {
+        Some(proved(self.lost_council.as_ref()?, ending)?.1)
+    }
+
+    /// The decree that was waiting for its epoch: that of the base, unless a lost one replaced it.
+    pub(crate) fn pending_decree(
+        &self,
+        ending: &Chain,
+        at_base: Option<&CouncilState>,
+    ) -> Option<Decree> {
+        let lost = self.lost_council(ending).filter(|_| self.plan().gives_up);
+        let states = lost.as_deref().into_iter().chain(at_base.or(self.council_at_base()));
+        states.filter_map(|it| pending_in(it, ending)).max_by_key(|it| it.serial).cloned()
     }
 
     /// The council's state at the base, if the proposal proves that.
@@ -172,16 +194,26 @@ impl Proposal {
         {
             return Err(ProofError::BadHandOver("changes more or less than its orders say").into());
         }
-        let pending = at_base.and_then(|state| pending_in(state, ending));
-        let mut stopped = pending.iter().flat_map(|it| &it.orders).filter_map(key_stopped_by);
+        let Some(pending) = self.pending_decree(ending, at_base) else { return Ok(()) };
         let stays =
             |venue| charter.venue_key(venue).is_some_and(|it| Some(it) == ending.venue_key(venue));
-        if stopped.any(stays) {
+        if keys_stopped_by(&pending).into_iter().any(|(venue, _)| stays(venue)) {
             return Err(
                 ProofError::BadHandOver("keeps a key that a pending decree replaces").into()
             );
         }
         Ok(())
+    }
+
+    /// Refuses a plan whose review would not name the decree that is pending `at_base`.
+    pub(crate) fn check_names_pending(
+        &self,
+        ending: &Chain,
+        at_base: Option<&CouncilState>,
+    ) -> Result<(), Refusal> {
+        let pending = self.pending_decree(ending, at_base).map(|it| it.serial);
+        let hidden = pending.filter(|_| self.dropped_decree(ending) < pending);
+        hidden.map_or(Ok(()), |serial| Err(Refusal::HidesDecree(serial)))
     }
 
     /// All its heights up to the base. The rebuilt ones are certified once enough have signed.
@@ -278,7 +310,9 @@ impl Proposal {
         merge(&mut self.calls, &copy.calls);
         self.council = self.council.take().or(copy.council.take());
         self.undoes_receipt = self.undoes_receipt.max(copy.undoes_receipt);
-        self.lost_council = self.lost_council.take().or(copy.lost_council.take());
+        self.drops_pending = self.drops_pending.max(copy.drops_pending);
+        let lost = [self.lost_council.take(), copy.lost_council.take()].into_iter().flatten();
+        self.lost_council = lost.max_by_key(lateness);
         if self.check_orders(&self.check(chain)?, None).is_err() {
             self.orders = std::mem::take(&mut copy.orders);
         }
@@ -329,6 +363,12 @@ impl Proposal {
         }
         Ok(())
     }
+}
+
+/// What orders the council's proved states. A fork's other side may be higher, with fewer decrees.
+pub(crate) fn lateness(read: &CouncilRead) -> impl Ord + use<> {
+    let header = &read.certified.header;
+    (read.proof.state.serial, header.epoch(), header.height)
 }
 
 /// Leaves one signature for each signer, in rising order.

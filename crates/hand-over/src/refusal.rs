@@ -130,7 +130,8 @@ pub enum Refusal {
     #[error(
         "you signed decree {serial}, which decides {office}, and this plan may give a power back to \
          {}. Have it drafted again, from reports with no `--brief`, with a `suspend` order for that \
-         venue. Once the chain runs, pass the decree again and resume it. If the decree never passed, \
+         venue, and a `remove` if it would get a new key. Once the chain runs, pass the decree again, \
+         and only then resume it or give it a key. If the decree never passed, \
          or has been replaced since, add `--waive {name}`",
         .venue.map_or("some venue".into(), |venue| format!("venue {venue}"))
     )]
@@ -141,6 +142,29 @@ pub enum Refusal {
          passed, or has been replaced since, add `--waive {name}`"
     )]
     RestoresKey { venue: VenueId, serial: u64, name: String },
+    #[error(
+        "this plan gives venue {venue} the new key of a pending decree, and you signed decree \
+         {serial}, which replaces that one and does not give it that key. Have it drafted again with \
+         a `rekey` or a `remove` order for that venue. If decree {serial} never passed, add `--waive \
+         {name}`"
+    )]
+    InstallsKey { venue: VenueId, serial: u64, name: String },
+    #[error(
+        "a report shows that the council took a power from venue {0}, and a new key would have that \
+         power back. Draft again with no `rekey` of that venue. Once the chain runs, pass the lost \
+         decree again, and only then give it the key"
+    )]
+    RekeysOusted(VenueId),
+    #[error(
+        "your reports prove decree {0}, and this plan hides that it undoes or drops that. Have \
+         someone else draft from every report that you have"
+    )]
+    HidesDecree(u64),
+    #[error(
+        "the upgrade leaves venue {0} without room for ids, and this plan does not say so. Have \
+         someone else draft from new reports"
+    )]
+    HidesRoom(VenueId),
     #[error(
         "this plan loses heights from before epoch {epoch}, when another council sat, and nothing \
          proves what that council had decided by then. Have it drafted again from the report of a \
@@ -247,9 +271,11 @@ impl Refusal {
             Self::BadOrders(_) | Self::LiftsSuspension(_) | Self::DropsSuspension { .. } => {
                 "bad_orders"
             }
-            Self::RestoresOffice { .. } | Self::RestoresKey { .. } | Self::FormerCouncil { .. } => {
-                "bad_orders"
-            }
+            Self::RestoresOffice { .. }
+            | Self::RestoresKey { .. }
+            | Self::InstallsKey { .. }
+            | Self::RekeysOusted(_)
+            | Self::FormerCouncil { .. } => "bad_orders",
             Self::Ending(_) | Self::MayHaveBegun { .. } => "epoch_ending",
             Self::Behind { .. } => "too_far_behind",
             Self::SideUnknown { .. } | Self::ForkUnplaced { .. } => "side_unknown",
@@ -264,6 +290,8 @@ impl Refusal {
             | Self::FalselyRebuilt(_)
             | Self::LostSide(_)
             | Self::MisstatesFork
+            | Self::HidesDecree(_)
+            | Self::HidesRoom(_)
             | Self::BadPlan(_) => "bad_plan",
             Self::NotACouncillor => "not_a_councillor",
             Self::Store(error) => error.code(),

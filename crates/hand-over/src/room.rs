@@ -1,6 +1,7 @@
 //! What the upgrade to protocol 12 does to the venues' ids, for those who review its plan.
 //!
-//! A reviewer has no ledger, so this is the word of `f + 1` reporters. No signature rests on it.
+//! A reviewer has no ledger, so this is the word of `f + 1` reporters, and each signer of a plan
+//! that gives nothing up checks that it hides no venue without room.
 
 use std::collections::BTreeMap;
 
@@ -8,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_ledger::State;
 use tidewater_types::protocol::ceilings::IDS_FOR_A_KEY;
 use tidewater_types::{Chain, VenueId};
+
+use crate::Refusal;
 
 /// The ids that a venue will have above all that are used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -37,6 +40,14 @@ impl Room {
         });
         let has_freed = |venue| charter.series.iter().any(|series| series.venue == venue);
         rooms.filter(|room| room.is_exhausted || has_freed(room.venue)).collect()
+    }
+
+    /// Refuses `named` rooms that leave out a venue which has none in a signer's own `state`.
+    pub(crate) fn check_named(state: &State, chain: &Chain, named: &[Self]) -> Result<(), Refusal> {
+        let is_named = |venue| named.iter().any(|it| it.venue == venue && it.is_exhausted);
+        let mut own = Self::of_note(state, chain).into_iter();
+        let hidden = own.find(|it| it.is_exhausted && !is_named(it.venue));
+        hidden.map_or(Ok(()), |it| Err(Refusal::HidesRoom(it.venue)))
     }
 
     /// Those that some honest reporter has given.

@@ -21,6 +21,8 @@ pub(crate) struct Suspensions {
     pub keys: VenueSet,
     /// Those of them whose pledgees kept their rights, by every account that is left.
     honours_pledges: VenueSet,
+    /// Those of them that would have an office back, and so must have no key that works.
+    pub ousted: VenueSet,
 }
 
 impl Suspensions {
@@ -37,6 +39,7 @@ impl Suspensions {
         let mut blocked = Vec::from_iter(decreed(&orders).into_values());
         let given = Vec::from_iter(orders.iter().filter_map(|(order, _)| Tenure::given_by(order)));
         let later = Vec::from_iter(councils.iter().filter(|(header, _)| is_left_out(header)));
+        let mut holders = VenueSet::default();
         if let Some(at_base) = at_base {
             let ousted = |office: Office| {
                 let decreed = given.iter().rfind(|it| it.office == office);
@@ -44,7 +47,8 @@ impl Suspensions {
                     .or_else(|| later.iter().find_map(|(_, it)| office.ousted(at_base, it)))
             };
             let can_act = |holder: &VenueId| chain.venue_key(*holder).is_some();
-            for venue in Office::all_in(at_base).filter_map(ousted).filter(can_act) {
+            holders = Office::all_in(at_base).filter_map(ousted).collect();
+            for venue in holders.iter().filter(can_act) {
                 let mild = Suspension { venue, pledgees: Pledgees::Keep };
                 blocked.push((at_base.suspension_of(venue).unwrap_or(mild), chain.epoch()));
             }
@@ -76,11 +80,17 @@ impl Suspensions {
         let keys = VenueSet::from_iter(blocked.iter().map(|(it, _)| it.venue));
         let is_kept = |venue: &_| blocked.iter().all(|(it, _)| *it != Suspension::blocking(*venue));
         let honours_pledges = keys.iter().filter(is_kept).collect();
-        Self { accounts: accounts.collect(), keys, honours_pledges }
+        Self { accounts: accounts.collect(), keys, honours_pledges, ousted: holders }
     }
 
     /// Refuses a plan that does not repeat them all.
-    pub(crate) fn check(&self, plan: &Plan) -> Result<(), Refusal> {
+    pub(crate) fn check(&self, plan: &Plan, ending: &Chain) -> Result<(), Refusal> {
+        let has_new_key = |venue| {
+            plan.charter.venue_key(venue).is_some_and(|key| Some(key) != ending.venue_key(venue))
+        };
+        if let Some(venue) = self.ousted.iter().find(|venue| has_new_key(*venue)) {
+            return Err(Refusal::RekeysOusted(venue));
+        }
         let is_repeated = |venue| {
             plan.suspends.contains(venue)
                 || plan.suspends_accounts.contains(venue) && !self.keys.contains(venue)
@@ -93,6 +103,27 @@ impl Suspensions {
     pub(crate) fn of(&self, venue: VenueId) -> Suspension {
         Suspension::of(venue, &self.honours_pledges)
     }
+}
+
+/// The headers of those `councils` that cannot have led to the state at the `base`: they have passed
+/// more decrees, or as many to another effect. So they are lost, even if they lie on a fork's other
+/// side far below the base, where no header of the plan contradicts them.
+pub(crate) fn parted(
+    (base, at_base): (&Header, Option<&CouncilState>),
+    councils: &[(Header, Arc<CouncilState>)],
+) -> Vec<Header> {
+    let Some(own) = at_base else { return Vec::new() };
+    let differs = |it: &CouncilState| {
+        let pending = |it: &CouncilState| it.pending.as_ref().map(|it| it.decree.digest());
+        (&it.suspended_keys, &it.honours_pledges, &it.administrations, pending(it))
+            != (&own.suspended_keys, &own.honours_pledges, &own.administrations, pending(own))
+            || it.assets.iter().zip(&own.assets).any(|(one, other)| one.issuer != other.issuer)
+    };
+    let has_parted = |(header, it): &&(Header, Arc<CouncilState>)| {
+        header.epoch() == base.epoch()
+            && (it.serial > own.serial || it.serial == own.serial && differs(it))
+    };
+    councils.iter().filter(has_parted).map(|(header, _)| *header).collect()
 }
 
 /// The header and the state that `read` proves, even if a restart would have to anchor it.

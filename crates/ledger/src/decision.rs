@@ -37,6 +37,8 @@ pub enum Decision {
     MayList(Lister),
     /// This was a venue's key, so it must not get another venue's number and accounts.
     Numbered(VenueId, PublicKey),
+    /// This key of a validator, a councillor or an auditor has been retired.
+    Retired(PublicKey),
 }
 
 impl Decision {
@@ -74,6 +76,9 @@ impl Decision {
             && !genesis.venues.contains(key)
         {
             genesis.removed_keys.push((*venue, key.clone()));
+        }
+        if let Self::Retired(key) = self {
+            genesis.removed_keys.push((Genesis::NO_VENUE, key.clone()));
         }
         let Self::Asset(id, asset) = self else { return false };
         let is_next = id.index() == genesis.assets.len();
@@ -145,8 +150,13 @@ impl Decision {
                  give the venues' contributions in their old order",
             ),
             Self::Removed(_, key) => require(
-                !is_held(&key, council),
+                council.charter.members().all(|it| it.key != key),
                 "the genesis has a removed venue's key, or a replaced one; give that number another",
+            ),
+            Self::Retired(key) => require(
+                council.charter.members().all(|it| it.key != key),
+                "the genesis has a validator's, councillor's or auditor's key that the old chain had \
+                 retired; that member needs a new one",
             ),
             Self::Administered(new) => {
                 let is_next = council.administrations.last().is_none_or(|it| it.venue < new.venue);

@@ -11,6 +11,7 @@ use tidewater_types::{Chain, Header, Height, HeightRecord, PublicKey, ValidatorI
 
 use crate::entry::Owner;
 use crate::recovery::survey;
+use crate::stopped::marks;
 use crate::{Disk, LogWriter, Record, Retention, StoreError, StoreReader};
 
 /// An open data folder that takes heights. It can be cut short at any point, and begun again.
@@ -29,10 +30,18 @@ impl Import {
         key: &PublicKey,
     ) -> Result<Self, StoreError> {
         let owner = Owner::new(&chain, validator);
+        if marks::is_bound(&*disk, chain.epoch())? {
+            return Err(StoreError::Sealed);
+        }
         let (shared, memory) = survey(disk, &chain, validator, key)?;
         shared.write_indexes()?;
         let log = LogWriter::start(shared.clone(), owner, Retention::Archive, memory)?;
         Ok(Self { chain, log, reader: StoreReader(shared) })
+    }
+
+    /// Whether the folder has no height and no state.
+    pub fn is_empty(&self) -> bool {
+        self.checkpoint().is_none() && self.reader.0.catalogue.lock().held_runs().is_empty()
     }
 
     /// The height of the folder's newest checkpoint. Its state needs no earlier height.

@@ -83,7 +83,7 @@ impl Genesis {
         }
     }
 
-    /// Refuses a weak key, a key or an address that is given twice, and a member that has not signed
+    /// Refuses a weak key, a key or a first address that is given twice, and a member that has not signed
     /// its entry. A test chain may have no signatures at all, and may use plain HTTP.
     pub fn check_members(&self) -> Result<(), Flaw> {
         let venues =
@@ -97,8 +97,14 @@ impl Genesis {
         // A sound key has one encoding, so keys that differ in their bytes are different keys.
         keys.iter().try_for_each(|(place, key)| key.check_sound(place))?;
         Flaw::unless_distinct(keys)?;
-        Flaw::unless_distinct(self.of_validators("address", |entry| &entry.address))?;
-        Flaw::unless_distinct(self.of_validators("api", |entry| &entry.api))?;
+        // One that has moved may have the address of one that has left, which no genesis shows.
+        let has_stayed = |(at, _): &(usize, _)| self.signatures.serial(*at) == 0;
+        for field in [
+            self.of_validators("address", |entry| &entry.address).collect::<Vec<_>>(),
+            self.of_validators("api", |entry| &entry.api).collect(),
+        ] {
+            Flaw::unless_distinct(field.into_iter().enumerate().filter(has_stayed).map(|it| it.1))?;
+        }
         if self.test && self.signatures.is_empty() {
             return Ok(());
         }

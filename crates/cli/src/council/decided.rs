@@ -1,12 +1,13 @@
 //! What decrees have done to a ledger, for an audit's report and for an export.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::Serialize;
 use tidewater_ledger::{Decision, State};
 use tidewater_types::state::{AssetState, CouncilState, VenueSet};
 use tidewater_types::{
-    Administration, Asset, AssetId, Chain, Epoch, Header, Lister, Order, VenueId,
+    Administration, Asset, AssetId, Chain, Epoch, Genesis, Header, Lister, Member, Order, VenueId,
 };
 
 #[derive(Serialize)]
@@ -54,8 +55,36 @@ pub fn to_carry_over(chain: &Chain, state: &State, last: Option<&Header>) -> Vec
         }
     };
     let keys = (0..=u16::MAX).map(VenueId).zip(keys).take(state.venues().len());
+    for retired in retired_keys(chain) {
+        if !decisions.contains(&retired) {
+            decisions.push(retired);
+        }
+    }
     decisions.extend(keys.map(|(venue, key)| Decision::Numbered(venue, key)));
     decisions
+}
+
+/// Every key that any known hand-over has ended, even one that came after the exported height.
+fn retired_keys(chain: &Chain) -> Vec<Decision> {
+    let now = chain.latest();
+    let inherited = chain.genesis().removed_keys.iter().filter(|it| it.0 == Genesis::NO_VENUE);
+    let mut all = Vec::from_iter(inherited.map(|(_, key)| Decision::Retired(key.clone())));
+    let working = BTreeSet::from_iter(now.charter().members().map(|it| &it.key));
+    let mut seen = BTreeSet::new();
+    for then in (0..=now.epoch().0).filter_map(|epoch| chain.in_epoch(Epoch(epoch))) {
+        let venues = (0..=u16::MAX).map(VenueId).zip(&then.charter().venues);
+        for (venue, Member { key, .. }) in venues {
+            if now.venue_key(venue) != Some(key) && seen.insert(key.clone()) {
+                all.push(Decision::Removed(venue, key.clone()));
+            }
+        }
+        for Member { key, .. } in then.charter().members() {
+            if !working.contains(key) && seen.insert(key.clone()) {
+                all.push(Decision::Retired(key.clone()));
+            }
+        }
+    }
+    all
 }
 
 /// The keys that a pending decree ends. A successor carries those orders out, as a hand-over does.
@@ -149,6 +178,7 @@ pub fn decision_in_words(decision: &Decision) -> String {
         }
         Decision::Numbered(venue, key) => format!("the key {key} is venue {venue}'s"),
         Decision::Removed(venue, _) => format!("a key of venue {venue} was REMOVED or replaced"),
+        Decision::Retired(key) => format!("the key {key} was RETIRED"),
         Decision::Administered(Administration { venue, by, void_pledges }) => {
             let pledges = if *void_pledges { ", whose pledges are void" } else { "" };
             format!("venue {by} ADMINISTERS venue {venue}{pledges}")

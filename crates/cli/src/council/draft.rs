@@ -8,7 +8,7 @@ use serde::Deserialize;
 use serde_json::{Map, Value};
 use tidewater_types::{Contribution, Decree, Flaw, Order, Suspension, Time};
 
-use super::file::Proposal;
+use super::file::{NEVER, Proposal, suspends};
 use super::review::Review;
 use super::show::present;
 use crate::chain::{Caller, Genesis};
@@ -17,8 +17,6 @@ use crate::files::unreadable;
 use crate::output::{Failure, Format};
 
 const WEEK_S: u64 = 7 * 24 * 60 * 60;
-/// A clock that has passed a decree's deadline can keep it out, and a suspension cannot wait.
-const CENTURY_S: u64 = 100 * 365 * 24 * 60 * 60;
 const EXAMPLES: &str = r#"{"suspend": {"venue": 7, "pledgees": "keep"}}, {"resume": 7}, {"asset": {"asset": 1, "kind": "security", "issuer": 0}} or {"list": {"name": "EUR", "decimals": 2, "venue": 0, "supply": 1000}}"#;
 
 #[derive(clap::Args)]
@@ -28,7 +26,7 @@ pub struct Options {
     /// Where to write the decree.
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
-    /// How long there is to sign the decree and hand it in [default: a week, or a century if it
+    /// How long there is to sign the decree and hand it in [default: a week, or no limit if it
     /// suspends a venue].
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..))]
     valid_for: Option<u64>,
@@ -60,10 +58,10 @@ pub fn draft(options: &Options) -> Result<Review, Failure> {
         contributions,
         signatures: Vec::new(),
     };
-    let suspends = decree.orders.iter().any(|order| matches!(order, Order::Suspend(_)));
-    let usual_s = if suspends { CENTURY_S } else { WEEK_S };
-    let life_ms = options.valid_for.unwrap_or(usual_s).saturating_mul(1000);
-    decree.deadline.ms = decree.deadline.ms + life_ms;
+    decree.deadline = match options.valid_for {
+        None if suspends(&decree) => NEVER,
+        life_s => decree.deadline + life_s.unwrap_or(WEEK_S).saturating_mul(1000),
+    };
     let proposal = Proposal::new(chain, decree, proof).map_err(|Flaw { key, problem }| {
         let file = options.orders.display();
         let line = key.strip_prefix("orders.").and_then(|at| lines.get(at.parse::<usize>().ok()?));

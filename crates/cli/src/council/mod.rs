@@ -26,7 +26,7 @@ pub use self::draft::{load_order, read_orders};
 use self::file::Proposal;
 pub use self::notes::with_notes;
 use self::review::Review;
-pub use self::words::{member, pledgees_in_words, venue_changes};
+pub use self::words::{NO_AUDITOR, member, pledgees_in_words, venue_changes};
 use crate::chain::Genesis;
 use crate::output::{Failure, Format};
 

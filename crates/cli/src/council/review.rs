@@ -4,9 +4,9 @@ use std::fmt;
 use std::time::SystemTime;
 
 use serde::Serialize;
-use tidewater_types::{Digest, Epoch, Order, Suspension, Time};
+use tidewater_types::{Charter, Digest, Epoch, Order, Suspension, Time};
 
-use super::file::Proposal;
+use super::file::{NEVER, Proposal};
 use super::words;
 
 #[derive(Serialize)]
@@ -89,6 +89,11 @@ fn warnings(proposal: &Proposal) -> Vec<String> {
         let serial = pending.decree.serial;
         warnings.push(format!("It replaces decree {serial}, which is waiting for its epoch."));
     }
+    let next = state.charter.after(decree).ok().filter(|_| decree.changes_charter());
+    let lacks_auditor = |it: &Charter| it.is_private() && it.auditors.is_empty();
+    if next.as_ref().is_some_and(lacks_auditor) && !lacks_auditor(&state.charter) {
+        warnings.push(words::NO_AUDITOR.into());
+    }
     for new in decree.listed().filter(|new| !new.name.is_ascii()) {
         warnings.push(format!("The name {} is NOT ASCII.", new.asset().shown_name()));
     }
@@ -122,8 +127,13 @@ impl fmt::Display for Review {
             writeln!(f)?;
         }
         self.warnings.iter().try_for_each(|warning| writeln!(f, "WARNING: {warning}"))?;
-        let until = tidewater_books::Time(self.deadline.ms);
-        writeln!(f, "Once it is signed, any venue can hand it in, until {until}.")?;
+        if self.deadline == NEVER {
+            writeln!(f, "Once it is signed, any venue can hand it in. It NEVER EXPIRES.")?;
+        } else {
+            let until = tidewater_books::Time(self.deadline.ms);
+            writeln!(f, "Once it is signed, any venue can hand it in, until {until}.")?;
+            writeln!(f, "It expires sooner if the chain's clock is set back.")?;
+        }
         let signers =
             if self.signed_by.is_empty() { "nobody".into() } else { self.signed_by.join(", ") };
         writeln!(f, "It needs {threshold} signatures, and is signed by {signers}.\n")?;

@@ -111,6 +111,10 @@ pub fn orders(decree: &Decree, state: &CouncilState) -> Vec<String> {
     decree.orders_with_keys().expect("it was checked").into_iter().map(in_words).collect()
 }
 
+/// What a private chain with no auditor loses.
+pub const NO_AUDITOR: &str = "With NO AUDITOR, no key can audit a private chain, keep its whole \
+    books, or export its history or its accounts, and a restart then has no export to rely on.";
+
 /// What an order that brings in these `keys` does to the charter.
 fn change(order: &Order, keys: &[Contribution], charter: &Charter) -> String {
     let mut words = match *order {
@@ -129,6 +133,7 @@ fn change(order: &Order, keys: &[Contribution], charter: &Charter) -> String {
         Order::Council { threshold, size } => {
             format!("REPLACE THE WHOLE COUNCIL. {threshold} of these {size} must sign.")
         }
+        Order::Auditors(0) => "REMOVE ALL THE AUDITORS.".into(),
         Order::Auditors(count) => {
             format!("REPLACE ALL THE AUDITORS with these {count}. Each can READ EVERY TRADE.")
         }

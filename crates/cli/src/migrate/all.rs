@@ -1,14 +1,16 @@
 //! `tidewater migrate all`: every step, for validators whose files are on one machine.
 //!
 //! Invariants:
-//! - No folder is sealed until all would sign, and the plan is on disk from then until every folder
-//!   is converted. So a refusal leaves the old chain able to run, and a run that is cut short is
+//! - No folder is sealed until all would sign, and the plan is on disk from then until the run has
+//!   answered. So a refusal leaves the old chain able to run, and a run that is cut short is
 //!   finished by the next.
 //! - A run carries out only its own arguments. It takes up an earlier run's plan only if that had
 //!   the same ones, and a folder is bound to it.
 
 use std::collections::BTreeSet;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::process::ExitCode;
 use std::{fmt, fs};
 
 use serde::{Deserialize, Serialize};
@@ -28,6 +30,7 @@ use super::sign::{approve, outwait_leases};
 use crate::files::unwritable;
 use crate::history_folder::fingerprint;
 use crate::output::{Failure, Format};
+use crate::progress::during;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -36,7 +39,7 @@ pub struct Options {
     configs: Vec<PathBuf>,
     #[command(flatten)]
     terms: Terms,
-    /// Exported history. The first seated validator's folder takes any heights that lead on.
+    /// Exported history. The first seated validator's folder that it joins takes its later heights.
     #[arg(long, value_name = "FOLDER")]
     history: Option<PathBuf>,
     /// A councillor's key file, if the chain has a council. Repeat it for each that must sign.
@@ -69,6 +72,9 @@ pub struct Migrated {
     /// Whether it finished the plan of an earlier run that had the same arguments.
     resumed: bool,
     validators: Vec<Converted>,
+    /// The file [`UNDER_WAY`].
+    #[serde(skip)]
+    under_way: PathBuf,
 }
 
 /// The file [`UNDER_WAY`].
@@ -103,11 +109,24 @@ impl Sources {
     }
 }
 
-pub fn run(options: &Options) -> Result<Migrated, Failure> {
+/// The plan goes only once the answer is out. Otherwise the repeat of a run that was cut short between
+/// the two would hand over again, and name no loss.
+pub fn run(options: &Options) -> ExitCode {
+    let migrated = during("Migrating the data folders", || migrate(options));
+    let under_way = migrated.as_ref().ok().map(|it| it.under_way.clone());
+    let code = options.format.finish(migrated);
+    if let Some(Err(why)) = under_way.filter(|_| code == ExitCode::SUCCESS).map(|it| remove(&it)) {
+        _ = writeln!(io::stderr(), "warning: the hand-over is finished, but {}", why.message);
+    }
+    code
+}
+
+fn migrate(options: &Options) -> Result<Migrated, Failure> {
     let (migrated, plan) = hand_over(options)?;
     if plan.online.is_none() {
         return Ok(migrated);
     }
+    remove(&migrated.under_way)?;
     // That has only finished a decree's change of epoch. What was asked for is still to be done.
     hand_over(options).map(|(migrated, _)| migrated).map_err(|failure| {
         let message = format!(
@@ -176,9 +195,8 @@ fn hand_over(options: &Options) -> Result<(Migrated, Plan), Failure> {
         let ask_folders = |last: &Header| leads_to_base(last, &proposal, homes);
         validators.push(convert(home, Some(&proposal), consent, ask_folders)?);
     }
-    remove(path)?;
     let review = Review::of(&proposal, homes[0].chain())?;
-    Ok((Migrated { review, resumed, validators }, proposal.hand_over.plan))
+    Ok((Migrated { review, resumed, validators, under_way: path.clone() }, proposal.hand_over.plan))
 }
 
 impl Options {
@@ -229,7 +247,8 @@ fn take_up(
         && (plan.online.is_some()
             || plan.tokens.len() == homes.len() && earlier.sources == *sources);
 
-    let never_began = has_all && progress.iter().all(|it| *it == Progress::Unsealed);
+    let is_picked = !earlier.proposal.hand_over.councillors.is_empty();
+    let never_began = has_all && !is_picked && progress.iter().all(|it| *it == Progress::Unsealed);
     let is_over = progress.iter().all(|it| *it >= Progress::Converted)
         && (!is_same || progress.contains(&Progress::Outrun));
     if never_began || is_over {
@@ -238,11 +257,22 @@ fn take_up(
         return Ok(Some(earlier));
     }
     let validators = Vec::from_iter(plan.tokens.iter().map(|(id, _)| id.to_string())).join(", ");
+    let other_way = match (is_picked, earlier.proposal.calls.is_empty()) {
+        (true, _) => "Keep that file, since the council has picked its plan and signs no other",
+        // A councillor may have noted its pick, and been cut short before the file had that.
+        (false, false) => {
+            "Or move that file aside, and repeat this command. If a councillor then refuses as \
+             `already_signed`, put the file back and finish it"
+        }
+        (false, true) => {
+            "If no folder is converted, you can instead remove that file and every `sealed.*`, as \
+             \"Beginning again\" in docs/operators/upgrading.md says"
+        }
+    };
     let message = format!(
         "an earlier `migrate all` for validators {validators} was cut short, and had other \
          arguments{}, or other receipts, history or configs. Finish it first: repeat that command, \
-         or `sign` and `apply` its plan, {}. If no folder is converted, you can instead remove that \
-         file and every `sealed.*`, as \"Beginning again\" in docs/operators/upgrading.md says",
+         or `sign` and `apply` its plan, {}. {other_way}",
         was_asked.map(|it| format!(" ({it})")).unwrap_or_default(),
         path.display()
     );
@@ -258,9 +288,9 @@ fn remove(path: &Path) -> Result<(), Failure> {
 fn agree(options: &Options, homes: &[Home], unseated: &[Home]) -> Result<Proposal, Failure> {
     let chain = homes[0].chain();
     homes.iter().try_for_each(Home::try_writing)?;
-    options.history.iter().try_for_each(|it| homes[0].take_history(it))?;
     let gives_up = options.terms.give_up;
     let height = options.terms.height.map(Height).filter(|_| gives_up);
+    options.history.iter().try_for_each(|it| give_history(it, homes, height))?;
     let asked = Reporting { height, is_brief: !gives_up, keeps_token: false };
     let mut first_hand = FirstHand::new(chain, Attempt::JustMade, options.terms.absent());
     let seats = homes.iter().map(|it| (it, false)).chain(unseated.iter().map(|it| (it, true)));
@@ -317,6 +347,17 @@ fn agree(options: &Options, homes: &[Home], unseated: &[Home]) -> Result<Proposa
         other => other,
     })?;
     Ok(proposal)
+}
+
+fn give_history(history: &Path, homes: &[Home], height: Option<Height>) -> Result<(), Failure> {
+    let mut refusal = None;
+    for home in homes {
+        match home.take_history(history, height) {
+            Err(gap @ Failure { code: "history_gap", .. }) => refusal = refusal.or(Some(gap)),
+            taken => return taken,
+        }
+    }
+    Err(refusal.expect("a config is required"))
 }
 
 /// `header` is below the proposal's heights. No log need hold the base, but one holds the last of

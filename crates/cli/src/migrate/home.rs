@@ -7,7 +7,7 @@ use tidewater_hand_over::{Report, Reporting, StoppedValidator};
 use tidewater_node::store_options;
 use tidewater_settings::{KeyFile, OldConfig, load_chain, opening_state};
 use tidewater_store::{Folder, owner_of};
-use tidewater_types::{Chain, Charter, SecretKey, ValidatorId};
+use tidewater_types::{Chain, Charter, Height, SecretKey, ValidatorId};
 
 use crate::history_folder::Reader;
 use crate::operator::history::{Span, Target};
@@ -89,13 +89,14 @@ impl Home {
         Ok(Report { remembered, ..self.stopped.describe(asked, rand::random())? })
     }
 
-    /// Adds the heights of an exported `history` that lead on from the folder's own.
-    pub fn take_history(&self, history: &Path) -> Result<(), Failure> {
+    /// Adds the heights of an exported `history` that lead on from the folder's own. An operator who
+    /// names a `height` vouches for those up to there.
+    pub fn take_history(&self, history: &Path, height: Option<Height>) -> Result<(), Failure> {
         let (chain, disk) = (self.stopped.options.chain.clone(), self.stopped.disk.clone());
         let last = Reader::open(history, chain.clone(), None)?.last();
         let (id, key) = (self.validator(), self.stopped.options.key.clone());
         let target = Target { config: self.file.path(), chain, disk, id, key, peers: None };
-        match target.restore(history, Span::Onward) {
+        match target.restore(history, Span::Onward(height)) {
             // The command is repeated, for another plan.
             Err(Failure { code: "data_folder_sealed", .. }) if self.stopped.holds(last) => Ok(()),
             restored => restored.map(drop),

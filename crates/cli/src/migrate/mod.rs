@@ -49,9 +49,7 @@ pub fn run(step: &Step) -> ExitCode {
         Step::Apply(options) => {
             options.format.finish(during("Converting the data folder", || apply::run(options)))
         }
-        Step::All(options) => {
-            options.format.finish(during("Migrating the data folders", || all::run(options)))
-        }
+        Step::All(options) => all::run(options),
     }
 }
 

@@ -74,7 +74,7 @@ pub fn run(options: &Options) -> Result<Summary, Failure> {
     let (height, is_brief) = (options.height.map(Height), options.brief);
     let Report { validator, token, drained, problem, heights, .. } =
         REPORT.save(&options.out, || {
-            options.history.iter().try_for_each(|it| home.take_history(it))?;
+            options.history.iter().try_for_each(|it| home.take_history(it, height))?;
             let asked = Reporting { height, is_brief, keeps_token };
             let report = home.describe(asked)?;
             attempts.extend(options.attempt.clone().map(|name| (name, report.token)));

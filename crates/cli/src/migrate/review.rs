@@ -13,7 +13,7 @@ use tidewater_types::{
 };
 
 use super::files::PLAN;
-use crate::council::{pledgees_in_words, venue_changes};
+use crate::council::{NO_AUDITOR, pledgees_in_words, venue_changes};
 use crate::output::{Failure, Format};
 
 #[derive(clap::Args)]
@@ -150,8 +150,8 @@ impl Review {
             gives_up: plan.gives_up,
             finishes_decree: plan.online.as_ref().map(|online| online.decree.serial),
             rebuilt: plan.rebuilt,
-            undoes_decrees: proposal.undone_decrees(),
-            drops_pending: proposal.drops_pending,
+            undoes_decrees: proposal.undone_decrees(&ending),
+            drops_pending: proposal.dropped_decree(&ending),
             bad_report: reported.as_ref().err().map(ToString::to_string),
             leaves_out: proposal.leaves_out.max(reported.unwrap_or_default()),
             undoes_receipt: proposal.undoes_receipt,
@@ -198,7 +198,9 @@ impl fmt::Display for Review {
             writeln!(f, "It names the whole council, in which {threshold} of these must sign:")?;
             members.iter().try_for_each(|one| writeln!(f, "  {} {:?}", one.key, one.name))?;
         }
-        if let Some(auditors) = &self.auditors {
+        if self.auditors.as_ref().is_some_and(Vec::is_empty) {
+            writeln!(f, "It removes every auditor. {NO_AUDITOR}")?;
+        } else if let Some(auditors) = &self.auditors {
             writeln!(f, "It names all {} auditors, who can READ EVERY TRADE:", auditors.len())?;
             auditors.iter().try_for_each(|one| writeln!(f, "  {} {:?}", one.key, one.name))?;
         }
@@ -251,8 +253,8 @@ impl fmt::Display for Review {
         if let Some(serial) = self.drops_pending {
             writeln!(
                 f,
-                "It DROPS the pending decree {serial}, but for its changes of venues' keys. Pass its \
-                 other orders again."
+                "It DROPS the pending decree {serial}, but for the changes of venues' keys above. \
+                 Pass its other orders again."
             )?;
         }
         if let Some(end) = self.retires_below {

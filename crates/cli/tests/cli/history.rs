@@ -195,6 +195,10 @@ async fn files_restore_an_archive_when_no_validator_holds_its_history() {
     network.json("index --until now --history history");
     let balance = network.json("books balances 0")["accounts"][1]["balance"].take();
     assert_eq!(balance, (1_000_000_000 + network.paid).to_string());
+    let (partly, wholly) =
+        (network.json("books verify 0"), network.json("books verify 0 --history history"));
+    assert!(partly["error"].is_null() && partly["from_height"].as_u64() > Some(1), "{partly}");
+    assert!(wholly["error"].is_null() && wholly["from_height"] == 1, "{wholly}");
 
     network.restart(ARCHIVE, None);
     network.until_ready().await;

@@ -151,7 +151,8 @@ impl Venue {
         recorded: &Recorded,
     ) -> Result<Vec<(usize, Vec<Instruction>)>, Error> {
         let lost = Vec::from_iter(recorded.given_up.iter().filter(|it| it.is_of(&batches[0])));
-        if lost.is_empty() {
+        // The ledger judges a decree by its own epoch and serial.
+        if lost.is_empty() || batches.iter().all(Batch::is_decree) {
             return Ok(Vec::new());
         }
         let doubts = self.doubts(id, &lost, batches).await?;

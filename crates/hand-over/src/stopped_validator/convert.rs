@@ -68,7 +68,8 @@ impl StoppedValidator<'_> {
             matches!(stage.after(Step::Apply { plan, brings_base }), Ok(Stage::Converting(_)))
         };
         let is_converted = stage == Stage::Current;
-        let may_bring_base = is_converted && proposal.is_some() && self.may_take_base(&folder)?;
+        let lacks_base = folder.highest().is_none_or(|it| it.height() < self.chain().base_height());
+        let may_bring_base = is_converted && proposal.is_some() && lacks_base;
         if !converts(may_bring_base) {
             return before_changing(false).map(|()| None);
         }
@@ -86,13 +87,6 @@ impl StoppedValidator<'_> {
         let converted = self.open()?;
         debug_assert_eq!(Stage::of(&converted), Stage::Current);
         Ok(Some(Applied { has_forgotten: converted.has_forgotten(), ..applied }))
-    }
-
-    /// Whether a converted folder lacks the base, and can be converted again to take it. One that
-    /// has a witness cannot, since a conversion drops that.
-    fn may_take_base(&self, folder: &Stopped) -> Result<bool, Refusal> {
-        let lacks_base = folder.highest().is_none_or(|it| it.height() < self.chain().base_height());
-        Ok(lacks_base && folder.witness()?.is_none())
     }
 
     fn prepare(
@@ -120,7 +114,8 @@ impl StoppedValidator<'_> {
         let keeps =
             self.last_to_keep(folder, &kept, has_state, consent.shared_to, leads_to_base)?;
         let logged = logged_and_left_out(folder, &first.base, keeps);
-        let gave_up = logged.max(shown_and_left_out(folder, &first.base)?);
+        let shown = shown_and_left_out(folder, &first.base)?;
+        let gave_up = if folder.has_present_witness()? { logged } else { logged.max(shown) };
         // A validator reports, is started again, and pays. The signers gave up what its report
         // showed, and not what it has paid since.
         let token = folder.token()?;

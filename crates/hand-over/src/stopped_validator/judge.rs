@@ -14,6 +14,7 @@
 use std::sync::Arc;
 
 use tidewater_store::{Choice, Replayed, Stopped};
+use tidewater_types::state::CouncilState;
 use tidewater_types::{CertifiedHeader, Chain, Height, Plan, ProofError};
 use tidewater_validator::{Execution, UnloggedGraph, UnloggedHeight};
 
@@ -21,7 +22,7 @@ use super::StoppedValidator;
 use super::place::{Kept, logged_and_left_out, shown_and_left_out};
 use super::stage::{Stage, Step};
 use crate::ending::has_ended;
-use crate::{FirstHand, Landmarks, Proposal, Refusal};
+use crate::{FirstHand, Landmarks, Proposal, Refusal, Room};
 
 /// A folder that may be sealed for a plan.
 pub(super) struct Verdict {
@@ -88,6 +89,12 @@ struct Survey {
     shown: Option<Height>,
     /// Why the folder cannot vouch that nothing more was paid.
     undrained: Option<String>,
+}
+
+impl Survey {
+    fn council(&self) -> Option<&CouncilState> {
+        self.at.execution.council().map(|it| &**it)
+    }
 }
 
 /// The highest heights with payments that a plan leaves out, as one signer sees them.
@@ -227,6 +234,8 @@ impl StoppedValidator<'_> {
         }
         if !case.has_signed {
             case.proposal.count_reports(case.ending)?;
+            case.proposal.check_names_pending(case.ending, survey.council())?;
+            Room::check_named(survey.at.execution.state(), case.ending, &case.proposal.rooms)?;
         }
         let loss = Loss { held: case.logged, known: case.anchored_and_left_out() };
         self.require_consent(case, loss.avoidable(case.have_all_reported()))?;
@@ -273,7 +282,8 @@ impl StoppedValidator<'_> {
 
         // Even a whole folder cannot show a fork, or a suspension, that only others hold.
         if let Some(reports) = reports {
-            reports.check_suspensions(proposal, survey.at.execution.council().map(|it| &**it))?;
+            reports.check_suspensions(proposal, survey.council())?;
+            proposal.check_names_pending(case.ending, survey.council())?;
             reports.check_disputes(proposal, &side_of(folder, proposal.plan())?)?;
             reports.count(validator)?;
         }

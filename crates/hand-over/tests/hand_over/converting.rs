@@ -1,6 +1,7 @@
 //! A folder enters the new epoch whole, however often that is cut short, and never twice as new.
 
 use std::sync::Arc;
+use tidewater_validator::Witness;
 
 use tidewater_hand_over::{Consent, Proposal};
 use tidewater_store::Memory;
@@ -234,6 +235,25 @@ fn a_folder_that_was_converted_without_the_base_takes_it_from_the_plan_later() {
     assert!(again.has_base && !again.has_forgotten);
     (0..3).for_each(|id| network.join(id, &proposal));
     assert!(network.goes_on());
+}
+
+#[test]
+fn such_a_folder_takes_the_base_although_it_has_been_shown_a_witness_and_keeps_that() {
+    let (mut network, proposal) = signed_with_a_laggard();
+    let done = |_| Ok::<_, tidewater_hand_over::Refusal>(());
+    network.stopped(1).apply(None, Consent::default(), [0; 32], |_| None, done).unwrap();
+    [0, 2, 3].into_iter().for_each(|id| network.join(id, &proposal));
+    let shown = network.pay(0, 1000).certified.clone();
+    network.stop_all();
+    network.start(1);
+    let witness = Witness::check(&shown, None, &network.chain).unwrap().unwrap();
+    network.validator(1).witness(witness);
+    network.run_ms(1000);
+    network.stop_all();
+
+    let again = network.apply(1, &proposal).unwrap().unwrap();
+    assert!(again.has_base && again.gave_up.is_none());
+    assert!(network.report(1).unwrap().certificates.iter().any(|it| it.header == shown.header));
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tidewater_hand_over::{Approval, Consent, Notes, Orders, Planner, Proposal, Refusal, Report};
+use tidewater_types::api::CouncilRead;
 use tidewater_types::*;
 
 use crate::network::{COUNCILLOR, Network, code, key};
@@ -391,8 +392,38 @@ fn a_restart_suspends_an_issuer_to_which_it_would_give_its_power_back() {
     let mut plan = draft.finish().unwrap();
     let mild = Suspension { venue: VenueId(1), pledgees: Pledgees::Keep };
     assert_eq!(Vec::from_iter(plan.plan().suspensions()), [mild]);
-    assert_eq!(plan.undone_decrees(), Some((2, 2)));
+    assert_eq!(plan.undone_decrees(&network.chain), Some((2, 2)));
     assert_eq!(code(plan.approve(&network.chain, &key(COUNCILLOR), &mut notes)), "ok");
+
+    // A drafter cannot keep that from a review.
+    plan.last_decree = None;
+    assert_eq!(plan.undone_decrees(&network.chain), Some((2, 2)));
+    plan.lost_council = None;
+    let signed = network.sign_against((&reports, &[]), 0, &mut plan, Some(Height(u64::MAX)));
+    assert!(matches!(signed, Err(Refusal::HidesDecree(2))), "{signed:?}");
+}
+
+/// Only one folder's note is left of a fork's other side, and the kept side has gone far beyond it.
+#[test]
+fn a_restart_repeats_a_suspension_that_is_proved_far_below_its_base() {
+    let (mut lost, mut kept) = (Network::with_a_ledger(), Network::with_a_ledger());
+    let mut suspending = decree(&lost, 1, vec![Order::Suspend(Suspension::blocking(VenueId(1)))]);
+    suspending.signatures.truncate(1);
+    lost.commit(0, 0, Transaction::Decree(suspending.into()));
+    lost.run_ms(1000);
+    lost.stop_all();
+    let (certified, proof) = lost.report(3).unwrap().council.unwrap();
+    (0..2).for_each(|nonce| drop(kept.pay(0, nonce)));
+    assert!(kept.runs_until(600_000, |it| it.highest() > certified.header.height + 300));
+    kept.stop_all();
+    kept.wipe(3);
+
+    let mut reports = ALL.map(|id| kept.report(id).unwrap());
+    let mut blind = draft(&kept, &reports, true).unwrap();
+    reports[3].remembered = Some(CouncilRead { certified, proof });
+    let signed = kept.sign_against((&reports, &[]), 0, &mut blind, Some(Height(u64::MAX)));
+    assert_eq!(code(signed), "bad_orders");
+    assert!(draft(&kept, &reports, true).unwrap().plan().suspends.contains(VenueId(1)));
 }
 
 /// The councillor has signed two decrees of one serial, one on each side of a fork that no report shows.
@@ -494,7 +525,7 @@ fn a_councillor_demands_nothing_that_a_decree_below_the_base_has_replaced() {
 }
 
 #[test]
-#[should_panic(expected = "known issue last-signers-split")]
+#[should_panic(expected = "known limit last-signers-split")]
 fn with_no_council_validators_that_split_evenly_come_to_one_plan() {
     let mut network = Network::drained(4);
     let mut plans = [(); 2].map(|()| network.draft(&ALL, false).unwrap());
@@ -506,5 +537,5 @@ fn with_no_council_validators_that_split_evenly_come_to_one_plan() {
         assert!(codes.iter().all(|it| ["ok", "already_signed"].contains(it)), "{codes:?}");
         plan.enact(&network.chain, false).is_ok()
     });
-    assert!(is_complete, "known issue last-signers-split");
+    assert!(is_complete, "known limit last-signers-split");
 }

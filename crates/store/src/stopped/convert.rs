@@ -23,7 +23,10 @@ use crate::index::Summary;
 use crate::name::Name;
 use crate::page_roots::PAGE_ROOTS;
 use crate::side_file::{self, READS_FROM, WITNESS};
-use crate::{CheckpointWrite, CheckpointWriter, LogWriter, Memory, Record, Retention, StoreError};
+use crate::{
+    CheckpointWrite, CheckpointWriter, KeptWitness, LogWriter, Memory, Record, Retention,
+    StoreError,
+};
 
 /// The files beside the log that mean nothing in a new epoch. A retired key could have planted the
 /// witness, and a page may have had heights that are dropped. Only earlier releases wrote the last four.
@@ -58,6 +61,13 @@ impl Stopped {
         self.seal.as_ref()?.converting.map(|converting| converting.keeps)
     }
 
+    /// Whether its witness is of the latest epoch, as when it has run there without the base. A
+    /// conversion keeps such a one.
+    pub fn has_present_witness(&self) -> Result<bool, StoreError> {
+        let is_present = |it: KeptWitness| it.shown.header.epoch() == self.options.chain.epoch();
+        Ok(self.witness()?.is_some_and(is_present))
+    }
+
     /// Makes the folder one of the latest epoch, or gives one of that epoch the base that it lacks.
     pub fn convert(self, conversion: Conversion) -> Result<(), StoreError> {
         assert!(self.needs_converting() || self.seal.is_none() && conversion.at_base.is_some());
@@ -66,7 +76,7 @@ impl Stopped {
         let earlier = side_file::read_twice(&*self.disk, READS_FROM)?;
         let reads_from = conversion.reads_from.map(|height| height.max(earlier));
         side_file::write_twice(&*self.disk, READS_FROM, reads_from.unwrap_or_default())?;
-        self.cut_off_above(keeps)?;
+        self.cut_off_above(keeps, self.has_present_witness()?)?;
 
         let is_unsigned = unsigned_with.is_some() && unsigned_with == self.token()?;
         let memory = if is_unsigned { Memory::NeverSigned } else { Memory::Forgotten };
@@ -98,13 +108,14 @@ impl Stopped {
         Ok(converting)
     }
 
-    fn cut_off_above(&self, last: Height) -> io::Result<()> {
+    fn cut_off_above(&self, last: Height, keeps_witness: bool) -> io::Result<()> {
         let shared = &self.reader.0;
         while let Some(above) = shared.catalogue.lock().checkpoints.pop_if(|it| it.height > last) {
             shared.remove(&[Name::Checkpoint(above.height)])?;
         }
-        for name in self.disk.list()?.iter().filter(|it| OF_THE_ENDED_EPOCH.contains(&it.as_str()))
-        {
+        let is_ended =
+            |name: &str| OF_THE_ENDED_EPOCH.contains(&name) && !(keeps_witness && name == WITNESS);
+        for name in self.disk.list()?.iter().filter(|it| is_ended(it)) {
             self.disk.remove(name)?;
         }
         self.disk.sync()?;

@@ -56,6 +56,12 @@ pub(crate) fn seal_name() -> String {
     format!("sealed{}", ending())
 }
 
+/// Whether the folder has a seal that leaves its validator no other plan to sign. One that only
+/// awaits a council's pick may yet sign a plan that keeps more.
+pub(crate) fn is_bound(disk: &dyn Disk, epoch: Epoch) -> io::Result<bool> {
+    Ok(Seal::read(disk)?.is_some_and(|it| it.candidates.is_empty() || it.epoch != epoch + 1))
+}
+
 impl Seal {
     pub(super) fn read(disk: &dyn Disk) -> io::Result<Option<Self>> {
         let seal = side_file::read(disk, &seal_name())?;

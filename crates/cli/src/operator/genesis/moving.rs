@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use serde::Serialize;
 use tidewater_node::{KeyFile, load_chain, save_genesis, wall_clock};
+use tidewater_settings::load_epochs;
 use tidewater_types::{Chain, Contribution, PublicKey, Role, ValidatorEntry, ValidatorId};
 
 use super::checked;
@@ -38,6 +39,10 @@ pub struct Update {
     genesis: PathBuf,
     /// The new contribution of the validator that has moved.
     contribution: PathBuf,
+    /// The chain's hand-overs, if it takes the address of a founder that has left [default: any
+    /// epochs.json beside the genesis].
+    #[arg(long, value_name = "FILE")]
+    epochs: Option<PathBuf>,
     #[command(flatten)]
     pub format: Format,
 }
@@ -52,6 +57,9 @@ pub struct Updated {
     validator: ValidatorId,
     before: ValidatorEntry,
     after: ValidatorEntry,
+    /// The founder whose address it has taken.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    takes_over_from: Option<ValidatorId>,
 }
 
 pub fn sign(options: &Move) -> Result<Signed, Failure> {
@@ -85,6 +93,7 @@ pub fn update(options: &Update) -> Result<Updated, Failure> {
         return Err(refuse(&options.contribution, problem));
     }
     let after = ValidatorEntry { key, address, api };
+    let takes_over_from = former_holder(options, &chain, &after)?;
     let before = std::mem::replace(&mut genesis.validators[validator.index()], after.clone());
     let last = genesis.signatures.serial(validator.index());
     // A test chain may have no signatures, and then anyone can edit its addresses.
@@ -101,7 +110,32 @@ pub fn update(options: &Update) -> Result<Updated, Failure> {
     let moved = checked(genesis)?;
     assert_eq!(moved.id(), chain.id(), "the chain id leaves addresses out");
     save_genesis(&options.genesis, moved.genesis())?;
-    Ok(Updated { validator, before, after })
+    Ok(Updated { validator, before, after, takes_over_from })
+}
+
+/// Another founder that has one of the `moved` addresses. It fails unless each such one has left.
+fn former_holder(
+    options: &Update,
+    chain: &Chain,
+    moved: &ValidatorEntry,
+) -> Result<Option<ValidatorId>, Failure> {
+    let mut holder = None;
+    for (id, other) in (0..=u16::MAX).map(ValidatorId).zip(&chain.genesis().validators) {
+        if other.key == moved.key || other.address != moved.address && other.api != moved.api {
+            continue;
+        }
+        let beside = Some(options.genesis.with_file_name("epochs.json")).filter(|it| it.exists());
+        options.epochs.iter().chain(&beside).try_for_each(|path| load_epochs(path, chain))?;
+        if chain.latest().charter().validator_of(&other.key).is_some() {
+            let problem = format!(
+                "the new address is given twice, since validator {id} has it too. If that one has \
+                 left, pass the chain's hand-overs as --epochs"
+            );
+            return Err(Failure::new("bad_genesis", problem));
+        }
+        holder = Some(id);
+    }
+    Ok(holder)
 }
 
 impl fmt::Display for Signed {
@@ -117,6 +151,13 @@ impl fmt::Display for Updated {
             format!("{}, API {}", entry.address.escape_debug(), entry.api.escape_debug())
         };
         writeln!(f, "Validator {} was at {}.", self.validator, place(&self.before))?;
-        write!(f, "It is now at {}.", place(&self.after))
+        write!(f, "It is now at {}.", place(&self.after))?;
+        self.takes_over_from.iter().try_for_each(|id| {
+            write!(
+                f,
+                "\nValidator {id} was there before it left. Programs from before protocol 13 refuse \
+                 this genesis, so leave those the old one."
+            )
+        })
     }
 }

@@ -3,6 +3,7 @@
 //! Invariant: nothing is added unless all of it is shown to be of the chain's history.
 
 use std::fmt;
+use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -33,8 +34,9 @@ pub enum Span {
     Whole,
     /// All, even if they do not.
     AcrossGap,
-    /// Those that lead on from its newest state.
-    Onward,
+    /// Those that lead on from its newest state, for a restart. The operator vouches for those up
+    /// to the height, if nothing else shows them to be the chain's.
+    Onward(Option<Height>),
 }
 
 #[derive(Serialize)]
@@ -68,7 +70,17 @@ impl Target<'_> {
             return Err(Failure::new("epoch_ended", message));
         }
         let mut import = Import::open(disk, chain.clone(), id, &key)?;
-        if let Some(state) = import.checkpoint().filter(|_| span == Span::Onward) {
+        let (is_onward, vouched) = match span {
+            Span::Onward(vouched) => (true, vouched),
+            Span::Whole | Span::AcrossGap => (false, None),
+        };
+        // A folder that begins with views is of no use, and says so here.
+        let may_end_in_views = is_onward
+            && !matches!(
+                Reader::open(folder, chain.clone(), None)?.next(),
+                Err(Failure { code: "not_permitted", .. })
+            );
+        if let Some(state) = import.checkpoint().filter(|_| is_onward) {
             if reader.last() <= state {
                 return Ok(Restored { height: reader.last(), added: 0, confirmed_by: 0 });
             }
@@ -76,19 +88,44 @@ impl Target<'_> {
             ahead.skip_to(state);
         }
         let first = reader.next_height();
-        let (checked, damage) =
+        let (checked, mut damage) =
             progress::during("Checking the history", || refuse_another_history(ahead, &import))?;
-        let Some(checked) = checked else {
-            return Err(damage.expect("a history has at least one height"));
-        };
-        let last = checked.height;
-        if let Some(base) = import.base_needed_after(&checked) {
-            let message = format!(
-                "heights {first} to {last} may be of a history that a hand-over gave up, or that \
-                 retired keys have forged, and nothing was added; restore them with all those up \
-                 to their epoch's end, height {base}"
+        let mut last = checked.map_or(first - 1, |it| it.height);
+        if damage.take_if(|it| may_end_in_views && it.code == "not_permitted").is_some() {
+            _ = writeln!(
+                io::stderr(),
+                "warning: above height {last} the history has only one venue's views, from which a \
+                 restart can keep nothing"
             );
-            return Err(damage.unwrap_or(Failure::new("history_gap", message)));
+        }
+        let Some(checked) = checked else {
+            return damage.map_or(Ok(Restored { height: last, added: 0, confirmed_by: 0 }), Err);
+        };
+        match (import.base_needed_after(&checked), vouched) {
+            (None, _) => {}
+            (Some(_), Some(vouched)) => last = last.min(vouched),
+            (Some(base), None) => {
+                let mut message = format!(
+                    "heights {first} to {last} may be of a history that a hand-over gave up, or \
+                     that retired keys have forged, and nothing was added; restore them with all \
+                     those up to their epoch's end, height {base}"
+                );
+                if is_onward {
+                    message += &format!(
+                        ". If you know this export to be the chain's, vouch for it with `--height \
+                         {last}`, here and to `draft`"
+                    );
+                }
+                return Err(damage.unwrap_or(Failure::new("history_gap", message)));
+            }
+        }
+        if is_onward && import.is_empty() && first > Height(1) {
+            let message = format!(
+                "the history begins at height {first}, and this folder has no state to lead there; \
+                 give it to the report of one that has height {}",
+                first - 1
+            );
+            return Err(Failure::new("history_gap", message));
         }
         if span != Span::AcrossGap && !import.is_joined_by(first..=last) {
             let message = format!(
