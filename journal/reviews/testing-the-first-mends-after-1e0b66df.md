@@ -38,7 +38,7 @@ Four bugs had been called limits, or mended by a narrower promise: too low an N 
 - `receipts_hold_when_every_machine_with_validators_dies_and_resumes` accepts any signal by the lab, and does not check that only the crashed were excused.
 - A bug in the state `unconfirmed` needs no failing test.
 
-Both tests of the lab that fit a run in 90 MB failed in runs of all the checks at loads of 150 and more, beside other builds. [Slow rounds are known to do that](../bugs/tools/lab-outgrows-its-disk.md), but these failures were not traced. The tests are unchanged.
+Both tests of the lab that fit a run in 90 MB failed in runs of all the checks at loads of 150 and more, beside other builds. [Slow rounds are known to do that](../bugs/tools/lab-outgrows-its-disk.md), and [these were traced later](../bugs/tools/the-lab-sees-its-disk-too-late.md).
 
 ## Leads that nobody has followed
 

@@ -12,7 +12,7 @@ Probably slow rounds. The same workload takes 80 MB, even on one core. With roun
 A validator prunes only below a checkpoint that is 64 heights old, which is then most of the run. Standbys also carry about a fifth of the batches twice. The lab's forecast leaves out the first, and allows only a fixed slack for the second.
 
 ## The fix
-No forecast knows how busy the machine will be, so a run on one machine watches its folder and its export, and stops before it outgrows the limit. The first test still needs a machine that keeps up, so CI runs it with nothing beside it.
+No forecast knows how busy the machine will be, so a run on one machine watches its folder and its export, and stops before it outgrows the limit. The first test [still needs a machine that keeps up](the-lab-sees-its-disk-too-late.md).
 
 ## The test
 `a_run_fits_its_disk_although_its_rounds_are_slow` in `crates/lab/tests/processes/disk.rs`.

@@ -10,7 +10,7 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use tidewater_node::{DelayProfile, Emulation, NodeConfig};
@@ -25,6 +25,7 @@ use tidewater_workload::{Action, Line, Trace, Workload};
 
 use super::Options;
 use crate::host::{Footprints, size_of_folder};
+use crate::venues::Ration;
 
 const MB: f64 = (1 << 20) as f64;
 /// The bound on memory covers this many venues. Each further one may add a connection.
@@ -54,6 +55,8 @@ pub struct Fit {
     pub retention_mb: u64,
     /// What its honest validators are held to.
     pub footprints: Footprints,
+    /// What one transaction adds to all the data folders and the export.
+    pub bytes_for_a_transaction: f64,
 }
 
 /// Shares the disk of `dir` among the export and `ours`, or says why that cannot be done.
@@ -68,11 +71,16 @@ pub fn fit(
     // What is there already is this run's own data, from before a loss of power.
     room.bytes += size_of_folder(dir) as f64;
     room.bytes = room.bytes.min(options.disk_mb.map_or(f64::INFINITY, |mb| mb as f64 * MB));
+    let mut exported_bytes = 0.0;
     if options.export && options.hosts.share().is_some() {
         let mut out = Room::in_folder(&options.out)?;
         let room = if out.device == room.device { &mut room } else { &mut out };
-        let bytes = export_bytes(&workload.ledger, trace, workload.trace_bytes()?);
-        room.take(bytes, "the export", "put --out on another disk, or leave out --export")?;
+        exported_bytes = export_bytes(&workload.ledger, trace, workload.trace_bytes()?);
+        room.take(
+            exported_bytes,
+            "the export",
+            "put --out on another disk, or leave out --export",
+        )?;
     }
 
     let faults = workload.scenario.faults.iter().filter(|fault| fault.action == Action::Snapshot);
@@ -93,14 +101,25 @@ pub fn fit(
     room.take(bytes, &format!("{folders} data folders"), advice)?;
     eprintln!("the validators' data will take about {:.0} MB", bytes / MB);
     let footprints = footprints(workload, trace, &config, &forecast, &protocol);
-    Ok(Fit { protocol, retention_mb, footprints })
+    let all_bytes = folders as f64 * forecast.transaction_bytes + exported_bytes;
+    let bytes_for_a_transaction = all_bytes / forecast.transactions.max(1.0);
+    Ok(Fit { protocol, retention_mb, footprints, bytes_for_a_transaction })
 }
 
 /// Ends only if the data in `dir` and the export are about to outgrow `--disk-mb`. No forecast
 /// knows how slow the rounds will be, and validators prune nothing of their latest heights.
-pub async fn outgrown(options: &Options, dir: &Path) -> anyhow::Error {
-    /// The rest is for what is written between two looks, and for the validators' own logs.
+///
+/// Until then, it lets venues have under way only what there is room for.
+pub async fn outgrown(
+    options: &Options,
+    dir: &Path,
+    ration: &Ration,
+    bytes_for_a_transaction: f64,
+) -> anyhow::Error {
+    /// The rest is for idle heights, checkpoints, and the validators' own logs.
     const NEARLY: f64 = 0.97;
+    /// How long venues may be held back, while pruning might yet make room.
+    const LONGEST_HOLD: Duration = Duration::from_secs(10);
     let Some(limit_mb) = options.disk_mb else { return std::future::pending().await };
     let device = |path: &Path| path.metadata().ok().map(|it| it.dev());
     let export = options.out.join("log.jsonl");
@@ -109,7 +128,13 @@ pub async fn outgrown(options: &Options, dir: &Path) -> anyhow::Error {
         file.filter(|_| options.export).map_or(0, |file| file.len())
     };
     let taken = || tokio::task::block_in_place(|| size_of_folder(dir) + exported());
-    while taken() as f64 <= NEARLY * limit_mb as f64 * MB {
+    let (mut room_bytes, mut held_since) = (0.0, None::<Instant>);
+    while room_bytes >= 0.0 && held_since.is_none_or(|since| since.elapsed() < LONGEST_HOLD) {
+        let was_short = ration.grant(|| {
+            room_bytes = NEARLY * limit_mb as f64 * MB - taken() as f64;
+            (room_bytes / bytes_for_a_transaction) as u64
+        });
+        held_since = was_short.then(|| held_since.unwrap_or_else(Instant::now));
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
     anyhow!("the run was stopped before it outgrew {limit_mb} MB; raise --disk-mb")

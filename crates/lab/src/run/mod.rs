@@ -93,9 +93,10 @@ async fn run_alone(options: &Options, workload: &Workload, trace: Trace) -> Resu
     let metering = site.meter(clock, validators.roster());
     let mut supervisor = validators.follow_scenario(clock, 0)?;
     let miscast = site.confirm_cast(clock);
+    let ration = venues.ration.clone();
     let mut played = tokio::select! {
         played = venues.play(players, clock) => played?,
-        error = disk::outgrown(options, &dir) => return Err(error),
+        error = disk::outgrown(options, &dir, &ration, site.bytes_for_a_transaction) => return Err(error),
     };
     played.unchecked.extend(miscast.await?);
     metering.await?;
@@ -226,6 +227,7 @@ struct Site<'a> {
     workload: String,
     retention_mb: u64,
     footprints: Footprints,
+    bytes_for_a_transaction: f64,
     setup: OnceLock<Setup>,
     usage: Arc<Mutex<HostUsage>>,
 }
@@ -240,7 +242,7 @@ impl<'a> Site<'a> {
         endpoints: Vec<Endpoint>,
     ) -> Result<Self> {
         let ours = options.hosts.validators(workload.scenario.with_spares());
-        let disk::Fit { protocol, retention_mb, footprints } =
+        let disk::Fit { protocol, retention_mb, footprints, bytes_for_a_transaction } =
             disk::fit(options, workload, trace, dir, &ours)?;
         let council = (!workload.scenario.decrees.is_empty()).then_some(COUNCIL);
         let (private, spares) = (workload.scenario.private, workload.scenario.spares);
@@ -268,6 +270,7 @@ impl<'a> Site<'a> {
             workload: workload.name(),
             retention_mb,
             footprints,
+            bytes_for_a_transaction,
             setup: OnceLock::new(),
             run,
             testnet,

@@ -10,6 +10,7 @@ mod newcomer;
 mod outlook;
 mod play;
 mod probe;
+mod ration;
 mod tally;
 mod tap;
 mod viewers;
@@ -38,6 +39,7 @@ use follow::Replayer;
 use outlook::Outlook;
 use play::Played;
 use probe::{Ending, Findings, Probe};
+pub use ration::Ration;
 use tap::Tap;
 use viewers::Viewers;
 
@@ -73,6 +75,8 @@ pub struct Venues {
     /// The cuts to imitate, and where every client of this machine learns their times.
     cuts: Vec<Cut>,
     outages: Vec<Outages>,
+    /// What they may send.
+    pub ration: Arc<Ration>,
 }
 
 /// Venues whose clients have found their nearest validators.
@@ -103,6 +107,7 @@ impl Venues {
             replayer: Replayer::start(testnet.chain().clone(), watched, export),
             cuts: Vec::new(),
             outages: Vec::new(),
+            ration: Arc::default(),
         })
     }
 
@@ -183,7 +188,7 @@ impl Venues {
         });
         let mut playing: JoinSet<_> = players
             .into_iter()
-            .map(|(id, venue)| play::play(id, venue, lines.clone(), clock))
+            .map(|(id, venue)| play::play(id, venue, lines.clone(), clock, self.ration.clone()))
             .collect();
 
         eprintln!("playing {} lines over {} s", lines.len(), self.run.script_end_ms() / 1000);

@@ -1,4 +1,5 @@
-//! Plays a trace open-loop: each line goes to its venue's client when it is due, come what may.
+//! Plays a trace open-loop: each line goes to its venue's client when it is due, unless the disk
+//! has no room for it. Its wait counts from when it was due.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -8,6 +9,7 @@ use tidewater_types::VenueId;
 use tidewater_workload::Line;
 use tokio::task::JoinSet;
 
+use super::Ration;
 use super::tap::SharedLog;
 use crate::check::{Promise, Violation};
 use crate::clock::RunClock;
@@ -26,7 +28,13 @@ pub struct Played {
 }
 
 /// Plays one venue's lines. Dropping the future abandons those that have no answer yet.
-pub async fn play(id: VenueId, venue: Sender, lines: Arc<[Played]>, clock: RunClock) {
+pub async fn play(
+    id: VenueId,
+    venue: Sender,
+    lines: Arc<[Played]>,
+    clock: RunClock,
+    ration: Arc<Ration>,
+) {
     let mut settling = JoinSet::new();
     for (index, Played { line, log }) in lines.iter().enumerate() {
         if line.venue != id {
@@ -35,10 +43,18 @@ pub async fn play(id: VenueId, venue: Sender, lines: Arc<[Played]>, clock: RunCl
         clock.reach(line.at_ms.saturating_sub(EXPAND_AHEAD_MS)).await;
         let cycle = cycle_of(line);
         clock.reach(line.at_ms).await;
-        match cycle.and_then(|cycle| venue.settle(cycle).ok()) {
-            Some(settlement) => _ = settling.spawn(settle(settlement, lines.clone(), index)),
-            None => log.lock().refused = true,
-        }
+        let (count, ration) = (line.items as u64, ration.clone());
+        ration.take(count).await;
+        let Some(settlement) = cycle.and_then(|cycle| venue.settle(cycle).ok()) else {
+            log.lock().refused = true;
+            ration.give_back(count);
+            continue;
+        };
+        let settled = settle(settlement, lines.clone(), index);
+        settling.spawn(async move {
+            settled.await;
+            ration.give_back(count);
+        });
     }
     settling.join_all().await;
 }
