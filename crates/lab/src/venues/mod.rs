@@ -113,7 +113,7 @@ impl Venues {
 
     /// Lets nothing pass between this machine's clients and a validator while it is cut.
     pub fn imitating(self, cuts: Vec<Cut>) -> Self {
-        let validators = if cuts.is_empty() { 0 } else { self.run.scenario.validators };
+        let validators = if cuts.is_empty() { 0 } else { self.run.scenario.with_spares().size() };
         Self { cuts, outages: (0..validators).map(|_| Outages::default()).collect(), ..self }
     }
 

@@ -6,22 +6,20 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use rand::seq::IndexedRandom;
-use tidewater_client::{Client, Fault, LogStart, Options};
+use tidewater_client::{Client, LogStart, Options};
 use tidewater_types::ValidatorId;
-use tidewater_types::api::Code;
 use tidewater_workload::to_ms;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Outlook;
 use crate::record::VenuesRecord;
 
 const EVERY_MS: usize = 500;
 const PATIENCE: Duration = Duration::from_secs(3);
-/// A busy machine slows a visitor and the chain alike, so a visitor is also given this many heights.
-/// On an idle one they take less than [`PATIENCE`], even across the world.
-const PATIENCE_HEIGHTS: u64 = 15;
-/// In a stall no heights pass.
+/// A busy machine slows every caller. So after [`PATIENCE`], a visitor is given as long as the same
+/// validator takes over this many reads, one after another, by a client that is already in.
+const READS_OF_A_REGULAR: usize = 20;
 const MOST_PATIENCE: Duration = Duration::from_secs(60);
 const RETRY: Duration = Duration::from_millis(50);
 
@@ -69,51 +67,40 @@ pub async fn visit(outlook: Arc<Outlook>) -> Visits {
         let is_restarting = lately.any(|ms| !outlook.run.scenario.standing(ms).is_running(id));
         visits.spawn(async move {
             if is_restarting {
-                // One that takes longer than this turns the visitor away.
-                _ = patiently(&outlook, until_it_listens(&outlook, id)).await;
+                _ = timeout(MOST_PATIENCE, until_it_serves(&outlook, id)).await;
             }
-            let visit = async {
-                loop {
-                    match get_in(&outlook, id, has_key).await {
-                        // It listens before it has caught up, and must not answer until it has.
-                        Err(why) if is_restarting && is_not_ready(&why) => sleep(RETRY).await,
-                        ended => return ended,
-                    }
-                }
-            };
-            let failure = patiently(&outlook, visit).await.err();
+            let failure = patiently(&outlook, id, get_in(&outlook, id, has_key)).await.err();
             (has_key, failure.map(|why| format!("validator {id}: {why:#}")))
         });
     }
     Visits(visits.join_all().await)
 }
 
-/// Gives up on `work` once both [`PATIENCE`] and [`PATIENCE_HEIGHTS`] have passed.
-async fn patiently(outlook: &Outlook, work: impl Future<Output = Result<()>>) -> Result<()> {
-    let (began, last) = (Instant::now(), outlook.tip() + PATIENCE_HEIGHTS);
+/// Gives up on `work` with validator `id`, once a regular client has shown that it is not just slow.
+async fn patiently(
+    outlook: &Outlook,
+    id: ValidatorId,
+    work: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    let began = Instant::now();
     let patience = async {
         sleep(PATIENCE).await;
-        while outlook.tip() < last && began.elapsed() < MOST_PATIENCE {
-            sleep(RETRY).await;
+        for _ in 0..READS_OF_A_REGULAR {
+            _ = outlook.validator(id).latest_header().await;
         }
     };
     tokio::select! {
         biased;
         done = work => done,
-        () = patience => Err(anyhow!("no height in {:.1?}", began.elapsed())),
+        _ = timeout(MOST_PATIENCE, patience) => Err(anyhow!("no height in {:.1?}", began.elapsed())),
     }
 }
 
-async fn until_it_listens(outlook: &Outlook, id: ValidatorId) -> Result<()> {
-    let dial = || Client::unsurveyed(outlook.chain().clone(), Options::default());
-    while let Err(Fault::Unreachable(_)) = dial()?.validator(id).health().await {
+/// A validator must not answer anyone until it has caught up.
+async fn until_it_serves(outlook: &Outlook, id: ValidatorId) {
+    while outlook.validator(id).latest_header().await.is_err() {
         sleep(RETRY).await;
     }
-    Ok(())
-}
-
-fn is_not_ready(why: &anyhow::Error) -> bool {
-    why.downcast_ref().and_then(Fault::code) == Some(Code::NotReady)
 }
 
 async fn get_in(outlook: &Outlook, id: ValidatorId, has_key: bool) -> Result<()> {

@@ -68,3 +68,12 @@ fn a_validator_that_keeps_the_old_program_stops_at_the_new_version() {
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(!output.status.success() && said.contains("start a later program"), "{said}");
 }
+
+#[test]
+fn a_validator_that_a_decree_has_seated_can_be_cut_off() {
+    let scenario = r#"
+        validators = 4
+        faults = [{ at_s = 1, action = "cut", validators = [0] }, { at_s = 2, action = "heal" }]
+    "#;
+    Bench::generated("standard", 3).with("scenario.toml", scenario).passes(&["--past"]);
+}
