@@ -1,5 +1,6 @@
 //! What the costliest nets take of a validator's processor, for each unit of their weight. A unit
-//! stands for 15 ns. The same trades as plain `settle`s are beside them.
+//! stands for 15 ns. The same trades as plain `settle`s are beside them, and then a full height of
+//! those, without and with its ration.
 //!
 //! `cargo run --release -p tidewater-executor --example net_costs [PART OF A ROW'S NAME]`
 
@@ -119,8 +120,7 @@ impl Bench {
         (0..postings / shape.postings).map(trade).collect()
     }
 
-    /// The time from the batches' bytes to the state root, and their weight.
-    fn run(&mut self, venue: u16, transactions: &[Transaction]) -> (Duration, usize) {
+    fn sign(&mut self, venue: u16, transactions: &[Transaction]) -> Vec<Vec<u8>> {
         let write = |some: &[Transaction]| {
             let first_nonce = Nonce(self.next_nonce);
             self.next_nonce += some.len() as u64;
@@ -132,11 +132,42 @@ impl Bench {
                 deadline: Some(valid_until.into()),
                 after: None,
             };
-            (terms, (some.to_vec(), [0u8; 64])).encode()
+            (terms, (some.to_vec(), [0u8; 64])).encode().to_vec()
         };
-        let signed = Vec::from_iter(transactions.chunks(MAX_BATCH_TRANSACTIONS).map(write));
+        transactions.chunks(MAX_BATCH_TRANSACTIONS).map(write).collect()
+    }
+
+    fn run(&mut self, venue: u16, transactions: &[Transaction]) -> (Duration, usize) {
+        let signed = self.sign(venue, transactions);
+        self.height(signed, u64::MAX)
+    }
+
+    /// The milliseconds of a full height of `settle`s, without and with its ration.
+    fn full_height(&mut self, shape: &Shape) -> [f64; 2] {
+        let cap = Protocol::default().height_weight;
+        [u64::MAX, cap].map(|ration| {
+            let (mut signed, mut all) = (Vec::new(), 0);
+            while all < cap {
+                let trades = self.trades(shape, MAX_NET_POSTINGS);
+                for one in self.sign(0, &trades) {
+                    all += weight(&Batch::parse(one.clone().into()).unwrap()) as u64;
+                    signed.push(one);
+                }
+            }
+            self.height(signed, ration).0.as_secs_f64() * 1000.0
+        })
+    }
+
+    /// The time from the batches' bytes to the state root, and their weight.
+    fn height(&mut self, signed: Vec<Vec<u8>>, cap: u64) -> (Duration, usize) {
         let start = cpu_time();
-        let batches = Vec::from_iter(signed.into_iter().map(|one| Batch::parse(one).unwrap()));
+        let mut batches =
+            Vec::from_iter(signed.into_iter().map(|one| Batch::parse(one.into()).unwrap()));
+        self.state.ration(&batches, cap, Time::default()).trim(
+            &mut batches,
+            &self.state,
+            Time::default(),
+        );
         let block =
             Block { time: Timestamp(0).into(), first_position: Position(0), batches: &batches };
         let results = self.executor.execute(&mut self.state, block).results;
@@ -173,7 +204,11 @@ fn net_of(trades: Vec<Transaction>) -> Net {
 }
 
 fn main() {
-    println!("{:24} {:>12} {:>12} {:>22}", "", "net, ns", "settles, ns", "131,072 trades, ms");
+    let [net, settles, large] = ["net, ns", "settles, ns", "131,072 trades, ms"];
+    println!(
+        "{:24} {net:>12} {settles:>12} {large:>22} {:>12} {:>12}",
+        "", "height, ms", "rationed"
+    );
     let wanted = std::env::args().nth(1).unwrap_or_default();
     for shape in SHAPES.iter().filter(|shape| shape.name.contains(&wanted)) {
         let mut bench = Bench::new(shape.lines);
@@ -182,6 +217,7 @@ fn main() {
         let (large, start) = (net_of(bench.trades(shape, 4 * LARGE)), cpu_time());
         black_box(rules::net(&mut bench.state, &Signers::default(), &large));
         let large = (cpu_time() - start).as_secs_f64() * 1000.0;
-        println!("{:24} {net:12.1} {settles:12.1} {large:22.0}", shape.name);
+        let ([whole, rationed], name) = (bench.full_height(shape), shape.name);
+        println!("{name:24} {net:12.1} {settles:12.1} {large:22.0} {whole:12.0} {rationed:12.0}");
     }
 }

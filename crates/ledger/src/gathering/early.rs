@@ -6,7 +6,8 @@
 //! Invariants:
 //! - A link is listed again only once its `after` is used, or by a checkpoint. So nobody can have
 //!   the room logged over and over.
-//! - A link is released only if the batch that releases it [came in time](super::timing) for it.
+//! - A link is released only if the batch that releases it [came in time](super::timing) for it,
+//!   and the height's [`Ration`] has room.
 //! - When the room is full, the venue that has most in it loses its last link. So a venue loses
 //!   nothing while it is within an equal share.
 
@@ -19,7 +20,7 @@ use tidewater_types::{Batch, Digest, Height, Nonce, Time, UsedNonces, VenueId, w
 
 use super::{Timing, is_live};
 use crate::block::{Trial, follows_in_net};
-use crate::{Block, State};
+use crate::{Block, Ration, State};
 
 const ALL_NONCES: RangeInclusive<Nonce> = Nonce(0)..=Nonce(u64::MAX);
 
@@ -68,6 +69,7 @@ impl Early {
         &self,
         ordered: Vec<Batch>,
         timing: &mut Timing<'_>,
+        mut ration: Ration,
         state: &State,
         now: Time,
     ) -> Vec<Batch> {
@@ -88,11 +90,13 @@ impl Early {
             // With each goes what is known of the ordered links that have led to it.
             let mut due = vec![(link, timing.vouched(link), Origin::Ordered)];
             while let Some((link, vouched, origin)) = due.pop() {
-                let is_in_time = match origin {
+                let is_listed = match origin {
                     Origin::Ordered => timing.admits(link),
-                    Origin::Waited => timing.releases(link, vouched),
+                    Origin::Waited => {
+                        timing.releases(link, vouched) && ration.releases(link, state)
+                    }
                 };
-                if !is_in_time {
+                if !is_listed {
                     continue;
                 }
                 list.extend_from_slice(link);

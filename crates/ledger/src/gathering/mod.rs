@@ -27,7 +27,7 @@ use self::early::Early;
 use self::nets::Nets;
 use self::timing::Timing;
 pub use self::timing::{InDoubt, LeftOut};
-use crate::{Block, State};
+use crate::{Block, Ration, State};
 
 /// The batches that have been ordered, and wait for others.
 #[derive(Default, PartialEq)]
@@ -61,12 +61,13 @@ impl Gathering {
         &self,
         ordered: Vec<Batch>,
         doubts: &InDoubt,
+        ration: Ration,
         state: &State,
         now: Time,
     ) -> (Vec<Batch>, Vec<LeftOut>) {
         let mut timing = Timing::new(state, now, doubts);
         let ordered = self.nets.complete(ordered, state, now);
-        (self.early.complete(ordered, &mut timing, state, now), timing.left_out)
+        (self.early.complete(ordered, &mut timing, ration, state, now), timing.left_out)
     }
 
     /// What a checkpoint at `height` lists in place of these [completed](Self::complete) `batches`.
@@ -113,7 +114,7 @@ impl Gathering {
 }
 
 /// Whether a batch might yet commit.
-fn is_live(batch: &Batch, state: &State, now: Time) -> bool {
+pub(crate) fn is_live(batch: &Batch, state: &State, now: Time) -> bool {
     let leaf = state.venues().get(batch.terms().venue.index());
     let is_suspended =
         state.council().is_some_and(|it| it.suspended_keys.contains(batch.terms().venue));

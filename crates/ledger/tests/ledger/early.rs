@@ -49,7 +49,13 @@ impl Heights {
     fn next(&mut self, ordered: &[Batch], is_checkpoint: bool) -> Executed {
         let Self { state, gathering, replayed, height, now, listings } = self;
         *height = *height + 1;
-        let (mut batches, _) = gathering.complete(ordered.into(), &Default::default(), state, *now);
+        let (mut batches, _) = gathering.complete(
+            ordered.into(),
+            &Default::default(),
+            Default::default(),
+            state,
+            *now,
+        );
         if is_checkpoint {
             batches = gathering.at_checkpoint(batches, state, *now, *height);
             *replayed = Gathering::default();

@@ -17,6 +17,7 @@ mod numbers;
 mod pages;
 mod privacy;
 mod protocol_13;
+mod rationing;
 mod reference;
 mod root;
 mod rules;

@@ -423,7 +423,7 @@ fn a_third_venue_sees_a_draw_on_its_funder_though_the_net_pays_it_back() {
 
 /// Venue 0 guesses that venue 2's funder has 100, and pays back what it draws.
 #[test]
-#[should_panic(expected = "known issue a-mandate-measures-a-funder")]
+#[should_panic(expected = "known limit a-mandate-measures-a-funder")]
 fn a_draw_that_is_paid_back_tells_a_mandates_holder_nothing_of_the_funders_balance() {
     let [enough, short] = [100, 99].map(|funds| {
         let to = |venue| Some(Mandates::Venues(vec![VenueId(venue)]));
@@ -438,7 +438,24 @@ fn a_draw_that_is_paid_back_tells_a_mandates_holder_nothing_of_the_funders_balan
         assert!(private.balances()[0] + 1 >= funds.into(), "the draw was paid back");
         record.results[0].outcomes.get(0).unwrap()
     });
-    assert_eq!(enough, short, "known issue a-mandate-measures-a-funder");
+    assert_eq!(enough, short, "known limit a-mandate-measures-a-funder");
+}
+
+/// So no rule for nets can hide that balance from whoever may draw on it.
+#[test]
+fn a_mandates_holder_can_measure_a_funder_by_plain_payments_that_leave_nothing_moved() {
+    for funds in [3, 7] {
+        let to = |venue| Some(Mandates::Venues(vec![VenueId(venue)]));
+        let funder = AccountRange { mandates: to(1), ..range(1, 0, 2, funds) };
+        let funded =
+            AccountRange { mandates: to(0), funder: Some(AccountId(0)), ..range(1, 0, 1, 0) };
+        let mut private = Private::new(&genesis(3, 1, 9, vec![funder, funded, range(1, 0, 0, 0)]));
+        let before = private.balances();
+        let guesses = Vec::from_iter((1..10).flat_map(|it| [pay(1, 2, it), pay(2, 0, it)]));
+        let record = private.execute(vec![batch(terms(0, 0), &guesses)]);
+        let drew = record.results[0].outcomes.iter().filter(|it| matches!(it, Outcome::Drew(_)));
+        assert_eq!((drew.count() as u64, private.balances()), (funds, before));
+    }
 }
 
 #[test]

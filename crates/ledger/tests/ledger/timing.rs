@@ -50,7 +50,8 @@ impl Heights {
             }
         }
         let ordered = ordered.iter().map(|it| it.0.clone()).collect();
-        let (batches, left_out) = gathering.complete(ordered, &doubts, state, time);
+        let (batches, left_out) =
+            gathering.complete(ordered, &doubts, Default::default(), state, time);
         let block = Block { time, ..block(&batches) };
         let mut executed = reference::execute(state, block);
         *height = *height + 1;

@@ -102,6 +102,8 @@ rules! {
         lists_only_in_time,
         /// A full height keeps room for each carrier's lightest parcels with deadlines.
         keeps_room_for_deadlines,
+        /// A height leaves out the batches that would cost it far more than their weight.
+        rations_dear_batches,
         /// A draw spends the room that its actor has on the funder.
         draws_spend_room,
         /// A decree that has waited is released only as a batch with its deadline would be.

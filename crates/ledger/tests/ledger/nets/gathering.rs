@@ -26,8 +26,13 @@ impl Heights {
     }
 
     fn order(&mut self, ordered: &[Batch]) -> Executed {
-        let (batches, _) =
-            self.1.complete(ordered.into(), &Default::default(), &self.0, NOW.into());
+        let (batches, _) = self.1.complete(
+            ordered.into(),
+            &Default::default(),
+            Default::default(),
+            &self.0,
+            NOW.into(),
+        );
         let mut executed = reference::execute(&mut self.0, block(&batches));
         self.1.note(block(&batches), Height(1), &self.0, || false, &mut executed.dropped);
         executed

@@ -269,12 +269,5 @@ fn costs_of_a_settle_on_credit_lines() -> [usize; 3] {
 #[test]
 fn a_settle_is_charged_in_advance_for_each_balance_that_it_changes() {
     let [weight, surcharge, due] = costs_of_a_settle_on_credit_lines();
-    assert!(weight + surcharge >= due);
-}
-
-#[test]
-#[should_panic(expected = "known issue cpu-beyond-weight")]
-fn a_settle_weighs_at_least_a_posting_for_each_balance_that_it_changes() {
-    let [weight, _, due] = costs_of_a_settle_on_credit_lines();
-    assert!(weight >= due, "known issue cpu-beyond-weight");
+    assert!(weight < due && weight + surcharge >= due);
 }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use tidewater_consensus::legacy::AnyOrderer;
 use tidewater_consensus::{Commit, Graph, Valid};
-use tidewater_ledger::InDoubt;
+use tidewater_ledger::{InDoubt, may_be_rationed};
 use tidewater_store::{CoreKind, CoreRecord};
 use tidewater_types::{Batch, Chain, Header, Height, HeightRecord, Opened, Parcel, Time, Wire};
 
@@ -35,6 +35,8 @@ pub struct UnloggedHeight {
     pub batches: Option<Vec<Batch>>,
     /// Those that may have come after its time.
     pub doubts: InDoubt,
+    /// Whether execution may have no room for some.
+    pub may_be_rationed: bool,
     /// The ordering state after it.
     pub resume: Bytes,
     /// Whether the ordinary commit rule gives it too. If not, later rounds could give another.
@@ -57,7 +59,12 @@ impl UnloggedHeight {
                 && (batch.terms().after.is_none() || !header.rules().keeps_early_batches())
         };
         let is_listed = |ordered: &Vec<Batch>| {
-            ordered.iter().filter(is_plain).eq(record.batches.iter().filter(is_plain))
+            let mut ordered = ordered.iter().filter(is_plain);
+            let mut listed = record.batches.iter().filter(is_plain);
+            match self.may_be_rationed {
+                true => listed.all(|batch| ordered.any(|it| it == batch)),
+                false => listed.eq(ordered),
+            }
         };
         (header.height, header.timestamp) == (self.height, self.time.ms)
             && header.resume == Header::resume_digest(&self.resume)
@@ -116,16 +123,20 @@ impl UnloggedGraph {
             closing.evidence.parcels.extend(each.iter().flatten().map(|it| it.parcel.encode()));
             let is_in_doubt = |it: &Opened| in_doubt.binary_search(&it.id).is_ok();
             let doubts = InDoubt::new(each.as_deref().unwrap_or_default(), is_in_doubt);
-            let batches = each.map(|each| {
+            let batches: Option<Vec<_>> = each.map(|each| {
                 let all = each.into_iter().flat_map(|it| &it.batches);
                 all.filter(|batch| orderer.keeps(batch)).cloned().collect()
             });
+            let (cap, rules) = (chain.protocol().height_weight, chain.rules());
+            let may_be_rationed =
+                batches.as_ref().is_some_and(|it| may_be_rationed(it, cap, rules));
             let is_decided = closing.heights.len() < decided;
             closing.heights.push(UnloggedHeight {
                 height,
                 time,
                 batches,
                 doubts,
+                may_be_rationed,
                 resume,
                 is_decided,
             });
