@@ -36,7 +36,7 @@ func TestPledgesThroughRestartsGiveTheRootsOfTheVectors(t *testing.T) {
 }
 
 func TestWhatProtocol13MendsGivesTheRootsOfTheVectors(t *testing.T) {
-	var scenes [6]history
+	var scenes [7]history
 	readVectors(t, "protocol-13/mends", &scenes)
 	for _, scene := range scenes {
 		t.Run("", scene.replay)

@@ -9,7 +9,7 @@ import (
 	"tidewater/check/wire"
 )
 
-// net follows the seven steps of docs/reference/ledger.md. It looks at every account again
+// net follows the six steps of docs/reference/ledger.md. It looks at every account again
 // after each trade that it takes out, so it is quadratic.
 func (s *State) net(signers []uint64, trades []wire.Tx) wire.Outcome {
 	netted := wire.Outcome{Tag: wire.Netted, Trades: make([]wire.Outcome, len(trades))}
@@ -72,15 +72,16 @@ func (s *State) net(signers []uint64, trades []wire.Tx) wire.Outcome {
 		}
 	}
 	n.commit()
+	s.spendRooms(signers, netted)
 
 	slices.Sort(takenOut)
 	for _, i := range takenOut {
-		netted.Trades[i] = s.settle(signers, trades[i].Postings)
+		netted.Trades[i] = s.spendRooms(signers, s.settle(signers, trades[i].Postings))
 	}
 	if s.charter.Version >= 11 {
 		s.repay(signers, &netted)
 	}
-	return s.spendRooms(signers, netted)
+	return netted
 }
 
 // repay is step 6.

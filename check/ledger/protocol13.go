@@ -17,17 +17,15 @@ func (s *State) isSuspendedFunder(id uint64) bool {
 	return s.isSuspended(funder) || s.profiles[funder].Keeper != s.profiles[id].Keeper && s.areMandatesInDoubt(funder)
 }
 
-// spendRooms takes each listed draw off the meter that its account's actor has on the funder,
+// spendRooms takes each of an outcome's draws off the meter that its account's actor has on the funder,
 // unless that actor is the account's keeper.
 func (s *State) spendRooms(signers []uint64, outcome wire.Outcome) wire.Outcome {
-	for _, each := range append([]wire.Outcome{outcome}, outcome.Trades...) {
-		for _, draw := range each.Draws {
-			actor := s.actor(signers, draw.Account).Value
-			meter := s.profiles[draw.Funder].Meter(actor)
-			if s.charter.Version >= 13 && meter.Set && actor != s.profiles[draw.Account].Keeper {
-				room := s.balances[meter.Value]
-				s.setBalance(meter.Value, room-min(room, draw.Amount))
-			}
+	for _, draw := range outcome.Draws {
+		actor := s.actor(signers, draw.Account).Value
+		meter := s.profiles[draw.Funder].Meter(actor)
+		if s.charter.Version >= 13 && meter.Set && actor != s.profiles[draw.Account].Keeper {
+			room := s.balances[meter.Value]
+			s.setBalance(meter.Value, room-min(room, draw.Amount))
 		}
 	}
 	return outcome

@@ -26,7 +26,7 @@ The lab's stand-in for a later program is now 14, so its workload `upgrade` also
 
 **A day after any halt.** Keeping the earlier time when a halt begins again in one height leaves gaps of one height. Stopping the pledge's clock gives the pledgee all its time, but in slivers of the issuer's choosing. A fixed day gives it one unbroken stretch. The price is that a halt of a second keeps a keeper's collateral for a day, which a freeze could already do.
 
-[A pledgee's debit](625-a-height-lists-a-pledgees-debit-only-in-time.md), [a full height](626-a-full-height-keeps-room-for-deadlines.md) and [a cap's room](627-a-draw-spends-its-actors-room.md) have pages of their own.
+[Dear batches](628-a-height-rations-dear-batches.md), [a pledgee's debit](625-a-height-lists-a-pledgees-debit-only-in-time.md), [a full height](626-a-full-height-keeps-room-for-deadlines.md) and [a cap's room](627-a-draw-spends-its-actors-room.md) have pages of their own.
 
 **Only slices join.** Views keep their flag for chained nets, so that no older client reads a view differently.
 
@@ -38,7 +38,6 @@ The independent tests' scripts ran on real processes, on private chains named `r
 
 ## What is left, in order
 
-1. **[A transaction should weigh what it can cost.](../bugs/ledger/cpu-beyond-weight.md)** Not begun.
-2. **Two additions to what a private chain answers.** An answer could name the venues that it covers, and a payee's line could have its net's own reference. Both change bytes that clients of 12 must go on verifying, so each needs a form that those can skip.
-3. **Release it.** Set `VERSION` to 13, and delete `DRAFT_VERSION` and the limit in `Genesis::newest_version`. The tests named `on_a_new_chain_…` then stop failing. Pin to 12 the tests that write that protocol's vectors with `VERSION`. Pin a transcript of 13. Move the reference into `ledger.md`, and 12's rules into `old-formats.md`. Rewrite what the manual and `council review` say of halts, adjacent nets and `lift_hold`. Tell councils in the changelog what stays exposed until they raise the version.
-4. **Check it:** the upgrade at 31 validators among liars, 2,000 fresh simulated seeds, a chain of an earlier release straight to 13, and an independent attack on the rules.
+1. **Two additions to what a private chain answers.** An answer could name the venues that it covers, and a payee's line could have its net's own reference. Both change bytes that clients of 12 must go on verifying, so each needs a form that those can skip.
+2. **Release it.** Set `VERSION` to 13, and delete `DRAFT_VERSION` and the limit in `Genesis::newest_version`. The tests named `on_a_new_chain_…` then stop failing. Pin to 12 the tests that write that protocol's vectors with `VERSION`. Pin a transcript of 13. Move the reference into `ledger.md`, and 12's rules into `old-formats.md`. Rewrite what the manual and `council review` say of halts, adjacent nets and `lift_hold`. Tell councils in the changelog what stays exposed until they raise the version.
+3. **Check it:** the upgrade at 31 validators among liars, 2,000 fresh simulated seeds, a chain of an earlier release straight to 13, and an independent attack on the rules.

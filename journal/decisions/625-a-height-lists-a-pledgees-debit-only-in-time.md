@@ -36,6 +36,7 @@
 | It co-signs another venue's draft, with a later deadline | A pledge to any signer counts. |
 | The pledge is made, or unfrozen, in the same height | Pledges that earlier batches of the height may make count too, if their keeper sends them. |
 | A venue names others' accounts in false pledges, to have batches left out | Likewise. |
+| An issuer freezes the account late, which gives the pledge a day | An independent test found this. The freeze is left out too. [A halt is not.](../bugs/time/a-late-halt-prolongs-a-pledge.md) |
 | A carrier dates a parcel on protocol 12, where `1e0b66df` could not open it | Validators refuse it there. |
 
 A debit that was held in time can still commit later, in a stall, just as [a draft can](../bugs/time/draft-undecided-in-a-stall.md).

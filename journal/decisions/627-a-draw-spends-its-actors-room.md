@@ -22,6 +22,10 @@
 
 A holder can still draw first, with no room to lose, and pay in afterwards. That money does stay, and the holder had the right to keep it. So its room never exceeds what the keeper gave and what it has since paid in and left there.
 
+## A wrong guess
+
+A net first spent room only at its end, after repaying. We reasoned that whatever a trade took with unearned room, the holder could have drawn anyway. An independent test showed otherwise: the debit made the funder draw on its own funder, which the holder had no way to reach. So room is spent as soon as a draw is made, and a draw that is repaid spends it too.
+
 ## The executor
 
 Every other movement follows from a transaction's outcome, which is how a wrong guess is taken back. This one depends on the room, and no outcome can gain a field while old clients verify receipts. So `rules::spent_rooms` gives it apart, and a run keeps it beside the guess. It asks first whether the room covers the draw, and for the exact room only if not. A cap of 0 then reads a constant, and a large one a bound, so neither spoils guesses.

@@ -1,6 +1,6 @@
 # A `settle` can cost far more than its weight
 
-**State:** partly mended
+**State:** mended, for lying carriers only in protocol 13
 **Cost:** a batch that reaches many different meters and funders takes more of its venue's rate limit
 
 ## How it showed
@@ -13,10 +13,10 @@ A posting weighs the same whether it moves one balance or four, and whether or n
 [Each batch is priced before it is sent](../../decisions/342-pricing-a-batch-in-advance.md), from a copy of the profiles. At first its venue was [charged afterwards](../../decisions/202-dear-batches-count-for-more.md), which let a first
 window of 8 MiB through, or 2.4 s of work. Neither was measured on real validators.
 
-## What is left
-Lying carriers obey no rate limit, and a height's cap counts only weight. Nothing is charged for a height that ends an asset's halt, which scans every page of profiles.
+Lying carriers obey no rate limit, so from protocol 13 [a height has a second cap](../../decisions/628-a-height-rations-dear-batches.md), on what the ledger's profiles say.
 
-One smaller step was built, and undone. A venue was charged 16 for each posting beyond eight a transaction, while parcels kept their weights, so that no header changed. The test below then passed.
+## What failed
+One smaller step was built, and undone. A venue was charged 16 for each posting beyond eight a transaction, while parcels kept their weights, so that no header changed. The test of that time then passed.
 But by the benchmark's figures the worst `settle` would still cost 8 times its weight on an idle machine, and narrow ones 6 times, as now. A carrier's window also held three honest wide batches where it had held four.
 
 ### Charging the worst cost in advance
@@ -38,10 +38,6 @@ These are from `tidewater-lab measure --validators 10 --seconds 12 --seeds 0..2`
 
 A count of each venue's meters, known in advance, was only argued. Any keeper can cap an honest venue on its own accounts, and so could shrink that venue's limit.
 
-### Making the dear cases cheap
-This is still untried. A `net` already reads each profile once, and takes 880 ns for a posting where a wide `settle` takes 2,270. A posting of a `settle` weighs 8, so that design would still cost seven times its weight.
-To close the gap for liars, the cap on a height would have to count what the ledger's profiles say.
-
 ## The test
-`a_settle_is_charged_in_advance_for_each_balance_that_it_changes` and `a_first_burst_of_dear_settles_is_held_back_by_what_it_will_cost`.
-`a_settle_weighs_at_least_a_posting_for_each_balance_that_it_changes`, in `crates/ledger/tests/nets.rs`, is expected to fail. It counts balances, since a test may not depend on speed.
+`a_settle_is_charged_in_advance_for_each_balance_that_it_changes` and `a_first_burst_of_dear_settles_is_held_back_by_what_it_will_cost` hold the rate limit.
+`from_protocol_13_a_height_changes_no_more_balances_than_its_cap_pays_for`, in `crates/ledger/tests/ledger/rationing.rs`, shows both protocols. It counts balances, since a test may not depend on speed, and replaces one that asked for a higher weight.

@@ -8,10 +8,12 @@ It is the other half of [the proof](unheard-majority-revives-a-pledge.md#what-pr
 
 If the fast ones are three, they make the chain's time, and the pledge lapses early. Protocol 12 does that too.
 
+An independent test met the same with three slow clocks and two validators down. One batch debited a pledge that had ended by every right clock, and another that had not. A batch commits whole, so both waited, and the second lapsed. Its venue could have withdrawn the batch, and sent them apart.
+
 ## Why it stays
 The five see the same messages and readings as three slow clocks beside two right ones, with a pledge that has ended. So whoever pays this debit pays that one. Locking the account pays neither, and [would let a late pledgee lock it](../../decisions/625-a-height-lists-a-pledgees-debit-only-in-time.md#the-options).
 
-It takes more than `f` faults. A pledgee loses nothing while a majority of validators are honest, can be heard, and have clocks that are not past the pledge's end. A fast clock that has heard a majority stamps rightly.
+It takes more than `f` faults. A pledgee loses nothing while a majority of validators are honest, can be heard, and have clocks that are not past the end of any pledge that its batch debits. A fast clock that has heard a majority stamps rightly.
 
 ## The test
 `two_fast_clocks_of_seven_keep_out_no_pledgee…`, in `crates/validator/tests/validator/pledging.rs`, is expected to fail.

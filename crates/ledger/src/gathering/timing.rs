@@ -1,5 +1,5 @@
 //! Whether a batch came in time for all that ends: its deadline, its decree's, and the pledges that
-//! it debits.
+//! it debits or prolongs by a freeze.
 //!
 //! A minority of slow clocks can hold a height's time back, so that time does not show when a batch
 //! came. Its parcel's acknowledgements do, if half of all validators gave timely ones: a majority
@@ -9,6 +9,8 @@
 //! Invariant, from protocol 13: a height lists a batch only if a right clock held it before each of
 //! those ends, and also held the batch that ends its wait. Any other is **left out**. It is not
 //! failed, since it may be in time beside fast clocks, and its carrier can still show that.
+
+use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 use tidewater_types::protocol::holding::{MOST_GRACE_MS, NO_END_MS};
@@ -88,14 +90,14 @@ pub(super) struct Timing<'a> {
     now: Time,
     doubts: Option<&'a InDoubt>,
     /// The earliest end of the pledges that the links so far may have made, by account and pledgee.
-    made: HashMap<(AccountId, VenueId), Timestamp>,
+    made: BTreeMap<(AccountId, VenueId), Timestamp>,
     pub left_out: Vec<LeftOut>,
 }
 
 impl<'a> Timing<'a> {
     pub fn new(state: &'a State, now: Time, doubts: &'a InDoubt) -> Self {
         let doubts = Some(doubts).filter(|it| !it.is_empty() && state.rules().lists_only_in_time());
-        Self { state, now, doubts, made: HashMap::default(), left_out: Vec::new() }
+        Self { state, now, doubts, made: BTreeMap::new(), left_out: Vec::new() }
     }
 
     pub fn has_doubts(&self) -> bool {
@@ -166,16 +168,27 @@ impl<'a> Timing<'a> {
         ends.min().filter(|end| *end < held_by && end.0 < NO_END_MS)
     }
 
-    /// Of the pledges to a batch's signers on the accounts that it debits.
+    /// Of the pledges to a batch's signers on the accounts that it debits, and of all on those that
+    /// it freezes.
     fn first_end_of_a_pledge(&self, batch: &Batch) -> Option<Timestamp> {
+        let profiles = &self.state.profiles;
         batch.read_unpacked(|unpacked| {
             let (signers, mut first) = (unpacked.signers(), None);
-            let mut note = |account| {
-                let recorded = self.pledge_on(account).filter(|it| signers.contains(it.0));
-                let made = signers.iter().filter_map(|venue| self.made.get(&(account, venue)));
-                first = made.copied().chain(recorded.map(|it| it.1)).chain(first).min();
+            let mut note = |account, counts: &dyn Fn(VenueId) -> bool| {
+                let made = self.made.range((account, VenueId(0))..=(account, VenueId(u16::MAX)));
+                let all = made.map(|(key, end)| (key.1, *end)).chain(self.pledge_on(account));
+                first = all.filter(|it| counts(it.0)).map(|it| it.1).chain(first).min();
             };
-            unpacked.transactions().for_each(|it| it.for_each_debit(&mut note));
+            let issues =
+                |it: &Profile| profiles.standing().stops.issuer(it.asset) == Some(signers.venue);
+            for transaction in unpacked.transactions() {
+                transaction.for_each_debit(|account| note(account, &|it| signers.contains(it)));
+                if let Transaction::Freeze { account } = transaction
+                    && profiles.get(account).is_none_or(issues)
+                {
+                    note(account, &|_| true);
+                }
+            }
             first
         })
     }

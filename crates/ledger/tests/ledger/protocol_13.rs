@@ -10,10 +10,11 @@ use crate::holds::{DAY_MS, KEEPER, OTHER, Run, mandate, pay, pledge, reopen};
 
 const THIRD: u16 = 2;
 
-const SCENES: [fn(u32) -> Run; 6] = [
+const SCENES: [fn(u32) -> Run; 7] = [
     halts_cost_a_pledgee_no_time,
     a_pledge_that_would_be_void_fails,
     room_comes_back_only_by_money_that_stays,
+    no_trade_of_a_net_uses_room_for_money_that_has_left,
     adjacent_nets_settle_alike_in_one_height_or_two,
     a_debit_of_a_meter_meets_no_hold,
     a_lifted_hold_revives_no_mandate,
@@ -124,6 +125,20 @@ fn room_comes_back_only_by_money_that_stays(version: u32) -> Run {
     }
     assert_eq!(run.send(KEEPER, moves(TRADING, 2, 5)), "ok");
     assert_eq!(run.state.balance(METER), 9, "the keeper's own draw spends none");
+    run
+}
+
+/// The funder is empty too, and has a funder of its own, on which the holder has no right.
+fn no_trade_of_a_net_uses_room_for_money_that_has_left(version: u32) -> Run {
+    let (mut run, reserve) = (capped(version), 7);
+    let funder = json!({"funder": {"account": FUNDER, "from": reserve}});
+    let lines = [json!({"open": {"asset": 0}}), moves(FUNDER, reserve, 100), funder];
+    assert_eq!(lines.map(|it| run.send(KEEPER, it)), ["ok"; 3]);
+    let [round, take] = [moves(TRADING, FUNDER, 100), moves(FUNDER, 2, 100)];
+    for trades in [json!([round, take]), json!([take, round, round]), json!([round, take, take])] {
+        run.send(OTHER, json!({"net": trades}));
+        assert_eq!(run.state.balance(AccountId(reserve)), 100);
+    }
     run
 }
 

@@ -155,6 +155,33 @@ fn the_slice_that_completes_a_net_must_be_in_time_for_all_of_them() {
     }
 }
 
+/// Its end would give the pledge another day.
+#[test]
+fn an_issuers_freeze_of_collateral_must_be_in_time_too() {
+    let mut it = Heights::pledged();
+    let order = Order::Asset { asset: AssetId(0), kind: None, issuer: Some(VenueId(2)) };
+    assert_eq!(it.run.order(2, order), "ok");
+    let freeze = |venue, account: u32| {
+        signed(undated(venue, account.into()), &[], json!({"freeze": {"account": account}}))
+    };
+    assert_eq!(it.order(&[(&freeze(OTHER, 0), Doubtful), (&freeze(2, 1), Doubtful)]), (2, vec![]));
+    assert_eq!(it.order(&[(&freeze(2, 0), Doubtful)]), (0, vec![END]));
+    assert_eq!(it.order(&[(&freeze(2, 0), By(END))]), (1, vec![]));
+}
+
+#[test]
+#[should_panic(expected = "known limit a-late-halt-prolongs-a-pledge")]
+fn a_halt_that_may_be_late_prolongs_no_pledge() {
+    let mut it = Heights::pledged();
+    let order = Order::Asset { asset: AssetId(0), kind: None, issuer: Some(VenueId(2)) };
+    assert_eq!(it.run.order(2, order), "ok");
+    for (nonce, kind) in [(0, "halt"), (1, "resume")] {
+        it.run.now = it.run.now + 1;
+        it.order(&[(&signed(undated(2, nonce), &[], json!({kind: {"asset": 0}})), Doubtful)]);
+    }
+    assert_eq!(it.run.takers_at(END + 1), [KEEPER], "known limit a-late-halt-prolongs-a-pledge");
+}
+
 #[test]
 fn protocol_12_leaves_nothing_out() {
     let mut it = Heights::of(12);

@@ -8,6 +8,7 @@ use foldhash::{HashMap, HashMapExt};
 use tidewater_types::{AccountId, AssetId, Draw, Net, Posting, Signers};
 
 use crate::rules::Directory;
+use crate::rules::movement::meter_spent_by;
 use crate::rules::settle::{find_credit_line, has_hidden_funder};
 use crate::rules::standing::Bar;
 use crate::{State, prefetch};
@@ -42,6 +43,8 @@ pub(super) struct Cell {
     meters: [CellId; 2],
     /// Its funder and its keeper's meter on that, if it can draw.
     line: [CellId; 2],
+    /// The meter whose room a draw for it spends.
+    spent: CellId,
 }
 
 impl Cell {
@@ -192,6 +195,14 @@ impl Cells {
         })
     }
 
+    /// Takes what an account has drawn off its actor's room on the funder, as far as there is any.
+    #[inline]
+    pub fn spend_room(&mut self, cell: CellId, drawn: u64) {
+        if let Some(meter) = present(self[cell].spent) {
+            self[meter].held = (self[meter].held - i128::from(drawn)).max(0);
+        }
+    }
+
     /// Moves `amount` to an account from its funder, and takes it from any meter on that.
     #[inline]
     pub fn lend(&mut self, cell: CellId, amount: i128) {
@@ -239,6 +250,7 @@ impl Found {
                 suspended_funder: None,
                 meters: [NONE; 2],
                 line: [NONE; 2],
+                spent: NONE,
             });
             self.list.len() as CellId - 1
         })
@@ -259,6 +271,8 @@ impl Found {
             Ok(None) => ([NONE; 2], None),
             Err(suspended) => ([NONE; 2], suspended.account()),
         };
+        let may_spend = line[0] != NONE && directory.may_have_meters();
+        let spent = cell(may_spend.then(|| meter_spent_by(directory, signers, number)).flatten());
         let (asset, has_hidden_funder) =
             (profile.asset, has_hidden_funder(directory, profile, signers));
         let is_outside = |id| directory.profile(id).is_some_and(|it| it.venue != profile.venue);
@@ -275,6 +289,7 @@ impl Found {
             suspended_funder,
             meters,
             line,
+            spent,
         };
     }
 }

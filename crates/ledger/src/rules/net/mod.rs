@@ -16,7 +16,6 @@ use tidewater_types::{Draw, Failure, Net, Netted, Outcome, Shortfall, Shortfalls
 use self::cells::{Cells, Leg, MOST};
 use self::repaying::repay;
 use self::unwinding::take_out_until_covered;
-use super::movement::meter_spent_by;
 use super::require;
 use super::standing::Bar;
 use crate::State;
@@ -34,7 +33,7 @@ pub fn net(state: &mut State, signers: &Signers, net: &Net) -> Outcome {
     joined_nets(state, signers, &[net]).pop().expect("each net has an outcome")
 }
 
-/// Carries out the trades of `nets` as one list, in the seven steps of `docs/reference/ledger.md`.
+/// Carries out the trades of `nets` as one list, in the six steps of `docs/reference/ledger.md`.
 pub(crate) fn joined_nets(state: &mut State, signers: &Signers, nets: &[&Net]) -> Vec<Outcome> {
     let (mut cells, legs) = Cells::read(state, signers, nets);
     let mut rest = &legs[..];
@@ -60,9 +59,6 @@ pub(crate) fn joined_nets(state: &mut State, signers: &Signers, nets: &[&Net]) -
         repay(&mut cells, &mut draws, &mut outcomes);
     }
     cells.write(state);
-    if state.profiles.has_meters() {
-        spend_rooms(state, signers, &draws, &outcomes);
-    }
     let mut outcomes = outcomes.into_iter();
     Vec::from_iter(nets.iter().zip(draws).map(|(net, draws)| {
         let trades = outcomes.by_ref().take(net.trade_count()).collect();
@@ -113,11 +109,14 @@ fn fall_back_from_secrets(cells: &mut Cells, trades: &[&[Leg]], fates: &mut [Fat
 /// Step 4, once no account is short. Each draw is listed with the first net that names its account,
 /// so that no receipt has more draws than postings.
 fn cover_needs(cells: &mut Cells) -> Vec<Vec<Draw>> {
+    let mut drawn = Vec::new();
     let by_net = Vec::from_iter(cells.posted_by_net().into_iter().map(|posted| {
         let mut draws = Vec::new();
         for index in posted {
             if cells[index].need() > 0 {
-                draws.push(cells.draw(index).expect("one that is not short can draw its need"));
+                let draw = cells.draw(index).expect("one that is not short can draw its need");
+                drawn.push((index, draw.amount));
+                draws.push(draw);
             }
         }
         draws.sort_unstable_by_key(|draw| draw.account);
@@ -125,6 +124,7 @@ fn cover_needs(cells: &mut Cells) -> Vec<Vec<Draw>> {
     }));
     // Only a room can be over, since all the balances of an asset sum to less.
     cells.all_mut().for_each(|cell| cell.held = cell.held.min(MOST));
+    drawn.into_iter().for_each(|(cell, amount)| cells.spend_room(cell, amount));
     by_net
 }
 
@@ -159,23 +159,7 @@ fn settle_alone(cells: &mut Cells, legs: &[Leg]) -> Result<Outcome, Failure> {
         legs.iter().for_each(|&leg| cells.post(leg, -1));
         return Err(failure);
     }
+    drawn.iter().for_each(|(cell, draw)| cells.spend_room(*cell, draw.amount));
     let draws = Vec::from_iter(drawn.into_iter().map(|(_, draw)| draw));
     Ok(if draws.is_empty() { Outcome::Ok } else { Outcome::Drew(draws) })
-}
-
-/// Step 7: each draw spends its actor's room on the funder, as far as there is any.
-fn spend_rooms(state: &mut State, signers: &Signers, covering: &[Vec<Draw>], outcomes: &[Outcome]) {
-    let alone = outcomes.iter().flat_map(|outcome| match outcome {
-        Outcome::Drew(draws) => &draws[..],
-        _ => &[],
-    });
-    let (balances, profiles) = state.accounts_mut();
-    for draw in covering.iter().flatten().chain(alone) {
-        if let Some(meter) = meter_spent_by(profiles, signers, draw.account) {
-            let spent = draw.amount.min(balances.get(meter));
-            if spent > 0 {
-                balances.add(meter, -(spent as i64));
-            }
-        }
-    }
 }

@@ -53,18 +53,21 @@ impl Model {
             }
         }
         self.keep(tentative);
+        self.spend_rooms(signers, &draws);
 
         let outcome = |(n, refusal)| match refusal {
             Some(failure) => Outcome::Failed(failure),
             None if remaining.contains(&n) => Outcome::Ok,
-            None => self.settle(signers, trades[n]).unwrap_or_else(Outcome::Failed),
+            None => {
+                let outcome = self.settle(signers, trades[n]).unwrap_or_else(Outcome::Failed);
+                self.spend_rooms(signers, &draws_of(&outcome));
+                outcome
+            }
         };
         let mut all = Vec::from_iter(refusals.into_iter().enumerate().map(outcome));
         if self.council.as_ref().is_some_and(|council| council.charter.version >= 11) {
             self.repay(signers, &mut draws, &mut all);
         }
-        let every_draw = draws.iter().cloned().chain(all.iter().flat_map(draws_of));
-        self.spend_rooms(signers, &Vec::from_iter(every_draw));
         let share = |net: &&Net| {
             let trades = all.drain(..net.trade_count()).collect();
             let is_named = |it: &mut Draw| net.postings().iter().any(|p| p.account == it.account);
