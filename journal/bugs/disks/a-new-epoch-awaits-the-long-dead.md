@@ -5,7 +5,7 @@
 
 ## How it showed
 
-An independent test of [the cold start's rule](../../decisions/580-a-cold-start-fails-closed.md) killed one validator of four, passed a decree 200 rounds later, and cut the others' power in the new epoch's first rounds. They waited for their operators. Before that rule they resumed after 2 s. The window is 0.4 s on loopback, or as long as the new epoch stalls.
+An independent test of [the cold start's rule](../../decisions/580-a-cold-start-fails-closed.md) killed one validator of four, passed a decree 200 rounds later, and cut the others' power in the new epoch's first rounds. They waited for their operators. Before that rule they resumed after 2 s. The window is 0.4 s on loopback, or as long as the new epoch stalls. A later test showed that one restart is enough if the decree seats a newcomer, which does not yet count as running.
 
 ## The cause
 
