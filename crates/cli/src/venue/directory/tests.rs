@@ -31,8 +31,8 @@ fn translate(line: &str) -> Result<Value, String> {
 fn payable(rows: &str, names: &str) -> String {
     let file = format!("account,id,asset\n{}", rows.replace(' ', "\n"));
     let pay = |name: &&str| {
-        let paid = translate_with(&file, &json!({"settle": [[name, "1"]]}).to_string(), false);
-        paid.is_ok()
+        let line = json!({"issue": {"account": name, "amount": "1"}});
+        translate_with(&file, &line.to_string(), false).is_ok()
     };
     Vec::from_iter(names.split(' ').filter(pay)).join(" ")
 }
