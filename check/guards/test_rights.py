@@ -171,6 +171,17 @@ def test_a_suspension_outlives_its_heights_and_the_council_that_passed_it(disast
     chain.draft()
     assert code(chain.call()) == "ok"
     chain.finish()
+
+    # A second restart from the same base keeps the suspension, and needs no proof of it.
+    chain.lose([])
+    forget(chain)
+    for v in EVERYONE:
+        asked = ["--height", chain.review["height"], "--out", f"{chain.name}/{v}"]
+        chain.run("migrate", "report", "--config", f"v{v}/config.toml", *asked)
+    assert code(chain.draft("--height", chain.review["height"])) == "ok"
+    assert code(chain.call()) == "ok"
+
+    chain.start()
     assert code(chain.attempt("reopen", *chain.desk(1, 100))) == "suspended"
     # Its carrier is still on hold, and a repeat is answered by the ledger.
     assert chain.attempt(*submit)["outcome"] in ("wrong_epoch", "not_approved")

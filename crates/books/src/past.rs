@@ -1,7 +1,7 @@
 //! Holding one venue's past in the books against the verified log.
 //!
-//! Each height is made into rows again, as the indexer does, and those are compared with the books a
-//! period at a time. Books from a venue's views lack some of what whole heights give, and number
+//! Each height is made into rows again, as the indexer does, and those are compared with the books
+//! some at a time. Books from a venue's views lack some of what whole heights give, and number
 //! lines otherwise, so only what both have is compared.
 //!
 //! Invariant: the first balances are the books' own, and each later one follows from the log. So if
@@ -20,7 +20,10 @@ use crate::balances::{Balances, last_brought_forward};
 use crate::database::{Database, Value, row};
 use crate::failures::NONE;
 use crate::rows::{Rows, WITHHELD};
-use crate::{Books, Cut, Error, Moment, Settings};
+use crate::{Books, Cut, Error, Moment};
+
+/// They take about 130 MB to compare. Each time, that passes over all of their period's entries.
+const MOST_PENDING_ROWS: usize = 1 << 17;
 
 /// A row that the books lack, or have otherwise than the log, or that the log does not give.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -160,7 +163,7 @@ impl Past<'_> {
         let period = self.period_of(record.height());
         self.pending.add(record, booked, period, (Some(self.venue), false), &mut self.balances);
         self.taken = (record.height(), record.header().next_position());
-        let is_full = self.pending.len() >= Settings::PERIOD_ROWS as usize;
+        let is_full = self.pending.len() >= MOST_PENDING_ROWS;
         if is_full || self.ends_period(self.height()) { self.compare() } else { Ok(()) }
     }
 

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewater_types::state::CouncilState;
 use tidewater_types::{
-    Chain, Decree, Digest, Epoch, Header, Order, Pledgees, PublicKey, Suspension, VenueId,
+    Chain, Decree, Digest, Epoch, HandOver, Header, Order, Pledgees, PublicKey, Suspension, VenueId,
 };
 
 use crate::offices::Tenure;
@@ -353,6 +353,12 @@ fn former_council(
         header.epoch() >= epoch || header.next_position() >= end.next_position()
     };
     let is_lost = plan.base.epoch() < epoch && plan.base.next_position() < end.next_position();
+    // The councillors of an earlier restart have judged that loss, and it has kept their demands.
+    let has_judged = |it: &Arc<HandOver>| {
+        it.plan.gives_up && it.plan.epoch() > epoch && it.plan.base == plan.base
+    };
+    let is_lost =
+        is_lost && !ending.hand_overs().iter().take(ending.epoch().0 as usize).any(has_judged);
     let name = format!("council-{epoch}");
     let refusal = Refusal::FormerCouncil { epoch, name: name.clone() };
     let objection = Objection { name, serial: None, refusal };

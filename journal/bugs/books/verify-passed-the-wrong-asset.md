@@ -1,7 +1,7 @@
 # `books verify` passed books in the wrong asset, or with 100 times the money
 
 **State:** mended
-**Cost:** It reads the whole log again, and holds one period of rows in memory.
+**Cost:** It reads the whole log again. For 300,000 payments in SQLite that took 2.0 s of CPU and 409 MB, against 0.9 s and 285 MB to index them, and 0.2 s with `--from` the last height. Each ran once, on a busy machine.
 
 ## How it showed
 
@@ -19,7 +19,7 @@ Each account's asset is compared with its proof, and each asset's name and decim
 
 At first only that was done, and the promise was narrowed. An independent review noted that nothing made this a limit.
 
-`verify` now makes each height into rows with the indexer's own code, and compares a period at a time. It begins from the books' own balances, so it needs no opening file: if every later row follows from the log and the last balances are proved, the first were true.
+`verify` now makes each height into rows with the indexer's own code, and compares 131,072 at a time. A whole period at once took 943 MB. It begins from the books' own balances, so it needs no opening file: if every later row follows from the log and the last balances are proved, the first were true.
 
 To index into a scratch database and compare the two was rejected. It needs the opening file and the disk space, cannot begin at a pruned validator's first height, and books from views differ from those from whole heights. So only what both kinds have is compared, which leaves out the bodies and the failures of other venues' transactions. Heights that nobody holds are named in the report, and do not fail it, since it passed on pruned chains before.
 
