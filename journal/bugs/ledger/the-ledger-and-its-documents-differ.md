@@ -12,7 +12,7 @@ The documents were wrong or silent on four: a venue's own `list` adds nothing to
 In the fifth the ledger is odd. While an issuer is held, a debit of a meter or a retired number drops its batch as `on_hold`, where it should fail as `unknown_account`. It fails so once the hold ends.
 
 ## The fix
-The documents now state all five. The draft of protocol 13 also changes the fifth.
+The documents now state all five. Protocol 13 also changes the fifth.
 
 ## The test
 The scene `a_debit_of_a_meter_meets_no_hold`, in `crates/ledger/tests/ledger/protocol_13.rs`.
