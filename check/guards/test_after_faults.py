@@ -39,9 +39,11 @@ def test_a_net_whose_second_part_was_paid_first_is_finished_without_the_flag(
     empty.found_from()
     trades = [{"settle": [[n % 2, -1], [1 - n % 2, 1]], "ref": f"{n:064}"} for n in range(9000)]
     submit = "submit", empty.write_lines("net", trades), "--net", "--unordered", *empty.desk(0)
+    # These are the batches that an earlier release signs for `--net --in-parts`.
+    parts = empty.write_lines("parts", [{"net": trades[at : at + 3670]} for at in range(0, 9000, 3670)])
     signed = empty.home / "journal-0"
     for timeout in (1, 4, 16):  # On a busy machine the call can time out before it has signed.
-        empty.attempt(*submit, "--in-parts", "--timeout", timeout)
+        empty.attempt("submit", parts, "--unordered", *empty.desk(0), "--timeout", timeout)
         if signed.exists() and signed.stat().st_size > 64 * len(trades):
             break
     repeat = [journal if word == "journal-0" else word for word in submit]

@@ -42,7 +42,7 @@ func (s *State) hide(ordered, committed []*wire.Batch, results []wire.Result) {
 			v := &views[signer]
 			v.Batches, v.Committed = append(v.Batches, b.Encode()), append(v.Committed, *result)
 		}
-		if i == 0 || !joins(committed[i-1], b) {
+		if i == 0 || !joins(committed[i-1], b) || s.charter.Version >= 13 && !isLaterSlice(b) {
 			net++
 		}
 		for at, tx := range b.Txs {

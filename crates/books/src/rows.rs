@@ -99,7 +99,8 @@ impl Rows {
             let is_ours = venue.is_none_or(|venue| venue == signer);
             // In a view, another venue's batch may have come between the two.
             let before = earlier.replace((batch, end)).filter(|before| before.1 == first_position);
-            let is_joined = before.is_some_and(|(before, _)| batch.is_net_after(before));
+            let is_joined =
+                before.is_some_and(|(before, _)| batch.joins(before, record.header().rules()));
             let cosigners: Vec<_> = batch.signers().iter().filter(|&one| one != signer).collect();
             let is_cosigned = venue.is_some_and(|venue| cosigners.contains(&venue));
             let cosigners = (!cosigners.is_empty()).then(|| json(&cosigners));

@@ -110,7 +110,7 @@ impl Sender {
         self.check_cosigners(&cycle)?;
         let (first_nonce, sender) = (self.take_nonces(&cycle)?, self.clone());
         let settlement = async move {
-            let cycle = Arc::new(cycle);
+            let cycle = Arc::new(cycle.whole_if_it_fits());
             let batches = sender.sign_all(cycle.clone(), cuts, first_nonce, None).await?;
             let course = Course { via: &cycle.via, news: Arc::default() };
             sender.client().deliver_unless_blocked(&batches, &course).await

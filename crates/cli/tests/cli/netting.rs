@@ -249,19 +249,27 @@ async fn a_cycle_that_is_too_large_for_one_net_is_refused_unless_it_may_go_in_pa
 #[tokio::test]
 async fn a_net_that_was_signed_in_parts_and_reached_nobody_is_repeated_whole() {
     let desk = Desk::open().await;
-    let trade = |amount: i64| format!("{}\n", json!({"settle": [[2, -amount], [3, amount]]}));
-    desk.write(&(trade(9).repeat(40_000) + &trade(-9).repeat(40_000)));
+    let trades =
+        [9, -9].map(|it: i64| vec![json!({"settle": [[2, -it], [3, it]]}); 40_000]).concat();
+    // These are the batches that an earlier release signs for `--net --in-parts`.
+    let parts = trades.chunks(8192).map(|part| format!("{}\n", json!({"net": part})));
+    desk.write(&String::from_iter(parts));
     let mut genesis = desk.network.testnet.chain().genesis().clone();
     let deaf = [(); 4].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
     for (validator, deaf) in genesis.validators.iter_mut().zip(&deaf) {
         validator.api = format!("http://{}", deaf.local_addr().unwrap());
     }
     fs::write(desk.folder.path().join("deaf.toml"), toml::to_string(&genesis).unwrap()).unwrap();
-    let first =
-        desk.run(&format!("{SUBMIT} --net --in-parts --id 1 --genesis deaf.toml --timeout 3"));
+    let first = desk.run(&format!("{SUBMIT} --id 1 --genesis deaf.toml --timeout 3"));
     assert_has(&first, &["error[unanswered]"]);
+    desk.write(&String::from_iter(trades.iter().map(|trade| format!("{trade}\n"))));
     let report = desk.run(&format!("{SUBMIT} --net --id 1 --timeout 600"));
     assert_has(report.lines().last().unwrap(), &[": 80000 ok"]);
+}
+
+#[tokio::test]
+async fn a_cycle_that_fits_one_net_is_one_though_it_may_go_in_parts() {
+    the_last_trade_pays_for_the_first("", "--net --in-parts").await;
 }
 
 async fn the_last_trade_pays_for_the_first(protocol: &str, flags: &str) {

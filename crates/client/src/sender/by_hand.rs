@@ -28,6 +28,7 @@ impl Sender {
     /// that the client has seen. Call [`Client::latest_header`] once before you ask for one. On a
     /// chain that has given heights up, call it in any case, or the batches are answered as expired.
     pub fn sign_cycle(&self, cycle: Cycle, first_nonce: Nonce) -> Result<Vec<Batch>, Error> {
+        let cycle = cycle.whole_if_it_fits();
         cycle.check_whole()?;
         let cycle = Cycle { first_nonce: Some(first_nonce), ..cycle };
         let terms =

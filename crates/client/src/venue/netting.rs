@@ -28,7 +28,7 @@ impl Cycle {
     /// A cycle that nets `trades`, each of which must be a `settle`.
     ///
     /// Trades that do not fit one `net` go as **slices**, which are netted as one and commit
-    /// together or not at all, unless [`Cycle::in_parts`] is set.
+    /// together or not at all. If they are too many for that, it needs [`Cycle::in_parts`].
     pub fn netting(trades: &[Instruction]) -> Result<Self, Error> {
         let (mut slices, mut encoded, mut bytes) = (Vec::<Net>::new(), Vec::new(), 0);
         for (index, trade) in trades.iter().enumerate() {
@@ -63,6 +63,12 @@ impl Cycle {
         let index = earlier.iter().rev().take_while(|one| left > 0 && self.is_tied(one)).count();
         let count = u8::try_from(index + left).unwrap_or(u8::MAX);
         (count > 1).then_some(Slice { index: index as u8, count })
+    }
+
+    /// The same without its leave to go in parts, unless it needs that.
+    pub(crate) fn whole_if_it_fits(self) -> Self {
+        let (may_part, whole) = (self.in_parts, Self { in_parts: false, ..self });
+        Self { in_parts: may_part && whole.check_whole().is_err(), ..whole }
     }
 
     fn is_tied(&self, one: &Instruction) -> bool {
@@ -280,7 +286,7 @@ mod tests {
         assert!(cycle(trade(4, 1, "T-123456"), 175_000).check_size().is_ok());
         let larger = cycle(trade(4, 1, ""), 250_000);
         assert!(larger.check_size().unwrap_err().to_string().contains("100,000 trades"));
-        let in_parts = Cycle { in_parts: true, ..larger };
+        let in_parts = Cycle { in_parts: true, ..larger }.whole_if_it_fits();
         assert!(in_parts.check_size().is_ok() && in_parts.slice_at(1).is_none());
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use crate::common::{World, batch, block, genesis, range, restored, terms};
+use crate::common::{World, batch, block, genesis, range, restored, sliced, terms};
 use crate::holds::Run;
 use bytes::Bytes;
 use rand::seq::IteratorRandom;
@@ -293,14 +293,18 @@ fn lines_of_nets_that_were_netted_together_say_so() {
     let net = |terms, trade| {
         batch(terms, &[Net::try_from(vec![Instruction::from(trade)]).unwrap().into()])
     };
-    let mut private = three_venues();
     let second = BatchTerms { after: Some(Nonce(0)), ..terms(0, 1) };
-    let nets = [terms(0, 0), second, terms(0, 2)].map(|terms| net(terms, pay(0, 2, 1)));
-    let record = private.execute(nets.into());
-    assert_eq!(
-        Vec::from_iter(private.view(&record, 1).lines().map(|it| it.joined)),
-        [false, true, false]
-    );
+    let chained = [terms(0, 0), second, terms(0, 2)].map(|terms| net(terms, pay(0, 2, 1)));
+    let slices = [sliced(&chained[0], 0, 2), sliced(&chained[1], 1, 2), chained[2].clone()];
+    for (version, nets, joins) in [(12, &chained, true), (13, &chained, false), (13, &slices, true)]
+    {
+        let genesis =
+            Genesis { protocol_version: version, ..three_venues().chain.genesis().clone() };
+        let mut private = Private::new(&genesis);
+        let record = private.execute(nets.into());
+        let joined = Vec::from_iter(private.view(&record, 1).lines().map(|it| it.joined));
+        assert_eq!(joined, [false, joins, false]);
+    }
 }
 
 #[test]

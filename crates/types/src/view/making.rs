@@ -195,7 +195,7 @@ fn for_each_line(
     let (mut offsets, mut earlier, mut nets) = (0.., None, 0);
     for (batch, result) in committed(batches, results) {
         let (_, mut reader) = batch.open();
-        if !earlier.replace(batch).is_some_and(|earlier| batch.is_net_after(earlier)) {
+        if !earlier.replace(batch).is_some_and(|earlier| batch.joins(earlier, rules)) {
             nets += 1;
         }
         let net = batch.is_net().then_some(nets);

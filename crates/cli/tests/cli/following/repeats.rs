@@ -216,7 +216,7 @@ async fn a_net_that_striking_out_would_make_too_heavy_is_refused() {
     let cycle = Cycle::netting(&vec![trade(1); 385_000]).unwrap();
     // The stand-ins commit each batch in a height of its own.
     let venue = stage.venue().await;
-    venue.settle(1, Cycle { in_parts: true, ..cycle.clone() }).await.unwrap();
+    venue.settle(1, Cycle { joins_nets: false, ..cycle.clone() }).await.unwrap();
     give_up(&stage, &lost.fork_at(2), &venue, 7).await;
     venue.allow_repeat(1).await.unwrap();
     assert_eq!(in_time(venue.settle(1, cycle)).await.unwrap_err().code(), "before_restart");

@@ -293,6 +293,21 @@ async fn a_nets_reference_lists_every_trade_that_paid_a_venue_of_a_private_chain
 }
 
 #[tokio::test]
+async fn each_of_two_adjacent_nets_has_its_own_balance_in_the_books() {
+    let desk = Desk::of_three_venues(true).await;
+    let nets = [7, 1].map(|it| format!("{}\n", json!({"net": [{"settle": [[0, -it], [2, it]]}]})));
+    desk.write("nets.jsonl", &nets.concat());
+    desk.json(&format!("submit nets.jsonl {}", signer(0, 1)));
+    for (venue, account, step) in [(0, 0, -1), (1, 2, 1)] {
+        let books = format!("--books {venue}.db");
+        desk.json(&format!("index --venue {venue} --until now {books} {}", key(venue)));
+        let lines = desk.json(&format!("books statement {account} {books}"))["lines"].take();
+        let balance = |nth: usize| lines[nth]["balance"].as_str().unwrap().parse::<i64>().unwrap();
+        assert_eq!(balance(1) - balance(0), step, "{lines}");
+    }
+}
+
+#[tokio::test]
 async fn too_many_decimals_for_the_account_that_a_directory_names_is_not_final() {
     let desk = Desk::of_three_venues(true).await;
     desk.write("names.csv", "account,id\n0,A\n1,B\n");

@@ -866,7 +866,7 @@ async fn the_rest_of_a_net_that_was_begun_in_parts_is_netted_as_one() {
     trades[19_999] = pay(1, 0, 3 * BALANCE as i64).into();
     let cycle = Cycle::netting(&trades).unwrap();
     for (id, has_the_receipt) in [(1, false), (2, true)] {
-        let kept = first.begin(id, Cycle { in_parts: true, ..cycle.clone() }).await;
+        let kept = first.begin(id, Cycle { joins_nets: false, ..cycle.clone() }).await;
         assert!(kept.len() == 3 && release(&network, &kept[..1]).await);
         if has_the_receipt {
             assert_eq!(second.venue.paid(id).await.unwrap().batches.len(), 1);
