@@ -10,7 +10,7 @@ A comparison of the manuals found it. An independent test then sent one file of 
 Chained nets were netted together if they committed in one height. That rule is older than slices, which say so in the batch.
 
 ## The fix
-From 13 only the slices of one net join. Views and books still give no balance between two chained nets, so that older clients read them as before.
+From 13 only the slices of one net join. At first that broke [`--in-parts`](../clients/parts-of-a-cycle-that-fits.md) and [a balance in the books](../books/adjacent-nets-shared-a-balance.md).
 
 ## The test
 In `crates/ledger/tests/ledger/protocol_13.rs`, the scene `adjacent_nets_settle_alike_in_one_height_or_two` holds on 13, and fails on 12.
