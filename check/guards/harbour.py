@@ -33,19 +33,19 @@ class Harbour(Consortium):
         peers, api = (f"127.0.0.1:{self.first_port + 3 * v + k}" for k in (0, 1))
         self.run("keygen", "validator", f"v{v}", "--address", peers, "--api", api)
 
-    def assemble(self, ledger: str, *flags: object) -> str:
+    def assemble(self, ledger: str, *flags: object, venues: list[str] = VENUES) -> str:
         """It makes a key for each member that has none, and gives the chain id.
 
         The chain is open unless `flags` has `--private`. Its auditor is then `regulator`.
         """
         for v in EVERYONE:
             self.make_validator(v)
-        for venue in VENUES:
+        for venue in venues:
             if not (self.home / venue).exists():
                 self.run("keygen", "venue", Path(venue).parent)
         self.run("keygen", "councillor", "chair")
         (self.home / "ledger.toml").write_text(ledger)
-        members = [*(f"v{v}/validator.toml" for v in EVERYONE), *VENUES]
+        members = [*(f"v{v}/validator.toml" for v in EVERYONE), *venues]
         if self.has_council:
             members += ["chair/councillor.toml", "--threshold", "1"]
         if "--private" in flags:

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from consortium import EVERYONE, until
-from harbour import LEDGER, Harbour
+from harbour import LEDGER, VENUES, Harbour
 
 # The number of the validator in `v0`. The founder that had the number 0 is gone.
 HEIR = 9
@@ -38,10 +38,10 @@ class Past(Harbour):
         else:
             super().make_validator(v)
 
-    def assemble(self, ledger: str, *flags: object) -> str:
+    def assemble(self, ledger: str, *flags: object, venues: list[str] = VENUES) -> str:
         private = ["--private"] * ("--private" not in flags)
         notice = ["--notice-s", 0] * ("--notice-s" not in flags)
-        super().assemble(ledger, *flags, *private, *notice)
+        super().assemble(ledger, *flags, *private, *notice, venues=venues)
         # Nothing is pruned above the last checkpoint, so the past has them often.
         self.edit("genesis.toml", "checkpoint_heights = 4096", "checkpoint_heights = 8")
         return str(self.run("genesis", "confirm", "genesis.toml")["chain_id"])

@@ -12,6 +12,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from contextlib import closing
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
 
 from tidewater import Pledge
@@ -57,6 +58,7 @@ class Judge:
             request = request_of(entry)
             for number in range(request.first_id or request.id, request.id + 1):
                 self.begun[request.venue, number].append((entry["start"], request))
+        self.restarts = [entry["end"] for entry in self.of("restarting")]
         self.stalls = self.spans("stalled", "unstalled")
         self.wrong_clocks = self.spans("client clock wrong", "client clock right")
         # The highest height that anyone had been shown, after each time at which that rose.
@@ -264,7 +266,7 @@ class Judge:
             standings = self.log.standings[self.known(first_sent - 10) :]
             self.demand("suspended is true", any(it.suspended & signers for it in standings), entry)
         if error in ("on_hold", "before_restart"):
-            restarts = sum(it["end"] < entry["end"] for it in self.of("restarting"))
+            restarts = bisect_left(self.restarts, entry["end"])
             is_old = request.id // IDS_IN_AN_ERA < restarts
             self.demand("only an old id meets a restart", is_old, entry)
         if entry.get("state") == "barred" or "it is barred" in entry.get("message", ""):
@@ -277,7 +279,7 @@ class Judge:
         plan, error, key = request.plan, entry.get("error"), (request.venue, request.id)
         paid, asked = self.log.payments(*key), [it for _, it in self.begun[key]]
         first_sent, whole = min(time for time, _ in self.begun[key]), is_whole(plan, paid)
-        is_ours = whole and sum(use.checksum for use in paid) == checksum(plan.payments(request.is_rival))
+        is_ours = whole and sum(use.checksum for use in paid) == checksum_of(plan, request.is_rival)
         self.demand("two cycles never mix", len({use.cycle for use in paid}) < 2, entry)
         if not error:
             self.demand("a cycle is paid once, and whole", is_all and is_ours, (entry, paid))
@@ -294,7 +296,7 @@ class Judge:
             )
         if error == "superseded" and entry["got"] and not plan.has_rival:
             self.demand("an ended id lists all that it paid", is_all, (entry, paid))
-        if error == "expired" and self.has_right_clock(entry) and not self.of("restarting"):
+        if error == "expired" and self.has_right_clock(entry) and not self.restarts:
             self.demand("only a lifetime expires", any(it.has_lifetime for it in asked), entry)
         if not any(it.is_unordered for it in asked):
             self.demand("the file's order", sorted(paid, key=lambda use: use.position) == paid, entry)
@@ -314,7 +316,7 @@ class Judge:
             self.demand("a cut-off holds", all(it <= plan.cut_off_ms for it in times_ms), entry)
         if entry.get("error") == "too_late":
             is_past = plan.cut_off_ms and entry["end"] > plan.cut_off_ms / 1000 - AHEAD_S
-            self.demand("too_late is true", is_past or self.of("restarting"), entry)
+            self.demand("too_late is true", is_past or self.restarts, entry)
 
     def trade(self, entry: Entry, request: Request, is_all: bool) -> None:
         paid = [use.digest for use in self.log.payments(request.venue, request.id)]
@@ -342,6 +344,11 @@ class Judge:
             self.demand("the books' times", books.times_ms == self.log.times_ms[1 : last + 1], venue)
             for op in "events", "statement":
                 self.demand("readers catch up", self.reached[op, venue] >= max(map(int, moved)), (op, venue))
+
+
+@cache
+def checksum_of(plan: Plan, is_rival: bool) -> int:
+    return checksum(plan.payments(is_rival))
 
 
 def highest(entry: Entry) -> int:

@@ -22,7 +22,7 @@ An old test brings no key to its reads. In the further runs a test chain therefo
 
 The lab prunes nothing in its past, since it checks every height, and its players cannot change keys, so the venue with a new key is the admitted one. The simulator drops its steady load, whose venues know only the founders.
 
-**Wrong guess:** that most old tests would pass, and the few failures be bugs. About half name validator 0, epoch 1 or position 0. [The review](../reviews/the-tests-on-a-chain-with-a-past.md) has the counts.
+**Wrong guess:** that most old tests would pass, and the few failures be bugs. In the suites of commands, nearly half name validator 0, count from the genesis, or need an open chain. [The review](../reviews/the-tests-on-a-chain-with-a-past.md) has the counts.
 
 ## The storm
 The independent test that it comes from had its own decoder and ledger, in 200 dense lines.

@@ -10,9 +10,9 @@
 It was a timed test in disguise. Whenever a scenario has a pest, the lab sends visitors, and gave each 3 s of the wall clock to connect and read a height. Tests allow no warning.
 
 ## The fix
-After its 3 s, a visitor is given as long as the same validator takes over 20 reads by a client that is already in, or a minute. On an idle machine that adds milliseconds. A validator that has just restarted is visited once it serves that client.
+After its 3 s, a visitor is given as long as the same validator takes over 20 reads by a client that is already in, or a minute. On an idle machine that adds milliseconds. It tries again after the library's own timeout. A validator that has just restarted is visited once it serves that client.
 
 **A first attempt failed.** It gave a visitor 15 heights beside its 3 s, on the guess that a machine which starves a caller starves the chain too. Six of six runs on one core still failed: heights went on while every read took seconds.
 
 ## The test
-The same test, unchanged, six at once on one core.
+The same test, unchanged, six at once on one core. It passed 12 times of 12. Without the second try after a timeout, it passed 4 of 6.

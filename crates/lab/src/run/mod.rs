@@ -41,6 +41,7 @@ const LATE: &str = "the network was not ready at --start-at; set it later";
 pub fn run(options: &Options) -> Result<bool> {
     options.hosts.check()?;
     let workload = Workload::open(&options.dir)?;
+    ensure!(!options.past || workload.scenario.validators >= 4, "a past needs four validators");
     let workload = if options.past { workload.with_a_past() } else { workload };
     if options.print_cuts || options.real_cuts {
         ensure!(

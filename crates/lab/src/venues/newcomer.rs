@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use rand::seq::IndexedRandom;
-use tidewater_client::{Client, LogStart, Options};
+use tidewater_client::{Client, Fault, LogStart, Options};
 use tidewater_types::ValidatorId;
 use tidewater_workload::to_ms;
 use tokio::task::JoinSet;
@@ -69,7 +69,16 @@ pub async fn visit(outlook: Arc<Outlook>) -> Visits {
             if is_restarting {
                 _ = timeout(MOST_PATIENCE, until_it_serves(&outlook, id)).await;
             }
-            let failure = patiently(&outlook, id, get_in(&outlook, id, has_key)).await.err();
+            let visit = async {
+                loop {
+                    match get_in(&outlook, id, has_key).await {
+                        // The library's own limit is by the clock too.
+                        Err(why) if matches!(why.downcast_ref(), Some(Fault::TimedOut)) => {}
+                        ended => return ended,
+                    }
+                }
+            };
+            let failure = patiently(&outlook, id, visit).await.err();
             (has_key, failure.map(|why| format!("validator {id}: {why:#}")))
         });
     }
