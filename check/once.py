@@ -28,19 +28,13 @@ VALIDATORS, FAULTY, VENUES, ACCOUNTS, BALANCE = 10, 3, 8, 2000, 10**9
 PATIENCE_S = 180
 
 
-async def settle_by_library(
-    genesis, key, journal, name, payer, payee, payments, ordered
-):
+async def settle_by_library(genesis, key, journal, name, payer, payee, payments, ordered):
     async with Client(Genesis.load(genesis)) as client:
         with Venue(client, Key.load(key), journal) as venue:
             cycle = [Settle({int(payer): -1, int(payee): 1})] * int(payments)
             receipts = await venue.settle(name, cycle, ordered=ordered == "True")
     batches = [
-        {
-            "height": r.header.height,
-            "first_nonce": r.result.nonces.start,
-            "first_position": r.result.first_position,
-        }
+        {"height": r.header.height, "first_nonce": r.result.nonces.start, "first_position": r.result.first_position}
         for r in receipts
     ]
     print(json.dumps({"batches": batches}))
@@ -63,9 +57,7 @@ class Validators:
     def bury(self):
         """A killed process holds its folder's lock until its last thread has gone, which a sync can delay."""
         while self.dying:
-            assert select.select(self.dying[-1:], [], [], PATIENCE_S)[0], (
-                "a killed validator did not end"
-            )
+            assert select.select(self.dying[-1:], [], [], PATIENCE_S)[0], "a killed validator did not end"
             os.close(self.dying.pop())
 
     def start(self, victims):
@@ -89,18 +81,9 @@ class Validators:
                 data.mkdir()
         if harm == "lie":
             (cue := self.folder / "lies.cue").write_text(str(int(time.time() * 1000)))
-            for v, lie in zip(
-                victims, ["forge", "censor", "withhold-parcels"], strict=True
-            ):
+            for v, lie in zip(victims, ["forge", "censor", "withhold-parcels"], strict=True):
                 program, _, *config = self.commands[v]
-                script = [
-                    "--behaviour",
-                    lie,
-                    "--from-file",
-                    cue,
-                    "--tally",
-                    self.folder / f"tally-{v}.json",
-                ]
+                script = ["--behaviour", lie, "--from-file", cue, "--tally", self.folder / f"tally-{v}.json"]
                 self.commands[v] = [f"{program}-lab", "liar", *script, *config]
         self.start(victims)
 
@@ -125,76 +108,29 @@ class Desk:
 
     def command(self, cycle, by):
         payments, ordered = self.cycles[cycle]
-        genesis, key = (
-            self.folder / "net/genesis.toml",
-            self.folder / f"net/venues/venue-{self.venue}.key",
-        )
+        genesis, key = self.folder / "net/genesis.toml", self.folder / f"net/venues/venue-{self.venue}.key"
         journal, payee = self.folder / f"journal-{self.venue}", self.payer + 1 + cycle
         if by == "library":
-            return [
-                sys.executable,
-                __file__,
-                "settle",
-                genesis,
-                key,
-                journal,
-                cycle,
-                self.payer,
-                payee,
-                payments,
-                ordered,
-            ]
+            return [sys.executable, __file__, "settle", genesis, key, journal, cycle, self.payer, payee, payments, ordered]
         file = self.folder / f"cycle-{self.venue}"
-        file.write_text(
-            f'{{"settle": [[{self.payer}, -1], [{payee}, 1]]}}\n' * payments
-        )
+        file.write_text(f'{{"settle": [[{self.payer}, -1], [{payee}, 1]]}}\n' * payments)
         flags = ["--json", "--timeout", PATIENCE_S] + ["--unordered"] * (not ordered)
-        return [
-            self.program,
-            "submit",
-            file,
-            "--genesis",
-            genesis,
-            "--key",
-            key,
-            "--journal",
-            journal,
-            "--id",
-            cycle,
-            *flags,
-        ]
+        return [self.program, "submit", file, "--genesis", genesis, "--key", key, "--journal", journal, "--id", cycle, *flags]
 
     def run(self, cycle, patience_s=None, by=None):
         by = by or self.rng.choice(["command", "command", "library"])
-        limit = patience_s or self.rng.uniform(
-            0, self.rng.choice([0.05, 0.5, 0.5, 1.5])
-        ) + 0.25 * (by == "library")
+        limit = patience_s or self.rng.uniform(0, self.rng.choice([0.05, 0.5, 0.5, 1.5])) + 0.25 * (by == "library")
         began = time.time()
-        child = subprocess.Popen(
-            [*map(str, self.command(cycle, by))],
-            stdout=subprocess.PIPE,
-            stderr=subprocess.PIPE,
-            text=True,
-        )
+        child = subprocess.Popen([*map(str, self.command(cycle, by))], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
         try:
             output, errors = child.communicate(timeout=limit)
         except subprocess.TimeoutExpired:
             child.kill()
             output, errors = child.communicate()
-        run = dict(
-            venue=self.venue,
-            cycle=cycle,
-            by=by,
-            began=began,
-            ended=time.time(),
-            code=child.returncode,
-        )
+        run = dict(venue=self.venue, cycle=cycle, by=by, began=began, ended=time.time(), code=child.returncode)
         if child.returncode == 0:
             report = json.loads(output)
-            places = [
-                [int(b[key]) for key in ("first_nonce", "height", "first_position")]
-                for b in report["batches"]
-            ]
+            places = [[int(b[key]) for key in ("first_nonce", "height", "first_position")] for b in report["batches"]]
             run.update(run=report.get("run"), places=places)
         elif child.returncode != -signal.SIGKILL or patience_s:
             run.update(error=(output[-400:] + errors[-400:]) or "no answer")
@@ -206,9 +142,7 @@ class Desk:
         while not over.is_set():
             if len(unfinished) < 4 and len(self.cycles) < ACCOUNTS - 1:
                 unfinished.append(len(self.cycles))
-                self.cycles.append(
-                    (self.rng.choice([1, 300, 1100, 2500]), self.rng.random() < 0.4)
-                )
+                self.cycles.append((self.rng.choice([1, 300, 1100, 2500]), self.rng.random() < 0.4))
             cycle = self.rng.choice(unfinished or [0])
             if self.run(cycle) and unfinished:
                 unfinished.remove(cycle)
@@ -218,30 +152,14 @@ class Desk:
 
 async def judge(genesis, desks):
     broken, logged = [], {}
-    top = max(
-        place[1]
-        for desk in desks
-        for run in desk.runs
-        for place in run.get("places", [])
-    )
+    top = max(place[1] for desk in desks for run in desk.runs for place in run.get("places", []))
     async with Client(genesis, min_height=top) as client:
         for desk in desks:
             total = sum(payments for payments, _ in desk.cycles)
-            if (used := (await client.nonces(desk.venue)).used) != (
-                range(nonces_of(len(desk.cycles)).start),
-            ):
-                broken.append(
-                    f"venue {desk.venue} used {used} for {len(desk.cycles)} cycles"
-                )
-            for number, due in enumerate(
-                [-total] + [payments for payments, _ in desk.cycles]
-            ):
-                if (
-                    paid := (
-                        await client.account(desk.payer + number, at_least=top)
-                    ).account.balance
-                    - BALANCE
-                ) != due:
+            if (used := (await client.nonces(desk.venue)).used) != (range(nonces_of(len(desk.cycles)).start),):
+                broken.append(f"venue {desk.venue} used {used} for {len(desk.cycles)} cycles")
+            for number, due in enumerate([-total] + [payments for payments, _ in desk.cycles]):
+                if (paid := (await client.account(desk.payer + number, at_least=top)).account.balance - BALANCE) != due:
                     broken.append(f"account {desk.payer + number} got {paid} of {due}")
             for run in desk.runs:
                 if "error" in run:
@@ -249,17 +167,10 @@ async def judge(genesis, desks):
                 for nonce, *place in run.get("places", []):
                     if (desk.venue, nonce) not in logged:
                         receipt = await client.lookup(desk.venue, nonce)
-                        logged[desk.venue, nonce] = [
-                            receipt.header.height,
-                            receipt.result.first_position,
-                        ]
+                        logged[desk.venue, nonce] = [receipt.header.height, receipt.result.first_position]
                     if logged[desk.venue, nonce] != place:
                         broken.append(f"a receipt moved: {run}")
-                if (
-                    "places" in run
-                    and desk.cycles[run["cycle"]][1]
-                    and run["places"] != sorted(run["places"], key=lambda p: p[2])
-                ):
+                if "places" in run and desk.cycles[run["cycle"]][1] and run["places"] != sorted(run["places"], key=lambda p: p[2]):
                     broken.append(f"an ordered cycle is out of order: {run}")
     return broken
 
@@ -268,25 +179,10 @@ async def judge(genesis, desks):
 def localnet(program, folder, seed, kind=Validators):
     """Starts the chain in a new folder, and ends every validator afterwards."""
     folder.mkdir()
-    ranges = ", ".join(
-        f"{{ count = {ACCOUNTS}, asset = 0, venue = {v}, balance = {BALANCE} }}"
-        for v in range(VENUES)
-    )
-    (folder / "ledger.toml").write_text(
-        f"venues = {VENUES}\nassets = ['USD']\naccounts = [{ranges}]"
-    )
-    options = [
-        "--validators",
-        str(VALIDATORS),
-        "--dir",
-        folder / "net",
-        "--ledger",
-        folder / "ledger.toml",
-    ]
-    launcher, validators = (
-        subprocess.Popen([program, "localnet", *options, "--network", "internet"]),
-        None,
-    )
+    ranges = ", ".join(f"{{ count = {ACCOUNTS}, asset = 0, venue = {v}, balance = {BALANCE} }}" for v in range(VENUES))
+    (folder / "ledger.toml").write_text(f"venues = {VENUES}\nassets = ['USD']\naccounts = [{ranges}]")
+    options = ["--validators", str(VALIDATORS), "--dir", folder / "net", "--ledger", folder / "ledger.toml"]
+    launcher, validators = subprocess.Popen([program, "localnet", *options, "--network", "internet"]), None
     try:
         while not (folder / "net/localnet.json").exists():
             assert launcher.poll() is None, "the network did not start"
@@ -310,39 +206,19 @@ def main(programs, folder, seed):
             finally:
                 over.set()
         runs = [run for desk in desks for run in desk.runs]
-        (folder / "record.jsonl").write_text(
-            "".join(json.dumps(run) + "\n" for run in runs)
-        )
+        (folder / "record.jsonl").write_text("".join(json.dumps(run) + "\n" for run in runs))
         for desk in trading:
             desk.result()
-        print(
-            sum(len(desk.cycles) for desk in desks),
-            "cycles of",
-            sum(c[0] for d in desks for c in d.cycles),
-            "payments",
-        )
-        print(
-            Counter((run["by"], run["code"], run.get("run")) for run in runs),
-            flush=True,
-        )
+        print(sum(len(desk.cycles) for desk in desks), "cycles of", sum(c[0] for d in desks for c in d.cycles), "payments")
+        print(Counter((run["by"], run["code"], run.get("run")) for run in runs), flush=True)
         broken = asyncio.run(judge(Genesis.load(folder / "net/genesis.toml"), desks))
-        lies = [
-            json.loads(file.read_text())["lies"]
-            for file in folder.glob("net/tally-*.json")
-        ]
+        lies = [json.loads(file.read_text())["lies"] for file in folder.glob("net/tally-*.json")]
         print(lies, "lies")
         if len(lies) < FAULTY or not any(lies):
             broken.append("a liar never started, or none told a lie")
-        print(
-            "\n".join(broken)
-            or "every cycle was paid exactly once, and no receipt moved"
-        )
+        print("\n".join(broken) or "every cycle was paid exactly once, and no receipt moved")
         return bool(broken)
 
 
 if __name__ == "__main__":
-    sys.exit(
-        asyncio.run(settle_by_library(*sys.argv[2:]))
-        if sys.argv[1] == "settle"
-        else main(*sys.argv[1:])
-    )
+    sys.exit(asyncio.run(settle_by_library(*sys.argv[2:])) if sys.argv[1] == "settle" else main(*sys.argv[1:]))

@@ -36,18 +36,7 @@ from pathlib import Path
 from xml.etree import ElementTree
 
 from nacl.signing import SigningKey, VerifyKey
-from tidewater import (
-    Client,
-    Draft,
-    Genesis,
-    IdInUseError,
-    IdReusedError,
-    JournalError,
-    Key,
-    Settle,
-    Record,
-    Venue,
-)
+from tidewater import Client, Draft, Genesis, IdInUseError, IdReusedError, JournalError, Key, Settle, Record, Venue
 
 from attacks import codec as wire
 from attacks.codec import signed_message, signing_key
@@ -82,9 +71,7 @@ def until(condition):
 
 
 def run(*words, limit=PATIENCE_S):
-    return subprocess.run(
-        ["tidewater", *map(str, words)], capture_output=True, text=True, timeout=limit
-    )
+    return subprocess.run(["tidewater", *map(str, words)], capture_output=True, text=True, timeout=limit)
 
 
 def ask(*words):
@@ -101,19 +88,8 @@ def must(*words):
 
 
 def paying(venue, number, transactions, journal=None, file=None):
-    Path(file := file or f"cycle-{venue}-{number}").write_text(
-        "".join(json.dumps(tx) + "\n" for tx in transactions)
-    )
-    return (
-        "submit",
-        file,
-        "--key",
-        f"w{venue}/venue.key",
-        "--journal",
-        journal or f"journal-{venue}",
-        "--id",
-        number,
-    )
+    Path(file := file or f"cycle-{venue}-{number}").write_text("".join(json.dumps(tx) + "\n" for tx in transactions))
+    return "submit", file, "--key", f"w{venue}/venue.key", "--journal", journal or f"journal-{venue}", "--id", number
 
 
 def pay(payer, payee, amount, **more):
@@ -128,61 +104,21 @@ class Chain:
     """Validator v listens to peers on PORT + 3v, to venues on the next, and to its operator on the third."""
 
     def __init__(self, size=4, test=False, config="", checkpoint_heights=4096):
-        self.size, self.nodes, self.over, self.threads, self.environments = (
-            size,
-            {},
-            threading.Event(),
-            [],
-            {},
-        )
+        self.size, self.nodes, self.over, self.threads, self.environments = size, {}, threading.Event(), [], {}
         for v in range(size):
-            must(
-                "keygen",
-                "validator",
-                f"v{v}",
-                "--address",
-                f"127.0.0.1:{PORT + 3 * v}",
-                "--api",
-                f"127.0.0.1:{PORT + 1 + 3 * v}",
-            )
+            must("keygen", "validator", f"v{v}", "--address", f"127.0.0.1:{PORT + 3 * v}", "--api", f"127.0.0.1:{PORT + 1 + 3 * v}")
         for venue in range(3):
             must("keygen", "venue", f"w{venue}")
         Path("ledger.toml").write_text(LEDGER)
-        members = [f"v{v}/validator.toml" for v in range(size)] + [
-            f"w{venue}/venue.toml" for venue in range(3)
-        ]
-        must(
-            "genesis",
-            "assemble",
-            "--name",
-            "rest",
-            "--ledger",
-            "ledger.toml",
-            "--test" if test else "--open",
-            *members,
-        )
+        members = [f"v{v}/validator.toml" for v in range(size)] + [f"w{venue}/venue.toml" for venue in range(3)]
+        must("genesis", "assemble", "--name", "rest", "--ledger", "ledger.toml", "--test" if test else "--open", *members)
         file = Path("genesis.toml")
-        file.write_text(
-            file.read_text().replace(
-                "checkpoint_heights = 4096",
-                f"checkpoint_heights = {checkpoint_heights}",
-            )
-        )
+        file.write_text(file.read_text().replace("checkpoint_heights = 4096", f"checkpoint_heights = {checkpoint_heights}"))
         self.genesis = Genesis.load(file)
         for v in range(size):
-            must(
-                "setup",
-                f"v{v}",
-                "--genesis",
-                file,
-                "--chain-id",
-                self.genesis.chain.hex(),
-                "--no-archive" if v else "--archive",
-            )
+            must("setup", f"v{v}", "--genesis", file, "--chain-id", self.genesis.chain.hex(), "--no-archive" if v else "--archive")
             with open(f"v{v}/config.toml", "a") as settings:
-                settings.write(
-                    f"operator_listen = '127.0.0.1:{PORT + 2 + 3 * v}'\nexecution_threads = 1\n{config}\n"
-                )
+                settings.write(f"operator_listen = '127.0.0.1:{PORT + 2 + 3 * v}'\nexecution_threads = 1\n{config}\n")
 
     def __enter__(self):
         self.start(*range(self.size))
@@ -214,11 +150,7 @@ class Chain:
     def start(self, *validators, command=("tidewater", "node")):
         for v in validators:
             with open(f"v{v}.log", "a") as log:
-                self.nodes[v] = subprocess.Popen(
-                    [*command, "--config", f"v{v}/config.toml"],
-                    stderr=log,
-                    env=self.environments.get(v),
-                )
+                self.nodes[v] = subprocess.Popen([*command, "--config", f"v{v}/config.toml"], stderr=log, env=self.environments.get(v))
 
     def kill(self, *validators):
         for v in validators:
@@ -228,12 +160,7 @@ class Chain:
     def go_on_without(self, absent, *validators):
         """Plays the operators of these validators, whose starts must be waiting for `absent`."""
         for v in validators:
-            waits = until(
-                lambda: (
-                    f'peer_awaited{{peer="{absent}"}} 1'.encode()
-                    in (self.get(v, "/metrics") or b"")
-                )
-            )
+            waits = until(lambda: f'peer_awaited{{peer="{absent}"}} 1'.encode() in (self.get(v, "/metrics") or b""))
             hold("P9 a cold start awaits a validator that was present", waits)
         for v in validators:
             self.nodes[v].send_signal(signal.SIGUSR1)
@@ -243,9 +170,7 @@ class Chain:
         self.start(self.size - 1)
 
     def get(self, v, path, **headers):
-        connection = http.client.HTTPConnection(
-            "127.0.0.1", PORT + 2 + 3 * v, timeout=20
-        )
+        connection = http.client.HTTPConnection("127.0.0.1", PORT + 2 + 3 * v, timeout=20)
         with suppress(OSError, http.client.HTTPException):
             connection.request("GET", path, headers=headers)
             if (response := connection.getresponse()).status == 200:
@@ -255,29 +180,16 @@ class Chain:
         return json.loads(self.get(v, "/v1/status"))
 
     def metric(self, v, name):
-        return sum(
-            map(
-                float,
-                re.findall(
-                    rf"(?m)^tidewater_{name} (.*)$", self.get(v, "/metrics").decode()
-                ),
-            )
-        )
+        return sum(map(float, re.findall(rf"(?m)^tidewater_{name} (.*)$", self.get(v, "/metrics").decode())))
 
     def healthy(self, *validators):
-        assert until(
-            lambda: all(self.get(v, "/health") is not None for v in validators)
-        ), "a validator did not come up"
+        assert until(lambda: all(self.get(v, "/health") is not None for v in validators)), "a validator did not come up"
 
     def log(self, first=1):
         """Validator 0's frames, up to where it is now."""
         frames, last = [], self.status(0)["certified_height"]
         while first + len(frames) <= last:
-            page = self.get(
-                0,
-                f"/v1/log?from_height={first + len(frames)}&limit=16",
-                Accept="application/octet-stream",
-            )
+            page = self.get(0, f"/v1/log?from_height={first + len(frames)}&limit=16", Accept="application/octet-stream")
             while page:
                 (length,) = struct.unpack_from("<I", page)
                 frames.append(page[4 : 4 + length])
@@ -290,9 +202,7 @@ def listening(port, serve):
     def accept():
         with suppress(OSError):
             while True:
-                threading.Thread(
-                    target=serve, args=(listener.accept()[0],), daemon=True
-                ).start()
+                threading.Thread(target=serve, args=(listener.accept()[0],), daemon=True).start()
 
     with socket.create_server(("127.0.0.1", port)) as listener:
         threading.Thread(target=accept, daemon=True).start()
@@ -306,39 +216,18 @@ def traffic():
         lost = lambda: sum(chain.metric(v, "links_lost_total") for v in range(3))
         tap = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(0x0800))
         tap.setsockopt(socket.SOL_SOCKET, 33, 64 << 20)  # SO_RCVBUFFORCE
-        raw, packets, shown = (
-            socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW),
-            [],
-            0,
-        )
-        before, first, end = (
-            lost(),
-            chain.status(0)["certified_height"],
-            time.time() + 15,
-        )
+        raw, packets, shown = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW), [], 0
+        before, first, end = lost(), chain.status(0)["certified_height"], time.time() + 15
         while time.time() < end:
             packet = tap.recv(70000)
             ports = struct.unpack_from(">HH", packet, 20)
-            if (
-                packet[9] == socket.IPPROTO_UDP
-                and packet[4:6] != b"\xff\xff"
-                and len(packet) < 1400
-                and rng.random() < 0.5
-            ):
+            if packet[9] == socket.IPPROTO_UDP and packet[4:6] != b"\xff\xff" and len(packet) < 1400 and rng.random() < 0.5:
                 # With a number of its own and no checksum, so that the kernel passes it on.
                 again = packet[:4] + b"\xff\xff" + packet[6:26] + b"\0\0" + packet[28:]
                 how = rng.choice(["altered", "replayed"])
-                raw.sendto(
-                    flipped(again, rng.randrange(28, len(again)))
-                    if how == "altered"
-                    else again,
-                    ("127.0.0.1", 0),
-                )
+                raw.sendto(flipped(again, rng.randrange(28, len(again))) if how == "altered" else again, ("127.0.0.1", 0))
                 counts[f"P48 packets {how}"] += 1
-            if not any(
-                PORT <= port < PORT + 12 and port % 3 == (PORT + 2) % 3
-                for port in ports
-            ):
+            if not any(PORT <= port < PORT + 12 and port % 3 == (PORT + 2) % 3 for port in ports):
                 packets.append(packet)
         frames, capture = chain.log(first), b"".join(packets)
         while select.select([tap], [], [], 0)[0] and not shown:
@@ -346,56 +235,26 @@ def traffic():
         hold("P48 the tap does see trades at the operator's plain port", shown)
         counts["P48 packets read"] = len(packets)
         for word in (MARK, "uthorization", "/v1/"):
-            hold(
-                "P48 no packet shows a reference or a request",
-                word.encode() not in capture,
-                word,
-            )
+            hold("P48 no packet shows a reference or a request", word.encode() not in capture, word)
         for frame in frames:
             for batch, _ in Record.verify(chain.genesis, frame).committed:
-                hold(
-                    "P48 no packet shows a batch",
-                    batch.encoded[-64:] not in capture and batch.digest not in capture,
-                )
-        hold(
-            "P48 altered and replayed packets end no link",
-            lost() == before,
-            lost() - before,
-        )
+                hold("P48 no packet shows a batch", batch.encoded[-64:] not in capture and batch.digest not in capture)
+        hold("P48 altered and replayed packets end no link", lost() == before, lost() - before)
 
-        subprocess.run(
-            "openssl req -x509 -newkey ed25519 -nodes -keyout false.key -out false.pem -subj /CN=validator.tidewater.invalid".split(),
-            capture_output=True,
-            check=True,
-        )
+        subprocess.run("openssl req -x509 -newkey ed25519 -nodes -keyout false.key -out false.pem -subj /CN=validator.tidewater.invalid".split(), capture_output=True, check=True)
         for with_key in (False, True):
             dialler = ssl._create_unverified_context()
             dialler.set_alpn_protocols([f"tidewater/{chain.genesis.chain.hex()}"])
             with_key and dialler.load_cert_chain("false.pem", "false.key")
             for v in range(4):
                 greeting = b""
-                with (
-                    suppress(OSError),
-                    dialler.wrap_socket(
-                        socket.create_connection(("127.0.0.1", PORT + 3 * v), 5)
-                    ) as link,
-                ):
+                with suppress(OSError), dialler.wrap_socket(socket.create_connection(("127.0.0.1", PORT + 3 * v), 5)) as link:
                     greeting = link.recv(8)
-                hold(
-                    "P48 a dial without a validator's key is not greeted",
-                    not greeting,
-                    greeting,
-                )
+                hold("P48 a dial without a validator's key is not greeted", not greeting, greeting)
 
         def relay(caller):
             counts["P48 dials relayed"] += 1
-            with (
-                suppress(OSError),
-                caller,
-                socket.create_connection(
-                    ("127.0.0.1", rng.choice([PORT + 3, PORT + 6]))
-                ) as callee,
-            ):
+            with suppress(OSError), caller, socket.create_connection(("127.0.0.1", rng.choice([PORT + 3, PORT + 6]))) as callee:
                 while ready := select.select([caller, callee], [], [], 2)[0]:
                     if not (data := ready[0].recv(65536)):
                         return
@@ -405,31 +264,18 @@ def traffic():
             heard, server = b"", ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
             server.load_cert_chain("false.pem", "false.key")
             server.set_alpn_protocols(["h2", "http/1.1"])
-            with (
-                suppress(OSError),
-                server.wrap_socket(caller, server_side=True) as link,
-            ):
+            with suppress(OSError), server.wrap_socket(caller, server_side=True) as link:
                 heard = link.recv(1000)
             hold("P48 a venue tells an impostor nothing", not heard, heard)
 
         chain.kill(3)
-        until(
-            lambda: not any(chain.status(v)["peers"][3]["connected"] for v in range(3))
-        )
+        until(lambda: not any(chain.status(v)["peers"][3]["connected"] for v in range(3)))
         before, first = lost(), chain.status(0)["certified_height"]
         with listening(PORT + 9, relay), listening(PORT + 10, impostor):
             asyncio.run(by_library(0, 1, 1, "journal-0"))
             time.sleep(15)
-        hold(
-            "P48 the impostor was called",
-            counts["P48 dials relayed"]
-            and counts["P48 a venue tells an impostor nothing"],
-        )
-        hold(
-            "P48 relayed dials end no link",
-            lost() == before and chain.status(0)["certified_height"] > first,
-            lost() - before,
-        )
+        hold("P48 the impostor was called", counts["P48 dials relayed"] and counts["P48 a venue tells an impostor nothing"])
+        hold("P48 relayed dials end no link", lost() == before and chain.status(0)["certified_height"] > first, lost() - before)
         must("audit", "--validator", 0, "--key", "w0/venue.key")
 
 
@@ -438,33 +284,18 @@ def credentials():
     with Chain() as chain:
         venue, reader = signing_key("w0/venue.key"), SigningKey(rng.randbytes(32))
         expiry = int(time.time() * 1000) + 20_000
-        tls = wire.mutual_tls(
-            reader, wire.delegation(chain.genesis.chain, 0, venue, reader, expiry)
-        )
+        tls = wire.mutual_tls(reader, wire.delegation(chain.genesis.chain, 0, venue, reader, expiry))
 
         def show(v, link=None):
-            link = link or http.client.HTTPSConnection(
-                "127.0.0.1", PORT + 1 + 3 * v, timeout=20, context=tls
-            )
+            link = link or http.client.HTTPSConnection("127.0.0.1", PORT + 1 + 3 * v, timeout=20, context=tls)
             link.request("GET", "/v1/accounts/0")
-            return (
-                (response := link.getresponse()).status,
-                json.loads(response.read()),
-                link,
-            )
+            return (response := link.getresponse()).status, json.loads(response.read()), link
 
         kept = [show(v) for v in range(4)]
-        hold(
-            "P45 a read key works until it expires",
-            all(status == 200 for status, _, _ in kept),
-            kept,
-        )
+        hold("P45 a read key works until it expires", all(status == 200 for status, _, _ in kept), kept)
         time.sleep(expiry / 1000 - time.time() + 0.2)
         for v, (_, _, link) in enumerate(kept):
-            for what, answer in [
-                ("an expired read key", show(v)),
-                ("an expired key on its open connection", show(v, link)),
-            ]:
+            for what, answer in [("an expired read key", show(v)), ("an expired key on its open connection", show(v, link))]:
                 hold(f"P45 {what} is refused", answer[0] == 401, answer)
 
 
@@ -476,10 +307,7 @@ def variants(value):
             yield from (value | {key: other} for other in variants(inner))
     elif isinstance(value, list):
         for i, inner in enumerate(value):
-            yield from (
-                value[:i] + middle + value[i + 1 :]
-                for middle in [[], [inner] * 2, *([other] for other in variants(inner))]
-            )
+            yield from (value[:i] + middle + value[i + 1 :] for middle in [[], [inner] * 2, *([other] for other in variants(inner))])
     elif isinstance(value, str):
         yield value[:-1] + "12"[value[-1] == "1"]
     else:
@@ -489,79 +317,30 @@ def variants(value):
 def receipts():
     """P50: every part of a receipt is changed in turn."""
     with Chain() as chain:
-        cycle = [
-            pay(0, 1, 5, ref="first"),
-            pay(3, 1, 500),
-            pay(1, 2, 10**12, ref="too much"),
-            {"sweep": {"from": 2, "to": 1, "keep": 7}},
-        ]
+        cycle = [pay(0, 1, 5, ref="first"), pay(3, 1, 500), pay(1, 2, 10**12, ref="too much"), {"sweep": {"from": 2, "to": 1, "keep": 7}}]
         must(*paying(0, 0, cycle), "--receipts", "receipts")
-        binary = until(
-            lambda: (
-                (
-                    got := chain.get(
-                        0, "/v1/venues/0/nonces/0", Accept="application/octet-stream"
-                    )
-                )
-                and got[0] == 0
-                and got
-            )
-        )
+        binary = until(lambda: (got := chain.get(0, "/v1/venues/0/nonces/0", Accept="application/octet-stream")) and got[0] == 0 and got)
     text = Path("receipts/0-0.json").read_text()
 
     def verify(content, *flags):
-        Path("tried").write_bytes(
-            content if isinstance(content, bytes) else content.encode()
-        )
+        Path("tried").write_bytes(content if isinstance(content, bytes) else content.encode())
         return run("verify", "tried", *flags)
 
     shown, receipt = verify(text), json.loads(text)
-    hold(
-        "P50 it shows what was paid",
-        shown.returncode == 0
-        and all(w in shown.stdout for w in ("first", "-0.05 USD", "too much")),
-        shown,
-    )
-    del receipt["certified"]["certificate"]["signatures"][
-        2:
-    ]  # With one to spare, it would be true without it.
+    hold("P50 it shows what was paid", shown.returncode == 0 and all(w in shown.stdout for w in ("first", "-0.05 USD", "too much")), shown)
+    del receipt["certified"]["certificate"]["signatures"][2:]  # With one to spare, it would be true without it.
     for variant in variants(receipt):
-        hold(
-            "P50 a changed receipt is refused",
-            verify(json.dumps(variant)).returncode == 1,
-            variant,
-        )
+        hold("P50 a changed receipt is refused", verify(json.dumps(variant)).returncode == 1, variant)
     for key in re.finditer(r'"\w+":(\d+|"\w*"),', text):
-        hold(
-            "P50 a repeated key is refused",
-            verify(text[: key.end()] + key[0] + text[key.end() :]).returncode == 1,
-            key[0],
-        )
-    done = verify(
-        json.dumps({key: value for key, value in receipt.items() if key != "batch"})
-    )
-    hold(
-        "P50 without its batch it shows no payment",
-        done.returncode == 0
-        and "-0.05" not in done.stdout
-        and "NOT show" in done.stdout,
-        done,
-    )
+        hold("P50 a repeated key is refused", verify(text[: key.end()] + key[0] + text[key.end() :]).returncode == 1, key[0])
+    done = verify(json.dumps({key: value for key, value in receipt.items() if key != "batch"}))
+    hold("P50 without its batch it shows no payment", done.returncode == 0 and "-0.05" not in done.stdout and "NOT show" in done.stdout, done)
     binary = binary[1:]  # After the lookup's tag.
     hold("P50 a binary receipt passes", (done := verify(binary)).returncode == 0, done)
     for at in rng.sample(range(len(binary)), 150):
-        hold(
-            "P50 a changed receipt is refused",
-            verify(flipped(binary, at)).returncode == 1,
-            at,
-        )
-    Path("other.toml").write_text(
-        Path("genesis.toml").read_text().replace('"rest"', '"other"')
-    )
-    hold(
-        "P50 another chain's receipt is refused",
-        verify(text, "--genesis", "other.toml").returncode == 1,
-    )
+        hold("P50 a changed receipt is refused", verify(flipped(binary, at)).returncode == 1, at)
+    Path("other.toml").write_text(Path("genesis.toml").read_text().replace('"rest"', '"other"'))
+    hold("P50 another chain's receipt is refused", verify(text, "--genesis", "other.toml").returncode == 1)
 
 
 async def by_library(venue, number, amount, journal):
@@ -590,58 +369,23 @@ def journals():
             Path("tried").write_bytes(content)
             with open("tried") as holder:
                 "journal_busy" in codes and fcntl.flock(holder, fcntl.LOCK_EX)
-                answer = ask(
-                    *paying(0, number, [pay(0, 1, amount)], "tried"),
-                    "--timeout",
-                    2 if "journal_busy" in codes else 60,
-                )
+                answer = ask(*paying(0, number, [pay(0, 1, amount)], "tried"), "--timeout", 2 if "journal_busy" in codes else 60)
                 hold(f"P51 the command refuses {what}", code(answer) in codes, answer)
-                hold(
-                    f"P51 Python refuses {what}",
-                    (error := asyncio.run(by_library(0, number, amount, "tried")))
-                    in errors,
-                    error,
-                )
-            hold(
-                "P51 a refused journal is left as it was",
-                number == 1 or Path("tried").read_bytes() == content,
-                what,
-            )
+                hold(f"P51 Python refuses {what}", (error := asyncio.run(by_library(0, number, amount, "tried"))) in errors, error)
+            hold("P51 a refused journal is left as it was", number == 1 or Path("tried").read_bytes() == content, what)
 
         assert with_head(0, b"") == good
         for at in [*range(0, 66, 6), *rng.sample(range(66, len(good)), 25)]:
-            refuses(
-                "a damaged journal",
-                flipped(good, at),
-                ["damaged_journal", "journal_version"],
-            )
+            refuses("a damaged journal", flipped(good, at), ["damaged_journal", "journal_version"])
         for length in [0, 66, len(good) - 1, *rng.sample(range(len(good)), 5)]:
             refuses("a journal that is cut short", good[:length], ["damaged_journal"])
-        refuses(
-            "another venue's journal",
-            Path("journal-1").read_bytes(),
-            ["foreign_journal"],
-        )
-        refuses(
-            "another chain's journal", with_head(20, bytes(32)), ["foreign_journal"]
-        )
+        refuses("another venue's journal", Path("journal-1").read_bytes(), ["foreign_journal"])
+        refuses("another chain's journal", with_head(20, bytes(32)), ["foreign_journal"])
         refuses("an old journal", with_head(18, b"\2\0"), ["journal_version"])
         refuses("a busy journal", good, ["journal_busy"])
         for content in (good, with_head(54, struct.pack("<Q", 66))[:66]):
-            refuses(
-                "an id with other transactions",
-                content,
-                ["id_reused"],
-                number=1,
-                amount=2,
-                errors=(IdReusedError,),
-            )
-        hold(
-            "P51 none of them paid",
-            (read := must("account", 1, "--key", "w0/venue.key"))["account"]["balance"]
-            == "1000002",
-            read,
-        )
+            refuses("an id with other transactions", content, ["id_reused"], number=1, amount=2, errors=(IdReusedError,))
+        hold("P51 none of them paid", (read := must("account", 1, "--key", "w0/venue.key"))["account"]["balance"] == "1000002", read)
 
 
 def standbys():
@@ -651,24 +395,12 @@ def standbys():
         places, last = {}, [0]
 
         def settle(number, machine, limit=PATIENCE_S):
-            words = paying(
-                0,
-                number,
-                [pay(0, 1, 1)] * 1100,
-                f"journal-{machine}",
-                f"cycle-{machine}",
-            )
+            words = paying(0, number, [pay(0, 1, 1)] * 1100, f"journal-{machine}", f"cycle-{machine}")
             words += ("--unordered",) * (number % 2)
             with suppress(subprocess.TimeoutExpired):
                 answer = json.loads(run(*words, "--json", limit=limit).stdout)
-                found = [
-                    batch.get("first_position") for batch in answer.get("batches", [])
-                ]
-                hold(
-                    "P25 each machine gets the same receipts",
-                    found and places.setdefault(number, found) == found,
-                    answer,
-                )
+                found = [batch.get("first_position") for batch in answer.get("batches", [])]
+                hold("P25 each machine gets the same receipts", found and places.setdefault(number, found) == found, answer)
                 return True
 
         def machine(name):
@@ -689,11 +421,7 @@ def standbys():
         chain.rest()
         assert all(settle(number, "main") for number in range(last[0] + 1))
         read = must("account", 1, "--key", "w0/venue.key")
-        hold(
-            "P25 each id is paid once",
-            int(read["account"]["balance"]) == 10**6 + 1100 * (last[0] + 1),
-            (last, read),
-        )
+        hold("P25 each id is paid once", int(read["account"]["balance"]) == 10**6 + 1100 * (last[0] + 1), (last, read))
 
 
 def ceremony():
@@ -704,308 +432,122 @@ def ceremony():
     def confirm(text, member):
         Path("tried.toml").write_text(text)
         Path("list.csv").unlink(missing_ok=True)
-        role, listing = (
-            ("venue", ["--list", "list.csv"]) if member[0] == "w" else ("validator", [])
-        )
-        done = run(
-            "genesis",
-            "confirm",
-            "tried.toml",
-            "--contribution",
-            f"{member}/{role}.toml",
-            *listing,
-        )
-        return done.returncode or re.sub("Chain id.*", "", done.stdout) + (
-            Path("list.csv").read_text() if listing else ""
-        )
+        role, listing = ("venue", ["--list", "list.csv"]) if member[0] == "w" else ("validator", [])
+        done = run("genesis", "confirm", "tried.toml", "--contribution", f"{member}/{role}.toml", *listing)
+        return done.returncode or re.sub("Chain id.*", "", done.stdout) + (Path("list.csv").read_text() if listing else "")
 
     members = ["w0", "w1", "w2", "v1"]
     honest = {member: confirm(text, member) for member in members}
     assert all(isinstance(shown, str) for shown in honest.values()), honest
-    changes = [
-        ("test = false", "test = true"),
-        ("funder = 0\n", ""),
-        ("funder = 0\n", "funder = 1\n"),
-        ("https://", "http://"),
-    ]
+    changes = [("test = false", "test = true"), ("funder = 0\n", ""), ("funder = 0\n", "funder = 1\n"), ("https://", "http://")]
     changes = [text.replace(*change, 1) for change in changes]
     for value in re.finditer(r'(?<== )\d+|"[^"\n]+"', text):
-        others = (
-            [str(int(value[0]) + step) for step in (1, -1)]
-            if value[0].isdigit()
-            else [value[0][:-2] + "12"[value[0][-2] == "1"] + '"']
-        )
-        changes += [
-            text[: value.start()] + other + text[value.end() :] for other in others
-        ]
+        others = [str(int(value[0]) + step) for step in (1, -1)] if value[0].isdigit() else [value[0][:-2] + "12"[value[0][-2] == "1"] + '"']
+        changes += [text[: value.start()] + other + text[value.end() :] for other in others]
     for entry in re.finditer(r"balance = \d+\n", text):
-        changes += [
-            text[: entry.end()] + f"mandates = {to}\n" + text[entry.end() :]
-            for to in ('"all"', "[0, 1]")
-        ]
+        changes += [text[: entry.end()] + f"mandates = {to}\n" + text[entry.end() :] for to in ('"all"', "[0, 1]")]
     for changed in changes:
-        lines = [
-            line
-            for line, was in zip(changed.splitlines(), text.splitlines())
-            if line != was
-        ][:1]
-        hold(
-            "P52 some member is shown each change",
-            any(confirm(changed, member) != honest[member] for member in members),
-            lines,
-        )
+        lines = [line for line, was in zip(changed.splitlines(), text.splitlines()) if line != was][:1]
+        hold("P52 some member is shown each change", any(confirm(changed, member) != honest[member] for member in members), lines)
         # What changes a venue's own accounts must be shown to that venue.
         for venue in range(3):
-            accounts = lambda text: [
-                (n, a)
-                for n, a in enumerate(tomllib.loads(text)["accounts"])
-                if a["venue"] == venue
-            ]
+            accounts = lambda text: [(n, a) for n, a in enumerate(tomllib.loads(text)["accounts"]) if a["venue"] == venue]
             if accounts(changed) != accounts(text):
-                hold(
-                    "P52 a venue is shown each change to its accounts",
-                    confirm(changed, f"w{venue}") != honest[f"w{venue}"],
-                    (venue, lines),
-                )
+                hold("P52 a venue is shown each change to its accounts", confirm(changed, f"w{venue}") != honest[f"w{venue}"], (venue, lines))
 
 
 def books():
     """P55: statements in all three forms, against balances that are worked out here."""
-    balances, moves = (
-        [10**6] * 3 + [10] + [10**9] * 2 + [HUGE] * 2,
-        {account: [] for account in range(8)},
-    )
+    balances, moves = [10**6] * 3 + [10] + [10**9] * 2 + [HUGE] * 2, {account: [] for account in range(8)}
     opening, closed = list(balances), []
     with Chain() as chain:
         chain.repeat(chain.bounce, 3)
         for number in range(12):
             venue, cycle = number % 3 // 2, []
             for _ in range(20):
-                payer, payee = rng.sample(
-                    rng.choice([[0, 1, 2, 3], [4, 5]]) if venue == 0 else [6, 7], 2
-                )
-                amount = rng.randrange(
-                    1,
-                    10
-                    ** rng.randrange(
-                        1, [8, 10, 10, 19][payer // 2 if payer > 3 else 0]
-                    ),
-                )
+                payer, payee = rng.sample(rng.choice([[0, 1, 2, 3], [4, 5]]) if venue == 0 else [6, 7], 2)
+                amount = rng.randrange(1, 10 ** rng.randrange(1, [8, 10, 10, 19][payer // 2 if payer > 3 else 0]))
                 amount += (payer > 5 and rng.random() < 0.3) * 10**18
                 if (payer, payee) == (3, 0):
                     continue
-                cycle.append(
-                    pay(
-                        payer,
-                        payee,
-                        amount,
-                        ref=rng.choice(["<a>&'\"", "=1+1", "x" * 64, "a,b;c", "]]>"]),
-                    )
-                )
+                cycle.append(pay(payer, payee, amount, ref=rng.choice(["<a>&'\"", "=1+1", "x" * 64, "a,b;c", "]]>"])))
                 draw = max(0, amount - balances[3]) * (payer == 3)
                 if balances[payer] + draw >= amount and balances[0] >= draw:
-                    for account, delta in [
-                        (payer, -amount),
-                        (payee, amount),
-                        (0, -draw),
-                        (3, draw),
-                    ]:
+                    for account, delta in [(payer, -amount), (payee, amount), (0, -draw), (3, draw)]:
                         balances[account] += delta
                         moves[account] += [delta] * (delta != 0)
             height = must(*paying(venue, number, cycle))["batches"][0]["height"]
             with suppress(subprocess.TimeoutExpired):
                 run("index", "--key", "w0/venue.key", limit=rng.uniform(0, 0.5))
             must("index", "--key", "w0/venue.key", "--until", height)
-            closed.append(
-                (
-                    height,
-                    list(balances),
-                    [must("books", "statement", a, "--to", height) for a in range(8)],
-                )
-            )
-            hold(
-                "P55 a question past the end is refused",
-                code(ask("books", "statement", 0, "--to", 10**9)) == "books_behind",
-            )
+            closed.append((height, list(balances), [must("books", "statement", a, "--to", height) for a in range(8)]))
+            hold("P55 a question past the end is refused", code(ask("books", "statement", 0, "--to", 10**9)) == "books_behind")
     for height, due, statements in closed:
         for account, statement in enumerate(statements):
-            hold(
-                "P55 a statement closes on the balance that is due",
-                int(statement["closing"]) == due[account],
-                (statement, due),
-            )
-            hold(
-                "P55 an answer is final",
-                must("books", "statement", account, "--to", height) == statement,
-            )
+            hold("P55 a statement closes on the balance that is due", int(statement["closing"]) == due[account], (statement, due))
+            hold("P55 an answer is final", must("books", "statement", account, "--to", height) == statement)
     for account, statement in enumerate(closed[-1][2]):
-        amounts, unit = (
-            [int(line["amount"]) for line in statement["lines"]],
-            10 ** statement["decimals"],
-        )
-        hold(
-            "P55 a statement has every movement, and adds up",
-            sorted(amounts) == sorted(moves[account])
-            and int(statement["opening"]) == opening[account],
-            account,
-        )
-        rows = csv.DictReader(
-            io.StringIO(run("books", "statement", account, "--csv").stdout)
-        )
-        hold(
-            "P55 CSV has the same amounts",
-            [Decimal(row["amount"]) * unit for row in rows if row["amount"]] == amounts,
-            account,
-        )
+        amounts, unit = [int(line["amount"]) for line in statement["lines"]], 10 ** statement["decimals"]
+        hold("P55 a statement has every movement, and adds up", sorted(amounts) == sorted(moves[account]) and int(statement["opening"]) == opening[account], account)
+        rows = csv.DictReader(io.StringIO(run("books", "statement", account, "--csv").stdout))
+        hold("P55 CSV has the same amounts", [Decimal(row["amount"]) * unit for row in rows if row["amount"]] == amounts, account)
     for account in range(8):
-        for (start, before, _), (end, after, _) in zip(
-            [(0, opening, None), *closed], closed
-        ):
-            for flags, unit in [
-                ([], 10**8 if account in (4, 5) else 100),
-                (["--smallest-unit"], 1),
-            ]:
-                done = run(
-                    "books",
-                    "statement",
-                    account,
-                    "--from",
-                    start,
-                    "--to",
-                    end,
-                    "--camt053",
-                    *flags,
-                )
+        for (start, before, _), (end, after, _) in zip([(0, opening, None), *closed], closed):
+            for flags, unit in [([], 10**8 if account in (4, 5) else 100), (["--smallest-unit"], 1)]:
+                done = run("books", "statement", account, "--from", start, "--to", end, "--camt053", *flags)
                 if done.returncode:
-                    may = (
-                        max(before[account], after[account]) >= 10**18 or unit == 10**8
-                    )
-                    hold(
-                        "P55 camt.053 refuses only what it has no form for",
-                        may and "unfit_for_camt" in done.stderr,
-                        done,
-                    )
+                    may = max(before[account], after[account]) >= 10**18 or unit == 10**8
+                    hold("P55 camt.053 refuses only what it has no form for", may and "unfit_for_camt" in done.stderr, done)
                     continue
-                signed = lambda e: (
-                    Decimal(e.findtext("{*}Amt"))
-                    * unit
-                    * (1 if e.findtext("{*}CdtDbtInd") == "CRDT" else -1)
-                )
-                ends, entries = (
-                    [
-                        *map(
-                            signed,
-                            ElementTree.fromstring(done.stdout).iterfind(
-                                ".//{*}" + tag
-                            ),
-                        )
-                    ]
-                    for tag in ("Bal", "Ntry")
-                )
-                hold(
-                    "P55 camt.053 adds up, unrounded",
-                    ends == [before[account], after[account]]
-                    and sum(entries) == ends[1] - ends[0],
-                    done,
-                )
+                signed = lambda e: Decimal(e.findtext("{*}Amt")) * unit * (1 if e.findtext("{*}CdtDbtInd") == "CRDT" else -1)
+                ends, entries = ([*map(signed, ElementTree.fromstring(done.stdout).iterfind(".//{*}" + tag))] for tag in ("Bal", "Ntry"))
+                hold("P55 camt.053 adds up, unrounded", ends == [before[account], after[account]] and sum(entries) == ends[1] - ends[0], done)
                 if schema := os.environ.get("CAMT_SCHEMA"):
-                    lint = subprocess.run(
-                        ["xmllint", "--noout", "--schema", schema, "-"],
-                        input=done.stdout,
-                        text=True,
-                        capture_output=True,
-                    )
+                    lint = subprocess.run(["xmllint", "--noout", "--schema", schema, "-"], input=done.stdout, text=True, capture_output=True)
                     hold("P55 camt.053 is valid", lint.returncode == 0, lint.stderr)
 
 
 def merkle_root(nodes):
     while len(nodes) > 1:
-        nodes = [
-            wire.digest("merkle-node", left + right)
-            for left, right in zip(nodes[::2], nodes[1::2])
-        ] + nodes[len(nodes) // 2 * 2 :]
+        nodes = [wire.digest("merkle-node", left + right) for left, right in zip(nodes[::2], nodes[1::2])] + nodes[len(nodes) // 2 * 2 :]
     return nodes[0] if nodes else bytes(32)
 
 
 def body_digest(body):
-    chunks = (
-        wire.digest("body-chunk", body[at : at + 2**17])
-        for at in range(0, len(body), 2**17)
-    )
+    chunks = (wire.digest("body-chunk", body[at : at + 2**17]) for at in range(0, len(body), 2**17))
     return wire.digest("body", wire.unsigned(len(body)) + wire.listed(chunks))
 
 
 def forge(chain, frames, heights, field):
     """Exports a history in which a field of some headers, or else an outcome, is false. f + 1 real keys certify it all."""
-    out, previous, keys = (
-        b"",
-        chain.genesis.chain,
-        [signing_key(f"v{v}/validator.key") for v in (1, 2)],
-    )
+    out, previous, keys = b"", chain.genesis.chain, [signing_key(f"v{v}/validator.key") for v in (1, 2)]
     earlier = []
     for number, frame in enumerate(frames, 1):
         reader = wire.Reader(frame)
 
         def header():
-            assert reader.take(4) == bytes([0, 13, 0, 0]), (
-                "the header is not of protocol 13 and epoch 0, with no setback"
-            )
-            _history, checkpoints, _body = (
-                reader.digest(),
-                wire.unsigned(reader.unsigned()) + reader.take(8),
-                reader.digest(),
-            )
-            return checkpoints, [
-                reader.unsigned(),
-                reader.digest(),
-                *(reader.unsigned() for _ in range(3)),
-                *(reader.digest() for _ in range(4)),
-            ]
+            assert reader.take(4) == bytes([0, 13, 0, 0]), "the header is not of protocol 13 and epoch 0, with no setback"
+            _history, checkpoints, _body = reader.digest(), wire.unsigned(reader.unsigned()) + reader.take(8), reader.digest()
+            return checkpoints, [reader.unsigned(), reader.digest(), *(reader.unsigned() for _ in range(3)), *(reader.digest() for _ in range(4))]
 
         checkpoints, fields = header()
         reader.listed(header)
         reader.listed(lambda: (reader.unsigned(), reader.take(64)))
         fields[1], body = previous, frame[reader.offset :]
-        if (
-            number in heights and field == "outcome"
-        ):  # The last transaction of the only result fails as unbalanced.
+        if number in heights and field == "outcome":  # The last transaction of the only result fails as unbalanced.
             reader.sized(), reader.listed(reader.sized), reader.unsigned()
-            body, fields[6] = (
-                body[:-1] + b"\4\1",
-                wire.digest("result", frame[reader.offset : -1] + b"\4\1"),
-            )
+            body, fields[6] = body[:-1] + b"\4\1", wire.digest("result", frame[reader.offset : -1] + b"\4\1")
         elif number in heights:
-            fields[field] = (
-                fields[field] + 1
-                if isinstance(fields[field], int)
-                else flipped(fields[field], 0)
-            )
-        encoded = (
-            bytes([0, 13, 0, 0])
-            + merkle_root(earlier)
-            + checkpoints
-            + body_digest(body)
-        )
-        encoded += b"".join(
-            wire.unsigned(one) if isinstance(one, int) else one for one in fields
-        )
+            fields[field] = fields[field] + 1 if isinstance(fields[field], int) else flipped(fields[field], 0)
+        encoded = bytes([0, 13, 0, 0]) + merkle_root(earlier) + checkpoints + body_digest(body)
+        encoded += b"".join(wire.unsigned(one) if isinstance(one, int) else one for one in fields)
         earlier.append(previous := wire.digest("header-10", encoded))
-        votes = [
-            bytes([v])
-            + key.sign(
-                signed_message("header", chain.genesis.chain, previous)
-            ).signature
-            for v, key in zip((1, 2), keys)
-        ]
+        votes = [bytes([v]) + key.sign(signed_message("header", chain.genesis.chain, previous)).signature for v, key in zip((1, 2), keys)]
         frame = encoded + b"\0" + wire.listed(votes) + body
         out += struct.pack("<I", len(frame)) + frame
     shutil.rmtree("forged", ignore_errors=True)
     Path("forged/000000").mkdir(parents=True)
-    subprocess.run(
-        ["zstd", "-qo", f"forged/000000/{1:012}-{len(frames):012}.log.zst"],
-        input=out,
-        check=True,
-    )
+    subprocess.run(["zstd", "-qo", f"forged/000000/{1:012}-{len(frames):012}.log.zst"], input=out, check=True)
 
 
 def history():
@@ -1014,21 +556,13 @@ def history():
     with Chain(checkpoint_heights=32) as chain:
         for v in (1, 2, 3):
             file = Path(f"v{v}/config.toml")
-            file.write_text(
-                re.sub(r"(?m)^retention_mb.*", "retention_mb = 1", file.read_text())
-            )
+            file.write_text(re.sub(r"(?m)^retention_mb.*", "retention_mb = 1", file.read_text()))
             chain.kill(v)
             chain.start(v)
             chain.healthy(v)
         export = ["history", "export", "history", "--key", "w0/venue.key"]
         for number in range(1, 60):
-            must(
-                *paying(
-                    0,
-                    number,
-                    [pay(0, 1, 1, ref=rng.randbytes(32).hex()) for _ in range(8000)],
-                )
-            )
+            must(*paying(0, number, [pay(0, 1, 1, ref=rng.randbytes(32).hex()) for _ in range(8000)]))
             with suppress(subprocess.TimeoutExpired):
                 run(*export, "--file-seconds", 1, limit=rng.uniform(0, 2))
             if all(chain.status(v)["oldest_height"] > 1 for v in (1, 2, 3)):
@@ -1047,47 +581,20 @@ def history():
         must(*restore)
         chain.start(0)
         chain.healthy(0)
-        headers = lambda frames: [
-            Record.verify(chain.genesis, frame).header for frame in frames
-        ]
-        hold(
-            "P56 a restored archive serves the whole log again",
-            headers(chain.log()[: len(frames)]) == headers(frames),
-        )
-        hold(
-            "P56 and passes the audit",
-            not code(answer := ask("audit", "--validator", 0, "--key", "w0/venue.key")),
-            answer,
-        )
+        headers = lambda frames: [Record.verify(chain.genesis, frame).header for frame in frames]
+        hold("P56 a restored archive serves the whole log again", headers(chain.log()[: len(frames)]) == headers(frames))
+        hold("P56 and passes the audit", not code(answer := ask("audit", "--validator", 0, "--key", "w0/venue.key")), answer)
 
     frames = frames[:100]
-    lone = [
-        r.header.height
-        for r in (Record.verify(chain.genesis, frame) for frame in frames)
-        if len(r.committed) == 1
-    ]
+    lone = [r.header.height for r in (Record.verify(chain.genesis, frame) for frame in frames) if len(r.committed) == 1]
     forge(chain, frames, [], state)
-    hold(
-        "P57 a true history that is signed again passes",
-        not code(answer := ask("audit", "--history", "forged")),
-        answer,
-    )
+    hold("P57 a true history that is signed again passes", not code(answer := ask("audit", "--history", "forged")), answer)
     for field in (1, 3, 4, 5, 6, 8, state, state, "outcome", "outcome"):
         forge(chain, frames, [height := rng.choice(lone)], field)
-        answer, codes = (
-            ask("audit", "--history", "forged"),
-            ["audit_difference"] + ["bad_history"] * (field not in (state, "outcome")),
-        )
-        hold(
-            "P57 the audit names the first difference",
-            code(answer) in codes and re.search(rf"height {height}\b", str(answer)),
-            (field, height, answer),
-        )
+        answer, codes = ask("audit", "--history", "forged"), ["audit_difference"] + ["bad_history"] * (field not in (state, "outcome"))
+        hold("P57 the audit names the first difference", code(answer) in codes and re.search(rf"height {height}\b", str(answer)), (field, height, answer))
     # A validator that replays compares every outcome, but works out only the last state root. So the roots stay false here.
-    for heights, field in [
-        ([rng.choice(lone)], "outcome"),
-        (range(rng.choice(lone), len(frames) + 1), state),
-    ]:
+    for heights, field in [([rng.choice(lone)], "outcome"), (range(rng.choice(lone), len(frames) + 1), state)]:
         forge(chain, frames, heights, field)
         shutil.rmtree("v0/data")
         must("history", "restore", "forged", "--config", "v0/config.toml")
@@ -1096,25 +603,15 @@ def history():
         chain.kill(0)
         words = Path("v0.log").read_text().splitlines()[-1]
         named = re.search(r"error\[diverged\].*height (\d+)", words)
-        hold(
-            "P57 a validator that differs stops",
-            chain.nodes[0].returncode == 3 and named and int(named[1]) in heights,
-            words,
-        )
+        hold("P57 a validator that differs stops", chain.nodes[0].returncode == 3 and named and int(named[1]) in heights, words)
 
 
 def shim(chain):
     """Lets set_clocks reach the validators."""
-    subprocess.run(
-        ["cc", "-shared", "-fPIC", "-o", "shim.so", HERE / "drive/shim/shim.c"],
-        check=True,
-    )
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", "shim.so", HERE / "drive/shim/shim.c"], check=True)
     for v in range(chain.size):
         Path(f"shim-{v}").write_bytes(bytes(280))
-        chain.environments[v] = os.environ | {
-            "LD_PRELOAD": os.path.abspath("shim.so"),
-            "CHECK_SHIM": f"shim-{v}",
-        }
+        chain.environments[v] = os.environ | {"LD_PRELOAD": os.path.abspath("shim.so"), "CHECK_SHIM": f"shim-{v}"}
     return chain
 
 
@@ -1133,52 +630,15 @@ def clocks():
 
     def settles_late(number):
         """Whether a draft that lives 10 s, and is kept for 25, commits."""
-        north, south = (
-            [
-                "--key",
-                f"w{venue}/venue.key",
-                "--journal",
-                f"journal-{venue}",
-                "--id",
-                number,
-            ]
-            for venue in (0, 1)
-        )
+        north, south = (["--key", f"w{venue}/venue.key", "--journal", f"journal-{venue}", "--id", number] for venue in (0, 1))
         Path("trade").write_text(json.dumps(pay(6, 0, 5)))
-        if code(
-            ask(
-                "cosign",
-                "draft",
-                "trade",
-                "--cosigner",
-                f"1:{number}",
-                "--out",
-                f"draft-{number}",
-                *north,
-            )
-        ):
+        if code(ask("cosign", "draft", "trade", "--cosigner", f"1:{number}", "--out", f"draft-{number}", *north)):
             return None
         digest = must("cosign", "review", f"draft-{number}", "--venue", 1)["digest"]
-        if code(
-            ask(
-                "cosign",
-                "sign",
-                f"draft-{number}",
-                "--agree",
-                digest,
-                "--out",
-                f"signed-{number}",
-                *south,
-            )
-        ):
+        if code(ask("cosign", "sign", f"draft-{number}", "--agree", digest, "--out", f"signed-{number}", *south)):
             return None
         time.sleep(25)
-        return (
-            run(
-                "cosign", "settle", f"signed-{number}", *north, "--timeout", 10
-            ).returncode
-            == 0
-        )
+        return run("cosign", "settle", f"signed-{number}", *north, "--timeout", 10).returncode == 0
 
     with chain:
         chain.kill(0)
@@ -1188,20 +648,12 @@ def clocks():
         set_clocks(0, 0)
         chain.healthy(0)
         answer = ask("audit", "--validator", 0, "--key", "w0/venue.key")
-        hold(
-            "P46 a validator that started with a fast clock serves a venue",
-            not code(answer),
-            answer,
-        )
+        hold("P46 a validator that started with a fast clock serves a venue", not code(answer), answer)
         set_clocks(365 * 24 * hour, 0, 1)
         time.sleep(2)
         set_clocks(0, 0, 1)
         time.sleep(5)
-        hold(
-            "P21 two clocks that were fast for 2 s leave the time right",
-            lead_s() < 1,
-            lead_s(),
-        )
+        hold("P21 two clocks that were fast for 2 s leave the time right", lead_s() < 1, lead_s())
         hold("P27 a draft then ends in time", (late := settles_late(1)) is False, late)
         chain.rest()
         chain.kill(0, 1, 2, 3)
@@ -1210,15 +662,8 @@ def clocks():
         chain.healthy(2)
         set_clocks(0, 0, 1, 2)
         time.sleep(5)
-        hold(
-            "P21 three clocks that were fast at a start leave the time right",
-            lead_s() < 1,
-            lead_s(),
-        )
-        hold(
-            "P27 no draft settles late once the time has been set back",
-            not settles_late(2),
-        )
+        hold("P21 three clocks that were fast at a start leave the time right", lead_s() < 1, lead_s())
+        hold("P27 no draft settles late once the time has been set back", not settles_late(2))
 
 
 def drafts():
@@ -1226,102 +671,42 @@ def drafts():
 
     A holder posts its batch to every validator. It is late if that is 2 s after its life, as counted here from its signing.
     """
-    chain, everyone, life_s = (
-        shim(Chain(7, test=True, config=EMULATION, checkpoint_heights=32)),
-        range(7),
-        10,
-    )
+    chain, everyone, life_s = shim(Chain(7, test=True, config=EMULATION, checkpoint_heights=32)), range(7), 10
     trades, holders, phase, done = [], [], ["right clocks"], threading.Event()
-    side = lambda venue, number: [
-        "--key",
-        f"w{venue}/venue.key",
-        "--journal",
-        f"journal-{venue}-{number}",
-        "--id",
-        number,
-    ]
+    side = lambda venue, number: ["--key", f"w{venue}/venue.key", "--journal", f"journal-{venue}-{number}", "--id", number]
 
     def post(batch):
         for v in everyone:
             with suppress(OSError, http.client.HTTPException):
-                link = http.client.HTTPConnection(
-                    "127.0.0.1", PORT + 1 + 3 * v, timeout=2
-                )
-                link.request(
-                    "POST",
-                    "/v1/batches",
-                    wire.listed([wire.sized(batch)]),
-                    {"Content-Type": "application/octet-stream"},
-                )
+                link = http.client.HTTPConnection("127.0.0.1", PORT + 1 + 3 * v, timeout=2)
+                link.request("POST", "/v1/batches", wire.listed([wire.sized(batch)]), {"Content-Type": "application/octet-stream"})
                 counts[f"P27 posts answered with {link.getresponse().status}"] += 1
 
     def holder(number, kept_s):
         draft, signed, began = f"draft-{number}", f"signed-{number}", phase[0]
-        answer = ask(
-            "cosign",
-            "draft",
-            "trade",
-            "--cosigner",
-            f"1:{number}",
-            "--out",
-            draft,
-            *side(0, number),
-        )
+        answer = ask("cosign", "draft", "trade", "--cosigner", f"1:{number}", "--out", draft, *side(0, number))
         if not code(answer):
             digest = must("cosign", "review", draft, "--venue", 1)["digest"]
-            answer = ask(
-                "cosign",
-                "sign",
-                draft,
-                "--agree",
-                digest,
-                "--out",
-                signed,
-                *side(1, number),
-            )
+            answer = ask("cosign", "sign", draft, "--agree", digest, "--out", signed, *side(1, number))
         if code(answer):
             return counts.update([f"P27 drafts refused with {code(answer)}"])
-        batch, at = (
-            Draft.verify(chain.genesis, Path(signed).read_bytes()).batch,
-            time.monotonic(),
-        )
+        batch, at = Draft.verify(chain.genesis, Path(signed).read_bytes()).batch, time.monotonic()
         done.wait(kept_s)
-        trades.append(
-            dict(
-                number=number,
-                digest=batch.digest.hex(),
-                signed_in=began,
-                sent_in=phase[0],
-                kept_s=time.monotonic() - at,
-            )
-        )
+        trades.append(dict(number=number, digest=batch.digest.hex(), signed_in=began, sent_in=phase[0], kept_s=time.monotonic() - at))
         for _ in range(8):
             post(batch.encoded)
             done.wait(2)
 
     def end(trade):
-        return [
-            ask("cosign", "withdraw", *side(venue, trade["number"])).get("answer")
-            for venue in (0, 1)
-        ]
+        return [ask("cosign", "withdraw", *side(venue, trade["number"])).get("answer") for venue in (0, 1)]
 
     def begin(number):
-        holders.append(
-            pool.submit(
-                holder, number, rng.choice([0, rng.uniform(8, 16), rng.uniform(12, 45)])
-            )
-        )
+        holders.append(pool.submit(holder, number, rng.choice([0, rng.uniform(8, 16), rng.uniform(12, 45)])))
 
     def moves():
         """Waits for the time to move by 12 s, which is long enough for new drafts to commit."""
-
         def now_ms():
-            return (
-                json.loads(chain.get(0, "/v1/status") or "{}").get(
-                    "certified_timestamp"
-                )
-                or 0
-            )
+            return json.loads(chain.get(0, "/v1/status") or "{}").get("certified_timestamp") or 0
 
         start = until(now_ms)
         hold("P31 the time moves again", until(lambda: now_ms() > start + 3000), phase)
@@ -1339,11 +724,7 @@ def drafts():
         phase[0] = "two wrong clocks"
         for _ in range(10):
             for v in (wrong := rng.sample(everyone, 2)):
-                set_clocks(
-                    rng.choice([-1, 1])
-                    * rng.choice([3000, 30_000, 3_600_000, 31_536_000_000]),
-                    v,
-                )
+                set_clocks(rng.choice([-1, 1]) * rng.choice([3000, 30_000, 3_600_000, 31_536_000_000]), v)
             chain.kill(wrong[0])
             chain.start(wrong[0])
             time.sleep(3)
@@ -1356,11 +737,7 @@ def drafts():
         stands("all 30 s back, a restart and a lost disk", -66_000)
         # So late that no monotonic clock can tell how old a draft is.
         height, late = chain.status(0)["certified_height"], time.time() + 26
-        until(
-            lambda: (
-                chain.status(0)["certified_height"] > height + 60 and time.time() > late
-            )
-        )
+        until(lambda: chain.status(0)["certified_height"] > height + 60 and time.time() > late)
         chain.kill(*everyone)
         shutil.rmtree("v6/data")
         os.mkdir("v6/data")
@@ -1376,56 +753,23 @@ def drafts():
         with ThreadPoolExecutor(32) as clerks:
             answers = list(clerks.map(end, trades))
         records = [Record.verify(chain.genesis, frame) for frame in chain.log()]
-        logged = Counter(
-            batch.digest.hex() for record in records for batch, _ in record.committed
-        )
+        logged = Counter(batch.digest.hex() for record in records for batch, _ in record.committed)
         for trade, told in zip(trades, answers):
             trade["commits"] = logged[trade["digest"]]
-            hold(
-                "P26 both signers are told what the log has",
-                told == ["committed" if trade["commits"] else "superseded"] * 2,
-                (told, trade),
-            )
+            hold("P26 both signers are told what the log has", told == ["committed" if trade["commits"] else "superseded"] * 2, (told, trade))
             if trade["kept_s"] > life_s + 2:
-                hold(
-                    f"P27 a late draft never commits: signed in {trade['signed_in']}",
-                    not trade["commits"],
-                    trade,
-                )
-        Path("record.jsonl").write_text(
-            "".join(json.dumps(trade) + "\n" for trade in trades)
-        )
+                hold(f"P27 a late draft never commits: signed in {trade['signed_in']}", not trade["commits"], trade)
+        Path("record.jsonl").write_text("".join(json.dumps(trade) + "\n" for trade in trades))
         paid = [trade for trade in trades if trade["commits"]]
-        hold(
-            "P26 each trade is paid once",
-            int((read := must("account", 0))["account"]["balance"])
-            == 10**6 + len(paid),
-            (len(paid), read),
-        )
+        hold("P26 each trade is paid once", int((read := must("account", 0))["account"]["balance"]) == 10**6 + len(paid), (len(paid), read))
         for name in {trade["signed_in"] for trade in trades}:
-            prompt = [
-                trade["commits"]
-                for trade in trades
-                if trade["signed_in"] == name and trade["kept_s"] < 1
-            ]
-            print(
-                f"{name}: {sum(prompt)} of {len(prompt)} drafts that were sent at once committed"
-            )
+            prompt = [trade["commits"] for trade in trades if trade["signed_in"] == name and trade["kept_s"] < 1]
+            print(f"{name}: {sum(prompt)} of {len(prompt)} drafts that were sent at once committed")
             if name.startswith(("after", "two")):
-                hold(
-                    "P32 new drafts commit while the time moves",
-                    2 * sum(prompt) > len(prompt),
-                    name,
-                )
-        print(
-            f"{len(paid)} of {len(trades)} committed. The longest kept of those: {max(trade['kept_s'] for trade in paid):.1f} s"
-        )
+                hold("P32 new drafts commit while the time moves", 2 * sum(prompt) > len(prompt), name)
+        print(f"{len(paid)} of {len(trades)} committed. The longest kept of those: {max(trade['kept_s'] for trade in paid):.1f} s")
         chain.healthy(*everyone)
-        hold(
-            "P8 the log passes the audit",
-            not code(answer := ask("audit", "--validator", 0)),
-            answer,
-        )
+        hold("P8 the log passes the audit", not code(answer := ask("audit", "--validator", 0)), answer)
 
 
 def starts():
@@ -1433,63 +777,23 @@ def starts():
     with Chain(test=True, config=EMULATION) as chain:
         Path("trade").write_text(json.dumps(pay(6, 0, 1)))
         for number, count in enumerate([0, 1, 2, 4], 1):
-            side = lambda venue: [
-                "--key",
-                f"w{venue}/venue.key",
-                "--journal",
-                f"journal-{venue}",
-                "--id",
-                number,
-            ]
+            side = lambda venue: ["--key", f"w{venue}/venue.key", "--journal", f"journal-{venue}", "--id", number]
             time.sleep(5)
-            must(
-                "cosign",
-                "draft",
-                "trade",
-                "--cosigner",
-                f"1:{number}",
-                "--valid-for",
-                60,
-                "--out",
-                draft := f"draft-{number}",
-                *side(0),
-            )
+            must("cosign", "draft", "trade", "--cosigner", f"1:{number}", "--valid-for", 60, "--out", draft := f"draft-{number}", *side(0))
             digest = must("cosign", "review", draft, "--venue", 1)["digest"]
-            must(
-                "cosign",
-                "sign",
-                draft,
-                "--agree",
-                digest,
-                "--max-valid-for",
-                60,
-                "--out",
-                signed := f"signed-{number}",
-                *side(1),
-            )
-            batch, at = (
-                Draft.verify(chain.genesis, Path(signed).read_bytes()).batch,
-                time.time(),
-            )
+            must("cosign", "sign", draft, "--agree", digest, "--max-valid-for", 60, "--out", signed := f"signed-{number}", *side(1))
+            batch, at = Draft.verify(chain.genesis, Path(signed).read_bytes()).batch, time.time()
             time.sleep(3)
             chain.kill(*range(count))
             chain.start(*range(count))
             chain.healthy(*range(4))
             time.sleep(3)
             link = http.client.HTTPConnection("127.0.0.1", PORT + 10, timeout=20)
-            link.request(
-                "POST",
-                "/v1/batches",
-                wire.listed([wire.sized(batch.encoded)]),
-                {"Content-Type": "application/octet-stream"},
-            )
+            link.request("POST", "/v1/batches", wire.listed([wire.sized(batch.encoded)]), {"Content-Type": "application/octet-stream"})
             response = link.getresponse()
             seen = f"{count} of 4 started. After {time.time() - at:.0f} s it was answered {response.status} {response.read()[:200]}"
             time.sleep(10)
-            told = [
-                ask("cosign", "withdraw", *side(venue)).get("answer")
-                for venue in (0, 1)
-            ]
+            told = [ask("cosign", "withdraw", *side(venue)).get("answer") for venue in (0, 1)]
             print(seen, told, flush=True)
             hold("P32 a good draft is ordered", told == ["committed"] * 2, seen)
 
@@ -1501,21 +805,11 @@ def rewrite_fuse(folder):
     last = blocks[-4096:]
     body = last[12 : 12 + struct.unpack_from("<H", last, 8)[0]]
     for fuse in folder.glob("fuse-*"):
-        named = b"".join(
-            wire.unsigned(int(number)) for number in fuse.name.split("-")[1:]
-        )
-        born = wire.unsigned(
-            int(
-                subprocess.check_output(["stat", "-c", "%.9W", fuse]).replace(b".", b"")
-            )
-        )
+        named = b"".join(wire.unsigned(int(number)) for number in fuse.name.split("-")[1:])
+        born = wire.unsigned(int(subprocess.check_output(["stat", "-c", "%.9W", fuse]).replace(b".", b"")))
         if body[: -len(born)].endswith(named):
             last = (last[:12] + body[: -len(born)] + born).ljust(4096, b"\0")
-    checksum = zlib.crc32(
-        last[4:],
-        zlib.crc32(f"{log.name.split('.')[0]}.f4.p9".encode())
-        ^ (len(blocks) // 4096 - 1),
-    )
+    checksum = zlib.crc32(last[4:], zlib.crc32(f"{log.name.split('.')[0]}.f4.p9".encode()) ^ (len(blocks) // 4096 - 1))
     log.write_bytes(blocks[:-4096] + struct.pack("<I", checksum) + last[4:])
 
 
@@ -1525,14 +819,8 @@ def put_back(how, *validators):
         os.rename(f"v{v}/old", f"v{v}/data")
         if how == "image":  # An image keeps the time of birth that its watermark notes.
             with open(f"v{v}/data/watermark", "r+b") as mark:
-                born = int(
-                    subprocess.check_output(["stat", "-c", "%.9W", mark.name]).replace(
-                        b".", b""
-                    )
-                )
-                os.pwrite(
-                    mark.fileno(), struct.pack("<QQ", born, born ^ (2**64 - 1)), 24
-                )
+                born = int(subprocess.check_output(["stat", "-c", "%.9W", mark.name]).replace(b".", b""))
+                os.pwrite(mark.fileno(), struct.pack("<QQ", born, born ^ (2**64 - 1)), 24)
             rewrite_fuse(Path(f"v{v}/data"))
 
 
@@ -1544,29 +832,19 @@ def backups():
         with Chain() as chain:
             chain.rest()
             chain.kill(1, 2, 3)
-            subprocess.run(
-                "cp -a v2/data v2/old && cp -a v3/data v3/old", shell=True, check=True
-            )
+            subprocess.run("cp -a v2/data v2/old && cp -a v3/data v3/old", shell=True, check=True)
             chain.start(2, 3)
             chain.go_on_without(1, 2, 3)
             must(*paying(0, 1, [pay(0, 1, 1)]))
             chain.kill(0, 2, 3)
             put_back(how, 2, 3)
             chain.start(1, 2, 3)
-            if (
-                how == "copy"
-            ):  # Copies have forgotten, so no operator's signal makes them sign.
+            if how == "copy":  # Copies have forgotten, so no operator's signal makes them sign.
                 chain.go_on_without(0, 1)
                 for v in (2, 3):
                     chain.nodes[v].send_signal(signal.SIGUSR1)
-            again = run(
-                *paying(0, 1, [pay(0, 2, 1)], "another-journal"), "--timeout", 25
-            )
-            hold(
-                f"P9 an old {how} at two of four undoes no receipt",
-                again.returncode,
-                again.stdout,
-            )
+            again = run(*paying(0, 1, [pay(0, 2, 1)], "another-journal"), "--timeout", 25)
+            hold(f"P9 an old {how} at two of four undoes no receipt", again.returncode, again.stdout)
         os.chdir("..")
 
 
@@ -1574,12 +852,7 @@ def show(v, certified):
     """Posts a witness. Returns its standing, or the refusal's code."""
     connection = http.client.HTTPConnection("127.0.0.1", PORT + 2 + 3 * v, timeout=20)
     with suppress(OSError, http.client.HTTPException):
-        connection.request(
-            "POST",
-            "/v1/witness",
-            json.dumps(certified),
-            {"Content-Type": "application/json"},
-        )
+        connection.request("POST", "/v1/witness", json.dumps(certified), {"Content-Type": "application/json"})
         answer = json.loads(connection.getresponse().read())
         return answer.get("standing") or answer["code"]
 
@@ -1601,32 +874,16 @@ def witnesses():
                 shutil.rmtree("v3/data")
             for v in victims:
                 chain.start(v)
-                hold(
-                    "a true header is never a fork",
-                    until(lambda: show(v, headers[-1]))
-                    in ("held", "awaited", "not_compared"),
-                )
+                hold("a true header is never a fork", until(lambda: show(v, headers[-1])) in ("held", "awaited", "not_compared"))
             chain.healthy(*range(4))
             for v in range(4):
                 for header in headers:
-                    hold(
-                        "a true header is never a fork",
-                        (seen := show(v, header)) in ("held", "not_compared"),
-                        seen,
-                    )
+                    hold("a true header is never a fork", (seen := show(v, header)) in ("held", "not_compared"), seen)
             for altered in variants(headers[-1]):
-                hold(
-                    "an altered header halts nobody",
-                    (seen := show(rng.randrange(4), altered))
-                    not in ("forked", "awaited", None),
-                    (seen, altered),
-                )
+                hold("an altered header halts nobody", (seen := show(rng.randrange(4), altered)) not in ("forked", "awaited", None), (seen, altered))
             time.sleep(rng.uniform(0, 3))
         must(*paying(0, 9, [pay(0, 1, 1)]))
-        hold(
-            "no validator has halted",
-            not any(chain.status(v).get("fork") for v in range(4)),
-        )
+        hold("no validator has halted", not any(chain.status(v).get("fork") for v in range(4)))
 
 
 def images():
@@ -1637,72 +894,36 @@ def images():
         with Chain() as chain:
             chain.rest()
             chain.kill(1, 2, 3)
-            subprocess.run(
-                "cp -a v2/data v2/old && cp -a v3/data v3/old", shell=True, check=True
-            )
+            subprocess.run("cp -a v2/data v2/old && cp -a v3/data v3/old", shell=True, check=True)
             chain.start(2, 3)
             chain.go_on_without(1, 2, 3)
             time.sleep(3)
             header = saved_header(*paying(0, 1, [pay(0, 1, 1)]))
             chain.kill(0, 2, 3)
             put_back("image", 2, 3)
-            rival = (
-                *paying(0, 1, [pay(0, 2, 1)], "another-journal", "rival"),
-                "--timeout",
-                15,
-            )
+            rival = *paying(0, 1, [pay(0, 2, 1)], "another-journal", "rival"), "--timeout", 15
             if when == "early":
                 for v in (1, 2, 3):
                     chain.start(v)
-                    hold(
-                        "P9 an old image awaits a receipt's height",
-                        (seen := until(lambda: show(v, header))) == "awaited",
-                        seen,
-                    )
+                    hold("P9 an old image awaits a receipt's height", (seen := until(lambda: show(v, header))) == "awaited", seen)
                 chain.go_on_without(0, 1, 2, 3)
-                hold(
-                    "P9 images that were shown a receipt pay no rival",
-                    (again := run(*rival)).returncode,
-                    again.stdout,
-                )
+                hold("P9 images that were shown a receipt pay no rival", (again := run(*rival)).returncode, again.stdout)
                 chain.kill(1, 2, 3)
                 chain.start(1, 2, 3)
                 chain.go_on_without(0, 1, 2, 3)
-                hold(
-                    "P9 nor do they after a restart",
-                    (again := run(*rival)).returncode,
-                    again.stdout,
-                )
+                hold("P9 nor do they after a restart", (again := run(*rival)).returncode, again.stdout)
                 chain.start(0)
-                hold(
-                    "P9 the validator that had the receipt has it still",
-                    (seen := until(lambda: show(0, header))) == "held",
-                    seen,
-                )
+                hold("P9 the validator that had the receipt has it still", (seen := until(lambda: show(0, header))) == "held", seen)
             else:
                 chain.start(1, 2, 3)
                 chain.go_on_without(0, 1, 2, 3)
                 must(*rival)
-                until(
-                    lambda: (
-                        chain.status(1)["certified_height"]
-                        > int(header["header"]["height"])
-                    )
-                )
+                until(lambda: chain.status(1)["certified_height"] > int(header["header"]["height"]))
                 answer = run(*paying(0, 2, [pay(0, 1, 1)]), "--timeout", 10)
-                hold(
-                    "a venue with the receipt pays nothing on the fork",
-                    answer.returncode,
-                    answer.stdout,
-                )
-                hold(
-                    "its journal halts the fork",
-                    until(lambda: all(chain.status(v).get("fork") for v in (1, 2, 3))),
-                )
+                hold("a venue with the receipt pays nothing on the fork", answer.returncode, answer.stdout)
+                hold("its journal halts the fork", until(lambda: all(chain.status(v).get("fork") for v in (1, 2, 3))))
                 chain.bounce(None)
-                hold(
-                    "a restart ends no halt", until(lambda: show(3, header)) == "forked"
-                )
+                hold("a restart ends no halt", until(lambda: show(3, header)) == "forked")
         os.chdir("..")
 
 
@@ -1725,65 +946,24 @@ ssize_t pread64(int file, void *to, size_t size, off_t at) {
 
 def unread():
     """P9: for one start, every disk refuses to read its watermark and the end of its log. That once undid receipts."""
-    subprocess.run(
-        "cc -shared -fPIC -o refusing.so -xc -".split(),
-        input=REFUSING,
-        text=True,
-        check=True,
-    )
+    subprocess.run("cc -shared -fPIC -o refusing.so -xc -".split(), input=REFUSING, text=True, check=True)
     with Chain() as chain:
         for turn in range(3):
-            paid = [
-                must(
-                    *paying(
-                        0,
-                        10 * turn + number,
-                        [pay(0, 1, 1, ref=rng.randbytes(32).hex()) for _ in range(500)],
-                    )
-                )["batches"][0]
-                for number in range(10)
-            ]
+            paid = [must(*paying(0, 10 * turn + number, [pay(0, 1, 1, ref=rng.randbytes(32).hex()) for _ in range(500)]))["batches"][0] for number in range(10)]
             chain.kill(0, 1, 2, 3)
             for v in range(4):
-                written = len(
-                    max(
-                        Path(f"v{v}/data").glob("log-*"),
-                        key=lambda log: (any(log.read_bytes()), log.name),
-                    )
-                    .read_bytes()
-                    .rstrip(b"\0")
-                )
-                first = max(
-                    4096, written - 4096 * rng.randrange(20, 45)
-                )  # Up to 16 would be bad sectors, and four damaged disks wait.
-                chain.environments[v] = os.environ | {
-                    "LD_PRELOAD": os.path.abspath("refusing.so"),
-                    "REFUSED_FROM": str(first),
-                }
+                written = len(max(Path(f"v{v}/data").glob("log-*"), key=lambda log: (any(log.read_bytes()), log.name)).read_bytes().rstrip(b"\0"))
+                first = max(4096, written - 4096 * rng.randrange(20, 45))  # Up to 16 would be bad sectors, and four damaged disks wait.
+                chain.environments[v] = os.environ | {"LD_PRELOAD": os.path.abspath("refusing.so"), "REFUSED_FROM": str(first)}
                 chain.start(v)
-                until(
-                    lambda: (
-                        chain.nodes[v].poll() is not None or chain.get(v, "/v1/status")
-                    )
-                )
-                counts[
-                    f"P9 starts on a disk that refuses reads, which ended with {chain.nodes[v].poll()}"
-                ] += 1
+                until(lambda: chain.nodes[v].poll() is not None or chain.get(v, "/v1/status"))
+                counts[f"P9 starts on a disk that refuses reads, which ended with {chain.nodes[v].poll()}"] += 1
                 chain.kill(v)
             chain.environments.clear()
             chain.start(0, 1, 2, 3)
             for batch in paid:
-                found = (
-                    ask("nonce", 0, batch["first_nonce"], "--key", "w0/venue.key").get(
-                        "receipt"
-                    )
-                    or {}
-                )
-                hold(
-                    "P9 a receipt outlasts a disk that refuses reads",
-                    all(found.get(key) == batch[key] for key in ("batch", "height")),
-                    found,
-                )
+                found = ask("nonce", 0, batch["first_nonce"], "--key", "w0/venue.key").get("receipt") or {}
+                hold("P9 a receipt outlasts a disk that refuses reads", all(found.get(key) == batch[key] for key in ("batch", "height")), found)
 
 
 FAILING = r"""
@@ -1809,48 +989,20 @@ def nothing_is_lost(chain, paid):
     chain.healthy(*range(chain.size))
     chain.rest()
     for batch in paid:
-        found = (
-            ask("nonce", 0, batch["first_nonce"], "--key", "w0/venue.key").get(
-                "receipt"
-            )
-            or {}
-        )
-        hold(
-            "P9 a receipt is kept",
-            all(found.get(key) == batch[key] for key in ("batch", "height")),
-            found,
-        )
+        found = ask("nonce", 0, batch["first_nonce"], "--key", "w0/venue.key").get("receipt") or {}
+        hold("P9 a receipt is kept", all(found.get(key) == batch[key] for key in ("batch", "height")), found)
     for v in range(chain.size):
-        hold(
-            "P22 nobody is convicted",
-            not any(peer["equivocated"] for peer in chain.status(v)["peers"]),
-            v,
-        )
-    hold(
-        "P8 the log passes the audit",
-        not code(answer := ask("audit", "--validator", 0, "--key", "w0/venue.key")),
-        answer,
-    )
+        hold("P22 nobody is convicted", not any(peer["equivocated"] for peer in chain.status(v)["peers"]), v)
+    hold("P8 the log passes the audit", not code(answer := ask("audit", "--validator", 0, "--key", "w0/venue.key")), answer)
 
 
 def failing():
     """P9 and P36: for a minute, writes, syncs, renames and removals fail at random on every disk."""
-    subprocess.run(
-        "cc -shared -fPIC -o failing.so -xc -".split(),
-        input=FAILING,
-        text=True,
-        check=True,
-    )
+    subprocess.run("cc -shared -fPIC -o failing.so -xc -".split(), input=FAILING, text=True, check=True)
     chain, paid = Chain(checkpoint_heights=32), []
-    chain.environments = {
-        v: os.environ | {"LD_PRELOAD": os.path.abspath("failing.so")} for v in range(4)
-    }
+    chain.environments = {v: os.environ | {"LD_PRELOAD": os.path.abspath("failing.so")} for v in range(4)}
     with chain:
-        chain.repeat(
-            lambda number: paid.append(
-                must(*paying(0, number, [pay(0, 1, 1)] * 50))["batches"][0]
-            )
-        )
+        chain.repeat(lambda number: paid.append(must(*paying(0, number, [pay(0, 1, 1)] * 50))["batches"][0]))
         Path("failing").touch()
         end = time.time() + 60
         while time.time() < end + 10:
@@ -1858,11 +1010,7 @@ def failing():
             for v in range(4):
                 if (status := chain.nodes[v].poll()) is not None:
                     last = Path(f"v{v}.log").read_text().splitlines()[-1]
-                    hold(
-                        "P36 a failing disk stops it with disk_failed",
-                        status == 1 and "disk_failed" in last,
-                        (status, last),
-                    )
+                    hold("P36 a failing disk stops it with disk_failed", status == 1 and "disk_failed" in last, (status, last))
                     chain.start(v)
             time.sleep(0.05)
         nothing_is_lost(chain, paid)
@@ -1874,89 +1022,33 @@ EMULATION = "[emulation]\nnetwork = 'world'\npartitions = '../cuts.toml'"
 def leaders():
     """P59: dead leaders lose their seats, and everyone holds a proof against an equivocator. The proofs are verified here."""
     with Chain(10, test=True, config=EMULATION) as chain:
-        seated = lambda v: {
-            peer["validator"]
-            for peer in chain.status(v)["peers"]
-            if peer["in_leader_set"]
-        }
+        seated = lambda v: {peer["validator"] for peer in chain.status(v)["peers"] if peer["in_leader_set"]}
         for _ in range(3):
             dead = set(rng.sample(sorted(seated(0)), 2))
             chain.kill(*dead)
-            hold(
-                "P59 dead leaders are replaced",
-                until(lambda: not any(seated(v) & dead for v in set(range(10)) - dead)),
-                dead,
-            )
+            hold("P59 dead leaders are replaced", until(lambda: not any(seated(v) & dead for v in set(range(10)) - dead)), dead)
             chain.start(*dead)
             chain.healthy(*range(10))
         chain.kill(liar := rng.randrange(10))
         Path("cue").write_text(str(int(time.time() * 1000)))
-        chain.start(
-            liar,
-            command=[
-                "tidewater-lab",
-                "liar",
-                "--behaviour",
-                "equivocate",
-                "--from-file",
-                "cue",
-                "--tally",
-                "tally",
-            ],
-        )
+        chain.start(liar, command=["tidewater-lab", "liar", "--behaviour", "equivocate", "--from-file", "cue", "--tally", "tally"])
         for v in set(range(10)) - {liar}:
-            hold(
-                "P59 everyone convicts an equivocator",
-                until(lambda: chain.status(v)["peers"][liar]["equivocated"]),
-                v,
-            )
+            hold("P59 everyone convicts an equivocator", until(lambda: chain.status(v)["peers"][liar]["equivocated"]), v)
             (evidence,) = json.loads(chain.get(v, "/v1/evidence"))
             reader = wire.Reader(bytes.fromhex(evidence["proof"]))
             slot = wire.unsigned(reader.unsigned()) + wire.unsigned(reader.unsigned())
-            twins = {
-                wire.digest("vertex", slot + reader.digest()): reader.take(64)
-                for _ in range(2)
-            }
-            signed = [
-                bool(
-                    VerifyKey(chain.genesis.validators[liar]).verify(
-                        signed_message("vertex", chain.genesis.chain, d), s
-                    )
-                )
-                for d, s in twins.items()
-            ]
+            twins = {wire.digest("vertex", slot + reader.digest()): reader.take(64) for _ in range(2)}
+            signed = [bool(VerifyKey(chain.genesis.validators[liar]).verify(signed_message("vertex", chain.genesis.chain, d), s)) for d, s in twins.items()]
             hold("P59 its proof verifies", signed == [True, True], evidence)
         peaks = Counter()
         for lie in ("equivocate", "flood", "far-ahead"):
             chain.kill(liar)
-            chain.start(
-                liar,
-                command=[
-                    "tidewater-lab",
-                    "liar",
-                    "--behaviour",
-                    lie,
-                    "--from-file",
-                    "cue",
-                    "--tally",
-                    "tally",
-                ],
-            )
+            chain.start(liar, command=["tidewater-lab", "liar", "--behaviour", lie, "--from-file", "cue", "--tally", "tally"])
             for v in [*set(range(10)) - {liar}] * 10:
-                peaks |= Counter(
-                    {
-                        key: value
-                        for key, value in chain.status(v).items()
-                        if key in ("parked_bytes", "twin_bytes")
-                    }
-                )
+                peaks |= Counter({key: value for key, value in chain.status(v).items() if key in ("parked_bytes", "twin_bytes")})
                 time.sleep(0.1)
         print("the most that one liar left at a validator:", dict(peaks))
-        hold(
-            "P59 one peer fills only its own parking and stock of twins",
-            0 < peaks["parked_bytes"] <= 2.1 * 2**20 and peaks["twin_bytes"] <= 1.8e6,
-            peaks,
-        )
+        hold("P59 one peer fills only its own parking and stock of twins", 0 < peaks["parked_bytes"] <= 2.1 * 2**20 and peaks["twin_bytes"] <= 1.8e6, peaks)
 
 
 def flood():
@@ -1967,61 +1059,26 @@ def flood():
 
         def small(number):
             before = chain.status(0)["certified_height"]
-            waits.append(
-                (
-                    before,
-                    must(*paying(0, number, [pay(0, 1, 1)]))["batches"][0]["height"],
-                )
-            )
+            waits.append((before, must(*paying(0, number, [pay(0, 1, 1)]))["batches"][0]["height"]))
 
         chain.repeat(small)
-        cycles = [
-            paying(
-                1, number, [{"noop": {}, "ref": "x" * 64}] * 100_000, f"flood-{number}"
-            )
-            for number in range(4)
-        ]
-        floods = [
-            subprocess.Popen(
-                ["tidewater", *map(str, words), "--unordered"],
-                stdout=subprocess.DEVNULL,
-            )
-            for words in cycles
-        ]
-        hold(
-            "P43 the flood is paid in the end",
-            not any(one.wait(3 * PATIENCE_S) for one in floods),
-        )
+        cycles = [paying(1, number, [{"noop": {}, "ref": "x" * 64}] * 100_000, f"flood-{number}") for number in range(4)]
+        floods = [subprocess.Popen(["tidewater", *map(str, words), "--unordered"], stdout=subprocess.DEVNULL) for words in cycles]
+        hold("P43 the flood is paid in the end", not any(one.wait(3 * PATIENCE_S) for one in floods))
         chain.rest()
         weights = {}
         for frame in chain.log(first):
             record = Record.verify(chain.genesis, frame)
-            if weight := sum(
-                len(b.encoded) + 512 + 16 * len(result.outcomes)
-                for b, result in record.committed
-                if b.venue == 1
-            ):
+            if weight := sum(len(b.encoded) + 512 + 16 * len(result.outcomes) for b, result in record.committed if b.venue == 1):
                 weights[record.header.height] = weight
     start, end = min(weights), max(weights)
-    meanwhile = sorted(
-        after - before for before, after in waits if start <= before <= end
-    )
-    print(
-        f"a flood of {sum(weights.values()) / window:.0f} windows took {end - start} heights. A small venue waited for {meanwhile}"
-    )
+    meanwhile = sorted(after - before for before, after in waits if start <= before <= end)
+    print(f"a flood of {sum(weights.values()) / window:.0f} windows took {end - start} heights. A small venue waited for {meanwhile}")
     # Weight is under way for at least the three rounds of a commit. A burst may get four limits through, which others' load raises.
     for height in weights:
         taken = sum(weights.get(h, 0) for h in range(height, height + 24))
-        hold(
-            "P43 a flood is held to its window",
-            taken <= (24 / 3 + 4) * window,
-            (height, taken),
-        )
-    hold(
-        "P43 a small venue does not wait behind it",
-        len(meanwhile) >= 3 and meanwhile[-1] < (end - start) / 4,
-        meanwhile,
-    )
+        hold("P43 a flood is held to its window", taken <= (24 / 3 + 4) * window, (height, taken))
+    hold("P43 a small venue does not wait behind it", len(meanwhile) >= 3 and meanwhile[-1] < (end - start) / 4, meanwhile)
 
 
 def reads():
@@ -2029,17 +1086,11 @@ def reads():
     with Chain(test=True, config=EMULATION) as chain:
 
         def cut(number):
-            Path("cuts.new").write_text(
-                f"partitions = [{{ from = 0, validators = [{number // 2 % 4}] }}]"
-                if number % 2
-                else "partitions = []"
-            )
+            Path("cuts.new").write_text(f"partitions = [{{ from = 0, validators = [{number // 2 % 4}] }}]" if number % 2 else "partitions = []")
             os.rename("cuts.new", "cuts.toml")
 
         chain.repeat(cut, 3)
-        seen = subprocess.run(
-            ["reads", "genesis.toml", "50"], capture_output=True, text=True, check=True
-        ).stdout
+        seen = subprocess.run(["reads", "genesis.toml", "50"], capture_output=True, text=True, check=True).stdout
     for line in seen.splitlines():
         floor, height = map(int, line.split())
         hold("P28 a read in Rust does not go back", height >= floor, line)
