@@ -37,6 +37,7 @@
 | The pledge is made, or unfrozen, in the same height | Pledges that earlier batches of the height may make count too, if their keeper sends them. |
 | A venue names others' accounts in false pledges, to have batches left out | Likewise. |
 | An issuer freezes the account late, which gives the pledge a day | An independent test found this. The freeze is left out too. [A halt is not.](../bugs/time/a-late-halt-prolongs-a-pledge.md) |
+| A halt or a freeze ends while the time is days behind, so the pledgee's day is over before it begins | The same test found this. Its end is left out until the time is shown to be within an hour. A `reopen` is not, since that would keep venues out after a restart. |
 | A carrier dates a parcel on protocol 12, where `1e0b66df` could not open it | Validators refuse it there. |
 
 A debit that was held in time can still commit later, in a stall, just as [a draft can](../bugs/time/draft-undecided-in-a-stall.md).

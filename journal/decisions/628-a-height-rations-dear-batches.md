@@ -25,16 +25,30 @@ A batch's own weight is taken off its charge, so one whose every debit has a fun
 
 ## What it gains
 
-CPU milliseconds for a full height of `settle`s among a million members, from `cargo run --profile checked -p tidewater-executor --example net_costs`. It is one run, at a load of 150 on 32 cores, so the figures are high.
+CPU milliseconds for a full height of `settle`s among a million members, from `cargo run --profile checked -p tidewater-executor --example net_costs`. It is one run, at a load of 210 on 32 cores, so the figures are high.
 
 | Members | Whole | Rationed |
 | --- | ---: | ---: |
-| Plain | 138 | 142 |
-| 16,384, each with a funder and two meters | 2,257 | 290 |
-| Scattered, likewise | 3,207 | 358 |
-| The same, in trades of 16,384 postings | 10,289 | 777 |
-| Scattered, with a meter each and one funder | 1,856 | 489 |
-| The same, in trades of 16,384 postings | 6,934 | 1,114 |
+| Plain | 131 | 150 |
+| 16,384, each with a funder and two meters | 1,982 | 310 |
+| Scattered, likewise | 3,335 | 440 |
+| The same, in trades of 16,384 postings | 8,922 | 787 |
+| Scattered, with a meter each and one funder | 1,905 | 494 |
+| The same, in trades of 16,384 postings | 6,168 | 1,092 |
+
+So the worst height still takes about eight times a plain one, where it took 68. Those plain trades mostly fail, and so hash little.
+
+## What it costs
+
+CPU nanoseconds for each transaction, by `tidewater-lab exec DIR --threads 1 --block 100000`, with 5,000,000 accounts. These are the ranges of four alternate runs, in the same profile and under the same load. No difference shows through that noise, and every transaction committed. Blocks of the usual 5,000 are too small to be priced.
+
+| Workload | Before | After |
+| --- | ---: | ---: |
+| `standard` | 268–305 | 235–283 |
+| `capped` | 302–394 | 322–385 |
+| `netting` | 375–462 | 314–471 |
+
+None of this was measured on real validators among liars.
 
 ## What is not priced
 

@@ -10,6 +10,8 @@ If the fast ones are three, they make the chain's time, and the pledge lapses ea
 
 An independent test met the same with three slow clocks and two validators down. One batch debited a pledge that had ended by every right clock, and another that had not. A batch commits whole, so both waited, and the second lapsed. Its venue could have withdrawn the batch, and sent them apart.
 
+By argument, a pledgee can also lose the time that the end of a restart's hold gives it, since that is counted from the time which slow clocks hold back.
+
 ## Why it stays
 The five see the same messages and readings as three slow clocks beside two right ones, with a pledge that has ended. So whoever pays this debit pays that one. Locking the account pays neither, and [would let a late pledgee lock it](../../decisions/625-a-height-lists-a-pledgees-debit-only-in-time.md#the-options).
 

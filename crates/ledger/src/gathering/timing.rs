@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 use tidewater_types::protocol::holding::{MOST_GRACE_MS, NO_END_MS};
+use tidewater_types::protocol::resuming::MOST_LAG_MS;
 use tidewater_types::state::{Pledge, PledgeState, Profile};
 use tidewater_types::{
     AccountId, Batch, Digest, Opened, Time, Timestamp, Transaction, VenueId, deadlines_of,
@@ -163,7 +164,8 @@ impl<'a> Timing<'a> {
         let live = link.iter().filter(|batch| is_live(batch, self.state, self.now));
         let ends = live.flat_map(|batch| {
             let open = deadlines_of(batch).filter(|it| *it >= self.now).map(|it| it.ms);
-            open.chain(self.first_end_of_a_pledge(batch))
+            let grace = self.begins_a_grace(batch).then_some(self.now.ms + MOST_LAG_MS);
+            open.chain(self.first_end_of_a_pledge(batch)).chain(grace)
         });
         ends.min().filter(|end| *end < held_by && end.0 < NO_END_MS)
     }
@@ -191,6 +193,24 @@ impl<'a> Timing<'a> {
             }
             first
         })
+    }
+
+    /// Whether a batch ends a halt, or a freeze of collateral. Pledgees then get a day from the
+    /// height's time, which is worth nothing if that time is a day behind.
+    fn begins_a_grace(&self, batch: &Batch) -> bool {
+        let (profiles, stops) = (&self.state.profiles, &self.state.profiles.standing().stops);
+        let issues = |asset| stops.issuer(asset) == Some(batch.terms().venue);
+        let is_stopped = |it: &Profile| it.frozen && it.restriction.pledge().is_some();
+        (batch.has_controls() || batch.page_count() > 0)
+            && batch.transactions().any(|transaction| match transaction {
+                Transaction::Resume { asset } => {
+                    issues(asset) && stops.halted_since(asset).is_some()
+                }
+                Transaction::Unfreeze { account } => {
+                    profiles.get(account).is_some_and(|it| issues(it.asset) && is_stopped(it))
+                }
+                _ => false,
+            })
     }
 
     /// The pledgee of an account, and the time at which it would lose the right to debit it.

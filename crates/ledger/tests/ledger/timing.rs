@@ -169,15 +169,31 @@ fn an_issuers_freeze_of_collateral_must_be_in_time_too() {
     assert_eq!(it.order(&[(&freeze(2, 0), By(END))]), (1, vec![]));
 }
 
+/// The pledgee's day would otherwise be counted from a time that is long past.
+#[test]
+fn a_halt_or_a_freeze_ends_only_at_a_time_that_is_at_most_an_hour_behind() {
+    let (asset, account) = (json!({"asset": 0}), json!({"account": 0}));
+    for (begin, end, of) in [("halt", "resume", asset), ("freeze", "unfreeze", account)] {
+        let mut it = Heights::pledged();
+        let order = Order::Asset { asset: AssetId(0), kind: None, issuer: Some(VenueId(2)) };
+        assert_eq!([it.run.order(2, order), it.run.send(2, json!({begin: of}))], ["ok"; 2]);
+        let (end, due) = (signed(undated(2, 0), &[], json!({end: of})), it.run.now.0 + 3_600_000);
+        for doubt in [Doubtful, By(due + 1)] {
+            assert_eq!(it.order(&[(&end, doubt)]), (0, vec![due]));
+        }
+        assert_eq!(it.order(&[(&end, By(due))]), (1, vec![]));
+    }
+}
+
 #[test]
 #[should_panic(expected = "known limit a-late-halt-prolongs-a-pledge")]
 fn a_halt_that_may_be_late_prolongs_no_pledge() {
     let mut it = Heights::pledged();
     let order = Order::Asset { asset: AssetId(0), kind: None, issuer: Some(VenueId(2)) };
     assert_eq!(it.run.order(2, order), "ok");
-    for (nonce, kind) in [(0, "halt"), (1, "resume")] {
+    for (nonce, kind, came) in [(0, "halt", Doubtful), (1, "resume", By(2 * END))] {
         it.run.now = it.run.now + 1;
-        it.order(&[(&signed(undated(2, nonce), &[], json!({kind: {"asset": 0}})), Doubtful)]);
+        it.order(&[(&signed(undated(2, nonce), &[], json!({kind: {"asset": 0}})), came)]);
     }
     assert_eq!(it.run.takers_at(END + 1), [KEEPER], "known limit a-late-halt-prolongs-a-pledge");
 }
