@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import sqlite3
 import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -83,12 +84,18 @@ def test_an_indexer_goes_on_when_a_decree_makes_the_chain_private(private: Priva
             "it is in the books", lambda: chain.attempt("books", "reference", reference).get("transactions")
         )
 
+    def tables() -> list[Any]:
+        with closing(sqlite3.connect(chain.home / "books.db")) as books:
+            return books.execute("SELECT name FROM sqlite_schema").fetchall()
+
     with subprocess.Popen([chain.program, "index", *reader], cwd=chain.home) as indexer:
         try:
             pays_and_finds("before")
+            before = tables()
             chain.decree([{"auditors": 1, "files": ["regulator/auditor.toml"]}, {"set": {"private": 1}}])
             until("it is private", lambda: chain.run("epochs", *reader[:2])["epoch"] == 1)
             pays_and_finds("after")
+            assert tables() == before, "the indexer's role may have no right to create one"
         finally:
             indexer.terminate()
 

@@ -3,6 +3,8 @@
 import os
 import resource
 import socket
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -62,3 +64,34 @@ def test_a_journal_on_a_frozen_disk_ends_each_call_and_holds_up_no_stop(
         assert set(pool.map(lambda call: gateway.refusal(*call), calls)) == {(504, "unanswered")}
     gateway.process.terminate()
     assert gateway.process.wait(PATIENCE_S) == 0
+
+
+CLOSES_ON_A_FROZEN_DISK = """
+import asyncio, os
+from tidewater import Client, Genesis, Key, Noop, TidewaterError, Venue
+
+async def main():
+    venue = Venue(Client(Genesis.load("genesis.toml"), patience_s=1), Key.load("w0/venue.key"), "journal")
+    open("frozen", "w").close()
+    paying = asyncio.create_task(venue.settle(1, [Noop()]))
+    size = os.path.getsize("journal")
+    while os.path.getsize("journal") == size:
+        if paying.done():
+            paying = asyncio.create_task(venue.settle(1, [Noop()]))
+        await asyncio.sleep(0.05)
+    for call in venue.unfinished(), asyncio.to_thread(venue.close):
+        try:
+            await call
+        except TidewaterError as error:
+            print(error.code, flush=True)
+    os._exit(0)
+
+asyncio.run(main())
+"""
+
+
+def test_pythons_unfinished_and_close_end_on_a_frozen_disk(chain: Harbour) -> None:
+    command = [sys.executable, "-c", CLOSES_ON_A_FROZEN_DISK]
+    env = os.environ | {"LD_PRELOAD": faulty_disk(chain)}
+    said = subprocess.check_output(command, cwd=chain.home, env=env, timeout=PATIENCE_S)
+    assert said.split() == [b"unanswered"] * 2

@@ -299,3 +299,16 @@ def test_no_program_uses_a_tokens_last_try(empty: Harbour) -> None:
     found_with_module(empty, LAST_TRY_MODULE)
     (empty.home / "last-try").touch()
     assert "would lock the token" in empty.words("account", 0, "--key", "w0/venue.key")
+
+
+def test_a_gateway_finds_its_token_again(empty: Harbour) -> None:
+    empty.run("keygen", "venue", "w0", *IN_TOKEN)
+    empty.found_from()
+    empty.start()
+    gateway = Gateway(empty, "north", "--key", "w0/venue.key", "--journal", "journal")
+    gateway.await_health()
+    (empty.home / "tokens").rename(empty.home / "away")
+    gateway.await_health("signing_failed")
+    (empty.home / "away").rename(empty.home / "tokens")
+    gateway.await_health()
+    gateway.ok("PUT", "/cycles/1", {"noop": {}})

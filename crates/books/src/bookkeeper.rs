@@ -55,8 +55,6 @@ pub struct Bookkeeper {
     timestamp: Timestamp,
     balances: Balances,
     pending: Rows,
-    /// The first height that this run entered from a view.
-    first_view: Option<Height>,
     /// The digests of the headers since the last commit.
     pending_headers: Vec<Digest>,
 }
@@ -121,7 +119,6 @@ impl Bookkeeper {
             summary,
             balances,
             pending: Rows::default(),
-            first_view: None,
         })
     }
 
@@ -152,11 +149,17 @@ impl Bookkeeper {
         self.database.run("COMMIT").map(|()| !are_entered)
     }
 
-    /// Takes those, as they are proved at some height since the admission.
-    pub fn enter_earlier_assets(&mut self, assets: &[Asset]) -> Result<(), Error> {
+    /// Takes those, as they were at the height `proved_at`, which is after the admission.
+    pub fn enter_earlier_assets(
+        &mut self,
+        assets: &[Asset],
+        proved_at: Height,
+    ) -> Result<(), Error> {
         let Some(height) = self.last_unseen_height() else { return Ok(()) };
         self.database.begin()?;
         earlier_assets::enter(&mut *self.database, assets, height)?;
+        self.summary.notes.assets_proved = Some(height + 1..=proved_at);
+        self.summary.notes.write(&mut *self.database)?;
         self.database.run("COMMIT")
     }
 
@@ -209,7 +212,6 @@ impl Bookkeeper {
     pub fn enter_at(&mut self, record: &Seen, time: Timestamp) -> Result<(), Error> {
         if record.venue().is_some() {
             self.summary.check(&self.chain, record.venue())?;
-            self.first_view.get_or_insert(record.height());
         }
         self.check_follows(record)?;
         self.check_leaps(record.header())?;
@@ -290,11 +292,6 @@ impl Bookkeeper {
         }
         self.database.begin()?;
         wholeness::check_last_rows(&mut *self.database, schema::VERSION)?;
-        if let Some(height) = self.first_view.filter(|_| !self.summary.has_views) {
-            self.database.run("CREATE TABLE first_view (height BIGINT NOT NULL)")?;
-            self.database.insert("first_view", &[row![height.0]])?;
-            self.summary.has_views = true;
-        }
         mem::take(&mut self.pending).write(&mut *self.database, self.summary.period)?;
         if self.summary.filled_rows >= self.summary.period_rows {
             self.begin_period()?;

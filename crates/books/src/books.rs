@@ -280,8 +280,10 @@ pub(crate) fn read_assets(
         let gap = || Error::Damaged("the table `assets` has a gap".into());
         return Err(summary.venue.map_or_else(gap, |_| Error::LacksAssets));
     }
-    let asset =
-        |row: &Vec<Value>| Asset { decimals: row[1].unsigned() as u8, ..row[0].text().into() };
+    let asset = |row: &Vec<Value>| Asset {
+        decimals: row[1].unsigned() as u8,
+        ..crate::asset_names::read(row[0].text()).as_str().into()
+    };
     let mut assets = Vec::from_iter(rows.iter().map(asset));
     if summary.has_trades {
         for row in database.all(KINDS, &row![height.0])? {

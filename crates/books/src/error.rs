@@ -113,8 +113,7 @@ pub enum Error {
     /// The database's encoding lacks some characters.
     #[error(
         "this database cannot hold every name that the chain may have, since its encoding is not \
-         UTF8. Make one with `createdb -E UTF8 -T template0`. If this one has books, stop the \
-         indexer, and copy them over with `pg_dump OLD | psql NEW`"
+         UTF8. Make one with `createdb -E UTF8 -T template0`"
     )]
     NotUnicode,
     /// A span of time ends before it starts.
@@ -131,9 +130,12 @@ pub enum Error {
     /// They were made without the assets that a private chain listed before it admitted their venue.
     #[error(
         "these books lack assets that were listed before their venue was admitted; run this \
-         release's `tidewater index` on them, with validators in reach"
+         release's `tidewater index` on them, with validators in reach or an export by this release"
     )]
     LacksAssets,
+    /// An admitted venue's books do not know whether an asset was a currency. This says what to do.
+    #[error("these books cannot tell which kind the asset had then; {0}")]
+    UnknownKind(String),
     /// The books have no such account.
     #[error("account {0} is not in these books")]
     UnknownAccount(AccountId),
@@ -169,6 +171,7 @@ impl Error {
             Self::Other(_) | Self::OtherVenue(_) | Self::Outdated | Self::LacksAssets => {
                 "other_books"
             }
+            Self::UnknownKind(_) => "other_books",
             Self::Opening(_) => "bad_accounts_file",
             Self::Forked(_) | Self::MetFork(_) | Self::LostSide(_) | Self::OtherHistory(_) => {
                 "forked"

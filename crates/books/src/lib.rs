@@ -5,6 +5,7 @@
 //! loses or doubles nothing, and a reader needs no lock. `docs/venues/books.md` explains the
 //! tables.
 
+mod asset_names;
 mod balances;
 mod booking;
 mod bookkeeper;
@@ -33,6 +34,7 @@ pub use booking::{Landing, Leap};
 pub use bookkeeper::{Bookkeeper, Settings, numbered};
 pub use books::{Books, Holding};
 pub use database::Location;
+pub use earlier_assets::last_unseen_height;
 pub use error::Error;
 pub use lookups::{Bookmark, Found, Paging};
 pub use moment::{Cut, Moment, Time, Zone, parse_height};

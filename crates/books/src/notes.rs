@@ -2,7 +2,7 @@
 //!
 //! Unlike every other row, it does not follow from the log alone.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -32,6 +32,9 @@ pub(crate) struct Notes {
     /// assets of other venues' accounts, whatever they were built from.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub private_from: Option<Height>,
+    /// In an admitted venue's books, the heights from its admission to the proof of the assets.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub assets_proved: Option<RangeInclusive<Height>>,
     /// It rises whenever the row is written.
     commits: u64,
     /// What that number was in SQLite's main file, without its log, at the last commit.

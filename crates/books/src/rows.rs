@@ -10,15 +10,15 @@ use tidewater_types::{
     Outcome, Position, Seen, Timestamp, Transaction, TransactionRef, VenueId, View, committed,
 };
 
-use crate::Error;
 use crate::balances::Balances;
 use crate::database::{CHUNK_ROWS, Database, Value, row};
 use crate::failures::{Failures, NONE};
+use crate::{Error, asset_names};
 
 /// Rows that have not been written. They are all of one period.
 #[derive(Default)]
 pub(crate) struct Rows {
-    assets: Vec<[Value; 3]>,
+    assets: Vec<(AssetId, String, u8)>,
     asset_kinds: BTreeMap<(AssetId, Height), Option<AssetKind>>,
     pub accounts: Vec<[Value; 4]>,
     asset_runs: Vec<[Value; 2]>,
@@ -77,7 +77,7 @@ impl Rows {
         };
         for (decree, outcome) in record.decrees() {
             for (asset, account, new) in decree.listings(&outcome) {
-                self.assets.push(row![asset.0, new.name.clone(), new.decimals]);
+                self.assets.push((asset, new.name.clone(), new.decimals));
                 self.asset_kinds.insert((asset, height), new.kind);
                 self.open((account, new.venue, asset), height, venue, balances);
             }
@@ -295,14 +295,16 @@ impl Rows {
     /// Writes them within the caller's transaction.
     pub fn write(mut self, database: &mut dyn Database, period: u64) -> Result<(), Error> {
         // An admitted venue's books may have these from a proof already.
-        for [asset, ..] in &self.assets {
-            database.all("DELETE FROM assets WHERE asset = $1", std::slice::from_ref(asset))?;
+        let mut assets = Vec::new();
+        for (asset, name, decimals) in &self.assets {
+            database.all("DELETE FROM assets WHERE asset = $1", &row![asset.0])?;
+            assets.push(row![asset.0, asset_names::stored(database, name)?, *decimals]);
         }
         for (asset, height) in self.asset_kinds.keys() {
             let sql = "DELETE FROM asset_kinds WHERE asset = $1 AND height = $2";
             database.all(sql, &row![asset.0, height.0])?;
         }
-        database.insert("assets", &self.assets)?;
+        database.insert("assets", &assets)?;
         let kinds = self.asset_kinds.iter();
         let kinds =
             kinds.map(|((asset, height), kind)| row![asset.0, height.0, kind.map(AssetKind::name)]);

@@ -8,6 +8,7 @@ use tidewater_types::{
 use crate::balances::balance_at;
 use crate::books::read_assets;
 use crate::database::{Value, row};
+use crate::earlier_assets::{self, KindInDoubt};
 use crate::{Bookmark, Books, Cut, Error, Moment, Paging, Time, Zone};
 
 const LINES_AT_ONCE: usize = 4096;
@@ -39,6 +40,7 @@ pub struct Statement {
     pub names: Option<Names>,
     /// What tells its span from any other.
     pub(crate) span: String,
+    pub(crate) kind_in_doubt: Option<KindInDoubt>,
 }
 
 /// What a venue calls one account.
@@ -131,6 +133,8 @@ impl Books {
         let (venue, asset) = self.account(account)?.ok_or(Error::UnknownAccount(account))?;
         let opening = balance_at(&mut *self.database, account, from)?;
         let closing = balance_at(&mut *self.database, account, to)?;
+        let kind_in_doubt =
+            earlier_assets::doubt(&mut *self.database, &self.summary, asset, to.height)?;
         // A later decree must not change a statement that has been given.
         let asset =
             read_assets(&mut *self.database, &self.summary, to.height)?.swap_remove(asset.index());
@@ -166,6 +170,7 @@ impl Books {
             zone,
             names: None,
             span,
+            kind_in_doubt,
         })
     }
 

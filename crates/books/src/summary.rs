@@ -18,7 +18,7 @@ pub(crate) struct Summary {
     pub filled_rows: u64,
     /// Whether the books have what `trades.sql` adds.
     pub has_trades: bool,
-    /// Whether any height was entered from a view, so that `asset_runs` may be incomplete.
+    /// Whether an earlier release entered a height from a view, so that `asset_runs` may be incomplete.
     pub has_views: bool,
     /// The base of each hand-over that they have crossed.
     pub bases: Vec<Height>,

@@ -12,6 +12,7 @@ mod client_config;
 mod contribution;
 mod council;
 mod demo;
+mod earlier_assets;
 mod epochs;
 mod evidence;
 mod feed;

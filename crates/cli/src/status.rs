@@ -89,9 +89,9 @@ async fn gather(options: &Options) -> Result<Status, Failure> {
     let ask = |id| ask(id, client.validator(id), patience);
     // An answer from a later epoch shows who sits now.
     let mut validators = loop {
-        let seated = client.validators();
-        let shown = join_all(seated.iter().map(ask)).await;
-        if seated == client.validators() {
+        let seated = chain.latest();
+        let shown = join_all(client.validators().iter().map(ask)).await;
+        if !client.is_reseated_since(&seated) {
             break shown;
         }
     };

@@ -197,11 +197,17 @@ impl Remote {
     }
 
     fn follow(&self, hand_overs: &[Arc<HandOver>]) -> Result<(), Fault> {
-        let followed = self.client().chain().follow_all(hand_overs);
-        if let Err(ProofError::RivalHandOver(epoch)) = followed {
-            self.client().following().rival.get_or_init(|| epoch);
+        let (client, chain) = (self.client(), self.client().chain());
+        let followed = chain.follow_all(hand_overs);
+        client.note_hand_overs();
+        let Err(ProofError::RivalHandOver(epoch)) = followed else { return Ok(followed?) };
+        // One liar can make such a rival at any time. It matters only if an honest validator has it.
+        let is_forgeable = chain.has_retired_keys(epoch - 1)
+            && !hand_overs.iter().any(|it| chain.is_forked_by(it));
+        if is_forgeable && !client.note_dissenter(self.id()) {
+            return Err(ProofError::BadHandOver("is a rival that retired keys can sign").into());
         }
-        self.client().note_hand_overs();
+        client.following().rival.get_or_init(|| epoch);
         Ok(followed?)
     }
 

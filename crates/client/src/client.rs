@@ -286,7 +286,7 @@ impl Client {
         F: Future<Output = Result<T, Fault>>,
     {
         let (verified, started) = (self.verified_height(), Instant::now());
-        let (mut next_at, seated) = (started, self.validators());
+        let (mut next_at, seated) = (started, self.chain().latest());
         let enough = enough(self.committee());
         let (mut deadline, mut is_pruned) = (started + self.options().read_timeout, false);
         let (order, mut pages) = (self.order().validators, self.ancestries().pages());
@@ -295,7 +295,7 @@ impl Client {
         let mut canvass = Some(self.clone());
         let (mut pending, mut answers) = (FuturesUnordered::new(), BTreeMap::new());
         while answers.len() < enough {
-            if self.validators() != seated {
+            if self.is_reseated_since(&seated) {
                 return Ok(None);
             }
             let is_done = |id| answers.contains_key(&id) || is_pruned && denials.lacks(id);
@@ -360,7 +360,7 @@ impl Client {
                 }
             }
         }
-        Ok((self.validators() == seated).then(|| answers.into_values().collect()))
+        Ok((!self.is_reseated_since(&seated)).then(|| answers.into_values().collect()))
     }
 
     pub(crate) fn note_height(&self, header: &Header) {

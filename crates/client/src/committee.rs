@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use tidewater_types::{Committee, Epoch, ValidatorEntry, ValidatorId, ValidatorSet};
+use tidewater_types::{Chain, Committee, Epoch, ValidatorEntry, ValidatorId, ValidatorSet};
 
 use crate::Client;
 use crate::link::Link;
@@ -42,6 +42,12 @@ impl Client {
     /// Their thresholds.
     pub fn committee(&self) -> Committee {
         Committee::of(self.validators().len())
+    }
+
+    /// Whether other validators sit now than in the epoch of `then`, though perhaps under its numbers.
+    pub fn is_reseated_since(&self, then: &Chain) -> bool {
+        let now = self.chain().latest();
+        now.epoch() != then.epoch() && !now.entries().eq(then.entries())
     }
 
     pub(crate) fn link(&self, id: ValidatorId) -> Arc<Link> {

@@ -45,10 +45,13 @@ impl Denials {
 
     /// The error to give up with, for one who has asked every validator.
     pub fn check(&self, client: &Client) -> Result<(), Error> {
-        let committee = client.committee();
+        let (committee, seated) = (client.committee(), client.validators());
+        let is_quorum = |ids: ValidatorSet| {
+            ids.iter().filter(|&id| seated.contains(id)).count() >= committee.quorum()
+        };
         match &self.reason {
-            _ if committee.is_quorum(self.lacking) => Err(Error::NotHeld),
-            Some(reason) if committee.is_quorum(self.forbidding) => {
+            _ if is_quorum(self.lacking) => Err(Error::NotHeld),
+            Some(reason) if is_quorum(self.forbidding) => {
                 // A validator of protocol 9 looks for the key elsewhere than in the handshake.
                 let is_unmigrated = reason.code == Code::CredentialRequired
                     && client.identity().is_some()

@@ -9,9 +9,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_types::api::{AccountRead, NonceRead};
+use tidewater_types::state::Restriction;
 use tidewater_types::{
     Account, AccountId, Answered, Asked, Batch, BatchError, Chain, Claim, DecodeError, HandOver,
-    Instruction, Nonce, ProofError, Reader, Seen, Signature, Time, VenueId, Wire, wire,
+    Instruction, Nonce, ProofError, Reader, Seen, Signature, Time, Transaction, VenueId, Wire,
+    wire,
 };
 
 /// How a draft's file begins. The digit is the format's version.
@@ -267,6 +269,7 @@ impl Draft {
     /// keeper, and whether it is a meter. One that is left out may be anyone's.
     pub fn accounts(&self, chain: &Chain) -> Result<BTreeMap<AccountId, Account>, DraftError> {
         let (mut accounts, mut named) = (BTreeMap::new(), named(self.batch.instructions()));
+        named.extend(self.batch.instructions().filter_map(|line| pledged_by(&line)));
         for &(id, ref read) in &self.accounts {
             // One read proves a whole leaf, so a damaged number would pass for a neighbour's.
             if !named.remove(&id) {
@@ -313,7 +316,15 @@ fn verify_account(
     }
 }
 
-/// The accounts in a trade.
+/// The account that a line pledges, if it is a pledge.
+pub(crate) fn pledged_by(line: &Instruction) -> Option<AccountId> {
+    match line.transaction {
+        Transaction::Restrict { account, to: Restriction::Pledged(_) } => Some(account),
+        _ => None,
+    }
+}
+
+/// The accounts whose balances a trade names.
 pub(crate) fn named(trade: impl IntoIterator<Item = Instruction>) -> BTreeSet<AccountId> {
     let mut named = BTreeSet::new();
     for one in trade {

@@ -18,7 +18,7 @@ use std::time::{Duration, SystemTime};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tidewater_types::api::{CONFIRMED_FOR, Confirmation, is_full_page};
-use tidewater_types::{Chain, Digest, Epoch, VenueId};
+use tidewater_types::{Chain, Digest, Epoch, ValidatorId, ValidatorSet, VenueId};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -38,6 +38,8 @@ pub(crate) struct Following {
     canvassing: tokio::sync::Mutex<()>,
     /// The epoch that two truly signed hand-overs both begin. That is final.
     pub rival: OnceLock<Epoch>,
+    /// Who has shown a forgeable rival, in the newest epoch in which anyone has.
+    dissenters: Mutex<(Epoch, ValidatorSet)>,
     /// It changes when calls that are under way must begin again.
     pub undone: watch::Sender<Undone>,
 }
@@ -191,6 +193,19 @@ impl Client {
             }
         }
         Ok(())
+    }
+
+    /// Notes that a validator has shown a forgeable rival, and says whether `f + 1` that sit have.
+    pub(crate) fn note_dissenter(&self, id: ValidatorId) -> bool {
+        let latest = self.chain().latest();
+        let mut noted = self.following().dissenters.lock().expect("no panic under the lock");
+        if noted.0 != latest.epoch() {
+            *noted = (latest.epoch(), ValidatorSet::default());
+        }
+        if latest.charter().validator_set().contains(id) {
+            noted.1.insert(id);
+        }
+        noted.1.len() >= latest.committee().one_honest()
     }
 
     pub(crate) fn check_unrivalled(&self) -> Result<(), Error> {

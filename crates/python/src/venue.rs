@@ -1,11 +1,13 @@
 //! A venue's key and its journal.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
-use futures_util::TryFutureExt;
+use futures_util::{FutureExt, TryFutureExt};
 use pyo3::prelude::*;
 use tidewater_client::{Consent, Cycle, Draft, Error, Settled};
 use tidewater_types::{AccountId, Timestamp, VenueId};
+use tokio::time::{sleep, timeout};
 
 use crate::arguments::{Decoded, Id, Number, Seconds, all_decoded};
 use crate::calls::{Call, Scope, runtime};
@@ -52,6 +54,24 @@ impl Venue {
     }
 }
 
+/// Waits for work that needs no chain, unless one write keeps the journal for all of the patience.
+async fn unless_frozen<T>(
+    venue: &tidewater_client::Venue,
+    patience: Duration,
+    work: impl Future<Output = Result<T, Problem>>,
+) -> Result<T, Problem> {
+    let frozen = async {
+        while timeout(patience, venue.stage(0)).await.is_ok() {
+            sleep(Duration::from_secs(1)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        done = work => done,
+        () = frozen => Err(Problem::OutOfPatience(patience)),
+    }
+}
+
 #[pymethods]
 impl Venue {
     #[new]
@@ -63,13 +83,14 @@ impl Venue {
 
     /// Ends every call, and returns when the journal is free.
     fn close(&self, py: Python<'_>) -> PyResult<()> {
-        let Some(((venue, _), calls_ended)) = self.0.close() else { return Ok(()) };
+        let Some(((venue, connection), calls_ended)) = self.0.close() else { return Ok(()) };
         let runtime = runtime(py)?;
         let release = async {
             calls_ended.await;
-            venue.release_journal().await
+            let release = async { Ok(venue.release_journal().await?) };
+            unless_frozen(&venue, connection.patience, release).await
         };
-        Ok(py.detach(|| runtime.block_on(release)).map_err(Problem::from)?)
+        Ok(py.detach(|| runtime.block_on(release))?)
     }
 
     fn settle(
@@ -113,7 +134,9 @@ impl Venue {
     }
 
     fn unfinished(&self, py: Python<'_>) -> PyResult<Call> {
-        self.0.call(py, |(venue, _)| async move { Ok(venue.unfinished().await) })
+        self.0.call(py, |(venue, connection)| async move {
+            unless_frozen(&venue, connection.patience, venue.unfinished().map(Ok)).await
+        })
     }
 
     fn grant_capped(

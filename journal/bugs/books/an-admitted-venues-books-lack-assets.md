@@ -1,7 +1,7 @@
 # An admitted venue's books lacked every asset that was listed before it came
 
 **State:** mended
-**Cost:** their first `index` reads the council's state. A kind that a decree changes after the admission, but before that run, counts from the admission
+**Cost:** their first `index` reads the council's state. They may [lack an earlier kind](late-books-lack-an-earlier-kind.md)
 
 ## How it showed
 

@@ -1,7 +1,7 @@
 # After an unseat and pruning, the journal that withdrew an id said `used_before`
 
-**State:** partly mended: not for the libraries' `withdraw`
-**Cost:** None.
+**State:** mended
+**Cost:** The libraries' `withdraw` takes the journal's word for a receipt that can no longer be anchored.
 
 ## How it showed
 
@@ -15,8 +15,8 @@ Once keys have retired, a receipt needs a path to its epoch's base, and nobody h
 
 The commands and the gateway answer from the journal with `anchored: false`, unless a hand-over gave that epoch's heights up. `withdraw`, `cosign withdraw` and `mandate` take the mark from their own receipts, and its words name both causes.
 
-The libraries' `withdraw` returns a bare list, so it still says `used_before` there, and their `paid` has the marked answer. To keep the path in the journal would help only ids that are asked about between the hand-over and the pruning, and would close the journal to the earlier release.
+The libraries' `withdraw` answers from the journal too, and their `paid` has the mark. Its bare list cannot carry one, so it writes a withdrawal to the journal only once a quorum has confirmed the epoch. A receipt that another call took with `anchored: false` is believed too, unless some validator's headers refute it. To keep the path in the journal would help only ids that are asked about between the hand-over and the pruning, and would close the journal to the earlier release.
 
 ## The tests
 
-`a_withdrawal_outlives_an_unseat_and_pruning_and_is_then_marked` in `crates/cli/tests/cli/venue/answers.rs`. `a_plain_withdraw_repeats_its_answer…`, beside it, is expected to fail.
+`a_withdrawal_outlives_an_unseat_and_pruning_and_is_then_marked` in `crates/cli/tests/cli/venue/answers.rs`. `a_plain_withdraw_repeats_its_answer_after_an_unseat_and_pruning` is beside it.

@@ -19,6 +19,8 @@ It fails as `not_current` at the end of the first wait. No proved answer exists 
 
 An independent review showed that "no proved answer exists" is false for the balance. Headers commit to each venue's views, and those are served in a stall. The opening, the books or the last answered question, carried forward by views, would give it with `"current": false`.
 
+A second look wrote no code, and found two obstacles. Views hold changes and no balances, and `account` is given neither an opening nor books, so it has nothing to carry forward. And views do not show what an issuer, a pledgee or an administrator has done to an account's rights, which the same answer states. So it needs a new flag and an answer of another shape, which is what `books balances` is, or validators that keep each account's last answer.
+
 ## The test
 
 `test_refreshing_the_epochs_loses_nothing_and_a_stall_is_named` in `check/guards/test_following.py`.

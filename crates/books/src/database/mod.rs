@@ -92,6 +92,12 @@ pub(crate) trait Database {
         Ok(())
     }
 
+    /// The same JSON with an escape for each character that it cannot hold, if there is any. Call it
+    /// within a transaction.
+    fn escape(&mut self, _json: &str) -> Result<Option<String>, Error> {
+        Ok(None)
+    }
+
     fn create_tables(&mut self, schema: &str) -> Result<(), Error>;
 
     /// Runs one statement, and hands over its rows as they arrive.

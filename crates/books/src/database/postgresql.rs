@@ -3,6 +3,8 @@
 //! Invariant: a connection leaves nothing in its session between transactions, so a pooler may give
 //! it any. The writer's lock must outlast them, and has a connection and a transaction of its own.
 
+use std::borrow::Cow;
+use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
@@ -34,6 +36,8 @@ pub(super) struct Postgresql {
     client: Client,
     waiter: Waiter,
     writers_lock: Option<Lock>,
+    /// If a writer's database cannot hold all of Unicode, the characters that have been tried.
+    holds: Option<HashMap<char, bool>>,
 }
 
 /// A thread that keeps the lock's transaction alive, until this is dropped or the server ends it.
@@ -66,7 +70,32 @@ impl Postgresql {
             Access::Read => None,
             Access::Write => Some(Self::connect(text, Access::Read)?.into_lock()?),
         };
-        Ok(Self { client, waiter, writers_lock })
+        let mut database = Self { client, waiter, writers_lock, holds: None };
+        if access == Access::Write {
+            // `SQL_ASCII` keeps any bytes as they come.
+            let sql = "SELECT 1::int8 WHERE getdatabaseencoding() NOT IN ('UTF8', 'SQL_ASCII')";
+            let narrow = (&mut database as &mut dyn Database).one(sql, &[])?;
+            database.holds = narrow.map(|_| HashMap::new());
+        }
+        Ok(database)
+    }
+
+    /// Only the server knows its encoding's characters, and it tells by failing.
+    fn can_hold(&mut self, character: char) -> Result<bool, Error> {
+        let Some(holds) = self.holds.as_ref().filter(|_| !character.is_ascii()) else {
+            return Ok(true);
+        };
+        if let Some(&known) = holds.get(&character) {
+            return Ok(known);
+        }
+        self.execute("SAVEPOINT trial")?;
+        let is_held = match self.execute(&format!("SELECT '{character}'")) {
+            Err(Error::NotUnicode) => false,
+            tried => tried.map(|()| true)?,
+        };
+        self.execute("ROLLBACK TO trial; RELEASE trial")?;
+        self.holds.get_or_insert_default().insert(character, is_held);
+        Ok(is_held)
     }
 
     fn into_lock(self) -> Result<Lock, Error> {
@@ -130,10 +159,22 @@ impl Database for Postgresql {
         None
     }
 
-    /// `SQL_ASCII` keeps any bytes as they come.
     fn require_unicode(&mut self) -> Result<(), Error> {
-        let sql = "SELECT 1::int8 WHERE getdatabaseencoding() NOT IN ('UTF8', 'SQL_ASCII')";
-        self.each(sql, &[], &mut |_| Err(Error::NotUnicode))
+        if self.holds.is_some() { Err(Error::NotUnicode) } else { Ok(()) }
+    }
+
+    fn escape(&mut self, json: &str) -> Result<Option<String>, Error> {
+        let mut escaped = String::new();
+        for character in json.chars() {
+            if self.can_hold(character)? {
+                escaped.push(character);
+            } else {
+                let mut units = [0; 2];
+                let units = character.encode_utf16(&mut units).iter();
+                escaped.extend(units.map(|unit| format!("\\u{unit:04x}")));
+            }
+        }
+        Ok((escaped != json).then_some(escaped))
     }
 
     fn create_tables(&mut self, schema: &str) -> Result<(), Error> {
@@ -165,6 +206,16 @@ impl Database for Postgresql {
     }
 
     fn append(&mut self, table: &str, width: usize, values: &[Value]) -> Result<(), Error> {
+        // All text is JSON or ASCII, but for the names of assets, which have been made to fit.
+        let mut values = Cow::Borrowed(values);
+        for at in 0..self.holds.as_ref().map_or(0, |_| values.len()) {
+            if let Value::Text(text) = &values[at]
+                && !text.is_ascii()
+                && let Some(escaped) = self.escape(text)?
+            {
+                values.to_mut()[at] = escaped.into();
+            }
+        }
         let sql = format!("COPY {table} FROM STDIN (FORMAT binary)");
         let mut copy = pin!(self.waiter.wait(self.client.copy_in(&sql))??);
         // Sent in pieces, so that the server works on one while the next is encoded.

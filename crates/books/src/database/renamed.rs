@@ -47,6 +47,10 @@ impl Database for Renamed {
         self.database.texts_without_log(&self.rename(sql))
     }
 
+    fn escape(&mut self, json: &str) -> Result<Option<String>, Error> {
+        self.database.escape(json)
+    }
+
     fn require_unicode(&mut self) -> Result<(), Error> {
         self.database.require_unicode()
     }

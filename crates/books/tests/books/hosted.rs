@@ -7,8 +7,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use tidewater_books::{Books, Error, Location, Moment, Settings};
-use tidewater_types::{AccountId, Decree, Height, Time, Timestamp, Transaction};
+use serde_json::json;
+use tidewater_books::{Books, Location, Moment, Settings};
+use tidewater_types::{AccountId, AssetId, Decree, Height, Outcome, Time, Timestamp, Transaction};
 
 use crate::common::{World, batch, terms};
 use crate::databases::{Server, sql};
@@ -149,7 +150,6 @@ fn postgresql_in_latin1_gets_no_new_books_and_old_ones_go_on_or_can_be_moved() {
 
 #[test]
 #[ignore = "needs a PostgreSQL server installed; see CONTRIBUTING.md"]
-#[should_panic(expected = "known issue one-name-stops-books-in-latin1")]
 fn old_books_in_postgresql_in_latin1_go_on_past_any_name() {
     let (server, mut history) = (Server::start(), History::new(World::new(1, 0).genesis));
     sql(&server.url(), "CREATE DATABASE old ENCODING 'UTF8' LOCALE 'C' TEMPLATE template0");
@@ -169,10 +169,23 @@ fn old_books_in_postgresql_in_latin1_go_on_past_any_name() {
         contributions: Vec::new(),
         signatures: Default::default(),
     };
-    history.add(Timestamp(1), vec![batch(terms(0, 0), &[Transaction::Decree(decree.into())])]);
+    history
+        .add(Timestamp(1), vec![batch(terms(0, 0), &[Transaction::Decree(decree.clone().into())])]);
     let mut keeper = history.keeper(&old, SETTINGS).unwrap();
-    if let Err(error) = keeper.enter(&history.records[0]).and_then(|()| keeper.commit()) {
-        assert!(matches!(error, Error::NotUnicode), "{error}");
-        panic!("known issue one-name-stops-books-in-latin1");
-    }
+    keeper.enter(&history.records[0]).and_then(|()| keeper.commit()).unwrap();
+
+    // The books verify no outcome, so this one can be made to pass.
+    let names = ["Złoty 🪙", "Écu", r#""\u0055SD""#];
+    let orders = names.map(|name| {
+        let listing = json!({"list": {"name": name, "decimals": 2, "venue": 0, "supply": 0}});
+        serde_json::from_value(listing).unwrap()
+    });
+    let passed = Decree { orders: orders.into(), ..decree };
+    history.add(Timestamp(2), vec![batch(terms(0, 1), &[Transaction::Decree(passed.into())])]);
+    let (mut record, first) = (history.records[1].clone(), history.chain.genesis().assets.len());
+    let listed = Outcome::Listed { asset: AssetId(first as u16), account: AccountId(1 << 20) };
+    record.results[0].outcomes = [listed].into_iter().collect();
+    keeper.enter(&record).and_then(|()| keeper.commit()).unwrap();
+    let books = Books::open(&old.parse().unwrap()).unwrap();
+    assert_eq!(Vec::from_iter(books.assets()[first..].iter().map(|it| &it.name)), names);
 }

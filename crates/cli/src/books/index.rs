@@ -8,17 +8,17 @@ use std::time::Duration;
 use std::{fmt, io};
 
 use serde::Serialize;
-use tidewater_books::{Bookkeeper, Books, Moment, Settings, numbered};
-use tidewater_client::Error;
+use tidewater_books::{Bookkeeper, Books, Moment, Settings, last_unseen_height, numbered};
 use tidewater_node::Accounts;
 use tidewater_settings::Opening;
 use tidewater_types::api::Identity;
 use tidewater_types::state::AssetState;
-use tidewater_types::{Asset, CertifiedHeader, Chain, HandOver, Height, Seen, Timestamp};
+use tidewater_types::{CertifiedHeader, Chain, HandOver, Height, Seen, Timestamp};
 
 use super::Where;
 use crate::booking::Booking;
-use crate::chain::{Caller, Genesis, block_on, client_of, leads_on};
+use crate::chain::{Caller, Genesis, leads_on};
+use crate::earlier_assets;
 use crate::feed::{Feed, across_hand_overs};
 use crate::following::Metrics;
 use crate::history_folder::{Reader, follow_epochs};
@@ -49,7 +49,7 @@ pub struct Options {
     #[arg(long, value_name = "FOLDER")]
     history: Option<PathBuf>,
     /// For new books: the opening accounts, if the genesis names a file of them. On a chain that
-    /// began private, a venue gives its own opening, and one that was admitted later needs none.
+    /// began private, a venue gives its own opening. One that a private chain admitted needs none.
     #[arg(long, value_name = "FILE", default_value = "accounts.csv")]
     accounts: PathBuf,
     /// For new books: the rows of a period, which should fit in the database's cache.
@@ -127,8 +127,7 @@ fn index_known_epochs(
     let settings = Settings { venue, period_rows: options.period_rows };
     let opening = || -> io::Result<Box<dyn Iterator<Item = _>>> {
         // A venue that was admitted later began with nothing, and may not see what others did.
-        let openings = &chain.genesis().openings;
-        if !openings.is_empty() && venue.is_some_and(|it| it.index() >= openings.len()) {
+        if venue.and_then(|venue| last_unseen_height(&chain, venue)).is_some() {
             return Ok(Box::new(std::iter::empty()));
         }
         let own = Opening::load(&options.accounts, chain.genesis()).map_err(io::Error::other)?;
@@ -146,9 +145,15 @@ fn index_known_epochs(
         Bookkeeper::open_numbered(&options.books.location, &chain, settings, opening)
     })?;
     tracing::info!(height = %keeper.height(), "opened the books");
-    if keeper.lacks_earlier_assets()? {
-        match proved_assets(&chain, identity.clone(), options.history.is_none()) {
-            Ok(assets) => keeper.enter_earlier_assets(&assets)?,
+    let is_auditor = identity.is_some() && reader.is_none();
+    if keeper.lacks_earlier_assets()? && !(is_auditor && options.history.is_none()) {
+        let exported = options.history.as_ref().and_then(|it| earlier_assets::exported(it, &chain));
+        let ask = || earlier_assets::ask(&chain, identity.clone(), options.history.is_none());
+        match exported.map_or_else(ask, Ok) {
+            Ok(read) => {
+                let assets = Vec::from_iter(read.proof.state.assets.iter().map(AssetState::asset));
+                keeper.enter_earlier_assets(&assets, read.certified.header.height)?;
+            }
             // Whole heights have every listing, and books that lack one say so when they are asked.
             Err(why) if options.history.is_some() => {
                 tracing::warn!("no earlier assets could be learnt: {}", why.message);
@@ -178,27 +183,6 @@ fn index_known_epochs(
     let height = keeper.height();
     let leads_on = check_anchor(keeper, &chain, identity, options.history.as_deref())?;
     Ok(Ending { height, anchored: leads_on && is_confirmed })
-}
-
-/// The chain's assets, at a height of the newest known epoch. If it `waits`, that outlasts an outage.
-fn proved_assets(
-    chain: &Arc<Chain>,
-    identity: Option<Identity>,
-    waits: bool,
-) -> Result<Vec<Asset>, Failure> {
-    block_on(async {
-        let client = client_of(chain, identity)?;
-        if !waits {
-            // With no network this fails at once, where a read would go on trying.
-            client.ask_for_hand_overs().await?;
-        }
-        loop {
-            match client.at_least(chain.latest().base_height() + 1).assets().await {
-                Err(silence @ Error::Unanswered { .. }) if waits => tracing::warn!("{silence}"),
-                read => return Ok(read?.value.iter().map(AssetState::asset).collect()),
-            }
-        }
-    })
 }
 
 /// Books that stop short of a base have not met the height that would show them to be on the lost

@@ -110,6 +110,14 @@ async fn judge_reader(gateway: &Gateway) -> Verdict {
     let present = present(gateway).await?;
     let hung = |_| Failure::new("database_failed", "the books have not answered in time");
     if !timeout(2 * PATIENCE, gateway.shelf.reach(&present)).await.map_err(hung)?? {
+        // No indexer can read for a venue that is suspended.
+        if let Ok(Ok(true)) = timeout(CHAIN_PATIENCE, gateway.client.is_suspended()).await {
+            let message = format!(
+                "the council has suspended venue {}, so its books stand still until it is resumed",
+                gateway.id
+            );
+            return Err(Failure::new("suspended", message));
+        }
         let message = "the books do not keep up with the chain; is `tidewater index` running?";
         return Err(Failure::new("books_behind", message));
     }

@@ -40,7 +40,7 @@ async fn its_members_have_changed_and_only_its_archive_has_the_first_height() {
 }
 
 /// A chain with a past, and the keys of its auditor and of venue 0 in its folder.
-async fn start() -> (TempDir, LocalNetwork) {
+pub async fn start() -> (TempDir, LocalNetwork) {
     let (folder, ledger) = (TempDir::new().unwrap(), toml::from_str(LEDGER).unwrap());
     let network = chains::with_a_past(folder.path(), &ledger).await.unwrap();
     network.testnet.save_auditor_key().unwrap();

@@ -154,7 +154,7 @@ impl Venue {
 
     /// Signs another venue's draft, and gives it back with that signature. This asks nobody,
     /// unless the id is so high that the venue's ceiling must be read, the chain has been
-    /// restarted, or the draft is refused.
+    /// restarted, the draft is refused, or it has a pledge on protocol 12.
     ///
     /// **The signature lends the batch every right of this venue**, so first see that its
     /// transactions are what was agreed. The draft must use up `id`, so of all that you ever sign
@@ -191,6 +191,7 @@ impl Venue {
                 _ => return Err(DraftError::AnotherBatch.into()),
             }
             consent.check(draft, chain)?;
+            Box::pin(self.check_drafted_pledges(id, &batch, slice::from_ref(draft))).await?;
             Box::pin(self.check_repeat(id, &batch, &recorded)).await?;
             self.0.sender.check_own_clock(batch.terms().expires_after(), consent.longest)?;
             self.record_signed(id, vec![batch.clone()]).await?;
@@ -279,6 +280,9 @@ impl Venue {
         recorded = self.recall_trade(id).await?;
         // The wait may be long, so it is out of turn: another call may bring the signatures.
         while recorded.committed_batches.is_empty() {
+            if Draft::from(batch.clone()).unsigned().is_empty() {
+                Box::pin(self.check_drafted_pledges(id, &batch, drafts)).await?;
+            }
             let fate = self.fate(&batch).await?;
             if let Fate::Committed(paid) = fate {
                 let receipt = paid.receipt().expect("it has committed").clone();
@@ -493,7 +497,9 @@ impl Venue {
         // No later read goes back behind this one, so no liar can show an account as not yet opened.
         self.latest_leaf().await?;
         let read = |id| async move { Ok(self.client().label(id).await?.map(|label| (id, label))) };
-        let reads = stream::iter(named(trade.to_vec())).take(MAX_DESCRIBED).map(read);
+        let pledged = Box::pin(self.pledges_to_prove(trade)).await?;
+        let others = &named(trade.to_vec()) - &pledged;
+        let reads = stream::iter(pledged.into_iter().chain(others)).take(MAX_DESCRIBED).map(read);
         let reads = reads.buffered(READS_AT_ONCE).inspect_ok(|_| self.note_fetched(trade_id));
         reads.try_filter_map(future::ok).try_collect().await
     }

@@ -4,14 +4,15 @@
 //! collateral.
 
 use std::borrow::Borrow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_types::state::{Restriction, Stops};
-use tidewater_types::{AccountId, Chain, Instruction, Transaction, VenueId};
+use tidewater_types::state::Stops;
+use tidewater_types::{AccountId, Batch, Height, Instruction, VenueId};
 
 use super::Venue;
 use super::committed_batches::is_touched;
-use crate::{Error, Reads};
+use crate::draft::pledged_by;
+use crate::{Draft, Error, Reads};
 
 impl Venue {
     /// Call it before `lines` are signed or sent for `id`. It reads nothing unless one is a pledge.
@@ -20,22 +21,68 @@ impl Venue {
         id: u64,
         lines: impl IntoIterator<Item: Borrow<Instruction>>,
     ) -> Result<(), Error> {
-        let client = self.client();
-        let may_be_ok = |chain: Chain| chain.has_council() && !chain.rules().refuses_void_pledges();
-        if !may_be_ok(client.chain().latest()) {
-            return Ok(());
+        self.check_pledges_by(self.id(), id, lines, &[]).await
+    }
+
+    /// The same for a trade, whose pledges are its drafter's. `drafts` are copies of it.
+    pub(super) async fn check_drafted_pledges(
+        &self,
+        id: u64,
+        batch: &Batch,
+        drafts: &[Draft],
+    ) -> Result<(), Error> {
+        let lines = Vec::from_iter(batch.instructions());
+        self.check_pledges_by(batch.terms().venue, id, lines, drafts).await
+    }
+
+    /// The accounts that a draft of `trade` must also describe, so that a cosigner can tell them from
+    /// those whose pledges are void. Clients of protocol 12 refuse such a draft, so there are none
+    /// unless this venue administers any of those.
+    pub(super) async fn pledges_to_prove(
+        &self,
+        trade: &[Instruction],
+    ) -> Result<BTreeSet<AccountId>, Error> {
+        let pledged = self.doubtful_pledges(trade);
+        if pledged.is_empty() || !self.client().chain().is_private() {
+            return Ok(BTreeSet::new());
         }
-        let pledged = lines.into_iter().filter_map(|line| match line.borrow().transaction {
-            Transaction::Restrict { account, to: Restriction::Pledged(_) } => Some(account),
-            _ => None,
-        });
-        let pledged = BTreeSet::from_iter(pledged);
+        let council = self.client().at_least(Height(0)).council().await?.value;
+        let voids = council.administrations.iter().any(|it| it.by == self.id() && it.void_pledges);
+        Ok(if voids { pledged } else { BTreeSet::new() })
+    }
+
+    /// The accounts that `lines` pledge, unless the ledger would itself fail a void pledge.
+    fn doubtful_pledges(
+        &self,
+        lines: impl IntoIterator<Item: Borrow<Instruction>>,
+    ) -> BTreeSet<AccountId> {
+        let chain = self.client().chain().latest();
+        if !chain.has_council() || chain.rules().refuses_void_pledges() {
+            return BTreeSet::new();
+        }
+        lines.into_iter().filter_map(|line| pledged_by(line.borrow())).collect()
+    }
+
+    async fn check_pledges_by(
+        &self,
+        pledger: VenueId,
+        id: u64,
+        lines: impl IntoIterator<Item: Borrow<Instruction>>,
+        drafts: &[Draft],
+    ) -> Result<(), Error> {
+        let client = self.client();
+        let pledged = self.doubtful_pledges(lines);
         if pledged.is_empty() {
             return Ok(());
         }
+        let proved = drafts.iter().flat_map(|draft| draft.accounts(client.chain())).flatten();
+        let proved = BTreeMap::from_iter(proved.map(|(id, account)| (id, account.venue)));
+        let ranged = |id| Some(client.chain().genesis().range_of(id)?.venue);
+        let keeper = |id| (id, proved.get(&id).copied().or_else(|| ranged(id)));
+        let pledged = Vec::from_iter(pledged.into_iter().map(keeper));
         // The first look waits for no commit, but may be from before a `resume`.
         let recent = client.header_of_an_honest_validator().await?.header.height;
-        if self.voided_keeper(&pledged, client.at_least(recent)).await?.is_none() {
+        if self.void_pledge(pledger, &pledged, client.at_least(recent)).await?.is_none() {
             return Ok(());
         }
         // The repeat of a cycle that has begun must get its receipts.
@@ -43,25 +90,36 @@ impl Venue {
         if is_touched(&now.nonce_read(self.id()).await?, id) {
             return Ok(());
         }
-        self.voided_keeper(&pledged, now).await?.map_or(Ok(()), |it| Err(Error::VoidPledge(it)))
+        self.void_pledge(pledger, &pledged, now).await?.map_or(Ok(()), Err)
     }
 
-    async fn voided_keeper(
+    /// The refusal, if there is one. Each account comes with its keeper, if that is known.
+    async fn void_pledge(
         &self,
-        ids: &BTreeSet<AccountId>,
+        pledger: VenueId,
+        accounts: &[(AccountId, Option<VenueId>)],
         reads: Reads<'_>,
-    ) -> Result<Option<VenueId>, Error> {
+    ) -> Result<Option<Error>, Error> {
         let council = reads.council().await?.value;
         // Only an account's administrator can pledge it.
-        if !council.administrations.iter().any(|it| it.by == self.id() && it.void_pledges) {
-            return Ok(None);
-        }
+        let voided = council.administrations.iter().find(|it| it.by == pledger && it.void_pledges);
+        let Some(voided) = voided else { return Ok(None) };
+        let is_hidden = self.client().confined_to().is_some_and(|reader| reader != pledger);
         let stops = Stops::of(&council);
-        for &id in ids {
-            // An earlier line of the cycle may open the account.
-            let keeper = reads.account(id).await?.value.map_or(self.id(), |it| it.venue);
-            if stops.voids_pledges_of(keeper) {
-                return Ok(Some(keeper));
+        for &(account, known) in accounts {
+            let keeper = match known {
+                None => reads.account(account).await?.value.map(|it| it.venue),
+                known => known,
+            };
+            match keeper {
+                Some(keeper) if stops.voids_pledges_of(keeper) => {
+                    return Ok(Some(Error::VoidPledge(keeper)));
+                }
+                None if is_hidden => {
+                    return Ok(Some(Error::PledgeMayBeVoid { account, keeper: voided.venue }));
+                }
+                // An earlier line of the cycle may open the account.
+                _ => {}
             }
         }
         Ok(None)

@@ -37,7 +37,8 @@ impl Venue {
     ///
     /// Given a read key's [revoking id](Delegation::revoking_id), it revokes that key.
     ///
-    /// An empty list can carry no mark, so it fails instead unless a quorum confirms the epoch.
+    /// An empty list can carry no mark, so it fails instead unless a quorum confirms the epoch. The
+    /// journal's receipt stands though keys have since retired, unless its heights were given up.
     pub async fn withdraw(&self, id: u64) -> Result<Vec<Settled>, Error> {
         let confirmed = || async {
             let paid = self.withdraw_once(id, false).await?;
@@ -61,7 +62,15 @@ impl Venue {
             return Box::pin(self.revoke(id)).await;
         }
         let mut recorded = self.recall(id).await?;
-        self.end_id(id, &mut recorded).await?;
+        let is_new = self.find_ending(None, id, &mut recorded).await?;
+        let batches = &recorded.committed_batches;
+        if is_new {
+            // A repeat takes the journal's word, so that gets no withdrawal which a plain call doubts.
+            if !is_marked && batches.iter().all(CommittedBatch::is_withdrawal) {
+                self.client().require_newest_epoch().await?;
+            }
+            self.record_committed_batches(id, batches.clone()).await?;
+        }
         let paid = self.sum_up(id, &recorded)?;
         if paid.batches.is_empty()
             && Box::pin(self.client().may_have_forgotten(self.id(), id)).await?
@@ -76,7 +85,7 @@ impl Venue {
             let counts = |it: &CommittedBatch| {
                 let header = &it.receipt.certified.header;
                 client.lacks_needed_anchor(header) == Ok(false)
-                    || is_marked && chain.anchor_after_giving_up(header).is_none()
+                    || chain.anchor_after_giving_up(header).is_none()
             };
             if client.knows_newest_epoch() && !recorded.committed_batches.iter().all(counts) {
                 return Err(Error::UsedBefore(id));
@@ -117,6 +126,19 @@ impl Venue {
         id: u64,
         recorded: &mut Recorded,
     ) -> Result<(), Error> {
+        if self.find_ending(cycle, id, recorded).await? {
+            self.record_committed_batches(id, recorded.committed_batches.clone()).await?;
+        }
+        Ok(())
+    }
+
+    /// The same, but it only says whether the journal has yet to be told.
+    async fn find_ending(
+        &self,
+        cycle: Option<Digest>,
+        id: u64,
+        recorded: &mut Recorded,
+    ) -> Result<bool, Error> {
         if !self.have_all_of(id, &recorded.committed_batches) {
             // A draft here may lack signatures, which the batch that committed has.
             let mut known = match self.use_up_of(cycle, id..=id).await {
@@ -130,9 +152,9 @@ impl Venue {
             recorded.committed_batches =
                 self.forget_if_over(id, self.or_used_before(id, found).await).await?;
         } else if self.stage(id).await == Stage::Finished {
-            return Ok(());
+            return Ok(false);
         }
-        self.record_committed_batches(id, recorded.committed_batches.clone()).await
+        Ok(true)
     }
 
     /// Ends all these ids, as [`Venue::withdraw`] would, without asking what was paid under them.

@@ -1,6 +1,7 @@
 //! A venue's or a councillor's Ed25519 key in a PKCS #11 token, such as an HSM's.
 
 mod gate;
+mod module;
 mod watchdog;
 
 use std::mem::ManuallyDrop;
@@ -10,7 +11,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
 use std::{env, fs};
 
-use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
+use cryptoki::context::Pkcs11;
 use cryptoki::error::{Error, RvError};
 use cryptoki::mechanism::Mechanism;
 use cryptoki::mechanism::eddsa::{EddsaParams, EddsaSignatureScheme};
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_types::{PublicKey, SecretKey, Signature, SigningDevice, SigningError};
 
 use self::gate::Pass;
+use self::module::{Login, Module};
 use self::watchdog::Watchdog;
 
 const PIN_VARIABLE: &str = "TIDEWATER_PIN";
@@ -66,6 +68,7 @@ impl TokenKey {
     pub fn generate(&self) -> Result<SecretKey, TokenError> {
         let _pass = Pass::take();
         let token = Token::load(self)?;
+        let _inside = token.module.enter();
         let session = token.log_in(Pkcs11::open_rw_session)?;
         let label = || self.label.clone().into_bytes();
         let both = [Attribute::Token(true), Attribute::Label(label()), Attribute::Id(label())];
@@ -89,7 +92,8 @@ impl TokenKey {
 
     fn find_now(&self) -> Result<SecretKey, TokenError> {
         let pass = Pass::take();
-        let token = Token::load(self)?;
+        let token = Arc::new(Token::load(self)?);
+        let _inside = token.module.enter();
         let (session, private) = token.open()?;
         pass.close_at_exit();
         let public = token.object(&session, ObjectClass::PUBLIC_KEY)?;
@@ -101,8 +105,9 @@ impl TokenKey {
         let public = public.map(PublicKey::from_bytes).ok_or_else(|| {
             TokenError::Missing(format!("the key {:?} is not an Ed25519 key", self.label))
         })?;
-        *token.open.lock().expect(POISONED) = Arc::new(Some((session, private)).into());
-        let device = Device { token: Some(Arc::new(token)), watchdog: Watchdog::default() };
+        *token.open.lock().expect(POISONED) =
+            Arc::new(Some(Login::new(&token.module, (session, private))).into());
+        let device = Device { token: Some(token.clone()), watchdog: Watchdog::default() };
         Ok(SecretKey::in_device(public, Arc::new(device)))
     }
 
@@ -120,12 +125,12 @@ impl TokenKey {
 
 const POISONED: &str = "nothing panics under the lock";
 
-/// A session, and the private key's handle in it.
-type Open = Mutex<Option<(Session, ObjectHandle)>>;
+type Open = Mutex<Option<Login>>;
 
 struct Token {
     place: TokenKey,
     library: Pkcs11,
+    module: Arc<Module>,
     /// It is forgotten once refused, since a few more tries would lock the token.
     pin: Mutex<Option<AuthPin>>,
     /// It is replaced once a call has hung in it.
@@ -138,6 +143,8 @@ struct Token {
 impl Drop for Token {
     fn drop(&mut self) {
         self.last_pass = Some(Pass::take());
+        let _inside = self.module.enter();
+        *self.open.lock().expect(POISONED) = Arc::default();
     }
 }
 
@@ -146,14 +153,15 @@ impl Token {
         let library = Pkcs11::new(&place.module).map_err(|why| {
             TokenError::Missing(format!("cannot load {}: {why}", place.module.display()))
         })?;
-        match library.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK)) {
-            Err(Error::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => {}
-            other => other?,
-        }
+        let module = Module::at(&place.module);
+        let inside = module.enter();
+        module.start(&library)?;
+        drop(inside);
         let pin = Mutex::new(Some(place.pin()?));
         Ok(Self {
             place: place.clone(),
             library,
+            module,
             pin,
             open: Mutex::default(),
             has_hung: false.into(),
@@ -217,8 +225,19 @@ impl Token {
         }
     }
 
-    /// A token that has restarted has forgotten its sessions, so a failure opens a new one.
     fn sign(&self, message: &[u8]) -> Result<Vec<u8>, TokenError> {
+        match self.sign_once(message) {
+            Err(
+                TokenError::Missing(_)
+                | TokenError::Refused(Error::Pkcs11(RvError::CryptokiNotInitialized, _)),
+            ) if self.module.restart(&self.library) => self.sign_once(message),
+            signed => signed,
+        }
+    }
+
+    /// A token that has restarted has forgotten its sessions, so a failure opens a new one.
+    fn sign_once(&self, message: &[u8]) -> Result<Vec<u8>, TokenError> {
+        let _inside = self.module.enter();
         let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
         let sign = |(session, key): &(Session, _)| session.sign(&mechanism, *key, message);
         let mut current = self.open.lock().expect(POISONED);
@@ -226,9 +245,10 @@ impl Token {
         let open = current.clone();
         drop((current, hung));
         let mut open = open.lock().expect(POISONED);
-        open.as_ref().and_then(|open| sign(open).ok()).map(Ok).unwrap_or_else(|| {
+        open.as_ref().and_then(|login| sign(login.get()?).ok()).map(Ok).unwrap_or_else(|| {
             *open = None;
-            Ok(sign(open.insert(self.open()?))?)
+            let login = open.insert(Login::new(&self.module, self.open()?));
+            Ok(sign(login.get().expect("the module does not restart meanwhile"))?)
         })
     }
 }

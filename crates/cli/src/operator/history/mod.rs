@@ -122,6 +122,7 @@ fn export_known_epochs(
         let message = format!("the export would start at height {}, after --until", options.from);
         return Err(Failure::new("bad_span", message));
     }
+    crate::earlier_assets::export(&options.folder, &chain, &identity, options.until.is_none())?;
     let (first, stored) = (writer.next(), writer.witness());
     let feed = Feed {
         chain: chain.clone(),

@@ -10,7 +10,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 use std::{fmt, fs, io};
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::future::try_join_all;
 use serde::Serialize;
 use tidewater_client::{Client, Consent, Draft, Error, Settled, parse_id};
 use tidewater_settings::Opening;
@@ -25,8 +25,8 @@ use crate::chain::{Genesis, known_venue, with_client};
 use crate::files::{replace_only, unreadable, unwritable, write_whole};
 use crate::output::{Failure, Format};
 
-/// How many accounts a review asks about at a time.
-const READS_AT_ONCE: usize = 8;
+/// How many accounts of other venues a review asks about at a time.
+const READS_AT_ONCE: usize = 32;
 
 pub const EXPIRED: &str = "This draft has expired (verified), which does not end the trade. Have it \
                            drafted again under the same ids, or withdraw it";
@@ -241,9 +241,19 @@ fn review(options: &ReviewOptions) -> Result<Review, Failure> {
 pub async fn describe(review: &mut Review, client: &Client) -> Result<(), Failure> {
     // An account's keeper never changes, so this machine's clock need not vouch for the height.
     let now = client.at_least(client.header_of_an_honest_validator().await?.header.height);
+    review.describe(now.own_accounts(&review.undescribed()).await?);
+    // Each further question takes a commit of the draft's short life, and is answered only if the
+    // reader has a right on the account. So they end once that finds nothing.
     let read = |id| async move { now.account(id).await.map(|read| read.value.map(|it| (id, it))) };
-    let reads = stream::iter(review.undescribed()).map(read).buffered(READS_AT_ONCE);
-    review.describe(reads.try_collect::<Vec<_>>().await?.into_iter().flatten());
+    let mut found = Vec::new();
+    for ids in Vec::from_iter(review.undescribed()).chunks(READS_AT_ONCE) {
+        let answers = try_join_all(ids.iter().copied().map(read)).await?;
+        if answers.iter().all(Option::is_none) {
+            break;
+        }
+        found.extend(answers.into_iter().flatten());
+    }
+    review.describe(found);
     Ok(())
 }
 

@@ -11,9 +11,10 @@ use axum::response::{IntoResponse, Response};
 use serde_json::{Value, json};
 use tidewater_cli::testnet::Founding;
 use tidewater_client::{Client, Error, LogStart, Options, Relay, Venue};
-use tidewater_node::NodeConfig;
-use tidewater_types::api::{ApiError, Code};
-use tidewater_types::{Height, ValidatorId, VenueId};
+use tidewater_node::{KeyFile, NodeConfig};
+use tidewater_types::api::{ApiError, Code, Epochs};
+use tidewater_types::{Epoch, Height, Question, ValidatorId, VenueId, Wire};
+use tokio::sync::watch;
 
 use super::Desk;
 use super::council::signer;
@@ -128,13 +129,9 @@ async fn a_withdrawal_outlives_an_unseat_and_pruning_and_is_then_marked() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue a-withdrawn-id-became-used-before")]
 async fn a_plain_withdraw_repeats_its_answer_after_an_unseat_and_pruning() {
     let (_desk, venue) = long_after_a_withdrawal().await;
-    let again = venue.withdraw(1).await;
-    let is_unknown = matches!(again, Err(Error::UsedBefore(_)));
-    assert!(!is_unknown, "known issue a-withdrawn-id-became-used-before");
-    assert!(again.unwrap().is_empty());
+    assert!(venue.withdraw(1).await.unwrap().is_empty());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -385,4 +382,94 @@ async fn a_read_of_several_pages_ends_if_no_validator_gives_the_views() {
     );
     let read = client.at_least(Height(0)).pages(&[0, 1, 2]).await;
     assert!(matches!(read, Err(Error::Unanswered { .. })), "{:?}", read.err());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_read_of_several_pages_has_the_rights_of_one_height() {
+    let desk = Desk::of_three_venues(true).await;
+    desk.write("open.jsonl", &"{\"open\": {\"asset\": 0}}\n".repeat(1500));
+    for (venue, id) in [(2, 1), (1, 1), (2, 2)] {
+        desk.json(&format!("submit open.jsonl {}", signer(venue, id)));
+    }
+    let (testnet, mut urls) = (&desk.network.testnet, BTreeMap::new());
+    let (is_midway, is_decreed) = (watch::Sender::new(false), watch::Sender::new(false));
+    for validator in desk.network.validators() {
+        let relay = Relay::new(testnet.chain().clone(), validator, testnet.reader(VenueId(1)));
+        let (relay, is_midway) = (Arc::new(relay.unwrap()), is_midway.clone());
+        let mut is_decreed = is_decreed.subscribe();
+        let serve = move |request: axum::extract::Request| async move {
+            if request.uri().path().strip_prefix("/v1/accounts/").is_some_and(|it| it != "0") {
+                is_midway.send_replace(true);
+                _ = is_decreed.wait_for(|&it| it).await;
+            }
+            forward(&relay, request).await
+        };
+        urls.insert(validator, listen(axum::Router::new().fallback(serve)).await);
+    }
+    let (urls, identity) = (urls.into_iter().collect(), Some(testnet.reader(VenueId(1))));
+    let read_timeout = Duration::from_secs(600);
+    let options = Options { urls, identity, read_timeout, ..Options::default() };
+    let client = Client::connect(testnet.chain().clone(), options).await.unwrap();
+    let count = |client: Client| async move {
+        client.now().await.unwrap().pages(&[0, 1, 2, 3, 4]).await.unwrap().value.len()
+    };
+    let during = tokio::spawn(count(client.clone()));
+    is_midway.subscribe().wait_for(|&it| it).await.unwrap();
+    let orders = r#"{"suspend": {"venue": 2, "pledgees": "keep"}}
+                    {"administer": {"venue": 2, "by": 1, "void_pledges": false}}"#;
+    desk.pass(orders, 1);
+    is_decreed.send_replace(true);
+    assert_eq!(during.await.unwrap(), count(client).await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rival_that_retired_keys_can_sign_stops_a_client_only_if_an_honest_validator_has_it() {
+    let (_folder, network) = crate::past::start().await;
+    let (testnet, chain) = (&network.testnet, network.testnet.chain());
+    let founders = chain.in_epoch(Epoch(0)).unwrap();
+    let mut rival = (*chain.hand_overs()[0]).clone();
+    rival.plan.online.as_mut().unwrap().leader.0 ^= 1;
+    let sign = |id| {
+        let file = NodeConfig::load(&testnet.config_file(id)).unwrap().key_file;
+        (id, rival.plan.sign(&founders, &KeyFile::load_for(&file, chain).unwrap()))
+    };
+    rival.validators = [0, 1, 2].map(ValidatorId).map(sign).into();
+    let shown = Epochs { hand_overs: vec![rival.into()] }.encode();
+    let liar = listen(axum::Router::new().fallback(async || shown)).await;
+
+    let connect = |liars: &[u16]| {
+        let urls = liars.iter().map(|&id| (ValidatorId(id), liar.clone())).collect();
+        let options = Options { urls, identity: testnet.auditor(), ..Options::default() };
+        Client::unsurveyed(chain.clone(), options).unwrap()
+    };
+    for (liars, answer) in [(&[2][..], Ok(())), (&[2, 4], Err("forked"))] {
+        let client = connect(liars);
+        for &id in liars.iter().chain(liars) {
+            client.validator(ValidatorId(id)).follow_epochs().await.unwrap_err();
+        }
+        assert_eq!(client.latest_header().await.map(drop).map_err(|why| why.code()), answer);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_review_asks_about_the_cosigners_accounts_by_pages() {
+    let desk = Desk::of_three_venues(true).await;
+    desk.write("open.jsonl", &"{\"open\": {\"asset\": 0}}\n".repeat(400));
+    desk.json(&format!("submit open.jsonl {}", signer(1, 1)));
+    let trades = Vec::from_iter((6..406).map(|to| json!({"settle": [[0, -1], [to, 1]]})));
+    desk.write("deal.jsonl", &json!({"net": trades}).to_string());
+    desk.json(&format!("cosign draft deal.jsonl --cosigner 1:2 --out draft {}", signer(0, 1)));
+
+    let testnet = &desk.network.testnet;
+    let options = Options { identity: testnet.auditor(), ..Options::default() };
+    let auditor = Client::connect(testnet.chain().clone(), options).await.unwrap();
+    let first = auditor.latest_header().await.unwrap().header.height;
+    let review = desk.json(&format!("cosign review draft --venue 1 {}", key(1)));
+    assert_eq!(review["accounts"].as_object().unwrap().len(), 401);
+    let last = auditor.latest_header().await.unwrap().header.height;
+    let (mut log, mut questions) = (auditor.log(LogStart::Height(first)), 0);
+    for _ in first.0..=last.0 {
+        questions += Question::all_in(&log.next().await.unwrap().resume).len();
+    }
+    assert!((1..100).contains(&questions), "{questions}");
 }
