@@ -30,4 +30,4 @@ from a seed. After each step every running validator must propose again. Its dis
 The first test of the sleeper passed without the fix, because the newcomer in it wrote the checkpoint that the others skipped.
 
 Three seeds kept an empty disk or a newcomer away while the chain ran on and every validator skipped every checkpoint. The search for an earlier one begins again
-whenever a newer is named, every 1.6 s there. That was left as it is, and the property lets checkpoints be written once a validator returns: if the chain needs that validator, nothing new is named.
+whenever a newer is named, every 1.6 s there. That [was mended later](../bugs/catching-up/skipped-checkpoints-starve-a-return.md), and the property now has seeds for it.

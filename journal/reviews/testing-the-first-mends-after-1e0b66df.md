@@ -42,9 +42,6 @@ Both tests of the lab that fit a run in 90 MB failed in runs of all the checks a
 
 ## Leads that nobody has followed
 
-- One height that is lost everywhere may block the refilling of all lower heights of its epoch, once a key is retired.
-- A running validator never checks its checkpoints for damage.
-- A repeated answer to a challenge that its budget drops is not asked for again.
 - After every validator froze and was reset, the next payment took 11 to 20 s, against 1 to 4 s before dials had a budget.
 - Repeats of 256 abandoned cycles may queue behind new ids, which then get `too_many_runs`.
 - Every Python receipt and every draft carries all hand-overs, and so grows with each epoch.

@@ -193,15 +193,19 @@ impl<K: Copy + Ord> ChunkFetcher<K> {
         (reply == *id).then(|| chunks.clone())
     }
 
+    /// Whether a reply is to the probe of a request that is still open.
+    pub(crate) fn shows_a_loss(&self, peer: ValidatorId, reply: u64) -> bool {
+        matches!(self.sources[peer.index()], Source::Asked { id, .. } if reply == id | 1)
+    }
+
     /// Takes the id of a last reply, and gives the chunks that it answers, if it is awaited. The
     /// caller must then [close](Self::close) the request.
     pub(crate) fn answered(&mut self, peer: ValidatorId, reply: u64) -> Option<Vec<K>> {
-        let Source::Asked { id, .. } = &self.sources[peer.index()] else { return None };
         if let Some(chunks) = self.asked(peer, reply) {
             self.sources[peer.index()] = Source::Answered { chunks: chunks.clone() };
             return Some(chunks);
         }
-        if reply == *id | 1 {
+        if self.shows_a_loss(peer, reply) {
             self.release(peer, Duration::ZERO);
         }
         None

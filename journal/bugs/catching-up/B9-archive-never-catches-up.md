@@ -19,4 +19,4 @@ loses that place. The same cases now give 12 to 43 heights a second.
 `an_archive_gains_on_the_chain_when_only_other_archives_hold_what_it_lacks`, in `crates/validator/src/finality/catch_up/tests/heights.rs`.
 
 ## What is left
-One peer serves about 1.3 MB/s, and at full load the chain grows by 0.9. So with one other archive, [a return takes over twice as long as the absence](an-archive-returns-slowly.md).
+One peer served about 1.3 MB/s, and at full load the chain grows by 0.9. So with one other archive, [a return took over twice as long as the absence](an-archive-returns-slowly.md). That was mended later.

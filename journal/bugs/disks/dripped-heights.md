@@ -1,26 +1,23 @@
-# A liar that alone holds certified heights can stretch a start by 30 s for each
+# A liar that alone held certified heights could stretch a start by 30 s for each
 
-**State:** open
-**Cost:** none yet
+**State:** mended
+**Cost:** a start that is shown a far certificate tries the closing rule whenever its graph has grown
 
 ## How it showed
 In memory, with four validators. Three went back to images. The fourth showed a far certificate, and served one height every 20 s. After five minutes the three had signed nothing.
 
+It takes no image. Of seven, two liars keep a slot undecided, and then decide over 16 heights at once with vertices that no honest validator has synced when the power fails.
+
 ## The cause
-[A start waits for a far certificate](images-contradict-a-peer-without-vertices.md) until no height has come for 30 s.
+[A start waits for a far certificate](images-contradict-a-peer-without-vertices.md) until no height has come for 30 s. An honest peer on a bad link sends the same messages at the same times, so no limit on that wait is safe.
 
-## Why the wait must stay
-An honest peer on a bad link sends the same messages at the same times. A rule that gives up on the liar gives up on that peer too, and contradicts receipts that it was still handing over.
-A limit on the whole wait, or on the last heights, would do just that.
+## The fix
+The wait also ends once the validator's own graph leads to that certificate's header by the closing rule, as the wait for a witness does. New rounds can then only decide the same heights.
 
-The liar must hold heights that the honest can neither fetch nor order from their own disks. By reading that takes more than `f` faults, or is one of the last 64 heights before a crash, whose deciding vertices were never synced.
-Operators can end it by a hand-over that gives up those heights.
+After a mere loss of power the graph soon does. The last anchor that was committed has certificates by `f + 1` honest authors, who synced them with their history. So the wait is left only for images, where it is needed.
 
-## What is left to try
-This page once said "no bug". But with at most `f` faults the liar need never be the only holder: a validator could sync the deciding vertices before it signs a header. That would put a sync on each receipt's path, and was not built.
+## A wrong guess
+We took it that the liar must never be the only holder of a height, and so that the deciding vertices must be synced before a header is signed. That would put a sync on each receipt's path. An expected failure demanded it, and is replaced by the test below: it showed one such height, and no wait.
 
 ## The test
-`a_power_cut_leaves_no_certified_height_that_only_a_liar_can_supply` is expected to fail. It shows one such height, beside one liar and one absent validator. Nobody has shown the lead of over 16 that earns the 30 s, with so few faults.
-
-In `crates/validator/tests/validator/images.rs`, `a_start_waits_for_as_long_as_a_lone_peers_heights_come` demands the wait. An expected failure once demanded the opposite of the same run. A review of the design had it removed: the heights are certified, whoever holds them, so to sign would [contradict receipts](images-halt.md).
-`heights_that_the_honest_can_order…` shows that a liar which merely holds far certificates alone delays a restart by under 3 s.
+`a_start_does_not_wait_for_liars_to_serve_heights_that_its_own_graph_leads_to`, in `crates/validator/tests/validator/dripping.rs`. `a_start_waits_for_as_long_as_a_lone_peers_heights_come` still demands the wait of images.

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use tidewater_types::{CertifiedHeader, Chain, Height, ValidatorId, Wire};
+use tidewater_types::{CertifiedHeader, Chain, Header, Height, ValidatorId, Wire};
 
 use crate::Message;
 use crate::context::Context;
@@ -21,8 +21,12 @@ impl Highest {
         Self { chain, known: tip }
     }
 
+    pub(super) fn header(&self) -> Option<&Header> {
+        self.known.as_ref().map(|it| &it.header)
+    }
+
     pub(super) fn height(&self) -> Height {
-        self.known.as_ref().map(|it| it.header.height).unwrap_or_default()
+        self.header().map(|it| it.height).unwrap_or_default()
     }
 
     pub(super) fn note_verified(&mut self, certified: &Arc<CertifiedHeader>) {

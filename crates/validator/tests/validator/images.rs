@@ -245,7 +245,7 @@ fn heights_that_the_honest_can_order_from_their_own_disks_do_not_stretch_a_start
     network.run_ms(1000);
     network.muffled.insert(3);
     network.stuck.extend(0..2);
-    network.run_ms(4000);
+    network.run_ms(12_000);
     let certified = network.records(3).next_back().unwrap().certified.clone();
     assert!((0..3).all(|id| certified.header.height.0 > network.height(id) + 16));
     network.stuck.clear();
@@ -259,31 +259,6 @@ fn heights_that_the_honest_can_order_from_their_own_disks_do_not_stretch_a_start
         network.tell(3, 0..3, Message::Certificate(certified.clone()));
     });
     assert!((0..3).all(|id| network.status(id).proposals > 0));
-}
-
-/// Validator 3 is a liar, and 0 is away. The power fails while 1 and 2 wait for a sync. A start
-/// must then wait for whatever 3 alone can supply, at 3's pace.
-#[test]
-#[should_panic(expected = "known issue dripped-heights")]
-fn a_power_cut_leaves_no_certified_height_that_only_a_liar_can_supply() {
-    let mut network = patient(4);
-    (0..4).for_each(|id| network.start(id));
-    network.run_ms(1000);
-    network.link(0, false);
-    network.far.insert(3, 30);
-    network.run_ms(1080);
-    network.slow_disks.extend([1, 2]);
-    network.run_ms(500);
-    let certified = network.height(3);
-    network.slow_disks.clear();
-    network.operators_are_hasty = false;
-    (0..3).for_each(|id| network.cut_power(id));
-    network.link(3, false);
-    network.drop_in_flight();
-    network.run_ms(3000);
-    let reached = (0..3).map(|id| network.height(id)).max().unwrap();
-    assert!(reached > 10 && (0..3).all(|id| network.status(id).proposals == 0));
-    assert!(reached >= certified, "known issue dripped-heights: {reached} of {certified}");
 }
 
 /// Images of 0 and 1 are taken as 2 stops, and those two then commit a payment with 3. After `ms`
@@ -438,6 +413,16 @@ fn a_restart_of_all_that_loses_more_waits_until_its_operators_say_to_go_on() {
         (0..=(size - 1) / 3).for_each(|id| network.stop_waiting(id));
         assert!(resumes_within(&mut network, 10_000));
     }
+}
+
+/// The operators signal two of three. What those then tell the third is lost.
+#[test]
+fn a_cold_start_learns_that_its_peers_run_although_their_word_of_it_was_dropped() {
+    let mut network = after_losing(4, [0, 1, 3], 0);
+    assert!(!resumes_within(&mut network, 5000));
+    (0..2).for_each(|id| network.stop_waiting(id));
+    network.run_ms_with(100, Network::drop_in_flight);
+    assert!(resumes_within(&mut network, 10_000));
 }
 
 #[test]

@@ -63,11 +63,11 @@ impl Ordering {
         }
         self.challenges.repeat_at = cx.now + self.config.tuning.answer_within;
         let linked = cx.peers.connected();
-        let due = if self.rejoin.is_cleared() {
-            linked & self.challenges.open
-        } else {
-            linked - self.rejoin.counted(&self.intake.graph)
-        };
+        // A peer that was itself starting may since have been cleared, which ends a cold start.
+        let mut due = linked & self.challenges.open;
+        if !self.rejoin.is_cleared() {
+            due |= linked - self.rejoin.counted(&self.intake.graph);
+        }
         due.iter().for_each(|peer| self.challenge(peer, cx));
     }
 

@@ -43,7 +43,7 @@ const ROUNDS_TO_SHOW_ABSENCE: u64 = 8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Wait {
     /// A peer has proved that it is far ahead. This ends when its heights have come, or stop
-    /// coming.
+    /// coming, or the graph leads to them.
     Heights,
     /// The start is cold after a long outage, and any silent peer may have gone on without this
     /// disk. This ends after `hear_all_after_outage`, or when the operator says so.
@@ -73,8 +73,8 @@ pub(super) struct StartWaits {
     hear_all_until: Option<Duration>,
     /// The header to which the graph must lead.
     witness: Option<Header>,
-    /// The graph's version, the last ordered height and the witness's height, when the graph last
-    /// fell short of the witness. The answer is the same until one of them changes.
+    /// The graph's version, the last ordered height and a header's height, when the graph last
+    /// fell short of that header. The answer is the same until one of them changes.
     short_at: Option<(u64, Height, Height)>,
     /// See [`expected_in_epoch`].
     expected: ValidatorSet,
@@ -144,7 +144,7 @@ impl Ordering {
         }
         let doubt = finality.doubt(cx);
         self.update_waits(finality.witness_ahead(), clock, cx.now);
-        let wait = self.first_wait(doubt, cx.now);
+        let wait = self.first_wait(doubt, finality.highest_header(), cx.now);
         if std::mem::replace(&mut self.start.logged, wait) != wait {
             tracing::debug!(?wait, state = ?self.rejoin.state(), "start waits");
         }
@@ -200,8 +200,14 @@ impl Ordering {
         !(self.awaited_peers() & self.start.awaited_for_good).is_empty()
     }
 
-    fn first_wait(&mut self, doubt: Doubt, now: Duration) -> Option<Wait> {
-        if doubt == Doubt::Proved {
+    fn first_wait(
+        &mut self,
+        doubt: Doubt,
+        highest: Option<&Header>,
+        now: Duration,
+    ) -> Option<Wait> {
+        // A liar may be the only one that can serve those heights, and at any pace.
+        if doubt == Doubt::Proved && !highest.is_some_and(|it| self.leads_to(it)) {
             return Some(Wait::Heights);
         }
         if !self.start.awaited_for_a_time.is_empty() {
@@ -209,7 +215,7 @@ impl Ordering {
         }
         let within = self.config.tuning.hear_all_within;
         let is_early = now < *self.start.hear_all_until.get_or_insert(now + within);
-        if is_early && (doubt == Doubt::Claimed || !self.silent().is_empty()) {
+        if is_early && (doubt != Doubt::None || !self.silent().is_empty()) {
             return Some(Wait::Stragglers);
         }
         if !self.start.awaited_for_good.is_empty() {
@@ -286,17 +292,21 @@ impl Ordering {
     /// anyway.
     fn is_short_of_witness(&mut self) -> bool {
         let Some(witness) = self.start.witness else { return false };
-        if self.rejoin.has_forgotten() || witness.height <= self.orderer.height() {
-            return false;
-        }
-        let seen = Some((self.intake.visibility.version(), self.orderer.height(), witness.height));
+        !self.rejoin.has_forgotten()
+            && witness.height > self.orderer.height()
+            && !self.leads_to(&witness)
+    }
+
+    /// Whether the closing rule makes from the graph a `header` that is not yet ordered here.
+    fn leads_to(&mut self, header: &Header) -> bool {
+        let seen = Some((self.intake.visibility.version(), self.orderer.height(), header.height));
         let is_short = self.start.short_at == seen || {
             let mut heights = self.orderer.clone().close(&self.intake.graph);
-            let reached = heights.find(|commit| commit.height == witness.height);
-            reached.is_none_or(|commit| Header::resume_digest(&commit.resume) != witness.resume)
+            let reached = heights.find(|commit| commit.height == header.height);
+            reached.is_none_or(|commit| Header::resume_digest(&commit.resume) != header.resume)
         };
-        self.start.short_at = seen.filter(|_| is_short);
-        is_short
+        self.start.short_at = if is_short { seen } else { self.start.short_at };
+        !is_short
     }
 }
 

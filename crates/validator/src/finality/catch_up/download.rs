@@ -3,7 +3,8 @@
 //!
 //! Headers say which checkpoint to fetch, so no peer can offer one of its own. But a validator
 //! skips a checkpoint that falls due while it is stopped or still writing the last, so all may lack
-//! the one that is named. The search then goes back through the earlier ones.
+//! the one that is named. The search then goes back through the earlier ones. A newer name begins
+//! a new search, and the old one goes on in turn with it: names may come faster than a search ends.
 //!
 //! Invariant: a download is left only if an honest peer lacks its checkpoint, or all that are
 //! linked.
@@ -44,14 +45,32 @@ enum Stage {
 #[derive(Clone, Copy)]
 struct Search {
     named: Height,
+    /// The checkpoint whose turn it is.
+    at: Height,
     lap: u32,
     waits: u32,
+}
+
+impl Search {
+    fn from(named: Height) -> Self {
+        Self { named, at: named, lap: 1, waits: 0 }
+    }
+
+    /// Steps back to the `earlier` checkpoint, or else begins again.
+    fn step(mut self, mut earlier: Option<Height>) -> Self {
+        if self.waits > STEPS_IN_A_LAP * self.lap {
+            (self.lap, self.waits, earlier) = (self.lap + 1, 0, None);
+        }
+        Self { at: earlier.unwrap_or(self.named), ..self }
+    }
 }
 
 pub(super) struct Download {
     pub(super) height: Height,
     stage: Stage,
     search: Search,
+    /// The next checkpoint of an older search. That has no laps, and ends where the heights do.
+    deep: Option<Height>,
     began_at: Duration,
     /// When something last verified.
     progress_at: Duration,
@@ -62,12 +81,12 @@ pub(super) struct Download {
 impl Download {
     /// Starts on the checkpoint that is `named`.
     pub(super) fn new(named: Height, now: Duration) -> Self {
-        Self::of(named, Search { named, lap: 1, waits: 0 }, now)
+        Self::of(named, Search::from(named), None, now)
     }
 
-    fn of(height: Height, search: Search, now: Duration) -> Self {
+    fn of(height: Height, search: Search, deep: Option<Height>, now: Duration) -> Self {
         let (stage, lacking) = (Stage::Record(Records::default()), ValidatorSet::default());
-        Self { height, stage, search, began_at: now, progress_at: now, lacking }
+        Self { height, stage, search, deep, began_at: now, progress_at: now, lacking }
     }
 
     /// Its verified record.
@@ -116,20 +135,38 @@ impl Download {
         if self.is_complete() || !self.is_lacked(peers) {
             return None;
         }
-        if named > self.search.named {
-            return Some(Self::new(named, now));
+        let is_deep = self.height != self.search.at;
+        let is_outdated = named > self.search.named;
+        if is_deep || !is_outdated {
+            if now >= self.progress_at + patience * self.search.lap {
+                self.progress_at = now;
+                self.search.waits += u32::from(!is_deep);
+            } else if !self.do_all_lack(peers) || matches!(self.stage, Stage::Pieces { .. }) {
+                return None;
+            }
         }
-        if now >= self.progress_at + patience * self.search.lap {
-            (self.search.waits, self.progress_at) = (self.search.waits + 1, now);
-        } else if !self.do_all_lack(peers) || matches!(self.stage, Stage::Pieces { .. }) {
+        let earlier = self.record().map(|record| record.header().previous_checkpoint());
+        let earlier = earlier.filter(|earlier| *earlier >= next);
+        let (mut search, mut deep) = (self.search, self.deep.filter(|deep| *deep >= next));
+        if is_deep {
+            deep = earlier;
+        } else if !is_outdated {
+            search = search.step(earlier);
+        } else if deep.is_none() && (earlier.is_some() || search.at < search.named) {
+            deep = Some(search.at);
+        }
+        if is_outdated {
+            search = Search::from(named);
+        }
+        // The newer search takes over from the older one where it meets it.
+        deep.take_if(|deep| *deep == search.at);
+        let has_turn = !is_deep && self.deep.is_some();
+        let height = deep.filter(|_| has_turn).unwrap_or(search.at);
+        if height == self.height {
+            (self.search, self.deep) = (search, deep);
             return None;
         }
-        let mut earlier = self.record().map(|record| record.header().previous_checkpoint());
-        if self.search.waits > STEPS_IN_A_LAP * self.search.lap {
-            (self.search.lap, self.search.waits, earlier) = (self.search.lap + 1, 0, None);
-        }
-        let height = earlier.filter(|earlier| *earlier >= next).unwrap_or(self.search.named);
-        (height != self.height).then(|| Self::of(height, self.search, now))
+        Some(Self::of(height, search, deep, now))
     }
 
     pub(super) fn wanted(&mut self, chain: &Chain) -> Vec<(Chunk, usize)> {

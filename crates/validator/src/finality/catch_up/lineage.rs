@@ -3,6 +3,7 @@
 //! A validator that has left may lose its key, and that key with `f` liars can certify any header
 //! of its epochs. So such a height is believed only if hashes join it to its epoch's last header,
 //! which the hand-over names. Headers are fetched downwards from there, and each names its parent.
+//! Those in the validator's own log were proved when they were logged.
 //!
 //! Invariant: every digest here is of the chain's history. Far above the wanted height only one in
 //! [`RUN`] is kept, and the run below it is fetched again when its turn comes.
@@ -81,6 +82,11 @@ impl Lineage {
             self.0.insert(header.height - 1, header.previous);
         }
         is_true
+    }
+
+    /// Learns the parent of a `header` from this validator's own log.
+    pub(super) fn add_logged(&mut self, header: &Header) {
+        self.0.insert(header.height - 1, header.previous);
     }
 
     pub(super) fn forget_below(&mut self, height: Height) {

@@ -9,8 +9,9 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use tidewater_types::{Chain, Height, ValidatorSet};
+use tidewater_types::{Chain, Header, Height, ValidatorSet};
 
+use super::lineage::Proof;
 use super::records::Records;
 use super::{Falsehood, collected_after};
 use crate::context::Context;
@@ -28,26 +29,45 @@ pub(super) struct Mending {
 }
 
 impl Mending {
-    /// Takes up a run, unless one is under way.
-    pub(super) fn want(&mut self, run: Range<Height>, now: Duration) {
+    /// Takes up a run, unless one is under way. If a retired key leaves it unproved, the log is
+    /// asked for the height after it: the way down from the hand-over may be lost everywhere.
+    pub(super) fn want(&mut self, run: Range<Height>, chain: &Chain, cx: &mut Context) {
         if self.missing.is_empty() {
             self.missing = (run.start.0..run.end.0).take(MAX_CHUNKS).map(Height).collect();
-            (self.progress_at, self.lacking) = (now, ValidatorSet::default());
+            (self.progress_at, self.lacking) = (cx.now, ValidatorSet::default());
             self.records.forget_below(run.start);
+            if self.missing.last().is_some_and(|last| self.is_unproved(*last, chain)) {
+                cx.outbox.push(Effect::Recall(run.end));
+            }
         }
     }
 
+    /// Takes a header from the validator's own log.
+    pub(super) fn recalled(&mut self, header: &Header) {
+        if self.missing.last().is_some_and(|last| *last < header.height) {
+            self.records.lineage.add_logged(header);
+        }
+    }
+
+    /// The records that can be proved, and the headers on the way down to the others. Neither waits
+    /// for the other, since some header may have no holder.
     pub(super) fn wanted(
         &mut self,
         patience: Duration,
         chain: &Chain,
         now: Duration,
-    ) -> Vec<(Chunk, usize)> {
+    ) -> [Vec<(Chunk, usize)>; 2] {
         if now >= self.progress_at + patience {
             self.missing.clear();
             self.records.clear();
         }
-        self.records.wanted(self.missing.iter().copied(), chain)
+        let (unproved, proved): (Vec<_>, Vec<_>) =
+            self.missing.iter().partition(|height| self.is_unproved(**height, chain));
+        [proved, unproved].map(|heights| self.records.wanted(heights.into_iter(), chain))
+    }
+
+    fn is_unproved(&self, height: Height, chain: &Chain) -> bool {
+        self.records.lineage.proof(height, chain) == Proof::Awaited
     }
 
     /// Keeps the run while one of its heights is coming in slices, which has its own limit.

@@ -24,6 +24,9 @@ impl CatchUp {
         if reply.has_more {
             return self.take_first_of_two(peer, reply, tip, cx);
         }
+        if self.fetcher.shows_a_loss(peer, reply.id) {
+            self.credit.note_loss(peer, cx.now);
+        }
         // A reply that nobody awaits is dropped unread, so a liar cannot make us check more than we
         // ask.
         let Some(chunks) = self.fetcher.answered(peer, reply.id) else { return };

@@ -13,6 +13,7 @@ use tidewater_types::{Committee, Epoch, Height, Order, Parameters, ValidatorId};
 use tidewater_validator::{Memory, RIPE_AFTER};
 
 use self::stage::{CHECKPOINT_HEIGHTS, Stage};
+use crate::seeds;
 
 /// After so many heights a new checkpoint is named, and may be pruned to.
 const UNTIL_RIPE: u64 = RIPE_AFTER + CHECKPOINT_HEIGHTS;
@@ -114,6 +115,24 @@ fn heights_that_one_disk_each_holds_are_joined_to_the_hand_over() {
     stage.goes_on(5);
 }
 
+/// Height 30 is on no disk, so no header leads from the hand-over to those below it.
+#[test]
+fn a_height_that_is_lost_everywhere_keeps_no_archive_from_mending_the_others() {
+    let mut stage = Stage::of(5, &[1]);
+    stage.goes_on(UNTIL_RIPE);
+    stage.change(vec![unseat(0)]);
+    stage.goes_on(5);
+    stage.stop(0);
+    (1..5).for_each(|number| _ = stage.machine(number).disk.heights.remove(&Height(30)));
+    let lost = [10, 11, 12, 29, 31, 32].map(Height);
+    lost.iter().for_each(|height| _ = stage.machine(1).disk.heights.remove(height));
+    // Nothing that is left names height 29.
+    let mended = [10, 11, 12, 31, 32].map(Height);
+    stage.within_s(20, "the archive is mended", |it| {
+        mended.iter().all(|height| it.machines[&1].disk.heights.contains_key(height))
+    });
+}
+
 #[test]
 fn a_newcomer_that_cannot_vote_holds_back_its_decree_and_not_the_chain() {
     let mut stage = Stage::of(4, &[]);
@@ -212,9 +231,9 @@ fn the_status_names_validators_by_their_numbers_after_an_unseating() {
 
 /// Plays one seed's decrees and faults. No step leaves more than `f` validators down.
 ///
-/// Checkpoints are written while somebody catches up. A chain that goes on names new ones, and the
-/// search for one that has a holder begins again at each.
-fn play(seed: u64) {
+/// In a harsh run checkpoints are also skipped while somebody catches up, and a sleeper's own may
+/// be damaged.
+fn play(seed: u64, is_harsh: bool) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let size = rng.random_range(4..=7);
     let archives = Vec::from_iter((0..size).filter(|_| rng.random_ratio(1, 3)));
@@ -229,7 +248,7 @@ fn play(seed: u64) {
         println!("seed {seed}: step {step} on {one}, with {running:?} of {seated:?}");
         match (step, asleep) {
             (0 | 1, _) => {
-                stage.skips_checkpoints = false;
+                stage.skips_checkpoints &= is_harsh;
                 stage.prepare(new, Memory::NeverSigned, rng.random_ratio(1, 4));
                 stage.change(vec![seat(new), unseat(one)]);
                 stage.goes_on(rng.random_range(1..5));
@@ -250,6 +269,8 @@ fn play(seed: u64) {
                 // A lost disk is one of the `f` until it has caught up.
                 if rng.random_ratio(1, 3) {
                     stage.wipe(sleeper);
+                } else if is_harsh && rng.random() {
+                    stage.machine(sleeper).disk.damage_checkpoints();
                 } else {
                     stage.stop(one);
                 }
@@ -257,7 +278,7 @@ fn play(seed: u64) {
                 if stage.chain.latest().epoch() > Epoch(1) || rng.random() {
                     stage.tell_of_epochs(sleeper);
                 }
-                stage.skips_checkpoints = false;
+                stage.skips_checkpoints &= is_harsh;
                 stage.start(sleeper);
             }
         }
@@ -265,10 +286,12 @@ fn play(seed: u64) {
     }
 }
 
-/// `SEEDS=100..200` plays others.
 #[test]
 fn every_validator_that_runs_takes_part_again_whatever_the_council_and_the_disks_do() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..8".into());
-    let (first, end) = seeds.split_once("..").unwrap();
-    (first.parse().unwrap()..end.parse().unwrap()).for_each(play);
+    seeds("0..8").for_each(|seed| play(seed, false));
+}
+
+#[test]
+fn every_validator_takes_part_again_although_checkpoints_are_skipped_or_damaged_meanwhile() {
+    seeds("8..14").for_each(|seed| play(seed, true));
 }

@@ -128,9 +128,12 @@ impl Machine {
             (&mut process, Vec::new());
         if self.is_archive && now.elapsed.subsec_nanos() == 0 {
             let is_lacking = |it: &u64| !self.disk.heights.contains_key(&Height(*it));
-            let lacking = (1..execution.height().0).rev().skip_while(|it| !is_lacking(it));
-            let run = Vec::from_iter(lacking.take_while(is_lacking).map(Height));
-            run.last().inspect(|lowest| validator.mend(**lowest..=run[0]));
+            // As in the store, the gaps take turns of five seconds, the newest first.
+            let lacking = Vec::from_iter((1..execution.height().0).rev().filter(is_lacking));
+            let gaps = Vec::from_iter(lacking.chunk_by(|later, earlier| *later == earlier + 1));
+            if let Some(gap) = gaps.iter().cycle().nth(now.elapsed.as_secs() as usize / 5) {
+                validator.mend(Height(gap[gap.len() - 1])..=Height(gap[0]));
+            }
         }
         for effect in validator.step(now) {
             match effect {

@@ -338,20 +338,14 @@ fn a_wiped_validator_needs_its_opening_accounts_only_if_no_checkpoint_comes() {
 
 /// Every validator has skipped each checkpoint since its first, and has pruned the heights to that.
 #[test]
-#[should_panic(expected = "known issue skipped-checkpoints-starve-a-return")]
 fn an_old_checkpoint_is_found_while_the_chain_names_ever_newer_ones() {
-    let [at_rest, going_on] = [0, 9].map(|heights_per_s| {
+    for (heights_per_s, third) in [(0, HONEST), (9, HONEST), (9, Act::Stall), (100, Act::Stall)] {
         let mut scene = Scene::among(4, 1000);
         (scene.heights_per_s, scene.past.every) = (heights_per_s, 50);
         scene.holds = Box::new(|_, item, _| match item {
             Item::Record(height) => height >= Height(50),
             _ => item.height() == Height(50),
         });
-        while !scene.has_checkpoint() && scene.now_ms < 300_000 {
-            scene.step(&|_| HONEST);
-        }
-        scene.has_checkpoint()
-    });
-    assert!(at_rest);
-    assert!(going_on, "known issue skipped-checkpoints-starve-a-return");
+        scene.within_s(300, Scene::has_checkpoint, lying(1, &third));
+    }
 }

@@ -73,6 +73,8 @@ struct Scene {
     heights_per_s: u64,
     /// Whether a peer holds an item, at a time in milliseconds.
     holds: Box<dyn Fn(u16, Item, u64) -> bool>,
+    /// Whether a peer's budget admits a request of some cost, at some time.
+    admits: Box<dyn FnMut(u16, usize, Duration) -> bool>,
     is_execution_stuck: bool,
     unlinked: ValidatorSet,
     at: Standpoint,
@@ -113,6 +115,7 @@ impl Scene {
             network,
             heights_per_s: 0,
             holds: Box::new(|_, _, _| true),
+            admits: Box::new(|_, _, _| true),
             is_execution_stuck: false,
             unlinked: ValidatorSet::default(),
             at: Standpoint { is_held_up: true, ..Standpoint::default() },
@@ -189,6 +192,8 @@ impl Scene {
                     assert!(record == self.past.record(record.height().0));
                     self.mended.insert(record.height().0);
                 }
+                // The log has nothing to add.
+                Effect::Recall(_) => {}
                 other => panic!("{other:?}"),
             }
         }
@@ -198,6 +203,9 @@ impl Scene {
 
     fn hear(&mut self, peer: u16, request: Request, act: &dyn Fn(Asked) -> Act) {
         self.requests += 1;
+        if !(self.admits)(peer, request.cost(), self.cx.now) {
+            return;
+        }
         let is_probe = request.chunks.is_empty();
         if !is_probe {
             let earlier = self.open.insert(peer, request.chunks.clone());
@@ -208,7 +216,12 @@ impl Scene {
             assert!(self.has_left_a_download || copies.count() <= most);
         }
         let (id, now_ms, count) = (request.id, self.now_ms, request.chunks.len());
-        let Some(&first) = self.open.get(&peer).and_then(|it| it.first()) else { return };
+        let Some(&first) = self.open.get(&peer).and_then(|it| it.first()) else {
+            // The request that this probe follows was refused, or has been answered.
+            let reply = Message::Reply(Reply::of(id, Vec::new())).encode();
+            let queue = self.post.entry(peer).or_default();
+            return queue.push_back((now_ms + ROUND_TRIP_MS, Some(reply)));
+        };
         let history = Holding { past: &self.past, holds: &|item| (self.holds)(peer, item, now_ms) };
         let say = |answers| vec![Message::Reply(Reply::of(id, answers)).encode()];
         let (delay_ms, replies) = match act(Asked { peer, first, now_ms, reached: self.reached() })
