@@ -94,9 +94,9 @@ With assertions on, 74 fresh seeds of `veto` and 19 in which the other liars of 
 No skipped round counts now, and that seed keeps its bound. This acts only where all of a round's leaders are skipped.
 
 ### Lockstep early in an epoch
-This is a bug, and **it is not mended.** The last certified anchor is worked out from the collection round, which stays at 0 until round 32 is certified. Until then the pause follows what a validator has itself ordered, so liars can give some a shorter pause than others. It is at most 32 rounds of growth behind, so it lengthens a stall and cannot make a halt.
+This was a bug, and [was mended later](../bugs/ordering/lockstep-early-in-an-epoch.md). The last certified anchor is worked out from the collection round, which stays at 0 until round 32 is certified. Until then the pause follows what a validator has itself ordered, so liars can give some a shorter pause than others. It is at most 32 rounds of growth behind, so it lengthens a stall and cannot make a halt.
 
-[The mend](../set-aside/lockstep-by-the-certified-anchor.md) also slows a young chain whose execution lags, and two fault tests then failed.
+The mend also slows a young chain whose execution lags, and two fault tests then failed.
 
 ## What stands in the way of the targets
 **1.5 s beside honest leaders.** Missed under `spoil`, at 1.9 s, and under `seesaw`, at 2.2 to 2.6 s, both at 64. Any honest vote that comes after the wait still leaves a slot undecided.

@@ -114,6 +114,7 @@ These three were written for [fresh convictions](../decisions/500-a-fresh-convic
 | --- | --- | --- |
 | `bait` | Make one honest vote too slow to cite, in every round | As `spoil`, but the hidden vertex is a vote, an accomplice cites it too, and the proof goes early to those furthest from the mule. |
 | `bait-heirs` | Have a convict's vertex cited in the last round that allows it | Two liars strike at once. An unconvicted one offers three more mules a vote that rests on the second's vertex. |
+| `hush` | Keep the honest from fetching what a vote rests on | As `spoil`, with no twin. Every other liar first sends a decoy that cites the hidden vertex, and does not answer for it. |
 | `veto` | Have votes miscounted | Cites the leaders, refuses them by its own dice, shows half of the honest its vertices late, and now and then signs twins that differ in their refusals. |
 
 Each is a short [`Plot`](../../crates/adversary/src/toolkit/mod.rs), and the simulator runs the same

@@ -80,7 +80,8 @@ pub struct NodeConfig {
     /// The override for a stall that more than `f` faulty validators have left behind: cite and hold any
     /// amount of history. Read `docs/operators/recovering.md` before setting it.
     pub lift_history_bound: bool,
-    /// Ends a long stall whose cause has gone: the first rounds after this start are not slowed.
+    /// Ends a long stall whose cause has gone, if liars have used up the quick rounds that follow
+    /// a link: the first rounds after this start are not slowed.
     /// Read `docs/operators/recovering.md` before setting it.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub hurry_after_start: bool,

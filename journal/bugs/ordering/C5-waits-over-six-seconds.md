@@ -25,6 +25,7 @@ Lockstep does not make the growing wait needless. Without it, on two seeds at 64
 [Other schedules of leaders](B3-liars-lead-every-third-round.md#other-schedules-that-were-tried) did not help either.
 
 ## The test
+`eight_lying_leaders_in_a_row…`, in `crates/sim/tests/sim/scripted_leaders.rs`, is expected to fail.
 `heights_go_on` holds `spoil` to 5 s at 31 validators, and `seesaw` at 64 and 100.
 **Its bounds hold for its seeds' leaders, and not for every draw.** One more byte in each acknowledgement [changed the draws](../time/cut-off-validators-take-an-old-draft.md#the-fix), and two of its tests failed:
 a wait of 2.1 s where 2.04 s is allowed, and cycles of 5.4 s under `spoil`. They passed once the old bytes were back. Nothing was mended by that, and neither run was traced.
@@ -69,6 +70,6 @@ With refusals both runs keep their bounds, and must pass. Neither was traced aga
 
 ## Seen with refusals
 - `sim --validators 13 --seeds 9520059 --rigour stalls --epochs` waited 7.2 s, since [refused slots lengthened the wait](../../decisions/500-a-fresh-conviction.md#skipped-rounds-lengthened-the-wait). That is mended, and `refused_slots_behind_an_undecided_one…` holds it.
-- The pause of lockstep [depends on a validator's own height](../../decisions/500-a-fresh-conviction.md#lockstep-early-in-an-epoch) early in an epoch, which can lengthen a stall there. `uncertified_heights_do_not_shorten_the_pause_in_the_first_rounds…` is expected to fail.
+- The pause of lockstep [depended on a validator's own height](lockstep-early-in-an-epoch.md) early in an epoch. That is mended.
 - [Fresh convictions](../../decisions/500-a-fresh-conviction.md) halve the wait under `spoil` in the simulator, and leave `seesaw` as it was.
 - `sim --validators 8 --seeds 12003009 --rigour cargo --epochs` passes its bound of 1.89 s, both at `0df050ca` and since. It was the one failure among 83 fresh seeds with fresh convictions. In its trace, one batch waited through fourteen heights and a change of epoch, while the same carrier's parcels were ordered. It has passed since the mends of the carriers' queue, and so have 16 draws of its first ten seconds. Which change did it was not traced, so it may only have other timing. `no_batch_waits_beyond_the_bound_across_a_change_of_epoch` pins it.

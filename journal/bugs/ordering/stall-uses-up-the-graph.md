@@ -25,7 +25,7 @@ Safety does not depend on either number. They decide when a validator signs and 
 With those numbers, the three stalls ended 4 hours, 17 days and 3 years after their cause had gone. A review of the design showed that this can be cut and not removed:
 liars can leave any round undecided, an undecided round cannot be collected, and so in bounded memory rounds must get ever slower.
 
-The quick doubling now stops at 22 s and not at a day, and the graph holds 688 spare rounds, which still last a century. `it_resumes_within_an_hour_after_eight_hours_of_them` took 40 minutes, where it took 161. [What is left of that](a-long-stall-ends-slowly.md) is open.
+The quick doubling now stops at 22 s and not at a day, and the graph holds 688 spare rounds, which still last a century. `it_resumes_within_an_hour_after_eight_hours_of_them` took 40 minutes, where it took 161. [What is left of that](a-long-stall-ends-slowly.md) needs liars.
 
 People can know that the cause has gone, and liars cannot fake that. With `hurry_after_start`, a validator's first rounds keep the pause of 2.7 s. They are only a rotation's worth, since a cap without end, left on in a stall that went on, would use up the graph in half an hour.
 `operators_end_a_stall_of_months_within_a_minute_and_a_mere_restart_does_not` shows it.

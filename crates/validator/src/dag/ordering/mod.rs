@@ -60,6 +60,8 @@ pub(crate) struct Ordering {
     resume: Resume,
     /// The graph's top round, and when it was reached.
     top: (Round, Duration),
+    /// When a link last came up.
+    linked_at: Duration,
     /// The version of the graph, the last height, and whether the next had a witness, when it last
     /// decided no further height.
     undecided_at: Option<(u64, Height, bool)>,
@@ -101,7 +103,7 @@ impl Ordering {
         let charges: Vec<EquivocationCharge> = decode_all(logged, &[CoreKind::Charge]);
         let mut intake = Intake::new(config);
         intake.collect(orderer.collected());
-        intake.certified = orderer.height();
+        (intake.certified, intake.certified_round) = (orderer.height(), orderer.round());
         intake.recover(vertices.into_iter().chain(last_sent.clone()).collect(), cx);
         charges.iter().for_each(|charge| intake.twins.recall(&intake.graph, *charge));
         let mut slow_path = SlowPath::new(config.id, config.tuning.fetch_after);
@@ -114,6 +116,7 @@ impl Ordering {
             config: config.clone(),
             top: (intake.graph.top(), cx.now),
             start: StartWaits::new(chain, &intake.graph, absentees, cx.now),
+            linked_at: cx.now,
             intake,
             fetcher: VertexFetcher::new(chain.committee(), config.tuning),
             server: Server::new(config.id),
@@ -301,7 +304,7 @@ impl Ordering {
     /// Takes the ordering state of a height that is certified and has gone to the log.
     fn collect(&mut self, after: &Resume, state: &Bytes) {
         self.intake.collect(after.collected);
-        self.intake.certified = after.height;
+        (self.intake.certified, self.intake.certified_round) = (after.height, after.round);
         self.slow_path.collect(after.collected);
         self.server.collect(after.collected);
         self.last_certified = Some(state.clone());
@@ -391,7 +394,7 @@ impl Ordering {
         &mut self,
         contents: impl FnOnce(Round, &Resume) -> (Vec<ParcelId>, Vec<Note>),
         now: Option<Now>,
-        (doubted, unheard): (ValidatorSet, ValidatorSet),
+        (doubted, unheard, stalled_for): (ValidatorSet, ValidatorSet, Duration),
         cx: &mut Context,
     ) {
         if self.is_left_behind(&cx.peers) {
@@ -415,6 +418,9 @@ impl Ordering {
             visibility,
             orderer,
             outlook: Outlook {
+                certified: self.intake.certified_round,
+                stalled_for,
+                linked_at: self.linked_at,
                 active,
                 convicted,
                 fresh_convicts: cx.peers.convictions.fresh(),

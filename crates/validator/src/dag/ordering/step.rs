@@ -85,7 +85,8 @@ impl Ordering {
             let acks = parcels.acknowledge(round, most, resume, latest_at);
             (acks, notes.take(&chain))
         };
-        self.propose(contents, now, (doubted, unheard), cx);
+        let age_ms = stamp.zip(finality.tip()).map_or(0, |(it, tip)| it.since(tip.timestamp));
+        self.propose(contents, now, (doubted, unheard, Duration::from_secs(age_ms / 1000)), cx);
     }
 
     /// The possible parents of our next vertex whose stamps `clock` doubts.
@@ -99,6 +100,7 @@ impl Ordering {
 
     /// Tells a peer that has just connected all that it may have missed.
     pub(crate) fn greet(&mut self, peer: ValidatorId, cx: &mut Context) {
+        self.linked_at = cx.now;
         let proofs = Some(cx.peers.convictions.in_force()).filter(|all| !all.is_empty());
         let messages = self.last_proposal().into_iter().chain(proofs.map(Message::Proofs));
         messages.for_each(|message| cx.outbox.send(peer, &message));
@@ -174,7 +176,8 @@ impl Ordering {
 
     /// See [`longest_wait`].
     pub(crate) fn longest_wait(&self, round: Round) -> Option<Duration> {
-        longest_wait(&self.intake.graph, &self.orderer, round, self.config.tuning.waits)
+        let (graph, certified) = (&self.intake.graph, self.intake.certified_round);
+        longest_wait(graph, &self.orderer, certified, round, self.config.tuning.waits)
     }
 
     /// Whether the vertices of `round` draw lots for its anchor.

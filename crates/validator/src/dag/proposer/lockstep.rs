@@ -6,13 +6,17 @@
 //! Invariant: the pause depends only on the round and on the last certified height, which every honest validator soon has.
 //! So once it is long enough, every honest vertex cites every honest vertex of the round before, and by then it
 //! [refuses](super::refusals) none. Any honest anchor is then committed, whoever is thought to lead or to be up.
+//!
+//! An undecided round cannot be collected, so the pause must grow without end. But whoever ends a
+//! stall, by starting or by coming back, makes a link. So a few short rounds follow each link.
 
 use std::time::Duration;
 
-use tidewater_consensus::{Graph, Orderer};
+use tidewater_consensus::Orderer;
 use tidewater_types::Round;
 use tidewater_types::protocol::waits::ROUNDS_BEFORE_LOTS;
 
+use super::Outlook;
 use crate::Waits;
 use crate::dag::sync::intake::rounds_for_liars;
 
@@ -37,40 +41,80 @@ const ROUNDS_TO_DOUBLE: u64 = 4;
 const QUICK_DOUBLINGS: u64 = 3;
 const ROUNDS_TO_DOUBLE_LATER: u64 = 32;
 
+/// So many rounds are hurried after a link has come up. Five decide every earlier slot if their
+/// leaders are honest, and a validator that has lost its disk first sits out two.
+const ROUNDS_AFTER_A_LINK: u64 = 12;
+
+/// Hurrying puts a stall at most this many rounds ahead of where its pauses would have brought it.
+const MOST_ROUNDS_AHEAD: u64 = 2 * ROUNDS_AFTER_A_LINK;
+
 /// An operator can hurry this many rounds for each start, and [more](rounds_for_liars) in a large
 /// committee. If the cause has not gone they are lost to the graph, so they are not without end.
-const HURRIED_ROUNDS: u64 = 24;
+const ROUNDS_FOR_AN_OPERATOR: u64 = 24;
 
-/// The longest pause after `signed` rounds since this start.
-pub(super) fn longest_pause(size: usize, signed: u64, waits: Waits) -> Duration {
-    let is_hurried = waits.hurries_after_start && signed < HURRIED_ROUNDS + rounds_for_liars(size);
-    let even = (waits.at_least_usual() * WAITS_IN_A_PAUSE as u32).max(waits.min_round);
-    if is_hurried { even } else { Duration::MAX }
-}
-
-/// How far `round` is past the last certified anchor.
-fn uncertified(graph: &Graph, orderer: &Orderer, round: Round) -> u64 {
-    // The graph's collection round follows the certified height. What we have only ordered may be our secret (`estrange`).
-    let depth = orderer.round().since(orderer.collected());
-    round.since(graph.collected() + depth)
-}
-
-/// Whether a vertex of `round` may refuse leaders.
-pub(super) fn blames_leaders(graph: &Graph, orderer: &Orderer, round: Round) -> bool {
-    uncertified(graph, orderer, round) <= ROUNDS_BEFORE_LOCKSTEP + ROUNDS_OF_BLAME
-}
-
-/// How long `round` lasts after its quorum, if it is in lockstep.
-pub(super) fn pause(
-    graph: &Graph,
-    orderer: &Orderer,
-    round: Round,
+/// Says when a pause ends. A long one is **hurried** if the stall's cause may just have gone.
+pub(super) struct Lockstep {
+    size: usize,
     waits: Waits,
-) -> Option<Duration> {
-    let uncertified = uncertified(graph, orderer, round);
+    /// When the last link came up, and the last round that is hurried for it.
+    link: Option<(Duration, Round)>,
+    /// The last round that is hurried for the operator.
+    forced_until: Option<Round>,
+}
+
+impl Lockstep {
+    pub(super) fn new(size: usize, waits: Waits) -> Self {
+        Self { size, waits, link: None, forced_until: None }
+    }
+
+    /// When the pause ends of a `round` that has had its quorum since `entered`, if it has one.
+    /// `top` is the graph's.
+    pub(super) fn end_of_pause(
+        &mut self,
+        (round, entered): (Round, Duration),
+        top: Round,
+        Outlook { certified, stalled_for, linked_at, .. }: Outlook,
+        now: Duration,
+    ) -> Option<Duration> {
+        let Self { size, waits, .. } = *self;
+        let forced_until = *(self.forced_until)
+            .get_or_insert(top + ROUNDS_FOR_AN_OPERATOR + rounds_for_liars(size));
+        self.link.take_if(|(at, _)| *at != linked_at);
+        let (_, hurried_until) = *self.link.get_or_insert((linked_at, top + ROUNDS_AFTER_A_LINK));
+
+        let pause_of = |round| pause(size, certified, round, waits);
+        let (pause, even) = (pause_of(round)?, even_pause(waits));
+        if pause <= even || waits.hurries_after_start && round <= forced_until {
+            return Some(entered + pause.min(even));
+        } else if round > hurried_until {
+            return Some(entered + pause);
+        }
+        // Liars can link as often as they like, so the stall's age sets a limit.
+        let paid_for = (certified.0..=(round - MOST_ROUNDS_AHEAD).0).map(Round);
+        let least_age: Duration = paid_for.filter_map(pause_of).sum();
+        let allowed_from = (now + least_age).saturating_sub(stalled_for);
+        Some(allowed_from.clamp(entered + even, entered + pause))
+    }
+}
+
+/// The pause once it has grown, and before it doubles.
+fn even_pause(waits: Waits) -> Duration {
+    (waits.at_least_usual() * WAITS_IN_A_PAUSE as u32).max(waits.min_round)
+}
+
+/// Whether a vertex of `round` may refuse leaders, if the last certified anchor is of round
+/// `certified`.
+pub(super) fn blames_leaders(certified: Round, round: Round) -> bool {
+    round.since(certified) <= ROUNDS_BEFORE_LOCKSTEP + ROUNDS_OF_BLAME
+}
+
+/// How long `round` lasts after its quorum, if it is in lockstep. That goes by the round of the
+/// last `certified` anchor, since what we have only ordered may be our secret (`estrange`).
+pub(super) fn pause(size: usize, certified: Round, round: Round, waits: Waits) -> Option<Duration> {
+    let uncertified = round.since(certified);
     let overdue = uncertified.checked_sub(ROUNDS_BEFORE_LOCKSTEP + 1)?;
     let half_waits = (2 + overdue).min(2 * WAITS_IN_A_PAUSE) as u32;
-    let even_until = ROUNDS_BEFORE_DOUBLING + rounds_for_liars(graph.committee().size());
+    let even_until = ROUNDS_BEFORE_DOUBLING + rounds_for_liars(size);
     let quickly = uncertified.saturating_sub(even_until).min(QUICK_DOUBLINGS * ROUNDS_TO_DOUBLE);
     let slowly = uncertified.saturating_sub(even_until + quickly);
     let doublings = quickly / ROUNDS_TO_DOUBLE + slowly / ROUNDS_TO_DOUBLE_LATER;

@@ -171,7 +171,12 @@ impl Proposer {
         let convicts = outlook.convicted - outlook.fresh_convicts;
         let (acks, notes) = contents(round);
         // What we have ordered may be our secret, so the others may need a ticket though we do not.
-        let pause = lockstep::pause(view.graph, orderer, round, self.config.tuning.waits);
+        let pause = lockstep::pause(
+            chain.committee().size(),
+            outlook.certified,
+            round,
+            self.config.tuning.waits,
+        );
         let ticket = pause.is_some().then(|| Box::new(Ticket::draw(key, lot_input(chain, round))));
         let draft = UnsignedVertex {
             slot,

@@ -18,7 +18,7 @@ use tidewater_types::{Committee, Round, ValidatorId, ValidatorSet};
 use super::View;
 use super::backoff::Backoff;
 use super::complaints::Complaints;
-use super::lockstep;
+use super::lockstep::{self, Lockstep};
 use super::parents::Parents;
 use super::refusals::Refusals;
 use super::suspects::Suspects;
@@ -46,6 +46,12 @@ const WAITS_UNTIL_STUCK: u32 = 30;
 /// never what is valid.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Outlook {
+    /// The round of the last certified anchor of this epoch.
+    pub(crate) certified: Round,
+    /// How old the last certified height is, in whole seconds.
+    pub(crate) stalled_for: Duration,
+    /// When a link last came up.
+    pub(crate) linked_at: Duration,
     /// Those that are linked, and whose vertices keep coming.
     pub(crate) active: ValidatorSet,
     /// Those that are proved to have lied.
@@ -100,8 +106,6 @@ pub(crate) struct Pacemaker {
     waits: Waits,
     /// Nothing is signed below this round.
     floor: Round,
-    /// How often it has proposed since this start.
-    proposals: u64,
     /// When it last proposed, and when it did before that.
     proposed_at: Option<Duration>,
     proposed_before: Option<Duration>,
@@ -125,6 +129,7 @@ pub(crate) struct Pacemaker {
     complaints: Complaints,
     refusals: Refusals,
     backoff: Backoff,
+    lockstep: Lockstep,
 }
 
 impl Pacemaker {
@@ -135,7 +140,6 @@ impl Pacemaker {
             me,
             waits,
             floor: floor.max(Round(1)),
-            proposals: 0,
             proposed_at: None,
             proposed_before: None,
             entered: None,
@@ -149,6 +153,7 @@ impl Pacemaker {
             complaints: Complaints::default(),
             refusals: Refusals::default(),
             backoff: Backoff::new(committee, waits.round, floor),
+            lockstep: Lockstep::new(committee.size(), waits),
         }
     }
 
@@ -245,14 +250,13 @@ impl Pacemaker {
         // If `f + 1` have proposed in this round, an honest one has already waited, and its vertex's
         // history has brought us what it waited for. So we need not wait again.
         let suspects = self.suspects(outlook.convicted);
-        let longest = lockstep::longest_pause(self.committee.size(), self.proposals, self.waits);
-        let pause = lockstep::pause(graph, orderer, round, self.waits).map(|it| it.min(longest));
+        let pause = self.lockstep.end_of_pause((round, entered), graph.top(), outlook, now);
         self.echoing = lockstep::echoes_everything(orderer, round).then_some(round);
         let ahead = graph.authors(round) - pause.map_or(suspects, |_| ValidatorSet::EMPTY);
         let is_behind = ahead.len() >= self.committee.one_honest() || graph.has_quorum(round);
         let least = if outlook.has_laggards { Waits::default().min_round } else { Duration::ZERO };
         let paced = match pause {
-            Some(pause) => entered + pause,
+            Some(end) => end,
             None => self.proposed_at.map_or(now, |at| at + self.waits.min_round.max(least)),
         };
         let for_holders = self.waits.at_least_usual() * outlook.waits_for_holders;
@@ -277,7 +281,7 @@ impl Pacemaker {
         let (held, leaders) = (graph.authors(round - 1), orderer.leaders_in(graph, round - 1));
         let eligible = held - outlook.convicted;
         self.complaints.judge(graph, round).iter().for_each(|id| self.backoff.note_failure(id));
-        let refusals = self.refusals.judge(graph, orderer, round);
+        let refusals = self.refusals.judge(graph, orderer, outlook.certified, round);
         let given_up = self.complaints.failed() | refusals;
         let failed = given_up | suspects;
         let anchor = first_of(&leaders, eligible | (coming - failed), failed);
@@ -318,7 +322,6 @@ impl Pacemaker {
 
     fn propose(&mut self, proposal: Proposal, now: Duration) -> Advice {
         (self.floor, self.is_limited, self.citable) = (proposal.round + 1, false, None);
-        self.proposals += 1;
         self.proposed_before = self.proposed_at.replace(now);
         self.waiting_since = Some(now);
         Advice::Propose(proposal)
@@ -350,10 +353,11 @@ fn overtime(graph: &Graph, orderer: &Orderer, round: Round, waits: Waits) -> Dur
 pub(crate) fn longest_wait(
     graph: &Graph,
     orderer: &Orderer,
+    certified: Round,
     round: Round,
     waits: Waits,
 ) -> Option<Duration> {
-    let is_free = lockstep::pause(graph, orderer, round, waits).is_none();
+    let is_free = lockstep::pause(graph.committee().size(), certified, round, waits).is_none();
     is_free.then(|| waits.round + overtime(graph, orderer, round, waits))
 }
 

@@ -33,8 +33,14 @@ pub(super) struct Refusals {
 }
 
 impl Refusals {
-    /// Whom our vertex of `round` refuses.
-    pub(super) fn judge(&mut self, graph: &Graph, orderer: &Orderer, round: Round) -> ValidatorSet {
+    /// Whom our vertex of `round` refuses. `certified` is the last certified anchor's round.
+    pub(super) fn judge(
+        &mut self,
+        graph: &Graph,
+        orderer: &Orderer,
+        certified: Round,
+        round: Round,
+    ) -> ValidatorSet {
         let Self { voted, spoilt } = self;
         voted.retain(|(at, then)| {
             let is_due = *at + ROUNDS_TO_COMMIT <= round;
@@ -50,8 +56,7 @@ impl Refusals {
         });
         let mut refused = ValidatorSet::EMPTY;
         // If more than `f` have failed, the network is to blame too.
-        for slot in spoilt.iter().rev().filter(|_| lockstep::blames_leaders(graph, orderer, round))
-        {
+        for slot in spoilt.iter().rev().filter(|_| lockstep::blames_leaders(certified, round)) {
             if refused.len() < graph.committee().max_faulty() {
                 refused.insert(slot.author);
             }

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use tidewater_consensus::{Citation, Decision, Graph, Orderer, Verdict};
+use tidewater_consensus::{Citation, Decision, Orderer, Verdict};
 use tidewater_types::{Committee, Digest, Protocol, Round, ValidatorId, ValidatorSet};
 
 use tidewater_consensus::testing::{Figure, set, slot};
 
+use super::lockstep::Lockstep;
 use super::pacemaker::{Advice, Outlook, Pacemaker, Proposal};
 use super::refusals::Refusals;
 use super::{Proposer, View, lockstep};
@@ -54,6 +55,9 @@ fn poll(pacemaker: &mut Pacemaker, figure: &Figure, outlook: Outlook, now: Durat
             visibility.accepted(graph, vertex);
         }
     }
+    // A figure is collected by the heights that it takes to be certified.
+    let certified = graph.collected() + orderer.round().since(orderer.collected());
+    let outlook = Outlook { certified, ..outlook };
     let advice = pacemaker.poll(&View { graph, visibility: &visibility, orderer, outlook }, now);
     if let Advice::Propose(Proposal { round, layers, .. }) = &advice {
         let slots =
@@ -298,10 +302,8 @@ fn rounds_slow_down_while_nothing_is_certified() {
 #[test]
 fn the_pause_does_not_double_before_every_validator_has_had_its_turn_to_lead() {
     for size in [4, 31, 64, 100, 150, 256] {
-        let (committee, waits) = (Committee::of(size), Waits::default());
-        let (graph, orderer) =
-            (Graph::new(committee), Orderer::genesis(committee, Protocol::default()));
-        let pause = |round| lockstep::pause(&graph, &orderer, Round(round), waits).unwrap();
+        let waits = Waits::default();
+        let pause = |round| lockstep::pause(size, Round(0), Round(round), waits).unwrap();
         assert_eq!(pause(27 + size as u64 + 12), 8 * waits.round);
         let usual = MAX_UNCERTIFIED_ROUNDS + rounds_for_liars(size);
         assert!(pause(usual) > Duration::from_secs(40));
@@ -310,24 +312,47 @@ fn the_pause_does_not_double_before_every_validator_has_had_its_turn_to_lead() {
     }
 }
 
+/// The pause of each round of a stall that lasts for as long as the graph does, with the stall's
+/// age when it begins. Peers link in the rounds for which `links` says so.
+fn pauses_of_a_stall(size: usize, links: impl Fn(u64) -> bool) -> Vec<(Duration, Duration)> {
+    let last = MAX_UNCERTIFIED_ROUNDS + rounds_for_liars(size) + ROUNDS_FOR_A_LONG_STALL;
+    let (mut lockstep, mut outlook) = (Lockstep::new(size, Waits::default()), Outlook::default());
+    let pause = |round| {
+        let now = outlook.stalled_for;
+        outlook.linked_at = if links(round) { now } else { outlook.linked_at };
+        let end = lockstep.end_of_pause((Round(round), now), Round(round - 1), outlook, now)?;
+        outlook.stalled_for = end;
+        Some((now, end - now))
+    };
+    (1..last).filter_map(pause).collect()
+}
+
 #[test]
-fn it_would_take_a_century_to_use_up_the_graph() {
-    for size in [4, 150, 256] {
-        let committee = Committee::of(size);
-        let (graph, orderer) =
-            (Graph::new(committee), Orderer::genesis(committee, Protocol::default()));
-        let last = MAX_UNCERTIFIED_ROUNDS + rounds_for_liars(size) + ROUNDS_FOR_A_LONG_STALL;
-        let pause = |round| lockstep::pause(&graph, &orderer, Round(round), Waits::default());
-        assert!((1..last).filter_map(pause).sum::<Duration>().as_secs() > 100 * 366 * 86_400);
+fn it_would_take_a_century_to_use_up_the_graph_however_often_peers_link() {
+    for (size, every) in [4, 150, 256].into_iter().flat_map(|n| [1, 13, 50, 999].map(|m| (n, m))) {
+        let (age, _) = *pauses_of_a_stall(size, |round| round % every == 0).last().unwrap();
+        assert!(age.as_secs() > 100 * 366 * 86_400, "{age:?} at {size}, linking every {every}");
+    }
+}
+
+/// Liars can spend the quick rounds, which leaves the next ones as slow as they can be.
+#[test]
+fn no_round_takes_over_a_seventh_of_a_stall_once_that_has_lasted_for_a_minute() {
+    for (size, from) in [4, 150].into_iter().flat_map(|n| (60..400).map(move |from| (n, from))) {
+        for links in [0, 1, 13, 100] {
+            let pauses = pauses_of_a_stall(size, |round| (from..from + links).contains(&round));
+            let mut late = pauses.into_iter().filter(|(age, _)| age.as_secs() >= 60);
+            let slow = late.find(|(age, pause)| *pause > *age / 7);
+            assert_eq!(slow, None, "at {size}, with {links} links from round {from}");
+        }
     }
 }
 
 #[test]
 fn no_timer_shortens_the_pause() {
-    let (Figure { graph, orderer, .. }, least) = (Figure::run(""), Duration::from_millis(1));
+    let least = Duration::from_millis(1);
     let hasty = Waits { min_round: Duration::ZERO, round: least, grace: least, ..Waits::default() };
-    let pauses =
-        |waits| [13, 88, 159].map(|at| lockstep::pause(&graph, &orderer, Round(at), waits));
+    let pauses = |waits| [13, 88, 159].map(|at| lockstep::pause(4, Round(0), Round(at), waits));
     assert_eq!(pauses(hasty), pauses(Waits::default()));
 }
 
@@ -344,13 +369,14 @@ fn neither_uncertified_heights_nor_silent_peers_shorten_the_pause() {
 
 /// No round is collected yet, so the graph does not show how far certification has come.
 #[test]
-#[should_panic(expected = "known issue C5")]
 fn uncertified_heights_do_not_shorten_the_pause_in_the_first_rounds_of_an_epoch() {
     let mut figure = Figure::run("rounds 1-29: all cite all");
-    let before = wait(&figure, 30, outlook("abcd", ""));
-    assert_eq!(before, Some(8 * Waits::default().round));
     while figure.orderer.next(&figure.graph).is_some() {}
-    assert_eq!(wait(&figure, 30, outlook("abcd", "")), before, "known issue C5");
+    let (graph, orderer) = (&figure.graph, &figure.orderer);
+    let visibility = &Visibility::new(ValidatorId(0));
+    let view = View { graph, visibility, orderer, outlook: outlook("abcd", "") };
+    let advice = pacemaker(&figure, 30).poll(&view, NOW);
+    assert_eq!(advice, Advice::WaitUntil(NOW + 8 * Waits::default().round));
 }
 
 /// Echoes would add to the load of a network that cannot keep up.
@@ -497,7 +523,8 @@ fn nobody_is_refused_once_lockstep_has_gone_on_for_long() {
     let figure = Figure::run("rounds 1-2: all cite all \n round 3: a b cite a b c; c d cite all");
     let mut refusals = Refusals::default();
     refusals.proposed(Round(3), figure.orderer.leaders_of(Round(2)));
-    let judged = [4, 27, 28].map(|at| refusals.judge(&figure.graph, &figure.orderer, Round(at)));
+    let judged =
+        [4, 27, 28].map(|at| refusals.judge(&figure.graph, &figure.orderer, Round(0), Round(at)));
     assert_eq!(judged, [set("d"), set("d"), set("")]);
 }
 
@@ -511,10 +538,10 @@ fn a_late_certificate_clears_a_leader() {
     );
     let mut refusals = Refusals::default();
     refusals.proposed(Round(3), figure.orderer.leaders_of(Round(2)));
-    assert_eq!(refusals.judge(&figure.graph, &figure.orderer, Round(6)), set(""));
-    assert_eq!(refusals.judge(&figure.graph, &figure.orderer, Round(7)), set("d"));
+    assert_eq!(refusals.judge(&figure.graph, &figure.orderer, Round(0), Round(6)), set(""));
+    assert_eq!(refusals.judge(&figure.graph, &figure.orderer, Round(0), Round(7)), set("d"));
     figure.extend("round 4: d cites all");
-    assert_eq!(refusals.judge(&figure.graph, &figure.orderer, Round(8)), set(""));
+    assert_eq!(refusals.judge(&figure.graph, &figure.orderer, Round(0), Round(8)), set(""));
 }
 
 #[test]

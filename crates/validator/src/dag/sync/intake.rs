@@ -97,8 +97,9 @@ pub(crate) struct Intake {
     chain: Arc<Chain>,
     tuning: Tuning,
     pub(crate) graph: Graph,
-    /// The last certified height.
+    /// The last certified height, and the round of its anchor.
     pub(crate) certified: Height,
+    pub(crate) certified_round: Round,
     pub(crate) visibility: Visibility,
     pub(crate) parking: Parking,
     /// Vertices from the log whose history was damaged, lowest first. They may be too many to park,
@@ -136,6 +137,7 @@ impl Intake {
             tuning,
             graph: Graph::new(committee),
             certified: Height(0),
+            certified_round: Round(0),
             visibility: Visibility::new(config.id),
             twins: EquivocationStocks::new(committee, stock),
             parking: Parking::new(committee, tuning.parked_bytes),
