@@ -140,6 +140,7 @@ fn each_vertex_that_a_request_asks_about_is_paid_for_though_none_is_sent() {
 fn history_is_served_at_an_equal_share_of_256_mib_a_second_and_a_probe_costs_a_sixteenth() {
     let full = Request::FULL_ROOM;
     // The share is two full replies a second, after four at once. One that asks faster is soon refused all.
+    // Other peers have taken what there is to spare.
     for (room, every_ms, asked, served) in [
         (full, 0, 99, 4),
         (0, 0, 99, 64),
@@ -151,11 +152,28 @@ fn history_is_served_at_an_equal_share_of_256_mib_a_second_and_a_probe_costs_a_s
         network.start_holding(0, &[]);
         for id in 0..asked {
             let request = Request { room, ..Request::of(id, Item::Record(Height(1))) };
+            let rival = Request { room: full, ..request.clone() };
+            network.say(2 + id as u16 % 62, 0, Message::Request(rival));
             network.say(1, 0, Message::Request(request));
             network.run_ms(every_ms);
         }
         network.run_ms(10);
-        assert_eq!(network.served, served, "{room} bytes every {every_ms} ms");
+        // Each rival keeps to its share.
+        assert_eq!(network.served - asked, served, "{room} bytes every {every_ms} ms");
+    }
+}
+
+#[test]
+fn a_lone_asker_is_lent_16_mib_a_second_and_no_more() {
+    // With its share that is ten full replies a second.
+    for (every_ms, served) in [(120, 50..=50), (50, 5..=25)] {
+        let mut network = Network::of(64);
+        network.start_holding(0, &[]);
+        for id in 0..50 {
+            network.say(1, 0, Message::Request(Request::of(id, Item::Record(Height(1)))));
+            network.run_ms(every_ms);
+        }
+        assert!(served.contains(&network.served), "{} at every {every_ms} ms", network.served);
     }
 }
 
