@@ -221,7 +221,7 @@ impl Planner {
     /// names a height vouches for the reports that lead to it.
     fn may_be_forged(&self, header: &Header) -> bool {
         self.wanted.is_none()
-            && self.chain.has_retired_keys(header.epoch())
+            && self.chain.is_forgeable(header.epoch())
             && self.chain.refuse_unanchored(header).is_err()
     }
 

@@ -7,6 +7,8 @@
 
 An independent test of the validators suspected it by reading. In memory, after an unseat, height 30 was taken from every disk, and heights 10 to 12, 29, 31 and 32 from an archive's. The archive did not mend them, though its peers held them.
 
+An independent test of the core found the same on real processes with nothing lost everywhere: only the archive's own log had the headers above its damaged height.
+
 ## The cause
 
 A height of an epoch with a retired key is proved by the headers from the hand-over down to it, and that way now had a gap. A run was also fetched from its lowest height, so one that could not be proved held up those above it.

@@ -307,6 +307,10 @@ impl Outlets {
                 tracing::error!("error[forked]: {fork}");
                 self.recent.halt(fork);
             }
+            Effect::Unforked => {
+                tracing::warn!("going on, since a hand-over shows that the fork's proof is void");
+                self.recent.resume();
+            }
             Effect::Certified { record, dropped } => {
                 self.metrics.certified(&record);
                 _ = self.decisions.send(Half::Certified(record.certified.clone()));

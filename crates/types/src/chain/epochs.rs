@@ -271,8 +271,8 @@ impl Chain {
     /// The base that `header` must be [joined](AncestryProof::joins) to before it is believed, if any.
     ///
     /// Signatures are enough but in two cases. If the hand-over that ended its epoch gave heights
-    /// up, the epoch may have forked, and certified both sides. And once any validator has left
-    /// since, its retired key and `f` liars could sign anything.
+    /// up, the epoch may have forked, and certified both sides. And its certificates may since have
+    /// [become forgeable](Chain::is_forgeable).
     pub fn anchor_needed(&self, header: &Header) -> Option<Header> {
         let plan = &self.ending_of(header.epoch())?.plan;
         (self.needs_anchors(header.epoch(), plan) && *header != plan.base).then_some(plan.base)
@@ -286,7 +286,15 @@ impl Chain {
 
     /// Whether signatures are no longer enough in `epoch`, which has this `ending`.
     pub(super) fn needs_anchors(&self, epoch: Epoch, ending: &Plan) -> bool {
-        ending.gives_up || self.has_retired_keys(epoch)
+        ending.gives_up || self.is_forgeable(epoch)
+    }
+
+    /// Whether today's `f` liars could certify any header of `epoch`: with the retired key of a
+    /// validator that has left, or alone, since `f` has grown.
+    pub fn is_forgeable(&self, epoch: Epoch) -> bool {
+        let faulty = |chain: Self| chain.committee().max_faulty();
+        self.has_retired_keys(epoch)
+            || self.in_epoch(epoch).is_some_and(|then| faulty(then) < faulty(self.latest()))
     }
 
     /// Whether any validator has left since `epoch`.

@@ -11,6 +11,9 @@
 //!                      does nothing but show both headers to its peers, also after a restart
 //! ```
 //!
+//! A forked validator still takes hand-overs. It goes on if one shows that its witness could have
+//! been forged, as with a key that was retired while it was away.
+//!
 //! Invariant: no header is signed that could contradict a witness. Vertices are still signed below
 //! one, once the graph leads to it: after a loss of power, it may take new rounds to get there.
 
@@ -22,7 +25,8 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use tidewater_store::KeptWitness;
 use tidewater_types::{
-    Certificate, CertifiedHeader, Chain, Digest, Fate, Header, Height, ProofError, ValidatorId,
+    Certificate, CertifiedHeader, Chain, Digest, Epoch, Fate, Header, Height, ProofError,
+    ValidatorId,
 };
 
 use super::{History, MAX_UNCERTIFIED};
@@ -107,6 +111,8 @@ pub(super) struct Witnesses {
     checks: BTreeMap<ValidatorId, Budget>,
     /// The two headers of a fork, of which the first is the next to be shown to peers.
     forked: Option<(Fork, [Arc<CertifiedHeader>; 2])>,
+    /// The one of them that it was shown, and the latest epoch in which that is known to count.
+    proof: Option<(Arc<CertifiedHeader>, Epoch)>,
 }
 
 impl Witnesses {
@@ -126,13 +132,9 @@ impl Witnesses {
             has_certified: false,
             checks: BTreeMap::new(),
             forked: None,
+            proof: None,
         };
-        // A witness that refutes a hand-over fails to verify for that very reason, and must still
-        // halt the validator after a restart.
-        let is_true = |it: &KeptWitness| {
-            matches!(it.shown.verify(&config.chain), Ok(()) | Err(ProofError::Refutes(_)))
-        };
-        if let Some(stored) = stored.filter(is_true) {
+        if let Some(stored) = stored.filter(|it| still_proves(&it.shown, &config.chain)) {
             witnesses.take(Witness(stored), cx);
         }
         witnesses
@@ -144,6 +146,17 @@ impl Witnesses {
 
     pub(super) fn fork(&self) -> Option<Fork> {
         self.forked.as_ref().map(|(fork, _)| *fork)
+    }
+
+    /// Whether it has halted for a header that a later hand-over shows to prove nothing.
+    pub(super) fn is_fork_void(&mut self) -> bool {
+        let (chain, known) = (&self.config.chain, self.config.chain.latest().epoch());
+        // The check is dear, and only another hand-over can change its result.
+        let shown = self.proof.as_mut().filter(|(_, checked_in)| *checked_in < known);
+        shown.is_some_and(|(shown, checked_in)| {
+            *checked_in = known;
+            !still_proves(shown, chain)
+        })
     }
 
     /// Whether a header that no certificate bears out may be signed.
@@ -334,9 +347,7 @@ impl Witnesses {
         }
         match chain.fate(header.into()) {
             Fate::Forked => false,
-            Fate::Stands => {
-                chain.has_retired_keys(epoch) || chain.fate_of_lost(epoch) == Fate::GivenUp
-            }
+            Fate::Stands => chain.is_forgeable(epoch) || chain.fate_of_lost(epoch) == Fate::GivenUp,
             Fate::DroppedEmpty | Fate::GivenUp | Fate::Unknown => true,
         }
     }
@@ -356,12 +367,19 @@ impl Witnesses {
         let height = shown.header.height;
         let fork = Fork { height, ours: ours.header.digest(), shown: shown.header.digest() };
         self.forked = Some((fork, for_peers));
+        self.proof = Some((shown.clone(), self.config.chain.epoch()));
         self.spread_at = cx.now;
         // With both headers on disk, a restart halts again instead of signing on one side of the
         // fork.
         store(Some(KeptWitness { shown, ours: Some(ours) }), cx);
         cx.outbox.push(Effect::Forked(fork));
     }
+}
+
+/// Whether a header that was once verified still counts, by the hand-overs that are known now. One
+/// that refutes a hand-over fails to verify for that very reason, and must still halt the validator.
+fn still_proves(shown: &CertifiedHeader, chain: &Chain) -> bool {
+    matches!(shown.verify(chain), Ok(()) | Err(ProofError::Refutes(_)))
 }
 
 fn store(witness: Option<KeptWitness>, cx: &mut Context) {

@@ -1,9 +1,10 @@
 //! The true digests of heights whose certificates no longer prove them.
 //!
 //! A validator that has left may lose its key, and that key with `f` liars can certify any header
-//! of its epochs. So such a height is believed only if hashes join it to its epoch's last header,
-//! which the hand-over names. Headers are fetched downwards from there, and each names its parent.
-//! Those in the validator's own log were proved when they were logged.
+//! of its epochs. Once `f` has grown, the liars can alone. So such a height is believed only if
+//! hashes join it to its epoch's last header, which the hand-over names. Headers are fetched
+//! downwards from there, and each names its parent. Those in the validator's own log were proved
+//! when they were logged.
 //!
 //! Invariant: every digest here is of the chain's history. Far above the wanted height only one in
 //! [`RUN`] is kept, and the run below it is fetched again when its turn comes.
@@ -23,7 +24,7 @@ const KEPT_WHOLE: u64 = 4 * RUN;
 /// What shows that a header is the chain's.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Proof {
-    /// Its certificate, since no key of its epoch is retired.
+    /// Its certificate, since that is not forgeable.
     Certificate,
     /// Its having this digest.
     Digest(Digest),
@@ -94,8 +95,8 @@ impl Lineage {
     }
 }
 
-/// The last header of the epoch of `height`, if a key of that epoch is retired.
+/// The last header of the epoch of `height`, if its certificates are forgeable.
 fn retired_base(height: Height, chain: &Chain) -> Option<Header> {
     let epoch = chain.epoch_at(height);
-    chain.has_retired_keys(epoch).then(|| chain.end_of(epoch))?
+    chain.is_forgeable(epoch).then(|| chain.end_of(epoch))?
 }

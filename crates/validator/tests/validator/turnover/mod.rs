@@ -133,6 +133,62 @@ fn a_height_that_is_lost_everywhere_keeps_no_archive_from_mending_the_others() {
     });
 }
 
+/// Two signatures made a certificate among four, and two may lie among seven.
+#[test]
+fn liars_do_not_halt_a_grown_committee_with_a_header_of_its_smaller_past() {
+    let mut stage = Stage::of(4, &[]);
+    for new in 4..7 {
+        stage.prepare(new, Memory::NeverSigned, false);
+        stage.change(vec![seat(new)]);
+        stage.goes_on(5);
+    }
+    stage.show_false_header(0, 5, [2, 3]);
+    stage.goes_on(20);
+}
+
+/// Validator 2 lies and 1 has left, which the sleeper does not know when it is shown their header.
+#[test]
+fn a_sleeper_that_a_retired_key_has_halted_goes_on_once_it_has_the_hand_over() {
+    for restarts in [false, true] {
+        let mut stage = Stage::of(4, &[]);
+        stage.stop(3);
+        stage.replace(1, 4);
+        [0, 2, 4].into_iter().for_each(|number| stage.stop(number));
+        stage.machine(3).may_fork = true;
+        stage.start(3);
+        stage.show_false_header(3, 5, [1, 2]);
+        stage.run_ms(100);
+        if restarts {
+            stage.stop(3);
+            stage.start(3);
+            stage.run_ms(100);
+        }
+        assert!(!stage.machine(3).serves_venues);
+        [0, 2, 4].into_iter().for_each(|number| stage.start(number));
+        stage.goes_on(5);
+        stage.stop(2);
+        stage.goes_on(20);
+        assert!(stage.machine(3).serves_venues);
+    }
+}
+
+/// Nobody has left, so two signatures still prove a fork.
+#[test]
+fn a_hand_over_that_retires_no_key_leaves_a_forked_validator_halted() {
+    let mut stage = Stage::of(4, &[]);
+    stage.stop(3);
+    stage.change(vec![set_quota()]);
+    stage.goes_on(5);
+    (0..3).for_each(|number| stage.stop(number));
+    (0..4).for_each(|number| stage.machine(number).may_fork = true);
+    stage.start(3);
+    stage.show_false_header(3, 5, [1, 2]);
+    stage.run_ms(100);
+    stage.tell_of_epochs(3);
+    stage.run_ms(3000);
+    assert!(!stage.machine(3).serves_venues && stage.status(3).fork.is_some());
+}
+
 #[test]
 fn a_newcomer_that_cannot_vote_holds_back_its_decree_and_not_the_chain() {
     let mut stage = Stage::of(4, &[]);

@@ -32,6 +32,9 @@ pub struct Machine {
     pub set_up_as: Option<u16>,
     /// Whether its syncs wait, so that it sends no vertex which it signs.
     pub is_frozen: bool,
+    /// Whether it may halt as forked. Otherwise that fails the test.
+    pub may_fork: bool,
+    pub serves_venues: bool,
     /// What ordering has logged in this epoch.
     log: (Epoch, Vec<CoreRecord>, Vec<Parcel>),
     collected: BTreeMap<Height, Round>,
@@ -55,6 +58,8 @@ impl Machine {
             disk: Disk::default(),
             is_archive: false,
             is_frozen: false,
+            may_fork: false,
+            serves_venues: true,
             set_up_as: None,
             memory,
             collected: BTreeMap::new(),
@@ -167,6 +172,8 @@ impl Machine {
                     assert!(witness.is_none(), "the chain has forked");
                 }
                 Effect::Roster(new) => *roster = new,
+                Effect::Forked(_) if self.may_fork => self.serves_venues = false,
+                Effect::Unforked => self.serves_venues = true,
                 Effect::Certified { .. } | Effect::Lapsed(_) | Effect::LetGo => {}
                 other => panic!("{other:?}"),
             }
@@ -277,6 +284,25 @@ impl Stage {
         let Machine { key, chain, is_archive, .. } = self.machines.remove(&number).unwrap();
         let machine = Machine { is_archive, ..Machine::new(key, chain, Memory::Forgotten) };
         self.machines.insert(number, machine);
+    }
+
+    /// A client shows a validator another header of `height`, which these founders have signed.
+    pub fn show_false_header(&mut self, number: u16, height: u64, signers: [u16; 2]) {
+        let founded = self.chain.in_epoch(Epoch(0)).unwrap();
+        let real = self.machines[&0].disk.heights[&Height(height)].header();
+        let header = Header { state: Digest::default(), ..*real };
+        let sign = |id| (ValidatorId(id), key(id).sign(Kind::Header, &founded, header.digest()));
+        let certificate =
+            Certificate { descendants: Vec::new(), signatures: signers.map(sign).into() };
+        let shown = CertifiedHeader { header, certificate };
+        shown.verify_signatures(&founded).unwrap();
+
+        let Machine { disk, process, .. } = self.machine(number);
+        let (validator, held) =
+            (&mut process.as_mut().unwrap().validator, disk.height(header.height));
+        let witness =
+            Witness::check(&shown, held.map(|it| it.certified.clone()), validator.chain());
+        witness.into_iter().flatten().for_each(|it| validator.witness(it));
     }
 
     /// Its operator saves `epochs.json` for it.
