@@ -1,6 +1,6 @@
 //! Lockstep: how rounds are paced once no height has been certified for some of them.
 //!
-//! A round then lasts for a fixed **pause** after its quorum, whatever has come, unless `f + 1` others have signed. If
+//! A round then lasts for a fixed **pause** after its quorum at least, whatever has come, unless `f + 1` others have signed. If
 //! ordering is what stands still, every vertex takes the slow path meanwhile. The pause grows with the rounds.
 //!
 //! Invariant: the pause depends only on the round and on the last certified height, which every honest validator soon has.
@@ -27,8 +27,9 @@ const ROUNDS_BEFORE_LOCKSTEP: u64 = ROUNDS_BEFORE_LOTS;
 /// For so many rounds of lockstep the leaders are blamed for it. Liars can have honest ones blamed too.
 const ROUNDS_OF_BLAME: u64 = 15;
 
-/// The pause grows from one wait to this many, which outlasts the 2.1 s for which liars can hold back an honest vertex.
-const WAITS_IN_A_PAUSE: u64 = 8;
+/// A wait grows for this many rounds, to 2.7 s. That outlasts the 2.1 s for which liars can hold
+/// back an honest vertex.
+pub(super) const ROUNDS_TO_GROW: u64 = 14;
 
 /// The graph is collected only as heights are certified. So when certification is this far behind, and
 /// [further](rounds_for_liars) in a large committee, the pause starts to double, once in `ROUNDS_TO_DOUBLE`. That suits a
@@ -97,9 +98,20 @@ impl Lockstep {
     }
 }
 
+/// The one way in which a `wait` grows in a stall: by half for each of the `rounds`, up to a limit.
+/// The wait for anchors and votes begins first, and the pause takes over when it has caught up.
+pub(super) fn grown(wait: Duration, rounds: u64) -> Duration {
+    wait / 2 * (2 + rounds.min(ROUNDS_TO_GROW)) as u32
+}
+
+/// Whether the pause of `round` has grown so far that nothing else is waited for.
+pub(super) fn has_taken_over(certified: Round, round: Round) -> bool {
+    round.since(certified) > ROUNDS_BEFORE_LOCKSTEP + ROUNDS_TO_GROW
+}
+
 /// The pause once it has grown, and before it doubles.
 fn even_pause(waits: Waits) -> Duration {
-    (waits.at_least_usual() * WAITS_IN_A_PAUSE as u32).max(waits.min_round)
+    grown(waits.at_least_usual(), ROUNDS_TO_GROW).max(waits.min_round)
 }
 
 /// Whether a vertex of `round` may refuse leaders, if the last certified anchor is of round
@@ -113,13 +125,11 @@ pub(super) fn blames_leaders(certified: Round, round: Round) -> bool {
 pub(super) fn pause(size: usize, certified: Round, round: Round, waits: Waits) -> Option<Duration> {
     let uncertified = round.since(certified);
     let overdue = uncertified.checked_sub(ROUNDS_BEFORE_LOCKSTEP + 1)?;
-    let half_waits = (2 + overdue).min(2 * WAITS_IN_A_PAUSE) as u32;
     let even_until = ROUNDS_BEFORE_DOUBLING + rounds_for_liars(size);
     let quickly = uncertified.saturating_sub(even_until).min(QUICK_DOUBLINGS * ROUNDS_TO_DOUBLE);
     let slowly = uncertified.saturating_sub(even_until + quickly);
     let doublings = quickly / ROUNDS_TO_DOUBLE + slowly / ROUNDS_TO_DOUBLE_LATER;
-    let wait = waits.at_least_usual();
-    Some((wait / 2 * half_waits * (1 << doublings.min(26))).max(waits.min_round))
+    Some((grown(waits.at_least_usual(), overdue) * (1 << doublings.min(26))).max(waits.min_round))
 }
 
 /// Whether every vertex is echoed during the pause of `round`.

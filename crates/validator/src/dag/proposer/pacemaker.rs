@@ -18,7 +18,7 @@ use tidewater_types::{Committee, Round, ValidatorId, ValidatorSet};
 use super::View;
 use super::backoff::Backoff;
 use super::complaints::Complaints;
-use super::lockstep::{self, Lockstep};
+use super::lockstep::{self, Lockstep, ROUNDS_TO_GROW};
 use super::parents::Parents;
 use super::refusals::Refusals;
 use super::suspects::Suspects;
@@ -31,9 +31,6 @@ use tidewater_consensus::{
 
 /// While every slot is decided directly, a proposal is at most this far past the last committed anchor.
 const ROUNDS_TO_DECIDE: u64 = 4;
-
-/// A round's waits grow by at most this many more while a height is overdue. A lying leader can use them all up.
-const MOST_OVERTIME: usize = 8;
 
 /// A parcel's acknowledgements are usually all cited within half as many rounds of the first.
 pub(crate) const ROUNDS_TO_ACKNOWLEDGE: u64 = 6;
@@ -122,7 +119,7 @@ pub(crate) struct Pacemaker {
     echoing: Option<Round>,
     /// The last advice to wait, with the inputs that it depended on. Choosing parents is costly, so it
     /// is not done again until one of those changes.
-    last_wait: Option<((Round, u64, Outlook, bool), Advice)>,
+    last_wait: Option<((Round, u64, Outlook), Advice)>,
     record: Suspects,
     /// Those who are cited in the round that it last entered even if they are suspects, since a parcel waits for them.
     missed: ValidatorSet,
@@ -264,12 +261,13 @@ impl Pacemaker {
         if !is_behind && now < paced {
             return Advice::WaitUntil(paced);
         }
-        // In lockstep nothing else is waited for, or liars could keep us a whole wait behind the others.
-        let deadline = match pause {
-            Some(_) => now,
-            None => self.deadline(entered) + overtime(graph, orderer, round, self.waits),
+        // In the end only the pause counts, or liars could keep us a whole wait behind the others.
+        let is_pause_all = lockstep::has_taken_over(outlook.certified, round);
+        let deadline = match is_pause_all {
+            true => now,
+            false => self.deadline(entered, overdue_rounds(graph, orderer, round)),
         };
-        let seen = (round, visibility.version(), outlook, pause.is_some());
+        let seen = (round, visibility.version(), outlook);
         if let Some((_, advice)) = self.last_wait.as_ref().filter(|(then, _)| *then == seen)
             && (now < deadline || *advice == Advice::WaitForQuorum)
         {
@@ -286,7 +284,7 @@ impl Pacemaker {
         let failed = given_up | suspects;
         let anchor = first_of(&leaders, eligible | (coming - failed), failed);
         let vote = first_of(&leaders, eligible, failed);
-        let hoped = if pause.is_some() { ValidatorSet::EMPTY } else { coming & outlook.active };
+        let hoped = if is_pause_all { ValidatorSet::EMPTY } else { coming & outlook.active };
         let avoided = suspects - self.missed - outlook.unheard;
         let parents = Parents::choose(view, slot, vote, (avoided, hoped));
         // A leader that has failed is not waited for, even if its anchor is here and may not be cited.
@@ -327,25 +325,30 @@ impl Pacemaker {
         Advice::Propose(proposal)
     }
 
-    fn deadline(&self, entered: Duration) -> Duration {
+    fn deadline(&self, entered: Duration, overdue_rounds: u64) -> Duration {
         let Waits { round, grace, .. } = self.waits;
-        let last = self.proposed_at.unwrap_or(entered);
-        (last + round * self.backoff()).max(entered + grace * self.backoff())
+        let (last, wait) = (self.proposed_at.unwrap_or(entered), round * self.backoff());
+        // A wait that grew past the pause would fall when that takes over.
+        let room = lockstep::grown(round, ROUNDS_TO_GROW).saturating_sub(wait);
+        let overtime =
+            (lockstep::grown(round, overdue_rounds) - lockstep::grown(round, 0)).min(room);
+        (last + wait).max(entered + grace * self.backoff()) + overtime
     }
 }
 
-/// One more wait for each round by which an undecided slot has made the next height overdue. That ends the
-/// stalls of `seesaw` and `spoil` seconds sooner than lockstep would.
+/// The rounds by which an undecided slot has made the next height overdue, as far as they make the
+/// wait [grow](lockstep::grown). That ends the stalls of `seesaw` and `spoil` seconds sooner than
+/// the pause would.
 ///
 /// Skipped rounds do not count, or silent and refused leaders would make the wait grow, and then use it up.
-fn overtime(graph: &Graph, orderer: &Orderer, round: Round, waits: Waits) -> Duration {
+fn overdue_rounds(graph: &Graph, orderer: &Orderer, round: Round) -> u64 {
     let is_open = |at: &Round| {
         let is_skipped =
             |author| directly(graph, Slot { round: *at, author }) == Some(Verdict::Skip);
         !orderer.leaders_of(*at).into_iter().all(is_skipped)
     };
     let overdue = (orderer.round().0 + 1..=(round - ROUNDS_TO_DECIDE).0).map(Round);
-    waits.round * overdue.filter(is_open).take(MOST_OVERTIME).count() as u32
+    overdue.filter(is_open).take(ROUNDS_TO_GROW as usize).count() as u64
 }
 
 /// The longest that a validator with no backoff waits in `round` after its last vertex, unless that
@@ -358,7 +361,7 @@ pub(crate) fn longest_wait(
     waits: Waits,
 ) -> Option<Duration> {
     let is_free = lockstep::pause(graph.committee().size(), certified, round, waits).is_none();
-    is_free.then(|| waits.round + overtime(graph, orderer, round, waits))
+    is_free.then(|| lockstep::grown(waits.round, overdue_rounds(graph, orderer, round)))
 }
 
 /// The first of `among` in `leaders` that is not `passed_over`, or failing that the first.

@@ -124,19 +124,30 @@ fn an_anchor_that_has_just_lost_its_link_is_waited_for() {
     assert_eq!(cited(&figure, 3, outlook("abc", "")), [(2, set("abcd"))]);
 }
 
-/// Nothing is ordered, as if the first slot were undecided. The leader of the round before is missing,
-/// and in these rounds is somebody else.
+/// Nothing is ordered, as if the first slot were undecided. A vote for the anchor of two rounds
+/// before is still to come, and decides whether the proposal is a certificate.
 #[test]
-fn the_wait_grows_with_each_round_by_which_a_height_is_overdue_up_to_a_limit() {
-    let waits = [4, 6, 7, 8, 12].map(|round| {
+fn the_wait_for_a_vote_never_falls_in_a_stall_and_comes_to_outlast_the_liars() {
+    let waits = Vec::from_iter((4..40).map(|round| {
         let mut figure = Figure::run(&format!("rounds 1-{}: all cite all", round - 2));
-        let leader = figure.orderer.leaders_of(Round(round - 1))[0];
-        let others = set("abcd").iter().filter(|id| *id != leader);
-        let others = String::from_iter(others.flat_map(|id| [char::from(b'a' + id.0 as u8), ' ']));
-        figure.extend(&format!("round {}: {others} cite all", round - 1));
-        wait(&figure, round, outlook("abcd", "")).unwrap().as_millis() / 340
-    });
-    assert_eq!(waits, [1, 2, 3, 4, 8]);
+        let name = |id: ValidatorId| char::from(b'a' + id.0 as u8);
+        let leader = figure.orderer.leaders_of(Round(round - 2))[0];
+        let others = Vec::from_iter(set("bcd").iter().filter(|id| *id != leader).map(name));
+        let (late, abstainer) = (others[0], others[1]);
+        for author in "abcd".chars().filter(|it| *it != late) {
+            let but =
+                if author == abstainer { format!(" but {}", name(leader)) } else { "".into() };
+            figure.extend(&format!("round {}: {author} cites all{but}", round - 1));
+        }
+        let (mut pacemaker, mut now) = (pacemaker(&figure, round), NOW);
+        while let Advice::WaitUntil(then) = poll(&mut pacemaker, &figure, outlook("abcd", ""), now)
+        {
+            now = then;
+        }
+        (now - NOW).as_millis()
+    }));
+    assert!(waits.is_sorted() && waits[0] == 340, "{waits:?}");
+    assert!(waits[6 - 4] > waits[0] && waits[16 - 4] > 2100 && waits[35] < 3000, "{waits:?}");
 }
 
 /// The leader of every round from the second on is cited by nobody, and that of the last is missing.
