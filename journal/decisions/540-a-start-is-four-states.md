@@ -24,6 +24,10 @@ None was timed, since no behaviour may change. Only the first and the last were 
 - **One fetcher.** [Set aside before](../set-aside/fewer-rules-for-catching-up.md#what-we-kept), and that still holds: the three share
   only the doubling. They are now `ChunkFetcher`, `VertexFetcher` and `ParcelFetcher`.
 
+## Can a peer cause the panic?
+
+`crates/validator/tests/validator/starts.rs` mixes power cuts, wipes, images, damage, slow syncs, cut links, false answers and keys in use twice. Each seed has 150 such steps, and must end with a chain that goes on.
+
 ## The same behaviour
 
 These four sweeps of `tidewater-lab sim` print the same bytes before, after the enum, and after the renames and assertions. Together

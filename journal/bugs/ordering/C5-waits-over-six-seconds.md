@@ -31,6 +31,8 @@ Lockstep does not make the growing wait needless. Without it, on two seeds at 64
 a wait of 2.1 s where 2.04 s is allowed, and cycles of 5.4 s under `spoil`. They passed once the old bytes were back. Nothing was mended by that, and neither run was traced.
 
 ## What is left
+[The wait now grows by half as much](../../decisions/588-the-wait-never-falls.md), and never falls. [Two more rules were tried](../../decisions/589-no-hard-bound-with-leaders.md), and that page has the tail, with an argument that no bound can be hard.
+
 [Refusals](../../decisions/490-refusing-a-leader.md) shorten the stalls that lying leaders cause, and the figures below are from before them. Each lying leader can still spoil one slot and use up one grown wait, so `usurp` took 6.1 s in one seed of 14. `spoil` and `seesaw` need no leader, and are not cured.
 
 **The first case is not mended.** On an idle machine its longest cycle [took 5.4 to 10.5 s](../../measurements/what-the-fixes-cost.md), and 5.3 to 8.2 s before. [The independent check](../../reviews/checks-of-the-first-fixes.md#at-150-validators) saw 11.0 s under a mix of liars, with the CPUs full.
