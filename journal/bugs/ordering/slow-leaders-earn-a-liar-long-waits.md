@@ -27,5 +27,5 @@ Waits that are really too short do run out. Liveness rests on [lockstep](../../.
 `slow_validators_do_not_earn_a_liar_long_waits` in `crates/sim/tests/sim/after_storms.rs`, and `failures_alone_make_the_waits_only_four_times_as_long`.
 
 ## What is left
-By reading, liars can also run out the wait in an honest leader's round, by holding back a vote that it needs. While honest leaders fail they can so still make the waits grow, at the price of using up each on the way. No liar here plays that.
+By reading, liars can also run out the wait in an honest leader's round, by holding back a vote that it needs. While honest leaders fail they can so still make the waits grow, at the price of using up each on the way. [`seesaw` did not get there in 50 s.](three-attacks-that-nobody-has-played.md)
 It would be one more way to [a wait of over 6 s](C5-waits-over-six-seconds.md), which is open, and so are the two seeds above.

@@ -68,6 +68,11 @@ fn liars_that_are_aimed_at_fresh_convictions_keep_the_target() {
 }
 
 #[test]
+fn decoys_keep_no_vote_from_being_fetched_for_long() {
+    assert!(keeps_the_target(Hush, 16, 7).of(Count::Lies) > 0);
+}
+
+#[test]
 fn liars_that_choose_their_own_refusals_break_no_promise() {
     (0..6).into_par_iter().for_each(|seed| {
         let mut plan = Plan::draw(4 + 3 * (seed as usize % 3), seed, Rigour::Stalls);
