@@ -1,6 +1,6 @@
 # The existing tests, on a chain with a past
 
-Of 70 bugs that independent tests found in `1e0b66df`, 44 needed a private chain, a decree or hundreds of callers. So the existing suites were run on [a chain with a past](../../docs/testing.md#a-chain-with-a-past). The machine's load was 100 to 500 on 32 cores. The lab and three storms ran protocol 13, and the rest 12.
+Of 70 bugs that independent tests found in `1e0b66df`, 44 needed a private chain, a decree or hundreds of callers. So the existing suites were run on [a chain with a past](../../docs/testing.md#a-chain-with-a-past). The machine's load was 100 to 500 on 32 cores. The lab and four storms ran protocol 13, and the rest 12.
 
 ## What ran
 
@@ -36,7 +36,13 @@ Three things that the manual states looked like bugs at first:
 
 ## The storm
 
-[The storm](../../check/storm/README.md) ran six times, with every kind of fault, for about 17 minutes in all. Its judge found no broken promise, and no request that was called `final` succeeded later. It caught all 34 planted faults in each of the two records in which that was tried to the end.
+[The storm](../../check/storm/README.md) ran seven times, for about 18 minutes in all, and twice with every kind of fault. Its judge found no broken promise, and no request that was called `final` succeeded later. It caught all 34 planted faults in each of the three records in which that was tried to the end.
+
+## The property of every line
+
+`crates/cli/tests/cli/venue/lines.rs` already held `nonce`, `/proof`, `paid`, events, lookups and books against the log, for every kind of cycle. But while a cycle committed it asked only about the last line, and rights changed only between cycles. It now asks about every line, and a third run has a past, and a decree beside each cycle.
+
+Python's `line`, and a change to the asking venue's own rights, are tried only by the storm, whose load has no seed.
 
 ## Leads
 
