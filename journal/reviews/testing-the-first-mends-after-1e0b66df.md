@@ -45,6 +45,5 @@ Both tests of the lab that fit a run in 90 MB failed in runs of all the checks a
 - After every validator froze and was reset, the next payment took 11 to 20 s, against 1 to 4 s before dials had a budget.
 - Repeats of 256 abandoned cycles may queue behind new ids, which then get `too_many_runs`.
 - Every Python receipt and every draft carries all hand-overs, and so grows with each epoch.
-- `nonce` waits without limit if the validators stop between a receipt and its height. Python's `unfinished` and `close` do so on a frozen disk.
 - With a read-only config folder, `epochs.json.council` is lost with the data folder. No other place is then writable, so the manual asks for an `epochs_file` on another disk. Councillors' notes stand in for it.
 - The Go check's driver plays no operator, so a schedule that kills everyone just after a liar falls silent would wait.

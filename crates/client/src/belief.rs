@@ -202,10 +202,10 @@ impl Remote {
         client.note_hand_overs();
         let Err(ProofError::RivalHandOver(epoch)) = followed else { return Ok(followed?) };
         // One liar can make such a rival at any time. It matters only if an honest validator has it.
-        let is_forgeable = chain.has_retired_keys(epoch - 1)
-            && !hand_overs.iter().any(|it| chain.is_forked_by(it));
+        let is_forgeable =
+            chain.is_forgeable(epoch - 1) && !hand_overs.iter().any(|it| chain.is_forked_by(it));
         if is_forgeable && !client.note_dissenter(self.id()) {
-            return Err(ProofError::BadHandOver("is a rival that retired keys can sign").into());
+            return Err(ProofError::BadHandOver("is a rival that liars can have forged").into());
         }
         client.following().rival.get_or_init(|| epoch);
         Ok(followed?)
