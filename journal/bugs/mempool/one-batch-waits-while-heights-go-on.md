@@ -30,6 +30,10 @@ and it passed with an unrelated change too. It alters nearly every simulated run
 
 **77701075** passes with other timing, and was not traced.
 
+**1300848** came in [a later sweep](../../measurements/the-raise-to-protocol-13.md), with `--validators 7 --decrees-and-nets --epochs`. It waited 2 s, where 1.98 s is allowed.
+A newcomer had taken the batch as an epoch ended. In the next it signed nothing, while it waited its 2 s for one validator that gave false answers to its challenge.
+The same wait in the epoch before had been cut short by that epoch's end. So the cause is that a validator takes batches while it waits to start. Nothing was tried.
+
 ## The test
 `no_batch_waits_beyond_the_bound_beside_a_validator_that_runs_twice`, in `crates/sim`, is expected to fail. It played 77600154 until a change to the
 timing of epochs made that seed pass, with nothing mended. It now plays the same settings and traitor with no epochs and no other fault, on the one network of 40 that broke the same bound.
