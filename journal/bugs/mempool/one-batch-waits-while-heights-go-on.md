@@ -21,10 +21,18 @@ tidewater-lab sim --validators 4 --seeds 77701075 --rigour full --epochs
 ## The cause
 **77600154.** The plan has a `collection_depth` of 6, so a parcel lapses after six rounds, and not 32. The carrier's vertices come a round late, so the others
 suspect it and do not cite it. A fifth of its parcels lapsed, and none of theirs. A parcel needs three acknowledgements of four, so if the validator that runs twice gives none,
-it needs the carrier's own. A suspect is cited for that only after six rounds, when the parcel has lapsed. That last step is by reading, and would need a depth far below the default.
+it needs the carrier's own. A suspect is cited for that only after six rounds, when the parcel has lapsed. That needs a depth far below the default.
 
-[A patch](../../set-aside/citing-a-suspect-sooner.patch) waits for a quarter of the depth at most. It is not taken. The seed passed with it, but the run had gone another way from the start,
-and it passed with an unrelated change too. It alters nearly every simulated run, and was not measured.
+[A patch](../../set-aside/citing-a-suspect-sooner.patch) waits for a quarter of the depth at most, which changes nothing from a depth of 24 up. It mends this. These are a batch's longest wait on 60 networks, with that seed's settings and traitor, run past the bound:
+
+| | Mean | Longest | Over the bound of 3.2 s |
+| --- | ---: | ---: | ---: |
+| Today | 1.56 s | 11.1 s | 4 |
+| **With the patch** | 0.74 s | 1.5 s | 0 |
+| If the slow path and the wait for far holders also begin as soon | 1.03 s | 3.0 s | 0 |
+
+It is not yet taken, since one fault test fails with it, of the 93 in the simulator that it could affect. `commits_agree_under_collection_with_twins_and_odd_orders_of_delivery` keeps every promise on its 24 seeds.
+But it also demands an indirect decision in its first three, and those no longer have one. It needs a replacement that is as strict, which someone else has checked.
 
 **77300136** is no fault of a validator. The batch that waited names an `after` which its venue sent only 1.4 s later. The simulator counts that time against the carrier.
 
