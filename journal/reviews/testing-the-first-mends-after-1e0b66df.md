@@ -42,7 +42,7 @@ Both tests of the lab that fit a run in 90 MB failed in runs of all the checks a
 
 ## Leads that nobody has followed
 
-- After every validator froze and was reset, the next payment took 11 to 20 s, against 1 to 4 s before dials had a budget.
+- After every validator froze and was reset, the next payment took 11 to 20 s, against 1 to 4 s before dials had a budget. That is [mended](../bugs/clients/a-handshake-outlives-a-reset.md).
 - Repeats of 256 abandoned cycles may queue behind new ids, which then get `too_many_runs`.
 - Every Python receipt and every draft carries all hand-overs, and so grows with each epoch.
 - With a read-only config folder, `epochs.json.council` is lost with the data folder. No other place is then writable, so the manual asks for an `epochs_file` on another disk. Councillors' notes stand in for it.

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
-use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -40,13 +39,16 @@ pub struct Packets {
 }
 
 /// `socket`, as if its other end were further off.
-pub async fn delayed(socket: TcpStream, distance: Distance) -> DuplexStream {
+pub async fn delayed(
+    socket: impl AsyncRead + AsyncWrite + Send + 'static,
+    distance: Distance,
+) -> DuplexStream {
     // The TCP handshake would have taken a round trip.
     sleep(2 * distance.one_way).await;
     let (ours, theirs) = tokio::io::duplex(4 * CHUNK_BYTES);
     tokio::spawn(async move {
         let (from_client, to_client) = tokio::io::split(theirs);
-        let (from_socket, to_socket) = socket.into_split();
+        let (from_socket, to_socket) = tokio::io::split(socket);
         tokio::select! {
             () = carry(from_client, to_socket, distance) => {}
             () = carry(from_socket, to_client, distance) => {}

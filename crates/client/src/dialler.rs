@@ -14,6 +14,7 @@ use tokio::time::timeout;
 use crate::backoff::by_lot;
 use crate::connection::{Connection, Security};
 use crate::outflow::Outflow;
+use crate::probed::Probed;
 use crate::route::Route;
 use crate::thin::ThinUplink;
 use crate::throttle::Credit;
@@ -79,6 +80,7 @@ impl Dialler {
         let socket = self.route.connect(addresses).await?;
         #[cfg(target_os = "linux")]
         tune(socket2::SockRef::from(&socket));
+        let socket = Probed::new(socket)?;
         Ok(match self.injected == Distance::default() {
             true => Box::new(socket),
             false => Box::new(delay::delayed(socket, self.injected).await),

@@ -68,6 +68,7 @@ mod own_parts;
 pub mod pacing;
 mod pages;
 mod present;
+mod probed;
 mod reads;
 mod relay;
 mod remote;
