@@ -108,14 +108,34 @@ impl Sender {
         let cuts = cycle.cut()?;
         self.check_via(&cycle)?;
         self.check_cosigners(&cycle)?;
-        let (first_nonce, sender) = (self.take_nonces(&cycle)?, self.clone());
+        let first_nonce = self.take_nonces(&cycle)?;
+        Ok(self.sign_and_send(cycle, cuts, first_nonce, None))
+    }
+
+    /// Sends a cycle as a [`Venue`](crate::Venue) first sends it, in parts that use up `id`. The
+    /// counter must never reach that id's nonces.
+    pub fn settle_as(&self, id: u64, mut cycle: Cycle) -> Result<Settlement, Error> {
+        let (cuts, digest) = cycle.cut_for_id()?;
+        self.check_via(&cycle)?;
+        self.check_cosigners(&cycle)?;
+        Ok(self.sign_and_send(cycle, cuts, *Nonce::all_of(id).start(), Some(digest)))
+    }
+
+    fn sign_and_send(
+        &self,
+        cycle: Cycle,
+        cuts: Vec<Range<usize>>,
+        first_nonce: Nonce,
+        digest: Option<Digest>,
+    ) -> Settlement {
+        let sender = self.clone();
         let settlement = async move {
             let cycle = Arc::new(cycle.whole_if_it_fits());
-            let batches = sender.sign_all(cycle.clone(), cuts, first_nonce, None).await?;
+            let batches = sender.sign_all(cycle.clone(), cuts, first_nonce, digest).await?;
             let course = Course { via: &cycle.via, news: Arc::default() };
             sender.client().deliver_unless_blocked(&batches, &course).await
         };
-        Ok(settlement.boxed())
+        settlement.boxed()
     }
 
     pub(crate) fn check_via(&self, cycle: &Cycle) -> Result<(), Error> {

@@ -40,6 +40,8 @@ pub struct Line {
     pub max_batch: Option<usize>,
     /// Forces the line's nonces. Such a line may rightly be dropped, and is not timed.
     pub first_nonce: Option<Nonce>,
+    /// The id of the cycle whose parts its batches are, if they are any.
+    pub id: Option<u64>,
     /// The validators to send each batch to, in place of the client's first choice.
     pub via: Vec<ValidatorId>,
     /// The venues that co-sign each of its batches.
@@ -63,6 +65,7 @@ struct LineJson<T> {
     ordered: Option<bool>,
     max_batch: Option<usize>,
     first_nonce: Option<Nonce>,
+    id: Option<u64>,
     via: Option<Vec<ValidatorId>>,
     cosigners: Option<Vec<VenueId>>,
 }
@@ -86,6 +89,7 @@ impl<T> LineJson<T> {
             ordered: self.ordered.unwrap_or(true),
             max_batch: self.max_batch,
             first_nonce: self.first_nonce,
+            id: self.id,
             via: self.via.unwrap_or_default(),
             cosigners,
             count: self.txs.len(),

@@ -16,6 +16,8 @@ const AUCTION_S: u64 = 50;
 /// What each venue sends in `flurry`, and in `stampede`.
 const FLURRY_TRANSACTIONS: usize = 20;
 const STAMPEDE_TRANSACTIONS: usize = 10_000;
+/// Three times as many as the ledger can remember as partly paid.
+const PILEUP_CYCLES: usize = 800;
 
 /// One line of the trace, before its transactions are drawn.
 pub struct Cycle {
@@ -80,6 +82,10 @@ pub fn schedule(options: &Options) -> (Vec<Cycle>, Option<u64>) {
     match options.name {
         Name::Flurry => cycles.extend(each(options.venues, FLURRY_TRANSACTIONS)),
         Name::Stampede => cycles.extend(each(options.venues, STAMPEDE_TRANSACTIONS)),
+        Name::Pileup => {
+            let count = options.rate.div_ceil(5) as usize;
+            cycles.extend((0..PILEUP_CYCLES).flat_map(|_| each(1, count)));
+        }
         Name::Auction => cycles.extend(auction(options, at_ms)),
         Name::Giant => {
             cycles.push(Cycle {

@@ -45,7 +45,11 @@ pub async fn play(
         clock.reach(line.at_ms).await;
         let (count, ration) = (line.items as u64, ration.clone());
         ration.take(count).await;
-        let Some(settlement) = cycle.and_then(|cycle| venue.settle(cycle).ok()) else {
+        let send = |cycle| match line.id {
+            Some(id) => venue.settle_as(id, cycle),
+            None => venue.settle(cycle),
+        };
+        let Some(settlement) = cycle.and_then(|cycle| send(cycle).ok()) else {
             log.lock().refused = true;
             ration.give_back(count);
             continue;

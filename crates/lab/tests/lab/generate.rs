@@ -314,6 +314,7 @@ fn every_workload_can_be_as_small_as_its_venues_allow() {
             Name::Giant => 600_000,
             Name::Flurry => 60 * 20,
             Name::Stampede => 60 * 10_000,
+            Name::Pileup => 800 * 10,
             _ => 0,
         };
         assert_eq!(executed(&generated(&tiny)).len(), 50 + grants + burst);
