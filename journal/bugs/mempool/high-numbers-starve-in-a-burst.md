@@ -16,11 +16,18 @@ A first try also allowed a quarter of what execution has room for. That is far m
 
 A forced batch also keeps to its sort's turn now. Otherwise one would have begun every parcel, and kept out batches of any other sort.
 
-Among equal venues the fair order is a lottery once their past has faded, which takes about 2.6 s. Forcing puts a floor under it. In the test, where a turn comes every 150 rounds, each venue had 3 to 6.
+## The second fix
+Among equal venues the fair order was still a lottery once their past had faded, which takes about 2.6 s. In the test, where a turn comes every 150 rounds, each venue had 3 to 6.
+
+A line now keeps its lead over the line that has had the least, of those that had to wait. That does not fade, and counts in the fair order and among forced batches. It is at most 256 KiB, so that one line which is held back for long does not put all the others behind each newcomer.
+
+That made the crowd even, but the small venue then waited 6 rounds, and not 4. It went first in its parcel, and so paid that light parcel's least charge, which made it seem nearly as large as the rest. In a parcel that is full and light, the venue with the heaviest batch now goes first.
+
+This is each carrier's own order. Where the rate limiter draws lots, a venue can still lose its turn to one that has had one. It then goes first at the next draw.
 
 ## The test
 `in_a_burst_of_hundreds_of_venues_no_venues_number_decides_its_turn`, in `crates/validator/src/data/mempool/queue/tests.rs`, counts rounds and turns. The old code makes its small venue wait 63 rounds.
 
-Its first bounds were guesses that the fix never met: a wait of 2 rounds, and turns within 2 of each other. The wait was 4, and the turns 3 to 6. It now allows the 5 rounds that a batch takes to be ordered, and asks that each venue has half the mean. So it does not show that no venue is served twice before another is served once. That needs a longer memory of each venue's turns, which was not tried.
+It demands that no venue of the crowd is ever two turns ahead of another, and that the small one waits 2 rounds at most. The first fix met neither, with a wait of 4 and turns of 3 to 6. For a time the test allowed 5 rounds and half the mean.
 
-The first case was run again twice, on a busy machine. The small venue's lines went on committing in both. It waited up to 16.8 s while all the run's processes had one share of the scheduler, and up to 2.4 s when each had its own.
+After the first fix, the first case was run again twice, on a busy machine. The small venue's lines went on committing in both. It waited up to 16.8 s while all the run's processes had one share of the scheduler, and up to 2.4 s when each had its own.

@@ -6,6 +6,10 @@
 //! had the least carried goes first, and none has more in flight (*under way*) than the [`RateLimiter`]
 //! allows. Everything is counted in weight.
 //!
+//! The limiter forgets a venue's past in seconds, and in a crowd a turn comes more rarely than that.
+//! So a line also keeps its **lead**: how much more it has had than the line that has had the least,
+//! of those that had to wait. That does not fade, as in start-time fair queueing.
+//!
 //! A venue may also submit a batch as a hedged request, with a delay called its **hold**. This
 //! validator is then a **standby**, and carries the batch only if it has seen nobody else do so when
 //! the hold ends. That is how a venue gets past a validator that censors it, at no cost in bandwidth
@@ -63,6 +67,9 @@ const EARLY_TIMES: usize = 4;
 /// A batch is forced only while forced ones are at most one part in this many of our weight under
 /// way, or weigh no more than the least parcel.
 const FORCED_ONE_IN: usize = 4;
+/// A few full batches. One line may be held back for long, and must not put the others ever further
+/// behind each new one.
+const MOST_LEAD: usize = 256 << 10;
 
 #[derive(Clone, Copy)]
 enum Stage {
@@ -146,6 +153,10 @@ struct Line {
     forced_in: Round,
     /// When a batch of its venue was last ordered, for [`stall`].
     ordered_at: Duration,
+    /// What we have carried of it for each of its shares, counted from the queue's `level`.
+    served: usize,
+    /// The graph's round when we last carried any of it.
+    served_in: Round,
 }
 
 /// What one line has for the parcel that is being packed.
@@ -187,6 +198,8 @@ pub(crate) struct Queue {
     pub(crate) chains: Chains,
     /// The graph's round.
     round: Round,
+    /// A line's lead is what it has been served beyond this. It never falls.
+    level: usize,
     /// The last round in which we had to hold back a batch.
     held_back_in: Option<Round>,
     arrivals: u64,
@@ -215,6 +228,7 @@ impl Queue {
             limiter,
             chains: Chains::default(),
             round: Round(0),
+            level: 0,
             held_back_in: None,
             arrivals,
             by_digest,
@@ -391,13 +405,16 @@ impl Queue {
         clock: Duration,
     ) -> Vec<Verified<Batch>> {
         let mut offers = self.offers(lapsed, &elsewhere, clock);
+        let level = self.level;
         let turn = |limiter: &RateLimiter, chains: &Chains, venue, line: &Line, offer: &Offer| {
             let &((sorts_turn, _), arrival, weight) = offer.due.front()?;
             let entry = &line.entries[&arrival];
             let times = if entry.depth(chains) > 0 { EARLY_TIMES } else { 1 };
+            let (lead, since) = (line.served.saturating_sub(level), line.waiting_since(entry));
             let rank = match offer.is_forced {
-                true => Rank::Forced(line.waiting_since(entry)),
-                false => Rank::Fair(times * limiter.place(venue, weight)),
+                true if lead > 0 => Rank::Forced(since.max(line.served_in)),
+                true => Rank::Forced(since),
+                false => Rank::Fair(times * limiter.place(venue, weight, lead)),
             };
             Some(Reverse((sorts_turn, rank, arrival, venue)))
         };
@@ -411,6 +428,7 @@ impl Queue {
             })
             .collect();
         let (mut batches, mut packed) = (Vec::<Verified<Batch>>::new(), 0);
+        let (mut left_out, mut is_full) = (Vec::new(), false);
         while let Some(Reverse((.., venue))) = turns.pop() {
             let line = self.lines.get_mut(&venue).expect("it made an offer");
             let offer = offers.get_mut(&venue).expect("it has a turn");
@@ -438,6 +456,7 @@ impl Queue {
                 self.limiter.refused(venue);
                 if !line.entries[&arrival].stage.is_standby() {
                     self.held_back_in = Some(self.round);
+                    left_out.push(venue);
                 }
                 continue;
             }
@@ -466,6 +485,8 @@ impl Queue {
                 if !batches.is_empty() {
                     look_at(&mut self.due, clock);
                 }
+                left_out.push(venue);
+                is_full = true;
                 break;
             }
             // One venue may not take the last quarter of the window. Otherwise a small venue would have
@@ -479,6 +500,9 @@ impl Queue {
             if offer.overdue == Some(arrival) {
                 line.forced_in = self.round;
             }
+            let lead = line.served.saturating_sub(level) + weight / self.limiter.share(venue);
+            line.served = level + lead.min(MOST_LEAD);
+            line.served_in = self.round;
             capacity.bytes = capacity.bytes.saturating_sub(entry.batch.bytes().len());
             batches.push(entry.batch.clone());
             self.sorter.carried(sort);
@@ -492,12 +516,21 @@ impl Queue {
             }
             turns.extend(turn(&self.limiter, &self.chains, venue, line, offer));
         }
+        let left_out = turns.iter().map(|Reverse((.., venue))| *venue).chain(left_out);
+        let least = left_out.map(|venue| self.lines[&venue].served).min();
+        // If none had to wait, nobody has been served at another's cost.
+        let most = || self.lines.values().map(|line| line.served).max();
+        self.level = level.max(least.or_else(most).unwrap_or(level));
+        // Every validator has a parcel's first venue pay its shortfall. That is usually the smallest,
+        // though a full parcel would have gone without it.
+        let shortfall = LEAST_PARCEL_CHARGE.saturating_sub(packed);
+        if is_full && shortfall > 0 {
+            let heaviest = batches.iter().min_by_key(|batch| Reverse(weight_of(batch)));
+            let payer = heaviest.map(|batch| batch.terms().venue);
+            batches.sort_by_key(|batch| Some(batch.terms().venue) != payer);
+        }
         if let Some(first) = batches.first() {
-            self.limiter.carry(
-                slot,
-                first.terms().venue,
-                LEAST_PARCEL_CHARGE.saturating_sub(packed),
-            );
+            self.limiter.carry(slot, first.terms().venue, shortfall);
         }
         batches
     }

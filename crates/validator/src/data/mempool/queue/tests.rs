@@ -214,8 +214,9 @@ fn a_venue_that_is_over_its_limit_has_one_batch_forced_in_64_rounds_and_a_heavy_
 
 /// 300 venues have long lines, and one more pays a line whenever its last is ordered. The uplink
 /// takes two batches in a round, and each is ordered five rounds later. Gives how many batches each
-/// of the crowd had carried, and the small venue's longest wait in rounds.
-fn crowded_burst(small: u16) -> (Vec<usize>, u64) {
+/// of the crowd had carried, the most that one was ever ahead of another, and the small venue's
+/// longest wait in rounds.
+fn crowded_burst(small: u16) -> (Vec<usize>, usize, u64) {
     const CROWD: u16 = 300;
     let (mut queue, mut under_way) = (queue(), VecDeque::new());
     let long = |venue, nth: u64| sized(venue, 1000 + nth * 1024, 1024);
@@ -224,7 +225,7 @@ fn crowded_burst(small: u16) -> (Vec<usize>, u64) {
         assert!(submit(&mut queue, &long(venue, nth), 0));
     }
     let capacity = Capacity { bytes: long(0, 0).bytes().len() + 100, ..AMPLE };
-    let (mut asked_in, mut longest) = (None, 0);
+    let (mut asked_in, mut widest, mut longest) = (None, 0, 0);
     for round in 1..=600 {
         let now = ms(100 * round);
         queue.enter(Round(round), now);
@@ -239,6 +240,7 @@ fn crowded_burst(small: u16) -> (Vec<usize>, u64) {
                 None => asked_in = None,
             }
         }
+        widest = widest.max(carried.values().max().unwrap() - carried.values().min().unwrap());
         longest = longest.max(asked_in.map_or(0, |asked_in| round - asked_in));
         under_way.push_back((round, parcel));
         if let Some((sent_in, parcel)) = under_way.pop_front_if(|(it, _)| *it + 5 <= round) {
@@ -247,16 +249,16 @@ fn crowded_burst(small: u16) -> (Vec<usize>, u64) {
             queue.limiter.certified(Height(round), Round(0), now);
         }
     }
-    (carried.into_values().collect(), longest)
+    (carried.into_values().collect(), widest, longest)
 }
 
 #[test]
 fn in_a_burst_of_hundreds_of_venues_no_venues_number_decides_its_turn() {
     for small in [0, 300] {
-        let (carried, longest_wait) = crowded_burst(small);
-        assert!(longest_wait <= 5, "venue {small} waited {longest_wait} rounds");
-        let mean = carried.iter().sum::<usize>() / carried.len();
-        assert!(carried.iter().all(|&count| 2 * count >= mean), "{carried:?}");
+        let (carried, widest, longest_wait) = crowded_burst(small);
+        assert_eq!(widest, 1, "one was served twice while another waited: {carried:?}");
+        assert!(carried.iter().all(|&count| count >= 3), "{carried:?}");
+        assert!(longest_wait <= 2, "venue {small} waited {longest_wait} rounds");
     }
 }
 

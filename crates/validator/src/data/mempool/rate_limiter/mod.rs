@@ -244,12 +244,13 @@ impl RateLimiter {
     }
 
     /// A batch's priority among those that are due. The lowest value goes first, and belongs to the
-    /// venue that has had the least carried.
+    /// venue that has had the least carried, which is at least its `lead` in our queue.
     ///
     /// Up to half is added at random. Otherwise a venue's turn would come at the same instant at every
     /// validator that holds its batch, and all of them would carry it.
-    pub(crate) fn place(&self, venue: VenueId, weight: usize) -> usize {
-        let carried = (self.carried(venue) + weight) / self.share(venue);
+    pub(crate) fn place(&self, venue: VenueId, weight: usize, lead: usize) -> usize {
+        let share = self.share(venue);
+        let carried = (self.carried(venue).max(lead * share) + weight) / share;
         carried + self.random_part(venue, carried / 2)
     }
 

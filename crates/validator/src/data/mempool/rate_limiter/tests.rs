@@ -100,7 +100,7 @@ impl Model {
             let ready = waiting
                 .iter_mut()
                 .filter(|it| *it.1 >= batch && limiter.allows(*it.0, batch, *it.1));
-            let Some((&venue, left)) = ready.min_by_key(|it| limiter.place(*it.0, batch)) else {
+            let Some((&venue, left)) = ready.min_by_key(|it| limiter.place(*it.0, batch, 0)) else {
                 break;
             };
             *left -= batch;
