@@ -20,5 +20,5 @@ By reading, after [the API's debts](an-auction-leaves-the-api-in-debt.md) had sh
 
 ## What still grows
 - Each parcel that is packed looks at every line of the queue, and each height wakes every waiting request. Both are linear.
-- While connections are at their limit, each eviction goes through all parties.
+- A private height's tree has [a leaf for every venue](every-venue-has-a-leaf-in-each-cached-height.md).
 - Every client asks every validator for a signature each 5 s, however idle it is.
