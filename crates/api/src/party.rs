@@ -5,6 +5,7 @@
 use std::fmt;
 use std::net::{IpAddr, Ipv6Addr};
 
+use serde::{Deserialize, Serialize};
 use tidewater_settings::NodeConfig;
 use tidewater_types::api::Code;
 use tidewater_types::{Batch, Chain, VenueId};
@@ -12,14 +13,15 @@ use tidewater_types::{Batch, Chain, VenueId};
 use super::Refusal;
 
 /// Those among whom every limit is shared.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub(super) enum Party {
     /// A venue, by its own key.
     Venue(VenueId),
     /// All of a venue's read keys. They are apart from it, so a stolen one cannot slow its trades.
     Reader(VenueId),
     /// An auditor, by its key, since the council may revoke that.
-    Auditor([u8; 32]),
+    Auditor(#[serde(with = "hex")] [u8; 32]),
     /// All who hold a seated validator's key. They are one party, so liars gain only one share.
     Validators,
     /// Whoever reaches `operator_listen`.

@@ -9,7 +9,7 @@ mod exit;
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use rcgen::{
     Certificate, CertificateParams, DistinguishedName, DnType, KeyPair, PKCS_ED25519, SanType,
@@ -19,7 +19,7 @@ use rustls::pki_types::{TrustAnchor, UnixTime};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, SignatureScheme};
-use tidewater_types::api::{Deputy, GENESIS_TLS_NAME, Identity, Signer, issuer_name};
+use tidewater_types::api::{Deputy, GENESIS_TLS_NAME, Identity, Pass, Signer, issuer_name};
 use tidewater_types::{Chain, SecretKey, ValidatorId};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsConnector;
@@ -86,6 +86,10 @@ fn config(chain: &Chain, id: ValidatorId, identity: Option<&Identity>) -> io::Re
         None => builder.with_no_client_auth(),
     };
     config.alpn_protocols = vec![b"h2".into()];
+    // A venue's processes share no counter. With a wrong clock, a pass at worst earns nothing.
+    let stamp = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
+    let pass = identity.and_then(|identity| Pass::new(chain, identity, &key, stamp));
+    config.alpn_protocols.extend(pass.iter().flat_map(Pass::to_protocols));
     Ok(config)
 }
 

@@ -1,7 +1,7 @@
 # S5: A flood from many addresses can keep a venue's new connections out
 
 **State:** partly mended
-**Cost:** strangers may hold twice as many connections; while over 256 new addresses hold strangers' connections, one from an address that has had a turn and proved nothing waits in line, about 2 ms for each address ahead of it
+**Cost:** strangers may hold twice as many connections; while over 256 new addresses hold strangers' connections, one from an address that has had a turn and proved nothing waits in line, about 2 ms for each address ahead of it; a key exchange for each dial, and at a start for each venue
 
 ## How it showed
 Under `pests` on real machines, 10 of 160 newcomers with a key got no height in 3 s. An independent check could not reproduce that on one machine. By reading, two things were wrong:
@@ -36,11 +36,19 @@ another to evict. The places are now 512, so that the line is as fast as it was.
 `a_stranger_shakes_hands_where_the_api_is_reached_by_tls`, in `crates/lab/tests/pests.rs`. In `crates/api/src/server/tests.rs`: `a_venues_handshake_outlasts_a_flood_from_hundreds_of_addresses`
 and `a_venue_gets_in_from_where_it_has_called_before_beside_a_flood_from_thousands`, `a_venue_at_a_new_address_gets_in…` `new_addresses_get_in_however_long…` and `a_venue_gets_in_beside_a_flood_that_a_hostile_venue_helps`.
 
+## The second fix
+That left a flood whose fresh addresses come faster than the line moves, which is 500 a second. It kept out a venue at any address that the validator had not seen since it started. This was once listed as a limit, wrongly.
+
+- A client now shows [a pass](../../decisions/660-a-pass-in-the-first-packet.md) in its first packet, and does not wait in that line.
+- The remembered addresses are saved in the data folder, for callers that show none.
+- Each arrival at a full limit went through every party, to find whom to evict. The parties are now kept in order.
+
+The tests are in `crates/api/src/server/pass_tests.rs`. `a_venue_at_a_new_address_gets_in_beside_a_flood_that_never_repeats_one` was the expected failure. It now shows a pass, and also meets a flood that is ten times as fast.
+
 ## What is left
-A flood whose fresh addresses come faster than the line moves competes with a venue at an address that the validator has not seen since it started. It lasts until each has had a turn, or for good if it has more
-than are remembered. Serving the oldest first would be no better: the line would then be longer than a dial. A flood from the venue's own address competes too.
+All of this is at an address from which the member has never called, or not among its last four.
 
-A flood can do all that a new venue does before its credential, so more places would only raise the number. Connections that have shown a credential are not touched, and a firewall that lets only venues reach
-`api_listen` prevents it. `a_venue_at_a_new_address_gets_in_beside_a_flood_that_never_repeats_one` is expected to fail.
+- **A caller with no pass,** such as `curl` or a client of `1e0b66df`, waits in the line as before. It does nothing before its handshake that a flood cannot. `a_caller_with_no_pass_gets_in…` is expected to fail.
+- **A read key, or a key in an HSM,** has a pass that is dearer to check. A validator checks at most 4,000 of those a second, so a flood that forges more competes with them. That is by arithmetic. The decision says what is left to try.
 
-This was once listed as a limit, wrongly: only a full link is one. A venue need not look like a stranger, since its first packet could carry a cheap proof of its key. And the known addresses could outlive a restart. Neither has been tried.
+Connections that have shown a credential are not touched, and a firewall that lets only venues reach `api_listen` prevents it.

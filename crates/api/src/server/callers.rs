@@ -58,8 +58,20 @@ impl Member {
     fn find(chain: &Chain, certificate: &CertificateDer<'_>) -> Option<Result<Self, Refusal>> {
         let certificate = EndEntityCert::try_from(certificate).ok()?;
         let key = certificate.subject_public_key_info();
-        let mut key = PublicKey::from_bytes(key.strip_prefix(KEY_PREFIX)?.try_into().ok()?);
-        if let Some(deputy) = certificate.valid_uri_names().find_map(Deputy::from_uri) {
+        let key = PublicKey::from_bytes(key.strip_prefix(KEY_PREFIX)?.try_into().ok()?);
+        let deputy = certificate.valid_uri_names().find_map(Deputy::from_uri);
+        let delegation = certificate.valid_uri_names().find_map(Delegation::from_uri);
+        Self::holding(chain, key, deputy, delegation)
+    }
+
+    /// The member that has proved `key`, and shows those papers for it.
+    pub fn holding(
+        chain: &Chain,
+        mut key: PublicKey,
+        deputy: Option<Deputy>,
+        delegation: Option<Delegation>,
+    ) -> Option<Result<Self, Refusal>> {
+        if let Some(deputy) = deputy {
             if deputy.key != key || !deputy.is_signed(chain) {
                 return None;
             }
@@ -83,7 +95,7 @@ impl Member {
             let advice = format!("this key of venue {venue} has been replaced; use its new one");
             return Some(Err(Refusal::new(Code::BadCredential, advice)));
         }
-        let delegation = certificate.valid_uri_names().find_map(Delegation::from_uri)?;
+        let delegation = delegation?;
         let (party, until) = (Party::Reader(delegation.venue), Some(delegation.valid_until));
         let reader = Self { until, revoking_id: Some(delegation.revoking_id()), ..party.into() };
         let lapsed = "a restart of the chain has ended the read keys that were made without \

@@ -5,10 +5,13 @@
 //! address at which a member has lately proved itself are not counted against it, while such connections have
 //! no more than half of the places. Other addresses wait in a [`Line`] rather than evict each other in mid-handshake.
 //! Those that it has just admitted have at most the other half, so no arrival need cut one of them short.
+//!
+//! No call goes through the parties, or a flood's every arrival would cost more for each that it has.
 
 use std::cmp::Reverse;
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -35,7 +38,13 @@ pub(super) struct ConnectionLimit {
 struct Taken {
     /// No party's slots are empty.
     by_party: HashMap<Party, Slots>,
+    /// The same parties by greed: those that are spared nothing, and the others.
+    by_greed: [BTreeMap<Greed, Party>; 2],
+    /// When the first of those came, for each that may still be within its [`TENURE`].
+    young: BTreeSet<(Instant, u64)>,
     count: usize,
+    /// How many of those are spared.
+    spared: usize,
     arrivals: u64,
     /// Each member's addresses, the latest first, and how many members have each address.
     addresses: HashMap<Party, VecDeque<Party>>,
@@ -51,35 +60,54 @@ struct Slots {
     since: (Instant, u64),
 }
 
+/// The greatest is of the party that has the most, and among equals of the one that came first.
+type Greed = (isize, usize, Reverse<u64>);
+
 impl Slots {
-    fn counted(&self) -> isize {
-        self.open.len() as isize - self.spared as isize
+    fn greed(&self) -> Greed {
+        (self.open.len() as isize - self.spared as isize, self.open.len(), Reverse(self.since.1))
     }
 }
 
 impl Taken {
-    fn vacate(&mut self, party: Party, number: u64) -> Option<Arc<Notify>> {
-        let slots = &mut self.by_party.get_mut(&party)?.open;
-        let evict = slots.remove(&number)?;
-        if slots.is_empty() {
-            self.by_party.remove(&party);
-        }
-        self.count -= 1;
-        Some(evict)
+    /// Takes a party's slots off the books, to be changed and [put](Self::put) back.
+    fn remove(&mut self, party: Party) -> Option<Slots> {
+        let slots = self.by_party.remove(&party)?;
+        self.by_greed[usize::from(slots.spared > 0)].remove(&slots.greed());
+        self.young.remove(&slots.since);
+        self.count -= slots.open.len();
+        self.spared -= slots.spared.min(slots.open.len());
+        Some(slots)
     }
 
-    /// The party that has the most, and among equals the one that came first. If over half of the connections
-    /// are spared it is one of theirs, or a few members could keep every new address out.
-    fn greediest(&self) -> Option<(&Party, &Slots)> {
-        let spared: usize = self.by_party.values().map(|it| it.spared.min(it.open.len())).sum();
-        let parties =
-            self.by_party.iter().filter(|(_, it)| 2 * spared <= self.count || it.spared > 0);
-        parties.max_by_key(|(_, slots)| (slots.counted(), slots.open.len(), Reverse(slots.since.1)))
+    fn put(&mut self, party: Party, slots: Slots) {
+        if slots.open.is_empty() {
+            return;
+        }
+        self.by_greed[usize::from(slots.spared > 0)].insert(slots.greed(), party);
+        self.young.extend((slots.spared == 0).then_some(slots.since));
+        self.count += slots.open.len();
+        self.spared += slots.spared.min(slots.open.len());
+        self.by_party.insert(party, slots);
+    }
+
+    fn vacate(&mut self, party: Party, number: u64) -> Option<Arc<Notify>> {
+        let mut slots = self.remove(party)?;
+        let evict = slots.open.remove(&number);
+        self.put(party, slots);
+        evict
+    }
+
+    /// If over half of the connections are spared it is one of theirs, or a few members could keep
+    /// every new address out.
+    fn greediest(&self) -> Option<Party> {
+        let among = &self.by_greed[usize::from(2 * self.spared > self.count)..];
+        among.iter().filter_map(BTreeMap::last_key_value).max().map(|(_, &party)| party)
     }
 
     fn evict_from_the_greediest(&mut self) -> Option<()> {
-        let (&party, slots) = self.greediest()?;
-        let oldest = *slots.open.first_key_value()?.0;
+        let party = self.greediest()?;
+        let oldest = *self.by_party[&party].open.first_key_value()?.0;
         self.vacate(party, oldest).map(|evict| evict.notify_one())
     }
 }
@@ -92,14 +120,16 @@ impl ConnectionLimit {
     /// Admits a connection, which must close when `evict` is notified.
     pub fn take(self: &Arc<Self>, party: Party, evict: Arc<Notify>) -> Slot {
         let mut taken = self.lock();
-        (taken.arrivals, taken.count) = (taken.arrivals + 1, taken.count + 1);
+        taken.arrivals += 1;
         let spared = if taken.familiar.contains_key(&party) { SPARED_CONNECTIONS } else { 0 };
         let number = taken.arrivals;
         let none = Slots { open: BTreeMap::new(), spared, since: (Instant::now(), number) };
-        let own = taken.by_party.entry(party).or_insert(none);
+        let mut own = taken.remove(party).unwrap_or(none);
         own.spared = spared;
         own.open.insert(number, evict);
-        if own.open.len() > self.most_of_one || taken.count > self.most {
+        let has_too_many = own.open.len() > self.most_of_one;
+        taken.put(party, own);
+        if has_too_many || taken.count > self.most {
             taken.evict_from_the_greediest();
         }
         assert!(taken.count <= self.most);
@@ -129,17 +159,19 @@ impl ConnectionLimit {
     }
 
     fn full_until(&self) -> Option<Instant> {
-        let (taken, now) = (self.lock(), Instant::now());
+        let (mut taken, now) = (self.lock(), Instant::now());
         if 2 * (taken.by_party.len() + 1) <= self.most {
             return None;
         }
-        let unspared = taken.by_party.values().filter(|slots| slots.spared == 0);
-        let ends = unspared.map(|slots| slots.since.0 + TENURE).filter(|&end| end > now);
-        ends.clone().min().filter(|_| 2 * (ends.count() + 1) > self.most)
+        while taken.young.first().is_some_and(|&(since, _)| since + TENURE <= now) {
+            taken.young.pop_first();
+        }
+        let &(since, _) = taken.young.first()?;
+        (2 * (taken.young.len() + 1) > self.most).then_some(since + TENURE)
     }
 
-    /// Notes that `member` has proved itself at `address`.
-    pub fn vouch(&self, member: Party, address: Party) {
+    /// Notes that `member` has proved itself at `address`, and says whether that is news.
+    pub fn vouch(&self, member: Party, address: Party) -> bool {
         let mut taken = self.lock();
         let own = taken.addresses.entry(member).or_default();
         let known = own.iter().position(|&known| known == address).and_then(|at| own.remove(at));
@@ -152,6 +184,19 @@ impl ConnectionLimit {
                 members.remove();
             }
         }
+        known.is_none()
+    }
+
+    /// What has been vouched for, with each member's latest address last.
+    pub fn addresses(&self) -> Vec<(Party, IpAddr)> {
+        let (taken, mut all) = (self.lock(), Vec::new());
+        for (&member, addresses) in &taken.addresses {
+            all.extend(addresses.iter().rev().filter_map(|address| match address {
+                Party::Stranger(address) => Some((member, *address)),
+                _ => None,
+            }));
+        }
+        all
     }
 
     fn lock(&self) -> MutexGuard<'_, Taken> {
@@ -164,6 +209,12 @@ pub(super) struct Slot {
     limit: Arc<ConnectionLimit>,
     party: Party,
     number: u64,
+}
+
+impl Slot {
+    pub fn is_of(&self, limit: &Arc<ConnectionLimit>, party: Party) -> bool {
+        Arc::ptr_eq(&self.limit, limit) && self.party == party
+    }
 }
 
 impl Drop for Slot {
@@ -208,7 +259,9 @@ mod tests {
             let evict = Arc::new(Notify::new());
             (limit.take(address(number), evict.clone()), evict)
         };
-        (0..65).for_each(|number| limit.vouch(Party::Venue(VenueId(number / 4)), address(number)));
+        for number in 0..65 {
+            limit.vouch(Party::Venue(VenueId(number / 4)), address(number));
+        }
         let flood = || Vec::from_iter((0..256).map(|nth| arrive(nth / 4)));
         let _first = flood();
         assert!(limit.room_for(address(200), async {}).now_or_never().is_some());

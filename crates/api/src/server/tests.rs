@@ -15,14 +15,14 @@ use crate::fixture::{chain, key};
 use crate::quota::time_of;
 
 pub(super) const LOCAL: Ipv4Addr = Ipv4Addr::LOCALHOST;
-const REMOTE: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
+pub(super) const REMOTE: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
 
 pub(super) fn server() -> Arc<Server> {
     Server::new(&NodeConfig::default(), &chain("ours"), ValidatorId(0), &key(9)).unwrap()
 }
 
 /// A connection on which every request is answered with whose it is.
-async fn call(server: &Arc<Server>, from: Ipv4Addr) -> TcpStream {
+pub(super) async fn call(server: &Arc<Server>, from: Ipv4Addr) -> TcpStream {
     let name = async |caller: axum::Extension<Caller>| format!("{}.", caller.quota.party());
     call_router(server, from, Router::new().fallback(name)).await
 }
@@ -62,7 +62,7 @@ pub(super) async fn as_venue(socket: TcpStream) -> tokio_rustls::client::TlsStre
 }
 
 /// Makes a session venue 1's, as a handshake would, and gives its quota.
-fn identify_venue(session: &Session) -> Quota {
+pub(super) fn identify_venue(session: &Session) -> Quota {
     session.identify(Party::Venue(VenueId(1)).into(), Default::default());
     session.payer()
 }
@@ -481,7 +481,7 @@ async fn a_flood_of_dials_is_accepted_no_faster_than_its_tasks_run() {
 }
 
 /// So many connections from each of so many addresses. Each comes again as soon as it is evicted.
-async fn flood(server: &Arc<Server>, addresses: u32, each: usize) -> JoinSet<()> {
+pub(super) async fn flood(server: &Arc<Server>, addresses: u32, each: usize) -> JoinSet<()> {
     let mut flood = JoinSet::new();
     for address in (0..addresses).cycle().take(addresses as usize * each) {
         let server = server.clone();
@@ -496,14 +496,14 @@ async fn flood(server: &Arc<Server>, addresses: u32, each: usize) -> JoinSet<()>
     flood
 }
 
-async fn arrive(server: &Arc<Server>, address: Ipv4Addr) -> Arc<Session> {
+pub(super) async fn arrive(server: &Arc<Server>, address: Ipv4Addr) -> Arc<Session> {
     let session = Session::new(server.clone(), Party::at(address.into()));
     session.spoke().await;
     session
 }
 
 /// Whether a connection has a place within the 3 s of a dial, and keeps it for a handshake across the world.
-async fn gets_in(server: &Arc<Server>, address: Ipv4Addr) -> bool {
+pub(super) async fn gets_in(server: &Arc<Server>, address: Ipv4Addr) -> bool {
     let Ok(session) = timeout(Duration::from_secs(3), arrive(server, address)).await else {
         return false;
     };
@@ -511,7 +511,7 @@ async fn gets_in(server: &Arc<Server>, address: Ipv4Addr) -> bool {
 }
 
 /// One with every place, whatever this process's limit on descriptors.
-fn roomy_server() -> Arc<Server> {
+pub(super) fn roomy_server() -> Arc<Server> {
     let (config, chain) = (NodeConfig::default(), chain("ours"));
     Server::within(usize::MAX, &config, &chain, ValidatorId(0), &key(9)).unwrap()
 }
@@ -551,25 +551,6 @@ async fn a_venue_gets_in_beside_a_flood_that_a_hostile_venue_helps() {
     });
     for nth in 0..20 {
         assert!(gets_in(&server, Ipv4Addr::new(198, 51, 100, nth)).await, "{nth}");
-    }
-}
-
-/// Each of its addresses calls once, as a new venue does, and they come faster than the line moves.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue S5")]
-async fn a_venue_at_a_new_address_gets_in_beside_a_flood_that_never_repeats_one() {
-    let server = roomy_server();
-    let (mut flood, flooded) = (flood(&server, 300, 1).await, server.clone());
-    flood.spawn(async move {
-        let mut callers = JoinSet::new();
-        for address in (0x0b00_0000..).map(Ipv4Addr::from_bits) {
-            let server = flooded.clone();
-            callers.spawn(async move { arrive(&server, address).await.evicted().await });
-            sleep(Duration::from_millis(1)).await;
-        }
-    });
-    for nth in 0..20 {
-        assert!(gets_in(&server, Ipv4Addr::new(198, 51, 100, nth)).await, "known issue S5");
     }
 }
 

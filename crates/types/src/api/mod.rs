@@ -11,6 +11,7 @@ mod deputy;
 mod epochs;
 mod error;
 mod identity;
+mod pass;
 mod read;
 mod stream;
 mod witness;
@@ -24,6 +25,7 @@ pub use epochs::{
 };
 pub use error::{ApiError, Code};
 pub use identity::{Delegation, Identity, Signer, issuer_name};
+pub use pass::{Pass, PassSecret};
 pub use read::{AccountRead, CouncilRead, Lookup, NonceRead, SeenIds};
 pub use stream::{Frames, ReplyDecoder, ReplyEncoder, put_frame};
 pub use witness::{Shown, Standing};
