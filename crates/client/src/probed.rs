@@ -1,8 +1,9 @@
-//! A new socket whose other end is probed until it has sent a byte.
+//! A socket whose other end is probed from each write until the next read.
 //!
-//! A handshake that awaits its answer sends nothing, so it would not learn that the validator's
-//! machine has been reset. Kernels answer TCP's keep-alives however busy or paused a program is. So
-//! they tell a dead socket from a slow one in seconds, and cause no dial while CPU is short.
+//! A handshake or a request that awaits its answer sends nothing, so it would not learn that the
+//! validator's machine has been reset. Kernels answer TCP's keep-alives however busy or paused a
+//! program is. So they tell a dead socket from a slow one in seconds, and cause no dial while CPU is
+//! short. They are not always on, since a validator may have thousands of idle callers.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -15,18 +16,25 @@ use tokio::net::TcpStream;
 
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// After so many with no answer, the socket fails.
-const PROBES: u32 = 3;
+const PROBES: u32 = 4;
 
 pub(crate) struct Probed {
     socket: TcpStream,
-    is_heard: bool,
+    is_probing: bool,
 }
 
 impl Probed {
     pub fn new(socket: TcpStream) -> io::Result<Self> {
         let probes = TcpKeepalive::new().with_time(PROBE_EVERY).with_interval(PROBE_EVERY);
         SockRef::from(&socket).set_tcp_keepalive(&probes.with_retries(PROBES))?;
-        Ok(Self { socket, is_heard: false })
+        Ok(Self { socket, is_probing: true })
+    }
+
+    fn probe(&mut self, is_wanted: bool) {
+        if std::mem::replace(&mut self.is_probing, is_wanted) != is_wanted {
+            // It fails only on a socket that has failed, which its next read or write reports.
+            _ = SockRef::from(&self.socket).set_keepalive(is_wanted);
+        }
     }
 }
 
@@ -37,10 +45,7 @@ impl AsyncRead for Probed {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
-        // Health checks watch it from now on, and a validator may have thousands of idle callers.
-        if !std::mem::replace(&mut self.is_heard, true) {
-            SockRef::from(&self.socket).set_keepalive(false)?;
-        }
+        self.probe(false);
         Poll::Ready(Ok(()))
     }
 }
@@ -51,6 +56,7 @@ impl AsyncWrite for Probed {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        self.probe(true);
         Pin::new(&mut self.socket).poll_write(context, bytes)
     }
 
@@ -59,6 +65,7 @@ impl AsyncWrite for Probed {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        self.probe(true);
         Pin::new(&mut self.socket).poll_write_vectored(context, slices)
     }
 
@@ -85,12 +92,14 @@ mod tests {
     use super::*;
     use crate::dialler::DEAD_AFTER;
 
-    /// A socket whose hello has come to the other end.
+    /// A socket that has been answered once, and whose next request has come to the other end.
     async fn greeted() -> (Probed, TcpStream) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let ours = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let (mut ours, mut theirs) =
             (Probed::new(ours).unwrap(), listener.accept().await.unwrap().0);
+        theirs.write_u8(0).await.unwrap();
+        ours.read_u8().await.unwrap();
         ours.write_u8(1).await.unwrap();
         theirs.read_u8().await.unwrap();
         SockRef::from(&theirs).set_tcp_quickack(true).unwrap();
@@ -98,7 +107,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_handshake_fails_if_the_machine_is_gone_and_goes_on_if_the_program_is_only_slow() {
+    async fn a_request_fails_if_the_machine_is_gone_and_goes_on_if_the_program_is_only_slow() {
         let ((mut slow, mut paused), (mut lost, gone)) = (greeted().await, greeted().await);
         // The filter is `ret 0`, so this end's kernel hears no more.
         SockRef::from(&gone).attach_filter(&[SockFilter::new(6, 0, 0, 0)]).unwrap();
