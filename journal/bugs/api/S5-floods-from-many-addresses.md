@@ -43,6 +43,17 @@ That left a flood whose fresh addresses come faster than the line moves, which i
 - The remembered addresses are saved in the data folder, for callers that show none.
 - Each arrival at a full limit went through every party, to find whom to evict. The parties are now kept in order.
 
+One real validator was restarted, and then met 2,000 fresh addresses a second. Of eight runs of `tidewater account`, so many were answered within 2 s:
+
+| The caller | Before | After |
+| --- | ---: | ---: |
+| A venue's key, at a new address each time | 1 | 8 |
+| A read key, the same | 1 | 8 |
+| A client with no pass, the same | 0 and 4 | 1 |
+| That client, where it had called before the restart | By lot, until it had got in once | 8 |
+
+At 5,000 a second the busy machine gave erratic waits even at a known address, and that was not repeated with passes.
+
 The tests are in `crates/api/src/server/pass_tests.rs`. `a_venue_at_a_new_address_gets_in_beside_a_flood_that_never_repeats_one` was the expected failure. It now shows a pass, and also meets a flood that is ten times as fast.
 
 ## What is left
