@@ -4,7 +4,9 @@
 //! cannot be read is left out.
 
 use std::fs;
+use std::io::Write;
 use std::net::IpAddr;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,7 +34,10 @@ impl Server {
                 let (path, known) = (path.clone(), self.stranger_connections.addresses());
                 let write = move || {
                     let line = |it| serde_json::to_string(it).expect("it is plain data") + "\n";
-                    fs::write(path, String::from_iter(known.iter().map(line)))
+                    let mut options = fs::File::options();
+                    let options = options.write(true).create(true).truncate(true).mode(0o600);
+                    let lines = String::from_iter(known.iter().map(line));
+                    options.open(path)?.write_all(lines.as_bytes())
                 };
                 if let Ok(Err(error)) = tokio::task::spawn_blocking(write).await {
                     tracing::debug!(%error, "could not save the callers' addresses");
