@@ -64,18 +64,26 @@ fn the_time_heals_after_any_clocks_at_all() {
 }
 
 /// The slow clocks start while two right ones are down, so nothing corrects them.
+fn a_slow_minority(liars: &[u16]) -> Script {
+    validators(7)
+        .traitors(liars.iter().copied(), Traitor::FalseWitness)
+        .with_pledges()
+        .during(3500..18_000, [3, 4, 5], Skew(-8000))
+        .during(3000..18_000, [0, 1], KILL)
+        .during(4000..5000, 2..7, KILL)
+}
+
 #[test]
 fn a_slow_minority_that_holds_the_time_back_pays_no_pledgee_late() {
     for liars in [&[][..], &LEADERS] {
-        on_two_seeds(&[PledgesPaid], || {
-            validators(7)
-                .traitors(liars.iter().copied(), Traitor::FalseWitness)
-                .with_pledges()
-                .during(3500..18_000, [3, 4, 5], Skew(-8000))
-                .during(3000..18_000, [0, 1], KILL)
-                .during(4000..5000, 2..7, KILL)
-        });
+        on_two_seeds(&[PledgesPaid], || a_slow_minority(liars));
     }
+}
+
+#[test]
+#[should_panic(expected = "promise: Pledges")]
+fn in_protocol_12_a_slow_minority_pays_a_pledgee_late() {
+    on_two_seeds(&[], || a_slow_minority(&[]).on_protocol(12));
 }
 
 #[test]

@@ -72,6 +72,11 @@ impl Script {
         self
     }
 
+    pub fn on_protocol(mut self, version: u32) -> Self {
+        self.0.protocol_version = version;
+        self
+    }
+
     pub fn with_pledges(mut self) -> Self {
         self.0.pledges = true;
         self
