@@ -23,4 +23,7 @@ The cache also counts leaves, and keeps 16 MiB of them beyond the latest 16 heig
 ## What still grows
 - Execution hashes that tree for each height that has transactions, and the API does so again. It is three hashes for each venue. The header depends on it, and two of the three are too short for the hasher that takes many at once.
 - Whoever loads a genesis checks that every key is sound, which is 50 µs for each.
-- A running client's profile showed nothing that grows. Thousands of venues that are all busy were not profiled here.
+- A handshake looks for its key among all venues', one by one. That is by reading.
+- A running client's profile showed nothing that grows.
+
+After the fix, a validator's profile under `flurry` with 2,000 connected venues was flat: no function had 4%. Twenty thousand that are all connected have not been tried.
