@@ -8,7 +8,7 @@ It is the other half of [the proof](unheard-majority-revives-a-pledge.md#what-pr
 
 If the fast ones are three, they make the chain's time, and the pledge lapses early. Protocol 12 does that too.
 
-An independent test met the same with three slow clocks and two validators down. One batch debited a pledge that had ended by every right clock, and another that had not. A batch commits whole, so both waited, and the second lapsed. Its venue could have withdrawn the batch, and sent them apart.
+That such a debit also [holds up the rest of its batch](a-late-debit-holds-up-its-batch.md) is an open bug, and no part of this limit.
 
 By argument, a pledgee can also lose the time that the end of a restart's hold gives it, since that is counted from the time which slow clocks hold back.
 

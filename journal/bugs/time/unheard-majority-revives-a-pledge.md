@@ -39,5 +39,5 @@ It pays in neither run, until it has heard more clocks. [A height lists a pledge
 
 ## The test
 In `crates/validator/tests/validator/backdating.rs`, `liars_and_slow_clocks_that_nobody_corrects…` fails without the first rule, and `a_paused_minority_waits…` without the third. `a_lapsed_decree_never_runs…` fails without the second.
-`slow_clocks_pay_no_pledgee_after_the_end…`, in `pledging.rs` beside it, is the second run on both protocols. It replaces a test that asked for a right time in the header, which the proof rules out.
+`slow_clocks_pay_no_pledgee_after_the_end…`, in `pledging.rs` beside it, is the second run on both protocols. The proof rules out a right time in the header, which stays [a limit](unheard-clocks-hold-the-time-back.md).
 `crates/ledger/tests/ledger/timing.rs` has batches that wait, slices, drafts and pledges of the same height. The simulator's promise `pledges` is held by `a_slow_minority_that_holds_the_time_back…` and `drawn_faults_pay_no_pledgee_late`.

@@ -70,6 +70,17 @@ fn liars_whose_stamps_keep_leaping_hold_up_no_round() {
     it.has_the_time(0);
 }
 
+/// The same run, message for message, as three right clocks beside two fast ones.
+#[test]
+#[should_panic(expected = "known limit unheard-clocks-hold-the-time-back")]
+fn three_slow_clocks_of_seven_backdate_nothing_while_two_right_ones_are_down() {
+    let mut it = Scene::new(7);
+    it.set(2..5, -DAY);
+    it.start(0..5);
+    it.run(5000);
+    assert!(backdating_ms(&mut it, 0) <= 2000, "known limit unheard-clocks-hold-the-time-back");
+}
+
 /// A batch with no deadline of its own, whose decree lapses after `life` by a right clock.
 fn decree(it: &Scene, nonce: u64, life: i64) -> Batch {
     let decree = Decree {

@@ -160,3 +160,31 @@ fn two_fast_clocks_of_seven_keep_out_no_pledgee_while_two_right_ones_are_down() 
     let debit = pledge(&mut it, 0, 20_000);
     assert!(it.settles(0, &debit, 8000), "known limit unheard-clocks-cost-a-pledgee-its-time");
 }
+
+/// One batch debits account 0, whose pledge has ended, and account 1, whose pledge is in force by
+/// every clock. Says whether the second debit is paid, once the two that were down have returned.
+fn pays_a_timely_debit_beside_a_late_one(protocol_version: u32) -> bool {
+    let mut it = three_slow_and_two_down(protocol_version);
+    pledge(&mut it, 0, -10_000);
+    pledge(&mut it, 1, 20_000);
+    let sweep = |from| Transaction::Sweep { from: AccountId(from), to: AccountId(15), keep: 0 };
+    let both = it.network.batch(1 << 30, u64::MAX, &[sweep(0), sweep(1)]);
+    it.settles(0, &both, 22_000);
+    it.start(5..7);
+    it.run(8000);
+    let mut results = it.network.records(it.id(0)).flat_map(|record| &record.results);
+    let result = results.find(|result| result.batch == both.digest()).expect("it has an outcome");
+    !matches!(result.outcomes.get(1).unwrap(), Outcome::Failed(_))
+}
+
+#[test]
+fn in_protocol_12_a_late_debit_keeps_out_no_timely_one_of_its_batch() {
+    assert!(pays_a_timely_debit_beside_a_late_one(12));
+}
+
+#[test]
+#[should_panic(expected = "known issue a-late-debit-holds-up-its-batch")]
+fn a_late_debit_keeps_out_no_timely_one_of_its_batch() {
+    let is_paid = pays_a_timely_debit_beside_a_late_one(13);
+    assert!(is_paid, "known issue a-late-debit-holds-up-its-batch");
+}
