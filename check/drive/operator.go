@@ -1,6 +1,7 @@
 package drive
 
 import (
+	"bytes"
 	"encoding/json"
 	"io"
 	"log"
@@ -27,7 +28,7 @@ func (d *driver) awaitAsOperator(condition func() bool) bool {
 }
 
 // excuseTheLost sends SIGUSR1 to a start that waits only for validators which will not answer. A
-// wait for any other must end by itself.
+// wait for any other must end by itself, and so must one with a timer, or for a quarter of f.
 func (d *driver) excuseTheLost(v int) {
 	client := http.Client{Transport: d.http1.Transport, Timeout: time.Second}
 	response, err := client.Get(d.verifier.Genesis.Validators[v].API + "/health")
@@ -37,11 +38,14 @@ func (d *driver) excuseTheLost(v int) {
 	defer response.Body.Close()
 	health, _ := io.ReadAll(response.Body)
 	list := waitsFor.FindSubmatch(health)
-	if list == nil {
+	if list == nil || bytes.Contains(health, []byte("its timer runs out")) {
 		return
 	}
 	var awaited []int
 	must(json.Unmarshal(list[1], &awaited))
+	if len(awaited) <= d.f()/4 {
+		return
+	}
 	if len(without(slices.Clone(awaited), slices.Concat(d.liars[:d.lying], d.absent))) == 0 {
 		log.Printf("%6.1f s      the operator of %d excuses %v", d.now().Seconds(), v, awaited)
 		d.processes[v].Signal(syscall.SIGUSR1)

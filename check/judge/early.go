@@ -14,6 +14,8 @@ const earlyHeights = 128
 type early struct {
 	epoch   uint64
 	waiting map[wire.Digest]earlyBatch
+	// Liars or wrong clocks can put a height's time in doubt, which holds back a pledgee's debit.
+	mayDoubt bool
 }
 
 type earlyBatch struct {
@@ -41,7 +43,7 @@ func (e *early) next(h wire.Header, batches []*wire.Batch, reasons []string, sta
 				(!b.Deadline.Set || b.Deadline.Time.IsAfter(w.Deadline.Time))
 		}
 		isDue := isEarly(w.Batch) && isCheckpoint && h.Height < w.until ||
-			!isEarly(w.Batch) && !slices.ContainsFunc(batches, outlasts) && !state.DebitsAPledge(w.Batch)
+			!isEarly(w.Batch) && !slices.ContainsFunc(batches, outlasts) && !(e.mayDoubt && state.DebitsAPledge(w.Batch))
 		isListed := func(b *wire.Batch) bool { return b.Digest() == digest }
 		if isDue && isLive(w.Batch) && !slices.ContainsFunc(batches, isListed) {
 			missing = append(missing, digest)

@@ -12,7 +12,7 @@ import (
 // replay runs the log on this check's own ledger, and compares every result, root and read with it.
 func (t *trial) replay() {
 	state, epoch := ledger.New(t.Genesis), uint64(0)
-	var waiting early
+	waiting := early{mayDoubt: t.hasLiars() || t.FastClocks || len(t.SlowClocks) > 0}
 	for height := uint64(1); t.log[height] != nil; height++ {
 		entry := t.log[height]
 		for ; epoch < entry.Epoch; epoch++ {
