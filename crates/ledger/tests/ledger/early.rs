@@ -226,32 +226,29 @@ fn a_batch_with_a_deadline_is_not_released_by_one_that_may_have_come_after_it() 
     }
 }
 
-fn a_decree_is_not_released_by_a_batch_that_may_have_come_after_it(version: u32) {
+/// How many batches commit when one releases a waiting decree, if its own deadline is the decree's,
+/// is later, or is none.
+fn commits_with_a_waiting_decree(version: u32) -> [usize; 3] {
     let until = |ms: u64| Time::from(NOW + ms);
-    for (first_until, commits) in [(Some(10), 2), (Some(11), 1), (None, 1)] {
+    [Some(10), Some(11), None].map(|first_until| {
         let mut heights = Heights::of(version);
         let unsigned = decree(heights.state.council().unwrap(), Vec::new(), || 0);
         let line = Transaction::Decree(Decree { deadline: until(10), ..unsigned }.into());
         heights.order(&[batch(chained(0, 1), &[line])]);
         let first = batch(BatchTerms { deadline: first_until.map(until), ..chained(0, 0) }, &NOOP);
-        assert_eq!(heights.commits(&[first]), commits);
-    }
+        heights.commits(&[first])
+    })
 }
 
 #[test]
 fn from_protocol_13_a_decree_that_has_waited_is_judged_by_its_deadline() {
-    a_decree_is_not_released_by_a_batch_that_may_have_come_after_it(13);
+    assert_eq!(commits_with_a_waiting_decree(13), [2, 1, 1]);
 }
 
 /// Its heights must replay as they ran.
 #[test]
 fn in_protocol_12_any_batch_releases_a_decree() {
-    assert!(
-        std::panic::catch_unwind(|| {
-            a_decree_is_not_released_by_a_batch_that_may_have_come_after_it(12)
-        })
-        .is_err()
-    );
+    assert_eq!(commits_with_a_waiting_decree(12), [2, 2, 2]);
 }
 
 #[test]

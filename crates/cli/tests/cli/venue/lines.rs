@@ -157,11 +157,14 @@ fn is_proved(gateway: &Gateway, cycle: &Cycle, number: usize) -> bool {
     true
 }
 
-/// Sends a cycle while its lines are asked about, from the last, and then asks about every line.
+/// Sends a cycle while its last line is asked about, by turns with each of the others. Then it asks
+/// about every line.
 fn send_and_ask(desk: &Desk, gateway: &Gateway, cycle: &Cycle) {
     let (id, last, is_sent) = (cycle.id, cycle.numbered().len(), AtomicBool::new(false));
     let report = thread::scope(|scope| {
-        let meanwhile = || (1..=last).rev().cycle().take_while(|_| !is_sent.load(Relaxed));
+        let turns = move || (1..=last).rev().cycle().flat_map(move |number| [last, number]);
+        let is_sent = &is_sent;
+        let meanwhile = move || turns().take_while(move |_| !is_sent.load(Relaxed));
         scope.spawn(move || meanwhile().for_each(|number| _ = is_proved(gateway, cycle, number)));
         scope.spawn(move || {
             for number in meanwhile() {

@@ -3,7 +3,7 @@
 
 mod gathering;
 
-use crate::common::{World, batch, block, genesis, range, terms};
+use crate::common::{World, batch, block, genesis, range, sliced, terms};
 use tidewater_ledger::{State, Tariff, reference, rules};
 use tidewater_types::*;
 
@@ -215,11 +215,14 @@ fn on_12_chained_nets_are_netted_as_one_only_if_they_commit_back_to_back() {
 #[test]
 fn joined_nets_may_draw_for_more_accounts_than_one_receipt_can_list() {
     const EACH: u32 = MAX_NET_TRADES as u32;
-    let mut state = ledger_of_12(vec![range(2, 0, 0, 1 << 20), funded(5 * EACH, 0, 0)]);
+    let accounts = || vec![range(2, 0, 0, 1 << 20), funded(5 * EACH, 0, 0)];
     let payers = |nth| (0..EACH).map(move |at| (2 + nth * EACH + at, 1));
-    let slices = Vec::from_iter((0..5).map(|nth| slice(nth.into(), payers(nth))));
-    let draws = Vec::from_iter(commit(&mut state, &slices).iter().map(|one| one.draws.len()));
-    assert_eq!(draws, [MAX_NET_TRADES; 5]);
+    let chained = Vec::from_iter((0..5).map(|nth| slice(nth.into(), payers(nth))));
+    let slices = Vec::from_iter(chained.iter().zip(0..).map(|(net, nth)| sliced(net, nth, 5)));
+    for (mut state, nets) in [(ledger_of_12(accounts()), chained), (ledger(accounts()), slices)] {
+        let draws = Vec::from_iter(commit(&mut state, &nets).iter().map(|one| one.draws.len()));
+        assert_eq!(draws, [MAX_NET_TRADES; 5]);
+    }
 }
 
 /// A `settle` whose every debit changes four balances: its weight, its surcharge, and the weight of a

@@ -124,6 +124,21 @@ fn an_anchor_that_has_just_lost_its_link_is_waited_for() {
     assert_eq!(cited(&figure, 3, outlook("abc", "")), [(2, set("abcd"))]);
 }
 
+/// Nothing is ordered, as if the first slot were undecided. The leader of the round before is
+/// missing, and in these rounds is somebody else.
+#[test]
+fn the_wait_for_an_anchor_grows_by_half_with_each_round_by_which_a_height_is_overdue() {
+    let waits = [4, 6, 7, 8, 12].map(|round| {
+        let mut figure = Figure::run(&format!("rounds 1-{}: all cite all", round - 2));
+        let leader = figure.orderer.leaders_of(Round(round - 1))[0];
+        let others = set("abcd").iter().filter(|id| *id != leader);
+        let others = String::from_iter(others.flat_map(|id| [char::from(b'a' + id.0 as u8), ' ']));
+        figure.extend(&format!("round {}: {others} cite all", round - 1));
+        wait(&figure, round, outlook("abcd", "")).unwrap().as_millis()
+    });
+    assert_eq!(waits, [2, 3, 4, 5, 9].map(|halves| halves * 170));
+}
+
 /// Nothing is ordered, as if the first slot were undecided. A vote for the anchor of two rounds
 /// before is still to come, and decides whether the proposal is a certificate.
 #[test]
