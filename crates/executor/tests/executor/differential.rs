@@ -147,6 +147,15 @@ fn generated_blocks_of_protocol_12_agree_at_1_to_32_threads() {
     });
 }
 
+#[test]
+fn generated_blocks_of_a_private_chain_of_protocol_12_agree_at_1_to_32_threads() {
+    check_blocks(block_count() / 12, |seed, padding| {
+        let mut world = World::with_nets(seed, padding);
+        (world.genesis.private, world.genesis.protocol_version) = (true, 12);
+        world
+    });
+}
+
 fn block_count() -> u64 {
     std::env::var("TIDEWATER_BLOCKS").map_or(4800, |blocks| blocks.parse().unwrap())
 }

@@ -125,6 +125,16 @@ impl Script {
         self.keeps_its_promises_on(SEEDS, expected)
     }
 
+    /// The same for a new chain, and for one that has yet to be raised.
+    #[track_caller]
+    pub fn keeps_its_promises_in_both_protocols(self, expected: &[Count]) {
+        let newest = self.0.protocol_version;
+        for version in [newest, newest - 1] {
+            println!("in protocol {version}");
+            Self(self.0.clone()).on_protocol(version).keeps_its_promises_through(expected);
+        }
+    }
+
     /// The same on `seeds` seeds, of which the `first` must show all that is expected by themselves.
     #[track_caller]
     pub fn keeps_its_promises_beyond(self, first: usize, seeds: u64, expected: &[Count]) {
