@@ -12,7 +12,9 @@ It was a timed test in disguise. Whenever a scenario has a pest, the lab sends v
 ## The fix
 After its 3 s, a visitor is given as long as the same validator takes over 20 reads by a client that is already in, or a minute. On an idle machine that adds milliseconds. It tries again after the library's own timeout. A validator that has just restarted is visited once it serves that client.
 
+So a flood that starves every caller turns nobody away. The report therefore counts visits over 3 s, and has a target of none for those with a key. No test asserts that, since it would be timed.
+
 **A first attempt failed.** It gave a visitor 15 heights beside its 3 s, on the guess that a machine which starves a caller starves the chain too. Six of six runs on one core still failed: heights went on while every read took seconds.
 
 ## The test
-The same test, unchanged, six at once on one core. It passed 12 times of 12. Without the second try after a timeout, it passed 4 of 6.
+The same test, whose visitors are thus more patient, six at once on one core. It passed 12 times of 12. Without the second try after a timeout, it passed 4 of 6.

@@ -87,6 +87,7 @@ pub(super) fn of(report: &Report, scenario: &Scenario, timed: &[LineRecord]) -> 
     let most_duplicates = report.duplicate_share.map(|_| if is_healthy { 0.02 } else { 0.25 });
     let slowest_return = Waits::of(report.catch_up_s.iter().copied()).max;
     let turned_away = report.checked.get("newcomers_with_a_key_turned_away");
+    let slow = report.checked.get("newcomers_with_a_key_slow");
     let near_a_change = report.changes.change_cycle_ms;
     let rows = [
         ("Cycle p99, ms", p99, cycles.p99),
@@ -104,6 +105,7 @@ pub(super) fn of(report: &Report, scenario: &Scenario, timed: &[LineRecord]) -> 
         ("Peak memory, MB", report.peak_rss_mb, (rate == Some(0)).then_some(800.0)),
         ("Slowest to catch up, s", slowest_return, report.catch_up_s.first().map(|_| 15.0)),
         ("Key holders turned away", *turned_away.unwrap_or(&0) as f64, turned_away.map(|_| 0.0)),
+        ("Key holders over 3 s", *slow.unwrap_or(&0) as f64, slow.map(|_| 0.0)),
     ];
     let target = |(figure, value, at_most): (_, f64, Option<f64>)| {
         at_most.map(|at_most| Target { figure, value, at_most, met: value <= at_most })

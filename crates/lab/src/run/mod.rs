@@ -99,6 +99,7 @@ async fn run_alone(options: &Options, workload: &Workload, trace: Trace) -> Resu
         played = venues.play(players, clock) => played?,
         error = disk::outgrown(options, &dir, &ration, site.bytes_for_a_transaction) => return Err(error),
     };
+    played.warnings.extend(ration.warning());
     played.unchecked.extend(miscast.await?);
     metering.await?;
     supervisor.stop();

@@ -23,18 +23,27 @@ const READS_OF_A_REGULAR: usize = 20;
 const MOST_PATIENCE: Duration = Duration::from_secs(60);
 const RETRY: Duration = Duration::from_millis(50);
 
-/// Whether each visitor had a key, and why it did not get in, if it did not.
-pub struct Visits(Vec<(bool, Option<String>)>);
+struct Visit {
+    has_key: bool,
+    /// Whether it took longer than [`PATIENCE`].
+    is_slow: bool,
+    /// Why it did not get in.
+    failure: Option<String>,
+}
+
+pub struct Visits(Vec<Visit>);
 
 impl Visits {
     /// Strangers are counted apart. On several machines a stranger shares an address with its own
     /// machine's pests, and the API rightly takes them for one party.
     pub fn add_to(self, record: &mut VenuesRecord) {
         for (has_key, who) in [(true, "with_a_key"), (false, "without_a_key")] {
-            let visits = Vec::from_iter(self.0.iter().filter(|visit| visit.0 == has_key));
-            let failures = Vec::from_iter(visits.iter().filter_map(|visit| visit.1.as_ref()));
+            let visits = Vec::from_iter(self.0.iter().filter(|visit| visit.has_key == has_key));
+            let failures = Vec::from_iter(visits.iter().filter_map(|visit| visit.failure.as_ref()));
             let (made, turned_away) = (visits.len() as u64, failures.len() as u64);
+            let slow = visits.iter().filter(|visit| visit.is_slow).count() as u64;
             if made > 0 {
+                record.checked.insert(format!("newcomers_{who}_slow"), slow);
                 record.checked.insert(format!("newcomers_{who}"), made);
                 record.checked.insert(format!("newcomers_{who}_turned_away"), turned_away);
             }
@@ -78,8 +87,10 @@ pub async fn visit(outlook: Arc<Outlook>) -> Visits {
                     }
                 }
             };
+            let began = Instant::now();
             let failure = patiently(&outlook, id, visit).await.err();
-            (has_key, failure.map(|why| format!("validator {id}: {why:#}")))
+            let failure = failure.map(|why| format!("validator {id}: {why:#}"));
+            Visit { has_key, is_slow: began.elapsed() > PATIENCE, failure }
         });
     }
     Visits(visits.join_all().await)

@@ -15,12 +15,14 @@ pub struct Ration {
     sent: AtomicU64,
     answered: AtomicU64,
     was_short: AtomicBool,
+    was_ever_short: AtomicBool,
 }
 
 impl Default for Ration {
     fn default() -> Self {
         let (sent, answered) = (AtomicU64::new(0), AtomicU64::new(0));
-        Self { most: AtomicU64::new(u64::MAX), sent, answered, was_short: AtomicBool::new(false) }
+        let (was_short, was_ever_short) = Default::default();
+        Self { most: AtomicU64::new(u64::MAX), sent, answered, was_short, was_ever_short }
     }
 }
 
@@ -30,6 +32,7 @@ impl Ration {
         let add = |sent| Some(sent + count).filter(|&all| all <= self.most.load(SeqCst));
         while self.sent.fetch_update(SeqCst, SeqCst, add).is_err() {
             self.was_short.store(true, SeqCst);
+            self.was_ever_short.store(true, SeqCst);
             tokio::time::sleep(TRY_EVERY).await;
         }
     }
@@ -46,6 +49,12 @@ impl Ration {
         self.most.store(answered.saturating_add(room()), SeqCst);
         self.was_short.swap(false, SeqCst)
     }
+
+    /// What the report must say, if a venue has ever had to wait.
+    pub fn warning(&self) -> Option<String> {
+        let warning = "venues were held back to keep within --disk-mb, which lengthens their waits";
+        self.was_ever_short.load(SeqCst).then(|| warning.into())
+    }
 }
 
 #[cfg(test)]
@@ -58,11 +67,12 @@ mod tests {
     async fn nothing_more_is_sent_while_what_is_under_way_would_fill_the_room() {
         let ration = Ration::default();
         ration.take(70).await;
-        assert!(!ration.grant(|| 100));
+        assert!(!ration.grant(|| 100) && ration.warning().is_none());
         assert!(ration.take(31).now_or_never().is_none());
         ration.give_back(70);
         assert!(ration.take(31).now_or_never().is_none(), "they are on the disk by now");
         assert!(ration.grant(|| 31));
         assert!(ration.take(31).now_or_never().is_some());
+        assert!(ration.warning().is_some());
     }
 }

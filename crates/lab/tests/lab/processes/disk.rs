@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::Output;
 use std::time::Duration;
 
-use super::{Bench, count, passed};
+use super::{Bench, count, passed_but_for};
 
 pub fn bytes_in(dir: &Path) -> u64 {
     let size = |entry: fs::DirEntry| match entry.metadata() {
@@ -49,7 +49,7 @@ fn run_within_the_limit(flags: &[&str]) -> (Output, u64) {
 #[test]
 fn a_run_whose_history_is_too_large_prunes_it_and_fits_with_its_export() {
     let (output, most) = run_within_the_limit(&[]);
-    let report = passed(&output);
+    let report = passed_but_for(|it| it.starts_with("venues were held back"), &output);
     assert!(count(&report["protocol"]["checkpoint_heights"]) < 4096, "{report}");
     assert!(most <= LIMIT_MB << 20, "it took {most} bytes");
 }
