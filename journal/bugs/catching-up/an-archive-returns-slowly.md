@@ -1,6 +1,6 @@
 # An archive with one other to ask took longer to return than it was away
 
-**State:** mended
+**State:** partly mended
 **Cost:** a validator may serve 16 MiB of history a second beyond its 256
 
 ## How it showed
@@ -21,4 +21,4 @@ No message says what is spare, and an earlier release fines a peer that asks for
 
 ## The test
 
-`an_archive_with_one_other_to_ask_returns_in_less_time_than_it_was_away` and `an_archive_still_gains_on_the_chain_if_its_one_source_lends_nothing`, in `crates/validator/src/finality/catch_up/tests/heights.rs`.
+`an_archive_with_one_other_to_ask_returns_in_less_time_than_it_was_away` and `an_archive_still_gains_on_the_chain_if_its_one_source_lends_nothing`, in `crates/validator/src/finality/catch_up/tests/heights.rs`. `an_archive_returns_in_less_time_than_it_was_away_if_its_one_source_lends_nothing` is expected to fail.

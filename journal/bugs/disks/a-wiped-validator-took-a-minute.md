@@ -1,6 +1,6 @@
 # A recovery from wiped disks once took a minute
 
-**State:** gone
+**State:** unconfirmed
 **Cost:** none
 
 ## How it showed

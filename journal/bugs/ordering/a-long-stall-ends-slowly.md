@@ -27,6 +27,8 @@ The case above, in which the liars merely begin to vote. Suppose that a chain al
 
 So with bounded memory and this commit rule, the time must grow with the stall. A round takes at most a seventh of it, and a fourteenth if no quick rounds were spent. The same holds for a network that delays just the votes of each round, with no liar and no link lost.
 
+A review accepted that the time must grow. The seventh is not proved: it comes from keeping 848 rounds in memory, and undecided rounds could go to disk.
+
 ## A wrong guess
 
 We expected the same when the absent validator returns, for which 40 minutes were on record. It signs the rounds that it missed, and its votes decide them. The chain resumed within 3 s after stalls of eight hours, 250 days and 57 years.

@@ -224,10 +224,10 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known limit a-full-height-postpones-a-heavy-draft")]
+    #[should_panic(expected = "known issue a-full-height-postpones-a-heavy-draft")]
     fn liars_postpone_no_draft_however_heavy() {
         let is_taken = is_taken_among_liars(dated(parcel(31, 148, 1 << 19)), 1 << 18);
-        assert!(is_taken, "known limit a-full-height-postpones-a-heavy-draft");
+        assert!(is_taken, "known issue a-full-height-postpones-a-heavy-draft");
     }
 
     #[test]
