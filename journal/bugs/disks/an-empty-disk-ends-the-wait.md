@@ -23,6 +23,8 @@ Younger images, or images that keep their old clocks, still sign. They see the s
 
 We first called the whole a limit for that reason. A review refused the proof: the start could ask its operators, who know whether a disk was restored. Dropping `follows_outage` from that line in `update_waits` does so. Every quick restart of all that loses one disk among fewer than 13 would then wait for operators, which we judged the worse of the two.
 
+An independent test of the fix showed that images from before an epoch's first start sign too, at any age. They hold no vertex of the peer, so its answer is the same as that of any validator that is starting. The answer would have to say that its memory is lost, which the links of the last release cannot. After a hand-over, a signer that lacks the base would show it. That is left to try.
+
 ## The tests
 
-In `crates/validator/tests/validator/images.rs`, `images_ask_their_operators_if_the_current_validator_comes_back_with_an_empty_disk` shows the fix, and `a_restart_of_all_that_loses_a_disk_needs_its_operators_only_after_a_long_outage` its price. `images_of_under_a_minute_ask_their_operators_beside_an_empty_disk` is expected to fail.
+In `crates/validator/tests/validator/images.rs`, `images_ask_their_operators_if_the_current_validator_comes_back_with_an_empty_disk` shows the fix, and `a_restart_of_all_that_loses_a_disk_needs_its_operators_only_after_a_long_outage` its price. `images_of_under_a_minute_ask_their_operators_beside_an_empty_disk` and `images_from_before_the_first_start_ask_their_operators_beside_an_empty_disk` are expected to fail.

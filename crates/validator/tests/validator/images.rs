@@ -336,6 +336,23 @@ fn images_of_under_a_minute_ask_their_operators_beside_an_empty_disk() {
 }
 
 #[test]
+#[should_panic(expected = "known issue an-empty-disk-ends-the-wait")]
+fn images_from_before_the_first_start_ask_their_operators_beside_an_empty_disk() {
+    let mut network = patient(4);
+    (network.operators_are_hasty, network.may_fork) = (false, true);
+    (0..4).for_each(|id| network.start(id));
+    network.run_ms(5000);
+    network.drop_in_flight();
+    network.freeze_ms(3_600_000);
+    network.salts.extend((0..4).map(|id| (id, [99 + id as u8; 8])));
+    (0..3).for_each(|id| network.start(id));
+    network.start_holding(3, &[]);
+    network.run_ms(10_000);
+    let has_signed = (0..3).any(|id| network.status(id).proposals > 0);
+    assert!(!has_signed, "known issue an-empty-disk-ends-the-wait");
+}
+
+#[test]
 fn a_signal_that_comes_before_the_wait_does_not_end_it() {
     let (mut network, last) = after_an_outage(3_600_000);
     (0..3).for_each(|id| network.stop_waiting(id));
