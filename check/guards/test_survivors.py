@@ -273,6 +273,24 @@ def test_all_finishes_no_earlier_plan_whose_source_has_grown(disaster: Disaster,
     assert again["resumed"]
 
 
+def test_all_does_not_answer_a_later_disaster_with_a_plan_that_has_run(disaster: Disaster) -> None:
+    chain = disaster
+    chain.settle(1)
+    chain.kill()
+    restart = ["migrate", "all", *configs(EVERYONE), *RESTART]
+    with open("/dev/full", "w") as full:
+        subprocess.run([chain.program, *map(str, restart)], cwd=chain.home, stdout=full)
+    assert list(chain.home.glob("v0/hand-over-under-way.json"))
+    chain.start()
+    chain.leave_behind(0)
+    chain.lose([2, 3])
+    for file in chain.home.glob("v[23]/epochs.json*"):
+        file.unlink()
+    assert code(chain.attempt(*restart)) != "ok"
+    chain.catch_up_on_epochs([2, 3])
+    assert chain.run(*restart)["epoch"] == 2
+
+
 def test_a_chosen_height_is_no_consent_to_undo_an_old_receipt_of_another_side(empty: Harbour) -> None:
     chain = empty
     # Only a test chain takes a copy of a new folder for a new one.

@@ -17,6 +17,7 @@ ALTERATIONS = [
     ("entries", "UPDATE entries SET amount = amount * 100 WHERE abs(amount) = 9"),
     ("entries", "UPDATE entries SET balance = balance + 1 WHERE amount = 9"),
     ("entries", "UPDATE brought_forward SET balance = balance + 1 WHERE period = 0 AND account = 1"),
+    ("entries", "UPDATE entries SET line = line + 7"),
     ("entries", "DELETE FROM entries WHERE amount = -9"),
     ("entries", "INSERT INTO entries SELECT 1, 0, position, 7, 0, 0, cause, trade FROM entries LIMIT 1"),
     ("entries", "UPDATE transactions SET reference = 'B' WHERE reference = 'FROM-OTHER'"),

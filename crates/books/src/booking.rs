@@ -35,6 +35,14 @@ impl Leap {
         (to.time.since(booked) > LONGEST_STEP_MS).then_some(Self { from: booked, to })
     }
 
+    /// Whether `header`, like the `last` before it, is in a leap that has landed at `booked`.
+    ///
+    /// A header that was booked before its own time is in a leap, which a setback will end. A
+    /// hand-over may have dropped that setback, so a new epoch's time is judged afresh.
+    pub fn goes_on(booked: Timestamp, last: &Header, header: &Header) -> bool {
+        last.timestamp.min(header.timestamp) > booked && last.epoch() == header.epoch()
+    }
+
     /// The times between two, if the step is a leap. The chain's first time is none.
     pub(crate) fn between(from: Timestamp, to: Timestamp) -> Option<Range<Timestamp>> {
         (from > Timestamp(0) && to.since(from) > LONGEST_STEP_MS).then_some(from..to)

@@ -22,6 +22,7 @@ mod lookups;
 mod moment;
 mod notes;
 mod past;
+mod rebooking;
 mod referenced;
 mod rows;
 mod schema;

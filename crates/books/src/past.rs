@@ -1,8 +1,8 @@
 //! Holding one venue's past in the books against the verified log.
 //!
 //! Each height is made into rows again, as the indexer does, and those are compared with the books
-//! some at a time. Books from a venue's views lack some of what whole heights give, and number
-//! lines otherwise, so only what both have is compared.
+//! some at a time. Books from a venue's views lack some of what whole heights give, and before
+//! protocol 13 number lines otherwise, so only what both have is compared.
 //!
 //! Invariant: the first balances are the books' own, and each later one follows from the log. So if
 //! no row differs, and a proof shows the last balances, then every balance is true.
@@ -13,12 +13,13 @@ use std::mem;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_types::{
-    AccountId, Height, Outcome, Position, Seen, Timestamp, Transaction, VenueId,
+    AccountId, Chain, Header, Height, Outcome, Position, Seen, Transaction, VenueId,
 };
 
 use crate::balances::{Balances, last_brought_forward};
 use crate::database::{Database, Value, row};
 use crate::failures::NONE;
+use crate::rebooking::Rebooking;
 use crate::rows::{Rows, WITHHELD};
 use crate::{Books, Cut, Error, Moment};
 
@@ -42,6 +43,8 @@ pub struct FalseRows {
     pub listed: Vec<FalseRow>,
     /// All.
     pub count: usize,
+    /// The leaps whose booking time cannot be judged, since a hand-over may have dropped its setback.
+    pub unjudged_leaps: Vec<Height>,
 }
 
 /// A table's rows by their key. An entry's key leaves out its line, so it may have several.
@@ -95,6 +98,7 @@ const EFFECTS: usize = 10;
 /// One venue's part of some books, as it is being compared.
 pub struct Past<'a> {
     books: &'a mut Books,
+    chain: &'a Chain,
     false_rows: &'a mut FalseRows,
     venue: VenueId,
     balances: Balances,
@@ -105,6 +109,9 @@ pub struct Past<'a> {
     /// The same of the heights that have been taken.
     taken: (Height, Position),
     pending: Rows,
+    times: Rebooking,
+    /// From here on all books number lines alike.
+    numbered_from: Position,
 }
 
 impl Books {
@@ -112,6 +119,7 @@ impl Books {
     /// chain, since the books may have dropped one.
     pub fn past<'a>(
         &'a mut self,
+        chain: &'a Chain,
         (venue, accounts): (VenueId, &[AccountId]),
         from: Cut,
         false_rows: &'a mut FalseRows,
@@ -130,6 +138,7 @@ impl Books {
         }
         let mut past = Past {
             books: self,
+            chain,
             false_rows,
             venue,
             balances,
@@ -137,6 +146,8 @@ impl Books {
             compared: start,
             taken: start,
             pending: Rows::default(),
+            times: Rebooking::after(from.time.0),
+            numbered_from: from.position,
         };
         past.compare()?;
         Ok(past)
@@ -154,17 +165,42 @@ impl Past<'_> {
         self.taken.0
     }
 
-    /// Takes the next height, which has been verified, with its booking time.
-    pub fn take(&mut self, record: &Seen, booked: Timestamp) -> Result<(), Error> {
+    /// Takes the next height, which has been verified.
+    pub fn take(&mut self, record: &Seen) -> Result<(), Error> {
         assert_eq!(record.height(), self.height() + 1, "heights come in order");
         if let Some(viewer) = record.venue().filter(|&viewer| viewer != self.venue) {
             return Err(Error::Other(format!("of venue {}, not {viewer}", self.venue)));
         }
         let period = self.period_of(record.height());
-        self.pending.add(record, booked, period, (Some(self.venue), false), &mut self.balances);
+        let header = record.header();
+        let booked =
+            self.times.next(header, || self.books.after(header.height).map(|it| it.time.0))?;
+        let epoch = self.chain.in_epoch(header.epoch()).expect("the header has been verified");
+        let is_numbered = epoch.rules().counts_lines_by_keeper();
+        if !is_numbered {
+            self.numbered_from = header.next_position();
+        }
+        let kept = (Some(self.venue), is_numbered && epoch.charter().is_private());
+        self.pending.add(record, booked, period, kept, &mut self.balances);
         self.taken = (record.height(), record.header().next_position());
         let is_full = self.pending.len() >= MOST_PENDING_ROWS;
         if is_full || self.ends_period(self.height()) { self.compare() } else { Ok(()) }
+    }
+
+    /// The last header that it has taken, if [`Self::finish`] needs the setbacks after that.
+    pub fn in_doubt_at(&self) -> Option<Header> {
+        self.times.in_doubt_at()
+    }
+
+    /// Notes each leap that the books land where no setback did, of those taken and these later ones.
+    pub fn finish(mut self, setbacks: &[Header]) {
+        setbacks.iter().for_each(|it| self.times.hear_of(it));
+        for leap in self.times.unexplained() {
+            match self.chain.end_of(leap.epoch()) {
+                Some(_) => self.false_rows.unjudged_leaps.push(leap.height),
+                None => self.false_rows.add("heights", ["height"], [leap.height.0 as i64]),
+            }
+        }
     }
 
     fn period_of(&self, height: Height) -> u64 {
@@ -191,6 +227,7 @@ impl Past<'_> {
                 if next_period.is_some() { i64::MAX } else { to.1.0 as i64 },
             ],
             balances: &self.balances,
+            numbered_from: self.numbered_from,
         };
         let (due, false_rows) = (mem::take(&mut self.pending), &mut *self.false_rows);
         self.books.answer(|books| {
@@ -210,6 +247,7 @@ struct Span<'a> {
     positions: [Value; 2],
     of_period: [Value; 3],
     balances: &'a Balances,
+    numbered_from: Position,
 }
 
 impl Span<'_> {
@@ -269,18 +307,33 @@ impl Span<'_> {
         }
 
         let sql = format!(
-            "SELECT position, account, amount, balance, cause, {} FROM entries
+            "SELECT position, account, amount, balance, cause, {}, line FROM entries
             WHERE period = $1 AND position >= $2 AND position < $3 ORDER BY account, position, line",
             if summary.has_trades { "trade" } else { "CAST(NULL AS BIGINT)" }
         );
         let entries = select(database, &sql, &self.of_period, |row| self.keeps(&row[1]))?;
         let due_entries = due.entries.iter().map(|it| {
-            row![it.position, it.account.0, it.amount, it.balance, it.cause.name(), it.trade].into()
+            row![
+                it.position,
+                it.account.0,
+                it.amount,
+                it.balance,
+                it.cause.name(),
+                it.trade,
+                it.line
+            ]
+            .into()
         });
+        let comparable = |mut entry: Vec<Value>| {
+            entry.truncate(
+                entry.len() - usize::from(entry[0].signed() < self.numbered_from.0 as i64),
+            );
+            entry
+        };
         wrong.compare(
             ("entries", ["position", "account"]),
-            due_entries.map(|entry| ours.as_stated(entry)),
-            entries.into_iter().map(|entry| theirs.as_stated(entry)),
+            due_entries.map(|entry| ours.as_stated(comparable(entry))),
+            entries.into_iter().map(|entry| theirs.as_stated(comparable(entry))),
         );
         Ok(())
     }

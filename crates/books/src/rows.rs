@@ -36,7 +36,7 @@ pub(crate) struct Rows {
 pub(crate) struct Entry {
     pub account: AccountId,
     pub position: u64,
-    line: u32,
+    pub line: u32,
     pub trade: Option<u32>,
     pub amount: i64,
     pub balance: u64,

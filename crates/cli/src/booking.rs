@@ -134,10 +134,7 @@ impl Booking {
 
     /// Decides the height's time, unless that needs a look ahead.
     fn leap(&mut self, header: &Header) -> Result<Option<Leap>, Failure> {
-        // A header that was booked before its own time is in a leap, which a setback will end. A
-        // hand-over may have dropped that setback, so a new epoch's time is judged afresh.
-        let is_in_leap = |it: &Header| it.timestamp > self.booked && it.epoch() == header.epoch();
-        if self.last.replace(*header).as_ref().is_some_and(is_in_leap) && is_in_leap(header) {
+        if self.last.replace(*header).is_some_and(|it| Leap::goes_on(self.booked, &it, header)) {
             return Ok(None);
         }
         refuse_if_ahead(self.booked, header.timestamp.max(Time::now().0))?;
@@ -152,6 +149,13 @@ impl Booking {
         self.booked = leap.landing(&self.setbacks.found, clock)?.time;
         Some(self.booked)
     }
+}
+
+/// The headers at which the chain's time was set back, from `first` to the present.
+pub async fn setbacks_after(first: Header, client: &Client) -> Result<Vec<Header>, Error> {
+    let mut setbacks = Setbacks::default();
+    setbacks.search_validators(first, client).await?;
+    Ok(setbacks.found)
 }
 
 impl Setbacks {

@@ -1,6 +1,6 @@
 # `history restore` takes another history if it has nothing to hold it against
 
-**State:** mended
+**State:** partly mended
 **Cost:** files that do not join an archive's heights need `--across-gap`, so after a checkpoint a restore must wait until the export has reached it. A validator stops if a height that it logs does not join its neighbours, and may read two heights to see that
 
 ## How it showed
@@ -43,10 +43,10 @@ So after an override that gave up heights, put the older exports away.
 
 ## The test
 In `crates/cli/tests/history.rs`, `files_that_do_not_join_the_folders_heights…` and `an_archive_stops_when_its_peers_heights_do_not_follow…` fail without their fixes.
-`an_archive_that_was_restored_to_another_history_stops…` has the table's first row. `another_history_is_not_restored_into_an_empty_folder` and `…into_a_folder_from_before_they_parted` are expected to fail.
+`an_archive_that_was_restored_to_another_history_stops…` has the table's first row. `another_history_is_not_restored_into_an_empty_folder` and `…into_a_folder_from_before_they_parted` were expected to fail, until the hand-over below.
 
 In `crates/store/tests/store/history.rs`, `an_archive_refuses_a_height_that_closes_a_gap…`, `a_gap_below_a_checkpoint…` and `a_log_that_prunes_also_refuses…` fail without their fixes, and `heights_that_were_given_up_beyond_a_gap…` fails if every later height counts.
-`a_log_that_prunes_takes_one_history…` logs heights in any order across 180 starts, with checkpoints, power cuts and damage. `a_wider_gap_takes_no_height_of_another_history` and `damage_does_not_bring_back_a_height_that_was_given_up` are expected to fail.
+`a_log_that_prunes_takes_one_history…` logs heights in any order across 180 starts, with checkpoints, power cuts and damage. `a_wider_gap_takes_no_height_of_another_history` and `damage_does_not_bring_back_a_height_that_was_given_up` were too.
 Those give the log alone a header that was changed by hand. No test has peers that wait for such an archive.
 
 ## Since then
@@ -66,3 +66,5 @@ A real chain answers no stranger, and the manual's command has no `--key`. To de
 If no other validator answers, nothing on the machine can tell the sides apart. It then restores, says so, and the stops above remain. A validator that is out of reach costs it up to 10 s.
 
 `an_empty_folder_takes_no_history_that_its_peers_contradict` shows it, and `check/guards/test_the_past.py` has a real private chain. The two tests of an archive that stops now restore while its peers are down.
+
+What is left to try is to refuse without a flag if no peer confirms. `an_empty_folder_takes_no_history_unasked_that_no_peer_can_confirm` is expected to fail.

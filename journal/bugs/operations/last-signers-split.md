@@ -25,6 +25,8 @@ What is left is to keep a split from arising, by a round of ballots before any s
 
 To refuse a plan from before the signer's latest report was also weighed. It makes splits of its own: two sign the first plan, two have reported again, and neither plan can be finished.
 
+An independent review accepted the proof for an even split only. An uneven one is [an open bug](a-minority-of-signers-cannot-move.md).
+
 ## The test
 
 `with_no_council_validators_that_split_evenly_come_to_one_plan`, in `crates/hand-over/tests/hand_over/picking.rs`, is expected to fail.

@@ -89,8 +89,8 @@ struct AssetDifference {
     chain: Option<Asset>,
 }
 
-const NOT_VERIFIED: &str = "other venues' transactions beyond their entries here, and whether each \
-    asset is a currency";
+const NOT_VERIFIED: &str = "other venues' transactions beyond their entries here, each \
+    `cycle_line`, each `line` from before protocol 13, and whether each asset is a currency";
 
 /// Fails if any balance, asset or row differs.
 pub fn run(options: &Options) -> ExitCode {
@@ -131,7 +131,7 @@ fn verify(options: &Options) -> Result<Report, Failure> {
         })?;
         let (span, mut rows) = ((from.unwrap_or_default(), last), FalseRows::default());
         let skipped = log.compare(&mut books, (venue, &accounts), span, &mut rows)?;
-        let not_verified = match skipped {
+        let not_verified: String = match skipped {
             Height(0) => NOT_VERIFIED.into(),
             _ if Some(skipped) == from => format!("heights 1 to {skipped}, {NOT_VERIFIED}"),
             _ => format!(
@@ -139,6 +139,9 @@ fn verify(options: &Options) -> Result<Report, Failure> {
                  {NOT_VERIFIED}"
             ),
         };
+        let leaps =
+            rows.unjudged_leaps.iter().map(|it| format!("the time of the leap at height {it}, "));
+        let not_verified = String::from_iter(leaps) + &not_verified;
         Ok(Report {
             from_height: skipped + 1,
             row_differences: rows.listed,

@@ -249,8 +249,11 @@ fn take_up(
 
     let is_picked = !earlier.proposal.hand_over.councillors.is_empty();
     let never_began = has_all && !is_picked && progress.iter().all(|it| *it == Progress::Unsealed);
-    let is_over = progress.iter().all(|it| *it >= Progress::Converted)
-        && (!is_same || progress.contains(&Progress::Outrun));
+    // Once the new epoch has run, a folder that knows nothing of the plan has lost it since.
+    let is_over = match progress.contains(&Progress::Outrun) {
+        true => !progress.contains(&Progress::Bound),
+        false => !is_same && progress.iter().all(|it| *it == Progress::Converted),
+    };
     if never_began || is_over {
         return remove(path).map(|()| None);
     } else if is_same {

@@ -356,6 +356,14 @@ async fn an_empty_folder_takes_no_history_that_its_peers_contradict() {
     assert_eq!(restore_parts(&network, &[("second", 1, last)], ""), last);
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue restore-across-a-gap")]
+async fn an_empty_folder_takes_no_history_unasked_that_no_peer_can_confirm() {
+    let (network, last) = two_histories().await;
+    let answer = restore_parts(&network, &[("first", 1, last)], "");
+    assert!(answer != last, "known issue restore-across-a-gap");
+}
+
 /// Both are certified, and the folder has only the hand-over to hold them against.
 #[tokio::test]
 async fn another_history_is_not_restored_into_an_empty_folder() {

@@ -426,6 +426,31 @@ fn a_restart_repeats_a_suspension_that_is_proved_far_below_its_base() {
     assert!(draft(&kept, &reports, true).unwrap().plan().suspends.contains(VenueId(1)));
 }
 
+/// The same, but the kept side has passed more decrees than the lost one.
+#[test]
+#[should_panic(expected = "known issue a-proof-from-a-long-fork-was-ignored")]
+fn a_restart_repeats_a_suspension_from_a_side_with_fewer_decrees() {
+    let pass = |network: &mut Network, serial, orders| {
+        let mut passing = decree(network, serial, orders);
+        passing.signatures.truncate(1);
+        network.commit(0, serial - 1, Transaction::Decree(passing.into()));
+        network.run_ms(1000);
+    };
+    let (mut lost, mut kept) = (Network::with_a_ledger(), Network::with_a_ledger());
+    pass(&mut lost, 1, vec![Order::Suspend(Suspension::blocking(VenueId(1)))]);
+    lost.stop_all();
+    let (certified, proof) = lost.report(3).unwrap().council.unwrap();
+    (1..=2).for_each(|serial| pass(&mut kept, serial, Vec::new()));
+    assert!(kept.runs_until(600_000, |it| it.highest() > certified.header.height + 300));
+    kept.stop_all();
+    kept.wipe(3);
+
+    let mut reports = ALL.map(|id| kept.report(id).unwrap());
+    reports[3].remembered = Some(CouncilRead { certified, proof });
+    let suspends = draft(&kept, &reports, true).unwrap().plan().suspends.contains(VenueId(1));
+    assert!(suspends, "known issue a-proof-from-a-long-fork-was-ignored");
+}
+
 /// The councillor has signed two decrees of one serial, one on each side of a fork that no report shows.
 #[test]
 fn a_suspension_is_demanded_although_the_base_has_used_its_serial_unless_it_is_waived() {
@@ -538,4 +563,19 @@ fn with_no_council_validators_that_split_evenly_come_to_one_plan() {
         plan.enact(&network.chain, false).is_ok()
     });
     assert!(is_complete, "known limit last-signers-split");
+}
+
+/// With one liar, the plan of the two can never have the four signatures that it needs.
+#[test]
+#[should_panic(expected = "known issue a-minority-of-signers-cannot-move")]
+fn with_no_council_two_validators_of_five_move_to_the_plan_of_the_other_three() {
+    let (mut network, all) = (Network::drained(5), [0, 1, 2, 3, 4]);
+    let mut plans = [(); 2].map(|()| network.draft(&all, false).unwrap());
+    for id in all {
+        network.stopped(id).sign(&mut plans[usize::from(id / 3)]).unwrap();
+    }
+    let codes = all.map(|id| code(network.stopped(id).sign(&mut plans[0])));
+    assert!(codes.iter().all(|it| ["ok", "already_signed"].contains(it)), "{codes:?}");
+    let is_complete = plans[0].enact(&network.chain, false).is_ok();
+    assert!(is_complete, "known issue a-minority-of-signers-cannot-move");
 }

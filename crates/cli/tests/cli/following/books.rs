@@ -1,5 +1,7 @@
 //! The books' answers are final, and the same however the books were made.
 
+use std::time::Duration;
+
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::json;
@@ -8,6 +10,7 @@ use tidewater_node::wall_clock;
 use tidewater_types::{AccountId, Epoch, Height, Time, Timestamp, VenueId};
 
 use super::commands::rows;
+use super::in_time;
 use super::stage::{Branch, Role, Stage};
 
 const MINUTE_MS: u64 = 60_000;
@@ -290,4 +293,63 @@ async fn a_given_up_camt_statement_has_another_id_than_the_true_one() {
         ids.extend(xml.lines().find(|line| line.contains("MsgId")).map(String::from));
     }
     assert_ne!(ids[0], ids[1]);
+}
+
+/// The indexer's clock confirmed the leap, and only then was the chain set back into it.
+#[tokio::test]
+async fn books_verify_although_an_indexer_would_now_land_their_leap_elsewhere() {
+    let (stage, first) = Stage::start().await;
+    let branch = history(&first, |height| if height < 30 { 0 } else { 60 * MINUTE_MS });
+    stage.serve(&branch);
+    stage.succeeds("index --until 60").await;
+    let before_leap = branch.records()[28].header().timestamp;
+    branch.idle_from(Time { setbacks: 1, ms: before_leap + 1000 }, 5);
+    branch.keep_time();
+    stage.succeeds("books verify 0").await;
+}
+
+/// An indexer that ran from the start waited at the first time, and booked it at the setback.
+#[tokio::test]
+async fn books_verify_with_an_early_landing_only_if_a_setback_has_that_time() {
+    let (stage, first) = Stage::start().await;
+    let branch = history(&first, |height| if height < 4 { 45_000 } else { 0 }).keep_time();
+    stage.serve(&branch);
+    let landing = branch.records()[3].header().timestamp.0;
+    // The first books end before that setback.
+    for last in [3, 60] {
+        let books = format!("{last}.db");
+        stage.succeeds(&format!("index --books {books} --until {last}")).await;
+        let change = |sql: String| rows(&stage, &books, &sql).unwrap();
+        for record in &branch.records()[..8] {
+            let (height, time) = (record.height(), record.header().timestamp.0);
+            let time = if height.0 < 4 { landing } else { time };
+            change(format!("UPDATE heights SET timestamp = {time} WHERE height = {height}"));
+        }
+        for from in [0, 2] {
+            stage.succeeds(&format!("books verify 0 --books {books} --from {from}")).await;
+        }
+        change(format!("UPDATE heights SET timestamp = timestamp + 1 WHERE timestamp = {landing}"));
+        stage.fails(&format!("books verify 0 --books {books}"), "books_differ").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_overtakes_pruning_although_a_validator_is_silent() {
+    let (stage, branch) = Stage::start().await;
+    branch.idle(2000).keep_time();
+    stage.succeeds("index --until 2000").await;
+    stage.cast(3, Role::Silent);
+    let pruning = async {
+        for edge in 1000.. {
+            branch.prune_below(edge);
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = pruning => unreachable!(),
+        report = in_time(stage.succeeds("books verify 0")) => {
+            assert!((1000..2000).contains(&report["from_height"].as_u64().unwrap()), "{report}");
+        }
+    }
 }

@@ -547,6 +547,13 @@ async fn a_venue_reopens_only_above_the_ids_that_validators_have_seen_whatever_o
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue a-lone-note-of-ids-is-ignored")]
+async fn a_venue_does_not_reopen_unawares_below_an_id_that_one_validator_remembers() {
+    let least = least_n([23, 2, 2, 2].map(Some)).await;
+    assert_eq!(least, 23, "known issue a-lone-note-of-ids-is-ignored");
+}
+
+#[tokio::test]
 async fn a_thief_that_took_the_last_id_in_lost_heights_leaves_the_venue_room_to_reopen() {
     assert!(least_n([Some(FIRST_CEILING); 4]).await < FIRST_CEILING - 1_000_000_000);
 }
