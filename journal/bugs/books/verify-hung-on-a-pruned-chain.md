@@ -13,4 +13,4 @@ It bisected for the first height that is held with ordinary reads, of which each
 The log's own refusal has already waited for an archive, so the search gives the rest 250 ms once a quorum lacks a height. Each time that pruning overtakes it, it begins twice as far above the edge.
 
 ## The test
-`verify_overtakes_pruning_although_a_validator_is_silent`, in `crates/cli/tests/cli/following/books.rs`.
+`verify_overtakes_pruning_although_a_validator_is_down`, in `crates/cli/tests/cli/following/books.rs`.

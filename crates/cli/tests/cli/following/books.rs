@@ -334,11 +334,11 @@ async fn books_verify_with_an_early_landing_only_if_a_setback_has_that_time() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn verify_overtakes_pruning_although_a_validator_is_silent() {
+async fn verify_overtakes_pruning_although_a_validator_is_down() {
     let (stage, branch) = Stage::start().await;
     branch.idle(2000).keep_time();
     stage.succeeds("index --until 2000").await;
-    stage.cast(3, Role::Silent);
+    stage.cast(3, Role::Down);
     let pruning = async {
         for edge in 1000.. {
             branch.prune_below(edge);

@@ -388,6 +388,7 @@ impl Heights {
                 let header = |below| Some(*self.record(top.parse::<u64>().ok()? - below)?.header());
                 (0..number("limit")).map(header).collect::<Option<Vec<_>>>()?.encode().into()
             }
+            ["log"] if number("from_height") < self.pruned_below => return None,
             ["log"] => {
                 self.is_awaited |= number("from_height") > self.records.len() as u64;
                 let mut out = Vec::new();
@@ -424,6 +425,8 @@ pub enum Role {
     Serves(Branch),
     /// It never answers.
     Silent,
+    /// It fails every request at once.
+    Down,
     /// It serves a branch's heights, and never answers a question about hand-overs.
     Withholds(Branch),
     /// It serves a branch, whose newest hand-over it shows with too few signatures.
@@ -471,6 +474,7 @@ impl Role {
                 let unknown = ApiError::new(Code::UnknownPath, "no such path");
                 return (StatusCode::NOT_FOUND, serde_json::to_vec(&unknown).unwrap());
             }
+            Self::Down => return (StatusCode::BAD_GATEWAY, Vec::new()),
             Self::Silent => std::future::pending().await,
             Self::Withholds(_) if is_of_epochs => std::future::pending().await,
             Self::HidesAccounts(_, asked) if uri.path().starts_with("/v1/accounts") => {
