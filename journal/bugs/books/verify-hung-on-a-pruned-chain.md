@@ -14,3 +14,5 @@ The log's own refusal has already waited for an archive, so the search gives the
 
 ## The test
 `verify_overtakes_pruning_although_a_validator_is_down`, in `crates/cli/tests/cli/following/books.rs`.
+
+With one down, the first case now answers in 7 to 13 s. With one paused it took 12 to 24 s, which is longer than that chain kept a height, so two runs of three compared no past row, and said so.
