@@ -71,7 +71,8 @@ def test_a_decree_sets_quotas_and_a_restart_allows_for_them(private: Private) ->
     chain.run("audit", "--validator", 0, *AUDITOR, *OPENING)
 
 
-def test_an_indexer_goes_on_when_a_decree_makes_the_chain_private(private: Private) -> None:
+@pytest.mark.parametrize("may_create", [True, False])
+def test_an_indexer_goes_on_when_a_decree_makes_the_chain_private(private: Private, may_create: bool) -> None:
     chain = private
     chain.set_up(chain.assemble(LEDGER, "--notice-s", 0))
     chain.start()
@@ -91,11 +92,16 @@ def test_an_indexer_goes_on_when_a_decree_makes_the_chain_private(private: Priva
     with subprocess.Popen([chain.program, "index", *reader], cwd=chain.home) as indexer:
         try:
             pays_and_finds("before")
+            if not may_create:
+                # SQLite has no roles, but refuses a table that has an index's name.
+                with closing(sqlite3.connect(chain.home / "books.db", timeout=60)) as books:
+                    books.execute("CREATE INDEX first_view ON books (height)")
             before = tables()
             chain.decree([{"auditors": 1, "files": ["regulator/auditor.toml"]}, {"set": {"private": 1}}])
             until("it is private", lambda: chain.run("epochs", *reader[:2])["epoch"] == 1)
             pays_and_finds("after")
-            assert tables() == before, "the indexer's role may have no right to create one"
+            pays_and_finds("later")
+            assert tables() == before + [("first_view",)] * may_create, "older readers go by that table"
         finally:
             indexer.terminate()
 

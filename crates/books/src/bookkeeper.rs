@@ -306,6 +306,13 @@ impl Bookkeeper {
         hand_overs::note_headers(&mut *self.database, height, &digests)?;
         self.database.run("COMMIT")?;
         self.committed = height;
+        if let Some(first) = self.summary.notes.private_from.filter(|_| !self.summary.has_views) {
+            // Without this table, the last release's readers give others' accounts a wrong asset.
+            // An indexer that may not create one must go on all the same.
+            let first = format!("SELECT CAST({first} AS BIGINT) AS height");
+            _ = self.database.run(&format!("CREATE TABLE first_view AS {first}"));
+            self.summary.has_views = true;
+        }
         Ok(())
     }
 

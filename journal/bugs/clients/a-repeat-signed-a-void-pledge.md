@@ -15,6 +15,8 @@ Clients looked for [a void pledge](../ledger/a-void-pledge-is-ok.md) only before
 
 They also look before they send what the journal holds. Protocol 13 fails such a pledge in the ledger.
 
+The mend for cosigners then dropped the case of an account that the same cycle opens. An independent test found that, and it is checked again.
+
 ## The test
 
 `a_pledge_that_the_council_has_voided_in_advance_is_not_signed` in `crates/cli/tests/cli/venue/council.rs`.

@@ -157,3 +157,20 @@ async fn a_known_address_gets_in_with_no_pass_after_a_restart() {
         assert!(gets_in(&server, REMOTE).await);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue a-copied-pass-evicts-a-venue")]
+async fn a_pass_is_good_only_once_across_a_restart() {
+    let is_good = async |server: Arc<Server>| {
+        server.holder_of(pass(&venue(), 1), Party::at(REMOTE.into())).await.is_some()
+    };
+    assert!(is_good(roomy_server()).await);
+    assert!(!is_good(roomy_server()).await, "known issue a-copied-pass-evicts-a-venue");
+}
+
+#[test]
+#[should_panic(expected = "known issue a-pass-names-a-read-key")]
+fn a_read_keys_pass_does_not_show_that_key() {
+    let name = pass(&reader(1, FOR_EVER), 1).name;
+    assert!(name != key(7).public().to_bytes(), "known issue a-pass-names-a-read-key");
+}

@@ -111,15 +111,13 @@ impl Venue {
                 None => reads.account(account).await?.value.map(|it| it.venue),
                 known => known,
             };
-            match keeper {
-                Some(keeper) if stops.voids_pledges_of(keeper) => {
-                    return Ok(Some(Error::VoidPledge(keeper)));
-                }
-                None if is_hidden => {
-                    return Ok(Some(Error::PledgeMayBeVoid { account, keeper: voided.venue }));
-                }
-                // An earlier line of the cycle may open the account.
-                _ => {}
+            if keeper.is_none() && is_hidden {
+                return Ok(Some(Error::PledgeMayBeVoid { account, keeper: voided.venue }));
+            }
+            // An earlier line of the cycle may open the account.
+            let keeper = keeper.unwrap_or(pledger);
+            if stops.voids_pledges_of(keeper) {
+                return Ok(Some(Error::VoidPledge(keeper)));
             }
         }
         Ok(None)

@@ -7,7 +7,8 @@
 //! A validator can work out the secrets of its members' keys beforehand. Any other key comes with
 //! an **introduction**, which is its deputy's or its reader's papers, and is dearer to check.
 //!
-//! Invariant: only that validator can tell whose a pass is.
+//! Invariant: only that validator can tell which member a pass is of. An introduction shows its
+//! public key, so a watcher can tell that two are of one caller.
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use sha2::{Digest as _, Sha512};
