@@ -95,7 +95,8 @@ def test_an_indexer_goes_on_when_a_decree_makes_the_chain_private(private: Priva
             if not may_create:
                 # SQLite has no roles, but refuses a table that has an index's name.
                 with closing(sqlite3.connect(chain.home / "books.db", timeout=60)) as books:
-                    books.execute("CREATE INDEX first_view ON books (height)")
+                    for name in "first_view", "tidewater_first_view":
+                        books.execute(f"CREATE INDEX {name} ON books (height)")
             before = tables()
             chain.decree([{"auditors": 1, "files": ["regulator/auditor.toml"]}, {"set": {"private": 1}}])
             until("it is private", lambda: chain.run("epochs", *reader[:2])["epoch"] == 1)

@@ -416,6 +416,21 @@ def test_no_correction_is_signed_whose_pledge_would_be_void(disaster: Disaster) 
     assert code(reopen(1)) == "ok", "its own pledges are good, and the id is still free"
 
 
+@pytest.mark.parametrize("version", [12])
+def test_no_pledge_is_signed_that_would_be_void_once_its_account_is_open(disaster: Disaster) -> None:
+    chain = disaster
+    chain.decree([SUSPEND])
+    (chain.home / "w1").rename(chain.home / "stolen")
+    chain.run("keygen", "venue", "w1")
+    administer = {"administer": {"venue": 1, "by": 1, "void_pledges": True}}
+    chain.decree([{"rekey": 1, "files": ["w1/venue.toml"]}, administer])
+    until("the new key works", lambda: chain.attempt("epochs", "--key", "w1/venue.key").get("epoch"))
+    pledge = {"restrict": {"account": 10**6, "to": {"pledged": {"venue": 2, "until": 9 * 10**12}}}}
+    cycle = chain.write_lines("cycle", [{"open": {"asset": 0}}, pledge])
+    refusal = chain.attempt("submit", cycle, *chain.desk(1, 1000))["error"]
+    assert "would be worthless" in refusal["message"]
+
+
 def test_a_councillor_is_warned_of_a_version_that_the_chain_cannot_enter(disaster: Disaster) -> None:
     [warning] = sign_decree(disaster, "raise", {"version": 14})["warnings"]
     assert "CANNOT RUN version 14" in warning

@@ -19,4 +19,4 @@ The mend for cosigners then dropped the case of an account that the same cycle o
 
 ## The test
 
-`a_pledge_that_the_council_has_voided_in_advance_is_not_signed` in `crates/cli/tests/cli/venue/council.rs`.
+`a_pledge_that_the_council_has_voided_in_advance_is_not_signed` in `crates/cli/tests/cli/venue/council.rs`, and `test_no_pledge_is_signed_that_would_be_void_once_its_account_is_open` in `check/guards/test_rights.py`.

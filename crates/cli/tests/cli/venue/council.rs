@@ -412,14 +412,6 @@ async fn a_pledge_that_the_council_has_voided_in_advance_is_not_signed() {
     assert!(submit(2, "second").0, "a repeat gets its receipt");
     pledge(kept_by(0));
     assert!(submit(4, "first").0, "its own pledges are good, and the id is still free");
-
-    let suspend = json!({"suspend": {"venue": 0, "pledgees": "block"}});
-    let order = json!({"administer": {"venue": 0, "by": 0, "void_pledges": true}});
-    desk.approve("decree", &format!("{suspend}\n{order}"));
-    assert_eq!(desk.hand_in("decree.0 decree.2", 7)["outcome"], "ok");
-    pledge(1_000_000);
-    let (_, said) = submit(8, "first");
-    assert!(said.contains("would be worthless"), "the cycle may open that account: {said}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
