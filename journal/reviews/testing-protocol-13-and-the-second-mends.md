@@ -1,6 +1,6 @@
 # Independent tests of `da0e6278`, of protocol 13, and of the mends beside it
 
-Each test was by someone who had not written the code, on the real programs as separate processes. They took 25 to 55 minutes each, on two to four cores of a shared machine. Each find repeated, and passed with its trigger left out. Its page under [the bugs](../bugs/) says whether it is mended.
+Each test was by someone who had not written the code, on the real programs as separate processes. They took 20 to 55 minutes each, on two to four cores of a shared machine. Each find repeated, and passed with its trigger left out. Its page under [the bugs](../bugs/) says whether it is mended.
 
 ## Three tests of `da0e6278`
 
@@ -18,12 +18,19 @@ The test of the core held its record against the promises. It found 9 broken, al
 | --- | ---: | ---: | --- |
 | Protocol 13 and its upgrade | 8 | 5 | The rolling upgrade, going back, and old clients on a raised private chain. Apart from a late halt or freeze, no late debit was paid. |
 | Recovery and the cold start | 5 | 3 | Too low an N was refused through every interface. Books of all four releases opened. |
+| The clients, the books and the last rules | 5 | 2 | Netting in parts, caps under random nets, `accounts` through kills and decrees, and mixed committees. |
+| The validator and its API | 4 | 3 | |
 
 ## What a review of the proofs found
 
 It accepted the limits of a mandate that measures a funder, a late halt, a pledgee's time beside unheard clocks, an even split of the last signers, and a stall whose end must grow with its length. It agreed that no bound on waits among liars is certain, but not that this explains today's tail, so that bug stays open.
 
-It refused four limits, which are open bugs again: a heavy draft, the rest of a late debit's batch, too low an N that a few validators remember, and an uneven split. It also found nine tests that had become looser, and none vacuous.
+It refused four limits, which are open bugs again: a heavy draft, the rest of a late debit's batch, too low an N that a few validators remember, and an uneven split. It also found nine tests that had become looser, and none vacuous. Four are still so:
+
+- The lab's newcomer may take 60 s, where it had 3. Slow visits are counted, and no test demands that there are none.
+- The simulator's operator excuses a lost disk after any outage, however short.
+- The simulated council believes a validator's own word that it is unvouched.
+- The seeds that are pinned for bounds no longer run on protocol 12.
 
 ## Leads that nobody has followed
 

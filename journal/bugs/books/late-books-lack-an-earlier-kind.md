@@ -19,6 +19,8 @@ The books note the proof's height. Its kind holds back to the admission unless a
 
 Nothing that the venue can read has the kind as of its admission: its earlier views are empty, an order does not say what it replaces, and no validator keeps that state. Validators could keep the council's proof at each admitting base and hand it on when they catch up, or the state could keep each asset's former kinds. Both change what is stored, and neither was tried.
 
+An auditor that passes its key beside a whole export gets the same refusal, though that export has the true kinds. It should take no proof then.
+
 ## The test
 
 `test_an_admitted_payee_proves_a_payment_by_its_export_and_guesses_no_currency` in `check/guards/test_newcomers.py`. `test_an_admitted_venues_late_books_know_the_kind_that_an_asset_had` is expected to fail.

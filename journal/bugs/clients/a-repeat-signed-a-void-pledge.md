@@ -17,6 +17,8 @@ They also look before they send what the journal holds. Protocol 13 fails such a
 
 The mend for cosigners then dropped the case of an account that the same cycle opens. An independent test found that, and it is checked again.
 
+On protocol 12 the repeat of a partly paid cycle still signs its unpaid pledges, since such a repeat must get its receipts. The same test showed that, and the changelog says so. To skip only the pledges whose nonces are used would mend it, and has not been tried.
+
 ## The test
 
 `a_pledge_that_the_council_has_voided_in_advance_is_not_signed` in `crates/cli/tests/cli/venue/council.rs`, and `test_no_pledge_is_signed_that_would_be_void_once_its_account_is_open` in `check/guards/test_rights.py`.
