@@ -107,8 +107,9 @@ impl World<'_> {
         let pending = self.judge.council().and_then(|state| state.pending.as_ref());
         let is_unvouched = |order: &Order| {
             let Order::Seat(number) = order else { return false };
-            let process = self.hosts[number.index()].process.as_ref();
-            process.is_some_and(|it| it.validator.status().is_unvouched)
+            let host = &self.hosts[number.index()];
+            host.was_harmed
+                && host.process.as_ref().is_some_and(|it| it.validator.status().is_unvouched)
         };
         pending.is_some_and(|it| it.decree.orders.iter().any(is_unvouched))
     }

@@ -4,7 +4,9 @@
 //! waits for them in vain breaks the demand for progress. A liar may stay silent for ever, and a
 //! lost disk never comes back.
 
-use tidewater_validator::{Number, Phase};
+use std::time::Duration;
+
+use tidewater_validator::{LONG_OUTAGE, Number, Phase};
 
 use super::World;
 use crate::network::HostId;
@@ -26,11 +28,27 @@ impl World<'_> {
         } else if status.awaits_operator
             && (is_left_to_witness
                 || status.awaited_peers.iter().any(|peer| traitors.contains_key(&peer.0))
-                || status.awaited_peers.iter().all(|peer| self.has_forgotten(peer)))
+                || !status.awaited_peers.is_empty()
+                    && status.awaited_peers.iter().all(|peer| self.has_forgotten(peer))
+                    && self.seems_long_down(host))
         {
             self.process(host).validator.stop_waiting();
             self.tally.add(Count::OperatorsSignals, 1);
         }
+    }
+
+    /// Whether some clock puts over a minute between this disk's last vertex and its start. After a
+    /// shorter outage, it must resume by itself beside a lost disk.
+    fn seems_long_down(&self, host: HostId) -> bool {
+        let machine = &self.hosts[host];
+        let process = machine.process.as_ref().expect("it is starting");
+        let since = machine.last_stamp.or(process.chain.base().map(|base| base.timestamp));
+        let mut clocks = (0..self.hosts.len()).map(|any| self.clocks(any, process.started));
+        since.is_some_and(|since| {
+            clocks.any(|now| {
+                Duration::from_millis(now.timestamp.since(since)) >= now.elapsed + LONG_OUTAGE
+            })
+        })
     }
 
     fn has_forgotten(&self, validator: Number) -> bool {
