@@ -25,11 +25,9 @@ The test of the core held its record against the promises. It found 9 broken, al
 
 It accepted the limits of a mandate that measures a funder, a late halt, a pledgee's time beside unheard clocks, an even split of the last signers, and a stall whose end must grow with its length. It agreed that no bound on waits among liars is certain, but not that this explains today's tail, so that bug stays open.
 
-It refused four limits, which are open bugs again: a heavy draft, the rest of a late debit's batch, too low an N that a few validators remember, and an uneven split. It also found nine tests that had become looser, and none vacuous. Four are still so:
+It refused four limits, which are open bugs again: a heavy draft, the rest of a late debit's batch, too low an N that a few validators remember, and an uneven split. It also found nine tests that had become looser, and none vacuous. Two are still so:
 
 - The lab's newcomer may take 60 s, where it had 3. Slow visits are counted, and no test demands that there are none.
-- The simulator's operator excuses a lost disk after any outage, however short.
-- The simulated council believes a validator's own word that it is unvouched.
 - The seeds that are pinned for bounds no longer run on protocol 12.
 
 ## Leads that nobody has followed
