@@ -19,7 +19,7 @@ The test of the core held its record against the promises. It found 9 broken, al
 | Protocol 13 and its upgrade | 8 | 5 | The rolling upgrade, going back, and old clients on a raised private chain. Apart from a late halt or freeze, no late debit was paid. |
 | Recovery and the cold start | 5 | 3 | Too low an N was refused through every interface. Books of all four releases opened. |
 | The clients, the books and the last rules | 5 | 2 | Netting in parts, caps under random nets, `accounts` through kills and decrees, and mixed committees. |
-| The validator and its API | 4 | 3 | |
+| The validator and its API | 4 | 3 | A storm that mixed both releases, validators 1.2 s apart, and slow or lossy client lines. |
 
 ## What a review of the proofs found
 
@@ -32,6 +32,8 @@ It refused four limits, which are open bugs again: a heavy draft, the rest of a 
 
 ## Leads that nobody has followed
 
+- One storm on protocol 13 failed a judge that models 12. The first mismatches were 13's rules for nets and pledges, and not all were explained. The audit passed.
+- A stolen read key may spoil the stamps of its venue's other read keys.
 - A file with a `resume` and then nets still settles by its heights. The manual says to wait for the answer, but `submit` does not refuse it.
 - A restart does not repeat a lost `void_pledges`. The hold still guards the accounts.
 - A validator that has said `ready`, and goes back to the old program, still counts.
