@@ -1,7 +1,7 @@
 # A sleeper that a retired key has halted stops asking for hand-overs
 
-**State:** unconfirmed by a test of ours, though an independent one repeated it
-**Cost:** none yet
+**State:** mended
+**Cost:** none
 
 ## How it showed
 
@@ -9,8 +9,12 @@ In an independent test a validator slept through five decrees, of which the last
 
 ## The cause
 
-By reading, a halted validator asks for hand-overs only until its epoch has ended, and one answer has at most four.
+A halted validator asked for hand-overs only until its epoch had ended, and one answer has at most four.
 
-## What is left to try
+## The fix
 
-Go on asking, for the epoch after the latest that it knows.
+It goes on asking, for the epoch after the latest that it knows. A peer that has shown it a new hand-over is asked again.
+
+## The test
+
+`a_forked_sleeper_asks_until_it_has_every_hand_over`, in `crates/validator/tests/validator/turnover`.

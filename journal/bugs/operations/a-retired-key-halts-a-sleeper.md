@@ -13,7 +13,7 @@ It cannot help halting. But a forked validator asked for no hand-over and entere
 
 ## The fix
 
-A forked validator asks for hand-overs. With each it checks its proof as a start does, and enters the new epoch if that no longer counts. What its disk and its execution reported meanwhile is kept for then.
+A forked validator asks for hand-overs. With each it checks its proof as a start does, and enters the new epoch if that no longer counts. What its disk and its execution reported meanwhile is kept for then. It [stays halted until its heights join the hand-over](../disks/a-true-fork-was-called-void.md).
 
 ## The test
 

@@ -308,7 +308,7 @@ impl Outlets {
                 self.recent.halt(fork);
             }
             Effect::Unforked => {
-                tracing::warn!("going on, since a hand-over shows that the fork's proof is void");
+                tracing::warn!("going on, since our heights lead to the base of a hand-over");
                 self.recent.resume();
             }
             Effect::Certified { record, dropped } => {

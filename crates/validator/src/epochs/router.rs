@@ -122,7 +122,7 @@ impl EpochRouter {
         // tag.
         let is_reply = tag.is_none() && Message::is_reply(&message) && self.admitted.contains(from);
         if tag != self.tag() && !is_reply {
-            if tag > Some(self.chain.epoch()) {
+            if tag > Some(self.chain.latest().epoch()) {
                 self.suspect_later(from, now);
             }
             if tag == Some(self.chain.epoch() + 1) {
@@ -161,7 +161,7 @@ impl EpochRouter {
         for peer in later.into_iter().chain(earlier).take(ASKED_AT_ONCE) {
             self.ahead.remove(peer);
             self.last_asked = Some(peer);
-            self.send(peer, &Message::AskHandOver(self.chain.epoch() + 1));
+            self.send(peer, &Message::AskHandOver(self.chain.latest().epoch() + 1));
         }
         self.ask_at = (!self.ahead.is_empty()).then_some(now + PATIENCE);
     }
@@ -235,7 +235,8 @@ impl EpochRouter {
     /// Says whether the hand-over may be true.
     fn follow(&mut self, from: Number, hand_over: Arc<HandOver>, now: Duration) -> bool {
         let next = self.chain.latest().epoch() + 1;
-        if hand_over.plan.epoch() > next {
+        // Whoever shows the next one may have more than fit in one answer.
+        if hand_over.plan.epoch() >= next {
             self.suspect_later(from, now);
         }
         hand_over.plan.epoch() != next || self.chain.follow(hand_over).is_ok()

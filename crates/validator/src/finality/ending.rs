@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tidewater_types::{Batch, CertifiedHeader, Header, Height, Verified};
 
-use super::{CatchUp, Doubts, Finality, Task, Witnesses};
+use super::{CatchUp, Doubts, Finality, Task};
 use crate::Config;
 use crate::context::Context;
 
@@ -50,7 +50,7 @@ impl Finality {
         self.reads_from = self.reads_from.filter(|_| is_seated);
         self.certifier.enter(config.clone());
         self.logged.enter(config.chain.protocol());
-        self.witnesses = Witnesses::new(config, self.witnesses.tip(), None, cx);
+        self.witnesses.enter(config, cx);
         self.doubts = Doubts::new(self.height());
         self.catch_up = CatchUp::new(config);
         self.certified_at = cx.now;

@@ -11,8 +11,10 @@
 //!                      does nothing but show both headers to its peers, also after a restart
 //! ```
 //!
-//! A forked validator still takes hand-overs. It goes on if one shows that its witness could have
-//! been forged, as with a key that was retired while it was away.
+//! A forked validator still takes hand-overs. One may show that its witness could have been forged,
+//! as with a key that was retired while it was away. But a true witness looks the same. So it is
+//! then **unjoined**: it enters the new epoch, still halted, and fetches heights but no checkpoint.
+//! It goes on only once those have joined its own history to the hand-over's base.
 //!
 //! Invariant: no header is signed that could contradict a witness. Vertices are still signed below
 //! one, once the graph leads to it: after a loss of power, it may take new rounds to get there.
@@ -94,6 +96,12 @@ pub struct Fork {
     pub shown: Digest,
 }
 
+impl Fork {
+    fn between(ours: &Header, shown: &Header) -> Self {
+        Self { height: shown.height, ours: ours.digest(), shown: shown.digest() }
+    }
+}
+
 pub(super) struct Witnesses {
     config: Config,
     /// The last certified headers, oldest first. It has all that the log may not be able to read
@@ -113,6 +121,8 @@ pub(super) struct Witnesses {
     forked: Option<(Fork, [Arc<CertifiedHeader>; 2])>,
     /// The one of them that it was shown, and the latest epoch in which that is known to count.
     proof: Option<(Arc<CertifiedHeader>, Epoch)>,
+    /// The fork and the epoch of our side of it, until our history leads to that epoch's end.
+    unjoined: Option<(Fork, Epoch)>,
 }
 
 impl Witnesses {
@@ -133,11 +143,47 @@ impl Witnesses {
             checks: BTreeMap::new(),
             forked: None,
             proof: None,
+            unjoined: None,
         };
-        if let Some(stored) = stored.filter(|it| still_proves(&it.shown, &config.chain)) {
-            witnesses.take(Witness(stored), cx);
+        let Some(stored) = stored else { return witnesses };
+        if still_proves(&stored.shown, &config.chain) {
+            witnesses.take(Witness(stored.clone()), cx);
+        }
+        if let KeptWitness { shown, ours: Some(ours) } = stored
+            && witnesses.forked.is_none()
+            && !witnesses.has_finished(ours.header.epoch())
+            && shown.verify_signatures(&config.chain).is_ok()
+        {
+            let fork = Fork::between(&ours.header, &shown.header);
+            witnesses.unjoined = Some((fork, ours.header.epoch()));
+            cx.outbox.push(Effect::Forked(fork));
         }
         witnesses
+    }
+
+    /// Goes on in the later epoch of `config`, where no earlier witness counts.
+    pub(super) fn enter(&mut self, config: &Config, cx: &mut Context) {
+        *self = Self { unjoined: self.unjoined, ..Self::new(config, self.tip(), None, cx) };
+    }
+
+    /// Whether it may be on the lost side of a fork, whether or not the proof still counts.
+    pub(super) fn is_unjoined(&self) -> bool {
+        self.unjoined.is_some()
+    }
+
+    /// Ends the halt, if the proof is void and our history has reached the hand-over's base.
+    pub(super) fn rejoin(&mut self, cx: &mut Context) {
+        if self.forked.is_none() && self.unjoined.is_some_and(|(_, it)| self.has_finished(it)) {
+            self.unjoined = None;
+            store(None, cx);
+            cx.outbox.push(Effect::Unforked);
+        }
+    }
+
+    /// Whether the last certified header is the base that ended `epoch`, or of a later epoch.
+    fn has_finished(&self, epoch: Epoch) -> bool {
+        let base = self.config.chain.end_of(epoch);
+        self.recent.back().is_some_and(|tip| tip.header.epoch() > epoch || Some(tip.header) == base)
     }
 
     pub(super) fn tip(&self) -> Option<Arc<CertifiedHeader>> {
@@ -161,7 +207,7 @@ impl Witnesses {
 
     /// Whether a header that no certificate bears out may be signed.
     pub(super) fn allow_signing(&self) -> bool {
-        self.ahead.is_empty() && self.forked.is_none()
+        self.ahead.is_empty() && self.unjoined.is_none()
     }
 
     /// The height of the highest witness that is not yet reached.
@@ -274,6 +320,12 @@ impl Witnesses {
         if let Some(shown) = self.ahead.get(&fetched.header.height) {
             self.halt_unless_same(shown.clone(), fetched.clone(), cx);
         }
+        // The chain has gone on from another header than ours, so the fork was true.
+        if let Some((fork, _)) = self.unjoined
+            && self.recent.back().is_some_and(|tip| tip.header.digest() != fetched.header.previous)
+        {
+            self.forked.get_or_insert((fork, [as_signed(fetched), as_signed(fetched)]));
+        }
         self.forked.is_none()
     }
 
@@ -312,6 +364,8 @@ impl Witnesses {
             headers[1].clone()
         } else if let Some((&height, highest)) = self.ahead.last_key_value()
             && height > self.spread
+            // The disk keeps one witness, which must stay the fork's.
+            && self.unjoined.is_none()
             && (!self.has_certified || cx.now >= self.below_since + tuning.stall)
         {
             self.spread = height;
@@ -326,7 +380,7 @@ impl Witnesses {
 
     pub(super) fn describe(&self, status: &mut Status) {
         status.witness_height = self.ahead();
-        status.fork = self.fork();
+        status.fork = self.unjoined.map(|(fork, _)| fork);
     }
 
     fn height(&self) -> Height {
@@ -364,8 +418,8 @@ impl Witnesses {
         // A header that we only computed proves nothing to a peer.
         let is_certified = !ours.certificate.signatures.is_empty();
         let for_peers = [shown.clone(), if is_certified { ours.clone() } else { shown.clone() }];
-        let height = shown.header.height;
-        let fork = Fork { height, ours: ours.header.digest(), shown: shown.header.digest() };
+        let fork = Fork::between(&ours.header, &shown.header);
+        self.unjoined = Some((fork, ours.header.epoch()));
         self.forked = Some((fork, for_peers));
         self.proof = Some((shown.clone(), self.config.chain.epoch()));
         self.spread_at = cx.now;

@@ -172,6 +172,72 @@ fn a_sleeper_that_a_retired_key_has_halted_goes_on_once_it_has_the_hand_over() {
     }
 }
 
+/// The hand-over that voids the proof is not in the first answer.
+#[test]
+fn a_forked_sleeper_asks_until_it_has_every_hand_over() {
+    let mut stage = Stage::of(4, &[]);
+    stage.stop(3);
+    for _ in 0..4 {
+        stage.change(vec![set_quota()]);
+        stage.goes_on(5);
+    }
+    stage.replace(1, 4);
+    [0, 2, 4].into_iter().for_each(|number| stage.stop(number));
+    stage.machine(3).may_fork = true;
+    stage.start(3);
+    stage.show_false_header(3, 5, [1, 2]);
+    stage.run_ms(100);
+    assert!(!stage.machine(3).serves_venues);
+    [0, 2, 4].into_iter().for_each(|number| stage.start(number));
+    stage.goes_on(5);
+    assert!(stage.machine(3).serves_venues);
+}
+
+#[test]
+fn an_unseating_leaves_the_lost_side_of_a_true_fork_halted() {
+    unseat_after_a_true_fork(false);
+}
+
+#[test]
+fn the_lost_side_of_a_true_fork_takes_no_checkpoint_when_its_peers_have_pruned() {
+    unseat_after_a_true_fork(true);
+}
+
+fn unseat_after_a_true_fork(prunes: bool) {
+    let (mut stage, mut lost) = (Stage::of(4, &[]), Stage::of(4, &[]));
+    lost.pause_s(1);
+    lost.goes_on(10);
+    let height = lost.status(3).certified_height;
+    lost.stop(3);
+    stage.stop(3);
+    stage.goes_on(40);
+    (0..3).for_each(|number| stage.stop(number));
+    stage.machines.insert(3, lost.machines.remove(&3).unwrap());
+    stage.machine(3).may_fork = true;
+    stage.start(3);
+    let theirs = stage.machines[&0].disk.heights[&height].certified.clone();
+    stage.show(3, &theirs);
+    stage.run_ms(100);
+    let fork = stage.status(3).fork.unwrap();
+    stage.stop(3);
+
+    (0..3).for_each(|number| stage.start(number));
+    stage.goes_on(5);
+    stage.replace(1, 4);
+    stage.prunes = prunes;
+    stage.goes_on(UNTIL_RIPE);
+    // It learns of the hand-over in its first run, and starts with it in its second.
+    for _ in 0..2 {
+        stage.start(3);
+        stage.run_ms(5000);
+        let status = stage.status(3);
+        assert_eq!((status.epoch, status.fork), (Epoch(1), Some(fork)));
+        assert_eq!(status.certified_height, height);
+        assert!(!stage.machine(3).serves_venues);
+        stage.stop(3);
+    }
+}
+
 /// Nobody has left, so two signatures still prove a fork.
 #[test]
 fn a_hand_over_that_retires_no_key_leaves_a_forked_validator_halted() {

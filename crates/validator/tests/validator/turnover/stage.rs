@@ -271,6 +271,7 @@ impl Stage {
             lift_history_bound: false,
         };
         let validator = Validator::new(config, recovered, now);
+        machine.serves_venues = true;
         machine.process = Some(Process { validator, execution, roster, syncs: Vec::new() });
     }
 
@@ -296,12 +297,15 @@ impl Stage {
             Certificate { descendants: Vec::new(), signatures: signers.map(sign).into() };
         let shown = CertifiedHeader { header, certificate };
         shown.verify_signatures(&founded).unwrap();
+        self.show(number, &shown);
+    }
 
+    /// A client shows a validator a certified header.
+    pub fn show(&mut self, number: u16, shown: &CertifiedHeader) {
         let Machine { disk, process, .. } = self.machine(number);
         let (validator, held) =
-            (&mut process.as_mut().unwrap().validator, disk.height(header.height));
-        let witness =
-            Witness::check(&shown, held.map(|it| it.certified.clone()), validator.chain());
+            (&mut process.as_mut().unwrap().validator, disk.height(shown.signed_header().height));
+        let witness = Witness::check(shown, held.map(|it| it.certified.clone()), validator.chain());
         witness.into_iter().flatten().for_each(|it| validator.witness(it));
     }
 
