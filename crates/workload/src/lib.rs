@@ -2,6 +2,7 @@
 //! the files.
 
 mod casting;
+mod churn;
 mod decrees;
 pub mod netting;
 mod past;
@@ -18,11 +19,12 @@ use tidewater_node::{DelayProfile, FileKind, load_ledger};
 use tidewater_types::{Flaw, Genesis, LedgerFile, SecretKey, ValidatorEntry};
 
 pub use casting::{Leaders, Swaps};
+pub use churn::{Absence, Churn};
 pub use decrees::PlannedDecree;
 pub use pest::{Pest, PestKind};
 pub use regions::worst_regions_first;
 pub use scenario::{Action, Behaviour, Fault, Liars, Scenario};
-pub use timetable::{Blackout, Cut, Standing};
+pub use timetable::{Blackout, Cut, Outage, Standing};
 pub use trace::{Line, Trace, timed_until_ms};
 
 /// The size of the one cycle that the workload `giant` adds.

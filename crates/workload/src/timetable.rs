@@ -1,5 +1,6 @@
 //! What a scenario's faults add up to: who is up, and who reaches whom, at each moment.
 
+use serde::Serialize;
 use tidewater_types::{Committee, ValidatorId, ValidatorSet};
 
 use super::{Action, Fault, Scenario};
@@ -79,6 +80,20 @@ pub struct Cut {
     pub validators: Vec<ValidatorId>,
 }
 
+/// What a validator returns from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outage {
+    /// It starts again on the disk that it had.
+    Restart,
+    /// It was stopped, and runs again.
+    Pause,
+    /// It was cut off.
+    Cut,
+    /// It starts again on an empty disk, or an old one.
+    Wipe,
+}
+
 impl Fault {
     /// When it is due.
     pub fn at_ms(&self) -> u64 {
@@ -154,6 +169,22 @@ impl Scenario {
         returns.dedup();
         returns
     }
+
+    /// What one of a validator's [returns](Self::returns) is from.
+    pub fn outage_before(&self, id: ValidatorId, returned_ms: u64) -> Outage {
+        let own = (self.faults.iter())
+            .filter(|fault| fault.at_ms() <= returned_ms && fault.validators.contains(&id));
+        let mut latest_first = own.rev();
+        match latest_first.next().filter(|fault| fault.at_ms() == returned_ms) {
+            Some(fault) if fault.action == Action::Resume => Outage::Pause,
+            Some(fault) if fault.action.restarts() => {
+                let mut since_its_last_start = latest_first.take_while(|it| !it.action.restarts());
+                let loses = |it: &Fault| matches!(it.action, Action::Wipe | Action::Rollback);
+                if since_its_last_start.any(loses) { Outage::Wipe } else { Outage::Restart }
+            }
+            _ => Outage::Cut,
+        }
+    }
 }
 
 #[cfg(test)]
@@ -193,6 +224,18 @@ mod tests {
         let scenario = scenario(&[(Action::Cut, &[0, 1, 2, 3, 4]), (Action::Heal, &[])]);
         assert_eq!(scenario.blackouts(), [Blackout { cause: 0, until_ms: Some(2000) }]);
         assert_eq!([0, 5].map(|id| scenario.returns(ValidatorId(id))), [vec![2000], vec![]]);
+    }
+
+    #[test]
+    fn each_return_is_put_down_to_the_outage_that_it_ends() {
+        use Action::*;
+        let actions = [Wipe, Restart, Kill, Restart, Pause, Resume, Cut, Heal];
+        let scenario = scenario(&actions.map(|it| (it, if it == Heal { &[][..] } else { &[0] })));
+        let returns = scenario.returns(ValidatorId(0)).into_iter();
+        assert_eq!(
+            Vec::from_iter(returns.map(|ms| scenario.outage_before(ValidatorId(0), ms))),
+            [Outage::Wipe, Outage::Restart, Outage::Pause, Outage::Cut]
+        );
     }
 
     #[test]

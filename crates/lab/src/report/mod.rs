@@ -5,6 +5,7 @@ mod changes;
 mod conditions;
 mod html;
 mod merge;
+mod returns;
 mod summary;
 mod targets;
 mod waits;
@@ -17,7 +18,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use tidewater_types::VenueId;
 use tidewater_workload::netting::Shares;
-use tidewater_workload::{Action, Behaviour, PestKind, Scenario};
+use tidewater_workload::{Action, Behaviour, Outage, PestKind, Scenario};
 
 use crate::check::Violation;
 use crate::pests::Nuisance;
@@ -136,6 +137,7 @@ struct Report {
     disk_kb_s: f64,
     vertex_overhead_bytes: f64,
     catch_up_s: Vec<Option<f64>>,
+    catch_up_s_by_kind: BTreeMap<Outage, returns::Returns>,
     duplicate_share: Option<f64>,
     #[serde(flatten)]
     changes: changes::Changes,
@@ -226,6 +228,7 @@ impl Report {
             disk_kb_s: round(honest.disk_bytes.rate() / 1e3, 1),
             vertex_overhead_bytes: round(overhead, 1),
             catch_up_s: venues.catch_ups.iter().map(|catch_up| catch_up.seconds).collect(),
+            catch_up_s_by_kind: returns::by_outage(scenario, &venues.catch_ups),
             duplicate_share: duplicates.is_finite().then(|| round(duplicates, 4)),
             changes: changes::Changes::of(venues, &timed),
             burst: scenario.burst_at_ms.map(|at_ms| burst::Burst::of(at_ms, &venues.lines)),

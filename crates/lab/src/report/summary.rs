@@ -1,5 +1,8 @@
 //! The report in words, for the terminal and the top of the page.
 
+use tidewater_workload::Outage;
+
+use super::returns::Returns;
 use super::{Conditions, Recovery, Report, Verdict, Waits};
 
 impl Report {
@@ -45,9 +48,14 @@ impl Report {
             headlines.push(("The burst", format!("{:.0} ms", burst.burst_ms)));
             headlines.push(("Beside the burst", waits(burst.beside_burst_ms)));
         }
-        if !self.catch_up_s.is_empty() {
-            let Waits { p50, max, .. } = Waits::of(self.catch_up_s.iter().copied());
-            headlines.push(("Catching up", format!("p50 {p50}, max {max} s")));
+        for (outage, Returns { returns, p50, p90, max, .. }) in &self.catch_up_s_by_kind {
+            let name = match outage {
+                Outage::Restart => "Catching up after a restart",
+                Outage::Pause => "Catching up after a pause",
+                Outage::Cut => "Catching up after a cut",
+                Outage::Wipe => "Catching up after a wipe",
+            };
+            headlines.push((name, format!("p50 {p50}, p90 {p90}, max {max} s, of {returns}")));
         }
         for Recovery { first_receipt_ms, backlog_cleared_ms, .. } in &self.recoveries {
             let [first, last] = [first_receipt_ms, backlog_cleared_ms]

@@ -8,7 +8,7 @@ use clap::ValueEnum;
 use tidewater_lab::generate::{Name, Options, generate};
 use tidewater_ledger::{Block, State, reference};
 use tidewater_types::*;
-use tidewater_workload::{Action, Behaviour, Workload};
+use tidewater_workload::{Action, Behaviour, Outage, Workload};
 
 const MAKER: AccountId = AccountId(0);
 
@@ -239,6 +239,45 @@ fn trouble_comes_to_f_validators_at_the_stated_times() {
     let outage: Vec<_> = scenario(Name::Outage).faults.iter().map(|f| (f.at_s, f.action)).collect();
     assert_eq!(outage, [(30.0, Action::Kill), (30.0, Action::Wipe), (630.0, Action::Restart)]);
     assert_eq!(scenario(Name::Partition).blackouts().len(), 2);
+}
+
+#[test]
+fn churn_has_every_kind_of_return_and_never_more_than_f_faulty() {
+    for (validators, seconds) in [(4, 200), (31, 40), (150, 70), (150, 240)] {
+        let dir = tempfile::tempdir().unwrap();
+        let (seconds, usual) = (Some(seconds), options(Name::Churn, dir.path()));
+        let scenario = generated(&Options { rate: 1, validators, seconds, ..usual }).scenario;
+        let members = || scenario.committee().members();
+        let faulty_at = |ms: u64| {
+            let (now, lately) = (scenario.standing(ms), scenario.standing(ms.saturating_sub(3000)));
+            let has_just_returned =
+                |id| scenario.returns(id).iter().any(|&it| (it..it + 3000).contains(&ms));
+            let begun = scenario.liars.iter().filter(|it| it.at_s * 1000.0 <= ms as f64);
+            let lying = ValidatorSet::from_iter(begun.map(|it| it.validators[0]));
+            let is_away =
+                |id| !now.is_running(id) || !lately.is_running(id) || has_just_returned(id);
+            members().filter(|&id| lying.contains(id) || is_away(id)).count()
+        };
+        let most = scenario.faults.iter().map(|fault| faulty_at(fault.at_ms())).max().unwrap();
+        let tolerated = scenario.committee().max_faulty();
+        assert!((tolerated * 3 / 4..=tolerated).contains(&most), "{most} of {validators}");
+
+        let mut returns = BTreeMap::<_, usize>::new();
+        for (id, ms) in
+            members().flat_map(|id| scenario.returns(id).into_iter().map(move |ms| (id, ms)))
+        {
+            *returns.entry(scenario.outage_before(id, ms)).or_default() += 1;
+        }
+        assert_eq!(returns.len(), 4, "{returns:?}");
+        if seconds == Some(240) {
+            assert!(
+                returns[&Outage::Restart] > 250 && returns[&Outage::Pause] > 110,
+                "{returns:?}"
+            );
+            assert_eq!((scenario.cuts().len(), returns[&Outage::Wipe]), (8, 6));
+            assert_eq!(scenario.liars().len(), 16);
+        }
+    }
 }
 
 #[test]
