@@ -6,7 +6,7 @@ use tidewater_client::Cursor;
 use tidewater_fuzz::council::STORY;
 use tidewater_fuzz::decode;
 use tidewater_fuzz::world::WORLD;
-use tidewater_types::api::{Confirmation, CouncilRead};
+use tidewater_types::api::{Canvass, Confirmation, CouncilRead};
 use tidewater_types::state::PagesProof;
 use tidewater_types::{Digest, HistoryPage, Paging, ValidatorId};
 
@@ -24,6 +24,9 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     if let Some(confirmation) = decode::<Confirmation>(input) {
         assert!(!confirmation.confirms(chain, ValidatorId(0), Digest([1; 32])));
         _ = chain.afresh().follow_all(&confirmation.hand_overs);
+    }
+    if let Some(canvass) = decode::<Canvass>(input) {
+        assert!(!canvass.confirms(chain, Digest([1; 32])));
     }
     if let Some(read) = decode::<CouncilRead>(input)
         && read.verify_path().is_ok()

@@ -3,13 +3,16 @@
 use axum::response::Response;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use tidewater_types::api::{Epochs, MAX_ANCESTORS};
+use tidewater_types::api::{Canvass, Confirmation, Epochs, MAX_ANCESTORS, first_page};
 use tidewater_types::{Digest, Epoch, Height, Paging, Wire};
 
 use super::extract::{Format, Path, Query, json_read};
 use super::history::weight_of_height;
 use super::limits::{CHECK_WEIGHT, SEEK_WEIGHT};
 use super::{Api, Refusal};
+
+/// A challenge keeps its place after its caller has hung up, so one venue may add only 500 a second.
+const CANVASS_WEIGHT: usize = 16 * CHECK_WEIGHT;
 
 #[derive(Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
@@ -37,7 +40,7 @@ pub(super) async fn epochs(
     let chain = api.node.chain().latest();
     let epochs = Epochs { hand_overs: chain.hand_overs_after(after.unwrap_or(chain.id())) };
     if format == Format::Binary {
-        let hand_overs = tidewater_types::api::first_page(epochs.hand_overs, Epochs::PAGE_BYTES);
+        let hand_overs = first_page(epochs.hand_overs, Epochs::PAGE_BYTES);
         return format.respond(&api.quota, Epochs { hand_overs }).await;
     }
     let (epoch, digest, protocol_version) =
@@ -86,6 +89,40 @@ pub(super) async fn confirmation(
     let (node, after) = (api.node.clone(), after.unwrap_or(api.node.chain().id()));
     let sign = move || (node.confirm(after, challenge), CHECK_WEIGHT);
     format.respond(&api.quota, api.quota.work(CHECK_WEIGHT, sign).await).await
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct SharedChallenge {
+    /// 32 random bytes, drawn for this question.
+    challenge: Digest,
+    /// The digest of the newest hand-over that you have.
+    after: Option<Digest>,
+    /// Lets it wait up to a second for other callers' challenges.
+    #[serde(default)]
+    patient: bool,
+}
+
+/// `GET /v1/epochs/canvass`
+pub(super) async fn canvass(
+    api: Api,
+    Query(SharedChallenge { challenge, after, patient }): Query<SharedChallenge>,
+    format: Format,
+) -> Result<Response, Refusal> {
+    let chain = api.node.chain();
+    if !chain.latest().rules().validators_canvass() {
+        return Err(Refusal::not_ready("canvasses only from protocol 13"));
+    }
+    api.quota.work(0, || ((), CANVASS_WEIGHT)).await;
+    let outcome = api.node.canvass(challenge, patient).await?;
+    let (canvassed, place) = outcome.ok_or_else(|| Refusal::not_ready("has heard no quorum"))?;
+    let hand_overs = chain.hand_overs_after(after.unwrap_or(chain.id()));
+    let answer = Canvass {
+        hand_overs: first_page(hand_overs, Confirmation::PAGE_BYTES),
+        path: canvassed.tree.path(place),
+        signatures: canvassed.signatures.clone(),
+    };
+    Ok(format.respond(&api.quota, answer).await)
 }
 
 /// `GET /v1/epochs/{epoch}/history/{height}`

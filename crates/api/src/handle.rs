@@ -12,8 +12,8 @@ use tidewater_ledger::State;
 use tidewater_store::StoreReader;
 use tidewater_types::api::{Awaited, Code, Confirmation};
 use tidewater_types::{
-    Batch, Chain, Digest, HandOver, Height, IncompatiblePeer, Question, SecretKey, ValidatorId,
-    Verified,
+    Batch, Chain, Digest, HandOver, Height, IncompatiblePeer, MerkleTree, Question, SecretKey,
+    Signature, ValidatorId, Verified,
 };
 use tidewater_validator::{Asker, Execution, Look, QueueFull, Status, Watch, Witness};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -21,6 +21,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use crate::{LedgerNews, Recent};
 
 const CALLS_IN_FLIGHT: usize = 64;
+/// Each waits for a second or so, and holds about 200 bytes.
+const CHALLENGES_IN_FLIGHT: usize = 1 << 15;
 
 /// The validator is no longer running.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -45,6 +47,14 @@ impl<T> Reply<T> {
         // The caller may have hung up.
         let _ = self.sender.send(answer);
     }
+}
+
+/// A quorum's signatures on the root of a tree of callers' challenges.
+pub struct Canvassed {
+    /// The tree.
+    pub tree: MerkleTree,
+    /// The signatures, in rising order of seat.
+    pub signatures: Vec<(ValidatorId, Signature)>,
 }
 
 /// What can be told of a validator even while its threads hang.
@@ -82,6 +92,15 @@ pub trait Backend: Send + Sync {
     /// Shows the ordering thread a witness. It replies once the validator has acted on it.
     fn witness(&self, witness: Witness, reply: Reply<()>);
 
+    /// Has the ordering thread put a challenge in its next canvass. It replies with that and the
+    /// challenge's place in it, unless it finds no quorum.
+    fn canvass(
+        &self,
+        challenge: Digest,
+        is_patient: bool,
+        reply: Reply<Option<(Arc<Canvassed>, usize)>>,
+    );
+
     /// Stops the validator for good, since this hand-over [forks](Chain::is_forked_by) its chain.
     fn stop_for_rival(&self, rival: Arc<HandOver>);
 
@@ -116,6 +135,7 @@ struct Inner {
     ordering_calls: Arc<Semaphore>,
     execution_calls: Arc<Semaphore>,
     earlier_reads: Arc<Semaphore>,
+    challenges: Arc<Semaphore>,
 }
 
 impl Handle {
@@ -139,6 +159,7 @@ impl Handle {
             ordering_calls: permits(),
             execution_calls: permits(),
             earlier_reads: Arc::new(Semaphore::new(1)),
+            challenges: Arc::new(Semaphore::new(CHALLENGES_IN_FLIGHT)),
         }))
     }
 
@@ -155,6 +176,15 @@ impl Handle {
     /// Signs `challenge` in the newest known epoch, for a caller whose newest has the id `after`.
     pub(crate) fn confirm(&self, after: Digest, challenge: Digest) -> Confirmation {
         Confirmation::sign(&self.0.chain, &self.0.key, after, challenge)
+    }
+
+    /// See [`Backend::canvass`].
+    pub(crate) async fn canvass(
+        &self,
+        challenge: Digest,
+        is_patient: bool,
+    ) -> Result<Option<(Arc<Canvassed>, usize)>, Stopped> {
+        call(&self.0.challenges, |reply| self.0.backend.canvass(challenge, is_patient, reply)).await
     }
 
     /// The committed history. Its calls may read the disk.

@@ -51,7 +51,7 @@ use self::access::Access::{Anyone, Auditors, BySight, Heights, OwnVenue, Readers
 use self::access::Routes;
 use self::clock::wall_clock;
 use self::context::{Api, Shared};
-pub use self::handle::{Backend, Handle, Reply, Stopped, Vitals};
+pub use self::handle::{Backend, Canvassed, Handle, Reply, Stopped, Vitals};
 pub use self::headers::{charset_of, check_headers};
 pub use self::ledger_news::LedgerNews;
 pub use self::lingering::Lingering;
@@ -92,6 +92,7 @@ pub fn routes(node: Handle, config: &NodeConfig, interface: Interface) -> Router
     routes.add("/v1/witness", Readers, unforked(post(witness::show)));
     routes.add("/v1/epochs", Readers, get(epochs::epochs).post(witness::show_hand_overs));
     routes.add("/v1/epochs/confirmation", Readers, get(epochs::confirmation));
+    routes.add("/v1/epochs/canvass", Readers, get(epochs::canvass));
     routes.add("/v1/epochs/{epoch}/history/{height}", Readers, history(get(epochs::history_page)));
     routes.add("/v1/log", Heights, history(get(log::log)));
     routes.add("/v1/checkpoints/latest", Auditors, history(get(checkpoints::latest_checkpoint)));

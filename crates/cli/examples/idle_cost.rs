@@ -3,6 +3,8 @@
 //!
 //! Its arguments are the `tidewater` program, a number of validators and a number of clients.
 
+#![allow(clippy::disallowed_methods, reason = "it reads only /proc")]
+
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 

@@ -7,10 +7,11 @@ use std::time::Duration;
 use tidewater_api::{Backend, LedgerNews, Reply, Vitals};
 use tidewater_store::StoreReader;
 use tidewater_types::api::Awaited;
-use tidewater_types::{Batch, HandOver, IncompatiblePeer, Question, Verified};
+use tidewater_types::{Batch, Digest, HandOver, IncompatiblePeer, Question, Verified};
 use tidewater_validator::{Asker, Execution, Look, QueueFull, Status, Watch, Witness};
 
 use crate::metrics::Metrics;
+use crate::threads::canvasser::Outcome;
 use crate::threads::{Inbox, Input, Task};
 
 /// The queues of the ordering and execution threads, and what the threads measure.
@@ -45,6 +46,10 @@ impl Backend for Threads {
 
     fn witness(&self, witness: Witness, reply: Reply<()>) {
         self.ordering.send(Input::Witness(witness, Some(reply)));
+    }
+
+    fn canvass(&self, challenge: Digest, is_patient: bool, reply: Reply<Outcome>) {
+        self.ordering.send(Input::Canvass(challenge, is_patient, reply));
     }
 
     fn stop_for_rival(&self, rival: Arc<HandOver>) {

@@ -26,6 +26,13 @@ impl Backend for Idle {
     fn look(&self, _: Vec<Awaited>, _: Watch, _: Reply<Look>) {}
     fn ask(&self, _: tidewater_validator::Asker, _: Question, _: Reply<bool>) {}
     fn witness(&self, _: Witness, _: Reply<()>) {}
+    fn canvass(
+        &self,
+        _: tidewater_types::Digest,
+        _: bool,
+        _: Reply<Option<(Arc<crate::Canvassed>, usize)>>,
+    ) {
+    }
     fn stop_for_rival(&self, _: Arc<HandOver>) {}
     fn status(&self, _: Reply<Arc<Status>>) {}
     fn read(&self, _: Box<dyn FnOnce(&mut Execution) + Send>) {}

@@ -227,6 +227,15 @@ fn add_epochs(it: &mut Document) {
         .query::<epochs::Challenge>(&["challenge", "after"])
         .gives::<Confirmation>("Any later hand-overs, and the signature")
         .or_binary();
+    for_venues(it, "GET /v1/epochs/canvass", "canvass", "Have a quorum confirm the newest epoch")
+        .with(
+            "description",
+            "The validator has its peers sign the root of a tree of its callers' challenges. It \
+             answers `not_ready` if it hears no quorum, and before protocol 13.",
+        )
+        .query::<epochs::SharedChallenge>(&["challenge", "after", "patient"])
+        .gives::<tidewater_types::api::Canvass>("Any later hand-overs, the path and the signatures")
+        .or_binary();
     for_venues(
         it,
         "GET /v1/epochs/{epoch}/history/{height}",

@@ -14,9 +14,11 @@ use mio::Waker;
 use tidewater_api::Reply;
 use tidewater_types::api::Awaited;
 use tidewater_types::{
-    Batch, Chain, HandOver, Height, HeightRecord, Question, ValidatorId, Verified,
+    Batch, Chain, Digest, HandOver, Height, HeightRecord, Question, ValidatorId, Verified,
 };
 use tidewater_validator::{Asker, Look, QueueFull, Report, Status, Synced, Watch, Witness};
+
+use super::canvasser::Outcome;
 
 pub(crate) enum Input {
     Synced(Synced),
@@ -36,6 +38,8 @@ pub(crate) enum Input {
     },
     Look(Vec<Awaited>, Watch, Reply<Look>),
     Ask(Asker, Question, Reply<bool>),
+    /// A caller's challenge, and whether that caller is patient.
+    Canvass(Digest, bool, Reply<Outcome>),
     Status(Reply<Arc<Status>>),
     /// The same chain, with the addresses that its genesis file now has.
     Readdress(Box<Chain>),

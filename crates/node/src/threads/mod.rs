@@ -8,6 +8,7 @@
 //! ```
 //! Everything comes back to the ordering thread through its [`Inbox`].
 
+pub(crate) mod canvasser;
 mod coalescing;
 pub(crate) mod decisions;
 pub(crate) mod evidence;

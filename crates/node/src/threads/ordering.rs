@@ -16,6 +16,7 @@ use tidewater_transport::{Event, Mesh};
 use tidewater_types::{Batch, Chain, ValidatorId, Verified, Wire};
 use tidewater_validator::{Effect, Lane, Message, Status, Urgency};
 
+use super::canvasser::{Canvasser, Outcome};
 use super::coalescing::Coalescing;
 use super::decisions::Half;
 use super::history::{Asked, Errand};
@@ -36,6 +37,7 @@ pub(crate) struct Outlets {
     /// As it was at the start.
     pub chain: Arc<Chain>,
     pub mesh: Mesh,
+    pub canvasser: Canvasser<Reply<Outcome>>,
     pub log: LogQueue,
     pub execution: Sender<Task>,
     pub history: SyncSender<Asked>,
@@ -136,8 +138,9 @@ impl<P: Participant> Driver<P> {
 
     /// Sleeps through whatever time the sockets need not be watched.
     fn sleep(&mut self) -> Wake {
-        let (now, Outlets { mesh, log, .. }) = (Instant::now(), &self.outlets);
-        let next_turn = self.deadline.into_iter().fold(mesh.next_receive(now), Instant::min);
+        let (now, Outlets { mesh, log, canvasser, .. }) = (Instant::now(), &self.outlets);
+        let deadlines = self.deadline.into_iter().chain(canvasser.deadline());
+        let next_turn = deadlines.fold(mesh.next_receive(now), Instant::min);
         let next_timer =
             mesh.next_flush(now).into_iter().chain(log.due()).fold(next_turn, Instant::min);
         let gathered = self.coalescing.gathers_until();
@@ -175,15 +178,28 @@ impl<P: Participant> Driver<P> {
         self.timeline.worked(Work::Receiving);
         let now = Instant::now();
         self.coalescing.handled(events.len(), now);
-        if events.len() > 0 {
-            self.deadline = Some(now);
-        }
+        let canvasser = &mut self.outlets.canvasser;
         for event in events {
             match event {
-                Event::Connected(peer) => self.validator.connected(peer),
-                Event::Disconnected(peer) => self.validator.disconnected(peer),
-                Event::Message(peer, message) => self.validator.receive(peer, message),
+                Event::Connected(peer) => {
+                    canvasser.connected(peer);
+                    self.validator.connected(peer);
+                }
+                Event::Disconnected(peer) => {
+                    canvasser.disconnected(peer);
+                    self.validator.disconnected(peer);
+                }
+                Event::Message(peer, message) => {
+                    if Message::is_of_a_canvass(&message)
+                        && let Ok(message) = Message::decode(&message)
+                    {
+                        canvasser.hear(peer, message, now);
+                        continue;
+                    }
+                    self.validator.receive(peer, message);
+                }
             }
+            self.deadline = Some(now);
         }
         while let Some(input) = input.take().or_else(|| self.inputs.next()) {
             if let ControlFlow::Break(ending) = self.take(input, now) {
@@ -211,6 +227,7 @@ impl<P: Participant> Driver<P> {
                 reply.send(());
             }
         }
+        self.outlets.canvass(now);
         if self.watch.is_due(now) {
             let status = self.status(now);
             self.watch.look(&status, &self.outlets.metrics.signs, now);
@@ -220,7 +237,10 @@ impl<P: Participant> Driver<P> {
     }
 
     fn take(&mut self, input: Input, now: Instant) -> ControlFlow<Result<(), NodeError>> {
-        if !matches!(input, Input::Served(..) | Input::Status(_) | Input::Look(..)) {
+        if !matches!(
+            input,
+            Input::Served(..) | Input::Status(_) | Input::Look(..) | Input::Canvass(..)
+        ) {
             self.deadline = Some(now);
         }
         match input {
@@ -240,6 +260,9 @@ impl<P: Participant> Driver<P> {
             }
             Input::Look(batches, watch, reply) => reply.send(self.validator.look(&batches, watch)),
             Input::Ask(asker, question, reply) => reply.send(self.validator.ask(asker, question)),
+            Input::Canvass(challenge, is_patient, reply) => {
+                self.outlets.canvasser.add(challenge, is_patient, reply, now);
+            }
             Input::Served(peer, answer) => {
                 self.outlets.mesh.offer(peer, answer, Lane::History, now)
             }
@@ -274,6 +297,17 @@ impl<P: Participant> Driver<P> {
 }
 
 impl Outlets {
+    fn canvass(&mut self, now: Instant) {
+        self.canvasser.step(now);
+        for (peers, message) in self.canvasser.messages.drain(..) {
+            let message = message.encode();
+            for peer in peers.iter() {
+                self.mesh.offer(peer, message.clone(), Message::lane(&message), now);
+            }
+        }
+        self.canvasser.outcomes.drain(..).for_each(|(reply, outcome)| reply.send(outcome));
+    }
+
     /// A thread that has failed has said why, so a send that finds it gone is let pass.
     fn apply(&mut self, effect: Effect, now: Instant) -> Result<(), NodeError> {
         match effect {

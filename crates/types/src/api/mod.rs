@@ -7,6 +7,7 @@
 mod answer;
 mod awaited;
 mod batch_json;
+mod canvass;
 mod deputy;
 mod epochs;
 mod error;
@@ -19,6 +20,7 @@ mod witness;
 pub use answer::{Answer, Progress, Reply};
 pub use awaited::Awaited;
 pub use batch_json::BatchJson;
+pub use canvass::Canvass;
 pub use deputy::Deputy;
 pub use epochs::{
     CONFIRMED_FOR, Confirmation, Epochs, MAX_ANCESTORS, MAX_HAND_OVERS, first_page, is_full_page,

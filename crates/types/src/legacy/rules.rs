@@ -114,6 +114,9 @@ rules! {
         holds_only_accounts,
         /// No mandate acts until the account's keeper has reopened, even if its hold is lifted.
         mandates_await_reopening,
+        /// A validator canvasses its peers for its callers. An older program would take those
+        /// messages for nonsense.
+        validators_canvass,
     }
 }
 

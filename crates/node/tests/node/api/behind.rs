@@ -27,6 +27,13 @@ impl Backend for Stuck {
     fn look(&self, _: Vec<Awaited>, _: Watch, _: Reply<Look>) {}
     fn ask(&self, _: Asker, _: Question, _: Reply<bool>) {}
     fn witness(&self, _: Witness, _: Reply<()>) {}
+    fn canvass(
+        &self,
+        _: tidewater_types::Digest,
+        _: bool,
+        _: Reply<Option<(Arc<tidewater_api::Canvassed>, usize)>>,
+    ) {
+    }
     fn stop_for_rival(&self, _: Arc<HandOver>) {}
     fn status(&self, _: Reply<Arc<Status>>) {}
     fn read(&self, _: Box<dyn FnOnce(&mut Execution) + Send>) {}
