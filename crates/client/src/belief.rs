@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use tidewater_types::api::{Code, Confirmation, Epochs, MAX_ANCESTORS, is_full_page};
+use tidewater_types::api::{Canvass, Code, Confirmation, Epochs, MAX_ANCESTORS, is_full_page};
 use tidewater_types::{
     CertifiedHeader, Chain, Digest, Epoch, HandOver, Header, Height, HistoryPage, Paging,
     ProofError, Receipt, SavedReceipt, ValidatorId, Wire,
@@ -15,6 +15,7 @@ use tidewater_types::{
 use tokio::time::timeout;
 
 use crate::ancestries::Ancestor;
+use crate::costs::Cost;
 use crate::link::MAX_SHORT_BYTES;
 use crate::remote::{EPOCHS, GRACE, MAX_LONG_BYTES};
 use crate::{Client, Error, Fault, Remote, Settled};
@@ -179,6 +180,7 @@ impl Remote {
     ) -> Result<(), Fault> {
         let path =
             format!("{EPOCHS}/confirmation?after={}&challenge={challenge}", chain.epoch_id());
+        self.client().0.costs.note(Cost::Confirmation);
         let answer = match self.get(&path, MAX_LONG_BYTES).await {
             // A validator of protocol 9 has no such route, and knows no hand-over.
             Err(fault) if fault.code() == Some(Code::UnknownPath) && chain.is_protocol_9() => {
@@ -191,6 +193,25 @@ impl Remote {
             self.follow_epochs().await?;
         }
         let confirms = answer.confirms(chain, seat, challenge);
+        Ok(confirms
+            .then_some(())
+            .ok_or(ProofError::Irrelevant("does not confirm the newest epoch"))?)
+    }
+
+    /// The same, and succeeds only if it shows a quorum's signatures that cover `challenge`.
+    pub(crate) async fn canvass(
+        &self,
+        chain: &Chain,
+        challenge: Digest,
+        is_patient: bool,
+    ) -> Result<(), Fault> {
+        let after = chain.epoch_id();
+        let path =
+            format!("{EPOCHS}/canvass?after={after}&challenge={challenge}&patient={is_patient}");
+        self.client().0.costs.note(Cost::Canvass);
+        let answer = Canvass::decode(&self.get(&path, MAX_LONG_BYTES).await?)?;
+        self.follow(&answer.hand_overs)?;
+        let confirms = chain.end_of(chain.epoch()).is_none() && answer.confirms(chain, challenge);
         Ok(confirms
             .then_some(())
             .ok_or(ProofError::Irrelevant("does not confirm the newest epoch"))?)

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::ancestries::Ancestries;
 use crate::certificates::Certificates;
 use crate::committee::Links;
+use crate::costs::Costs;
 use crate::coverage::LastDecision;
 use crate::denials::{Denials, WAIT_FOR_THE_REST};
 use crate::epochs::{Following, keep_confirming};
@@ -65,13 +66,14 @@ pub(crate) struct Shared {
     pub(crate) last_decision: LastDecision,
     pub(crate) answered_parts: AtomicU64,
     pub(crate) outflow: Outflow,
+    pub(crate) costs: Arc<Costs>,
     /// How much of the log it has ever received.
     pub(crate) log_bytes: AtomicU64,
 }
 
 impl Client {
-    /// Finds the nearest validators. It goes on measuring the others in the background, and keeps
-    /// a connection to each. Validators that are down are not an error.
+    /// Finds the nearest validators. It goes on measuring the others in the background, and stays
+    /// connected to a sample of them. Validators that are down are not an error.
     pub async fn connect(chain: Arc<Chain>, options: Options) -> Result<Self, Error> {
         let client = Self::unsurveyed(chain, options)?;
         client.survey().await;
@@ -101,6 +103,8 @@ impl Client {
         let (of, Options { urls, delays, outages, packets, .. }) = (chain.clone(), options.clone());
         let outflow = Outflow::default();
         let (of_links, deputies) = (outflow.clone(), crate::tls::Deputies::default());
+        let (costs, wakes_survey) = (Arc::<Costs>::default(), Arc::<Notify>::default());
+        let reports = (costs.clone(), wakes_survey.clone());
         let link = move |id: ValidatorId| {
             let one_way = delays.get(id.index()).copied().unwrap_or_default();
             let outages = outages.get(id.index()).cloned();
@@ -109,6 +113,7 @@ impl Client {
                 Some(url) => Link::to(url, of.clone(), id, distance, outages),
                 None => Link::new(of.clone(), id, distance, outages),
             };
+            let link = link.map(|link| link.reporting_to(reports.0.clone(), reports.1.clone()));
             link.map(|link| link.with(deputies.clone()).behind(of_links.clone(), uplink.clone()))
         };
         if let Some((id, bad)) = chain.entries().find(|(id, _)| link(*id).is_none()) {
@@ -120,7 +125,8 @@ impl Client {
                 chain.entries().map(|_| rand::random()),
                 Instant::now(),
             )),
-            wakes_survey: Arc::default(),
+            wakes_survey,
+            costs,
             health_news: watch::Sender::default(),
             identity: options.identity.clone().map(OnceLock::from).unwrap_or_default(),
             chain,
@@ -393,8 +399,9 @@ impl Client {
 
     /// A killed validator shows by its closed connection, before anything is sent to it.
     pub(crate) fn note_broken_links(&self) {
-        let broken = self.validators().iter().filter(|&id| self.link(id).is_broken());
-        broken.for_each(|id| self.ranking().health.lost(id));
+        let panel = self.ranking().health.panel();
+        let broken = self.links(panel).into_iter().filter(|(_, link)| link.is_broken());
+        broken.for_each(|(id, _)| self.ranking().health.lost(id));
     }
 
     pub(crate) fn observe(&self, observation: Observation<'_>) {

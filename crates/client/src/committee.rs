@@ -56,6 +56,12 @@ impl Client {
         self.known().links.entry(id).or_insert_with(new).1.clone()
     }
 
+    /// The links that these validators have been given.
+    pub(crate) fn links(&self, ids: ValidatorSet) -> Vec<(ValidatorId, Arc<Link>)> {
+        let known = self.known();
+        ids.iter().filter_map(|id| Some((id, known.links.get(&id)?.1.clone()))).collect()
+    }
+
     fn new_link(&self, id: ValidatorId, entry: ValidatorEntry) -> (ValidatorEntry, Arc<Link>) {
         (entry, Arc::new((self.0.links.make)(id).expect("its URL has been checked")))
     }

@@ -9,7 +9,7 @@ use futures_util::future::BoxFuture;
 use tidewater_types::api::Identity;
 use tidewater_types::{Chain, ValidatorId};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::backoff::by_lot;
 use crate::connection::{Connection, Security};
@@ -68,6 +68,13 @@ impl Dialler {
             }
         };
         Connection::over(self.outflow.pinging(self.id, credit.earning(socket)), security).await
+    }
+
+    /// How long a socket takes to open. It is closed unused.
+    pub async fn knock(&self) -> Result<Duration, Fault> {
+        let addresses = self.route.look_up().await?;
+        let began = Instant::now();
+        within(DIAL_TIMEOUT, self.open_socket(addresses)).await.map(|_| began.elapsed())
     }
 
     async fn open_socket(&self, addresses: Vec<SocketAddr>) -> io::Result<Box<dyn Socket>> {

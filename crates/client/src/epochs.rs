@@ -8,6 +8,9 @@
 //! [`CONFIRMED_FOR`]. A hand-over that gives heights up waits that out. The lease is renewed in the
 //! background at half its life, so a running client never waits for it.
 //!
+//! In a large committee a [canvasser](crate::canvassers) gathers those signatures. The client asks
+//! every validator itself only if that fails, and then only for a caller who is waiting.
+//!
 //! A canvass that finds no quorum lets answers through as [unanchored](Client::is_anchored), for
 //! as long again as it took. A venue that reaches few validators can so still work.
 
@@ -16,12 +19,14 @@ use std::sync::{Mutex, MutexGuard, OnceLock, Weak};
 use std::time::{Duration, SystemTime};
 
 use futures_util::StreamExt;
+use futures_util::future::OptionFuture;
 use futures_util::stream::FuturesUnordered;
 use tidewater_types::api::{CONFIRMED_FOR, Confirmation, is_full_page};
 use tidewater_types::{Chain, Digest, Epoch, ValidatorId, ValidatorSet, VenueId};
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
 
+use crate::canvassers::can_canvass;
 use crate::client::Shared;
 use crate::denials::Denials;
 use crate::undoing::Undone;
@@ -29,6 +34,10 @@ use crate::{Client, Error};
 
 /// While every dial is refused at once, the background canvass begins no more often than this.
 const LEAST_INTERVAL: Duration = Duration::from_secs(1);
+/// How long canvassers have before the client asks every validator too.
+const HEAD_START: Duration = Duration::from_secs(2);
+/// If they are only slow, CPU may be short, so the dials for that are this far apart.
+const DIAL_GAP: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(crate) struct Following {
@@ -36,6 +45,11 @@ pub(crate) struct Following {
     /// False for a client that talks only to the validators that its caller names.
     canvasses: AtomicBool,
     canvassing: tokio::sync::Mutex<()>,
+    /// The validator that last canvassed for this client.
+    canvasser: Mutex<Option<ValidatorId>>,
+    /// Whether canvassers have failed a caller, and none has served since.
+    asks_everyone: AtomicBool,
+    renewed: Notify,
     /// The epoch that two truly signed hand-overs both begin. That is final.
     pub rival: OnceLock<Epoch>,
     /// Who has shown a forgeable rival, in the newest epoch in which anyone has.
@@ -75,9 +89,17 @@ impl Following {
         self.canvasses.store(true, Relaxed);
     }
 
+    pub fn canvasses(&self) -> bool {
+        self.canvasses.load(Relaxed)
+    }
+
+    pub fn canvasser(&self) -> MutexGuard<'_, Option<ValidatorId>> {
+        self.canvasser.lock().expect("no panic under the lock")
+    }
+
     /// Whether a canvass must come before a header of the newest known epoch is believed.
     pub fn is_in_doubt(&self) -> bool {
-        self.canvasses.load(Relaxed) && !self.has_asked()
+        self.canvasses() && !self.has_asked()
     }
 
     pub fn is_confirmed(&self) -> bool {
@@ -93,19 +115,31 @@ impl Following {
         self.leases().last.map(left).unwrap_or_default()
     }
 
+    /// Takes a quorum's signatures on a challenge that was `drawn` then.
+    fn confirm(&self, drawn: (Instant, SystemTime)) {
+        let (mut leases, lease) = (self.leases(), Lease { drawn, life: CONFIRMED_FOR });
+        leases.confirmed = leases.confirmed.filter(|it| it.age() < lease.age()).or(Some(lease));
+        leases.last = leases.confirmed;
+        self.renewed.notify_waiters();
+    }
+
     fn leases(&self) -> MutexGuard<'_, Leases> {
         self.leases.lock().expect("no panic under the lock")
     }
+}
+
+fn now() -> (Instant, SystemTime) {
+    (Instant::now(), SystemTime::now())
 }
 
 /// Renews the lease until the client is dropped.
 pub(crate) async fn keep_confirming(client: Weak<Shared>) {
     let mut after_failure = LEAST_INTERVAL;
     while let Some(client) = client.upgrade().map(Client) {
-        client.canvass_if(|following| following.until_renewal().is_zero()).await;
+        client.renew_lease().await;
         let mut pause = client.following().until_renewal();
         // A canvass that finds no quorum costs no less, so in the end those are no more frequent.
-        if client.following().is_confirmed() {
+        if client.following().is_confirmed() && !pause.is_zero() {
             after_failure = LEAST_INTERVAL;
         } else {
             pause = pause.max(after_failure);
@@ -216,7 +250,36 @@ impl Client {
     pub(crate) async fn confirm_epoch(&self) {
         if !self.following().has_asked() {
             let client = self.clone();
-            _ = tokio::spawn(async move { client.canvass_if(|it| !it.has_asked()).await }).await;
+            let canvass = async move {
+                let renewed = client.following().renewed.notified();
+                tokio::select! {
+                    () = client.canvass_if(|it| !it.has_asked()) => {}
+                    () = renewed => {}
+                }
+            };
+            _ = tokio::spawn(canvass).await;
+        }
+    }
+
+    /// Nobody waits for this, so a stall or an overload that fails the canvassers costs no dial.
+    async fn renew_lease(&self) {
+        let (following, is_due) = (self.following(), |it: &Following| it.until_renewal().is_zero());
+        while is_due(following) {
+            let (chain, drawn) = (self.chain().latest(), now());
+            if !can_canvass(&chain) {
+                return self.canvass_if(is_due).await;
+            }
+            let by_canvassers = async {
+                if self.ask_canvassers(&chain, following.is_confirmed()).await {
+                    following.asks_everyone.store(false, Relaxed);
+                    following.confirm(drawn);
+                }
+            };
+            let everyone = following.asks_everyone.load(Relaxed).then(|| self.canvass_if(is_due));
+            tokio::join!(by_canvassers, OptionFuture::from(everyone));
+            if chain.end_of(chain.epoch()).is_none() {
+                return;
+            }
         }
     }
 
@@ -228,33 +291,66 @@ impl Client {
         }
     }
 
-    /// Asks every validator for hand-overs now, and returns how many have confirmed the newest
+    /// Asks the committee for hand-overs now, and returns how many have confirmed the newest
     /// epoch, up to a quorum. It fails if none has.
     pub async fn ask_for_hand_overs(&self) -> Result<usize, Error> {
         loop {
-            let (chain, drawn) = (self.chain().latest(), (Instant::now(), SystemTime::now()));
-            let signers = self.count_confirmations(&chain).await;
+            let chain = self.chain().latest();
+            let (drawn, signers) = self.canvass(&chain).await;
             if chain.end_of(chain.epoch()).is_some() {
                 continue;
             }
-            let mut leases = self.following().leases();
             if signers.as_ref().is_ok_and(|&signers| signers >= chain.committee().quorum()) {
-                leases.confirmed = Some(Lease { drawn, life: CONFIRMED_FOR });
-                leases.last = leases.confirmed;
+                self.following().confirm(drawn);
             } else {
                 let life = CONFIRMED_FOR.min(2 * drawn.0.elapsed());
-                leases.last = Some(Lease { drawn, life });
+                self.following().leases().last = Some(Lease { drawn, life });
             }
             return signers;
         }
     }
 
-    /// Asks the committee of one epoch. It stops early if that epoch is shown to have ended.
-    async fn count_confirmations(&self, chain: &Chain) -> Result<usize, Error> {
+    /// Asks canvassers, and everyone if those fail or are slow. It says when the challenge was drawn.
+    async fn canvass(&self, chain: &Chain) -> ((Instant, SystemTime), Result<usize, Error>) {
+        let everyone = |gap| async move { (now(), self.count_confirmations(chain, gap).await) };
+        if !can_canvass(chain) {
+            return everyone(Duration::ZERO).await;
+        }
+        let (asks_everyone, drawn) = (&self.following().asks_everyone, now());
+        if asks_everyone.load(Relaxed) {
+            return everyone(DIAL_GAP).await;
+        }
+        let mut served = std::pin::pin!(self.ask_canvassers(chain, false));
+        let unserved = match timeout(HEAD_START, &mut served).await {
+            Ok(true) => None,
+            Ok(false) if chain.end_of(chain.epoch()).is_some() => return (drawn, Ok(0)),
+            Ok(false) => Some(everyone(Duration::ZERO).await),
+            Err(_) => tokio::select! {
+                true = &mut served => None,
+                counted = everyone(DIAL_GAP) => Some(counted),
+            },
+        };
+        asks_everyone.store(unserved.is_some(), Relaxed);
+        unserved.unwrap_or((drawn, self.check_unrivalled().map(|()| chain.committee().quorum())))
+    }
+
+    /// Asks the committee of one epoch, with a `gap` between two dials. It stops early if that epoch
+    /// is shown to have ended.
+    async fn count_confirmations(&self, chain: &Chain, gap: Duration) -> Result<usize, Error> {
         let (committee, challenge) = (chain.committee(), Digest(rand::random()));
-        let ask = |seat| async move {
-            let id = chain.number_of(seat);
-            (id, self.validator(id).confirm(chain, seat, challenge).await)
+        let mut last_dial = Duration::ZERO;
+        let ask = |seat| {
+            let (id, mut pause) = (chain.number_of(seat), Duration::ZERO);
+            if self.link(id).would_dial() {
+                last_dial += gap;
+                pause = last_dial;
+            }
+            async move {
+                if !pause.is_zero() {
+                    sleep(pause).await;
+                }
+                (id, self.validator(id).confirm(chain, seat, challenge).await)
+            }
         };
         let mut asked = FuturesUnordered::from_iter(committee.members().map(ask));
         let (mut signers, mut denials, mut failure) = (0, Denials::default(), None);

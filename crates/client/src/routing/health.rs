@@ -1,18 +1,23 @@
 //! A failure detector: which validators are up, and how far away they are.
 //!
 //! A machine that loses its network closes no connection, so only silence shows it. The client
-//! stays connected to every validator. It checks one after another in rotation, and also checks
+//! stays connected to its [panel]. It checks one member after another in rotation, and also checks
 //! each one that it sends a part to. A validator is **down** from when a check is about two round
 //! trips late until it answers.
 //!
+//! The rest of the committee is only **knocked** at, and rarely: a socket is opened and closed. That
+//! tells the distance, and costs neither end a handshake.
+//!
 //! Validators fail together, and the client is not told which share a region or a provider. So
-//! when any one goes down or comes back, it checks them all: a **sweep**.
+//! when any one goes down or comes back, it checks the whole panel: a **sweep**.
 //!
 //! Where validators or the venue are short of CPU, some check is always late, and sweeps would take
 //! much of what CPU is left. So checks are given longer while most answers come late.
 //!
 //! Whatever validators do, each has at most one check under way, and there is at most one sweep
-//! in each [`CHECK_TIMEOUT`]. At 150 validators that is 85 checks a second, beside those for parts.
+//! in each [`CHECK_TIMEOUT`]. A usual panel so gets 14 checks a second at most, beside those for parts.
+
+mod panel;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -20,11 +25,19 @@ use std::time::Duration;
 use tidewater_types::{MAX_VALIDATORS, ValidatorId, ValidatorSet};
 use tokio::time::Instant;
 
+pub(crate) use self::panel::NEAREST;
+pub use self::panel::PANEL;
+use self::panel::Panel;
+
 /// After this long a validator is down, whatever else might explain its silence.
 pub const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
-/// The gap between two checks of the rotation. If one region in eight goes dark, the rotation
-/// meets it in about eight of these.
+/// The gap between two validators' turns in the rotation. If one region in eight goes dark, the
+/// rotation meets it in about eight checks.
 const ROTATION_GAP: Duration = Duration::from_millis(100);
+/// The least time for one lap, in a committee that is larger than its panel.
+const LAP: Duration = Duration::from_secs(15);
+/// One that is outside the panel is knocked at in one of so many laps, or if it is down of so many.
+const LAPS_FOR_A_KNOCK: [usize; 2] = [32, 4];
 /// The most checks a second that all venues' rotations together give one validator. That is about
 /// 2% of a thread, where 2,000 venues would otherwise fill all that one of four validators allows.
 const CHECKS_OF_ALL_VENUES_PER_S: u32 = 250;
@@ -49,8 +62,10 @@ pub struct Health {
     down: ValidatorSet,
     /// Those to check as soon as they have no check under way.
     wanted: ValidatorSet,
-    /// Who is next in the rotation, and when.
+    panel: Panel,
+    /// The next turn of the rotation, counting from the `first`, and its time.
     rotation: (usize, Instant),
+    first: usize,
     rotation_gap: Duration,
     slack: Duration,
     /// Until then any check may be queued behind a large cycle.
@@ -65,6 +80,11 @@ struct Peer {
     /// Their median, and by how much the last exceeded the least.
     usual: Option<Duration>,
     lateness: Duration,
+    /// Unlike the least of the recent ones it settles, and so does the panel.
+    least_ever: Option<Duration>,
+    distrusted_until: Option<Instant>,
+    /// Whether the check that is under way is only a knock.
+    is_knocked_at: bool,
     /// Whether it is down only since the check that is under way is late.
     is_only_late: bool,
     /// When the check that is under way began.
@@ -83,6 +103,7 @@ impl Peer {
 
     fn measured(&mut self, round_trip: Duration) {
         remember(&mut self.round_trips, round_trip, SAMPLES);
+        self.least_ever = Some(self.least_ever.map_or(round_trip, |least| least.min(round_trip)));
         self.usual = median(&self.round_trips);
         self.lateness =
             round_trip - self.round_trips.iter().copied().fold(round_trip, Duration::min);
@@ -92,18 +113,22 @@ impl Peer {
 impl Health {
     /// Starts with a check of every validator due. The rotation begins at `first`.
     pub(super) fn new(validators: usize, first: usize, now: Instant) -> Self {
-        Self {
+        let mut health = Self {
             peers: vec![Peer::default(); validators],
             members: ValidatorSet::below(validators),
             down: ValidatorSet::default(),
             wanted: (0..validators as u16).map(ValidatorId).collect(),
-            rotation: (first % validators, now + ROTATION_GAP),
+            panel: Panel::new(first, now),
+            rotation: (0, now + ROTATION_GAP),
+            first: first % validators,
             rotation_gap: ROTATION_GAP,
             slack: SLACK,
             uplink_free_at: now,
             wants_sweep: false,
             next_sweep_at: now,
-        }
+        };
+        health.fill_panel();
+        health
     }
 
     /// Takes the committee's numbers, and says whether they have changed.
@@ -113,6 +138,8 @@ impl Health {
             self.peers.resize(MAX_VALIDATORS, Peer::default());
             self.wanted |= members - before;
             self.down = self.down & members;
+            self.wanted = self.wanted & members;
+            self.fill_panel();
         }
         before != members
     }
@@ -122,10 +149,11 @@ impl Health {
         self.down
     }
 
-    /// Those who are down, unless most are. Then the fault is in this venue's own network or in the
+    /// Those who are down, unless most of the panel is. Then the fault is in this venue's own network or in the
     /// whole chain, and sending to other validators would only make copies.
     pub(super) fn worth_replacing(&self) -> ValidatorSet {
-        if 2 * self.down.len() > self.members.len() { ValidatorSet::default() } else { self.down }
+        let is_most = 2 * (self.down & self.panel()).len() > self.panel().len();
+        if is_most { ValidatorSet::default() } else { self.down }
     }
 
     /// The least of the recent round trips, since load and queues only ever add to one.
@@ -133,15 +161,17 @@ impl Health {
         self.peers[id.index()].round_trips.iter().min().copied()
     }
 
-    /// How many validators are up and well measured, and how many may yet turn out so.
+    /// How many of the panel are up and well measured, and how many may yet turn out so.
     pub(crate) fn census(&self) -> (usize, usize) {
-        let up = self.ids().filter(|&id| !self.down.contains(id));
+        let up = self.panel() - self.down;
+        let may_join = self.ids().filter(|id| self.peers[id.index()].least_ever.is_none());
+        let hopeful = (up | may_join.collect()) - self.down;
         let measured = |id: &ValidatorId| self.peers[id.index()].round_trips.len() >= FIRST_SAMPLES;
-        (up.filter(measured).count(), self.members.len() - self.down.len())
+        (up.iter().filter(measured).count(), hopeful.len())
     }
 
-    /// Notes who is late, and says whom to check now. Call it after anything else that changes
-    /// this, and at its [deadline](Health::deadline).
+    /// Notes who is late, and says whom to check now: by a knock, unless it is in the panel.
+    /// Call it after anything else that changes this, and at its [deadline](Health::deadline).
     pub fn start_checks(&mut self, now: Instant) -> ValidatorSet {
         for id in self.ids() {
             if !self.down.contains(id)
@@ -155,18 +185,36 @@ impl Health {
         }
         if self.wants_sweep && self.next_sweep_at <= now {
             (self.wants_sweep, self.next_sweep_at) = (false, now + CHECK_TIMEOUT);
-            self.wanted = self.ids().collect();
+            self.wanted |= self.panel();
         }
-        let (next, due_at) = self.rotation;
-        if due_at <= now {
-            self.wanted |= self.ids().skip(next).take(1).collect();
-            self.rotation = ((next + 1) % self.members.len(), now + self.rotation_gap);
+        self.review_panel(now);
+        if self.rotation.1 <= now {
+            self.rotate(now);
         }
         let wanted = std::mem::take(&mut self.wanted).iter();
         let checks: ValidatorSet =
             wanted.filter(|id| self.peers[id.index()].asked_at.is_none()).collect();
-        checks.iter().for_each(|id| self.peers[id.index()].asked_at = Some(now));
+        for id in checks.iter() {
+            let peer = &mut self.peers[id.index()];
+            (peer.asked_at, peer.is_knocked_at) = (Some(now), !self.panel.members.contains(id));
+        }
         checks
+    }
+
+    /// Takes the turn that is due, and passes over those in which there is nothing to do.
+    fn rotate(&mut self, now: Instant) {
+        let (ids, turn) = (Vec::from_iter(self.ids()), self.rotation.0);
+        let id_of = |turn: usize| ids[(self.first + turn) % ids.len()];
+        let is_taken = |turn: usize| {
+            let (id, lap) = (id_of(turn), turn / ids.len());
+            let laps = LAPS_FOR_A_KNOCK[usize::from(self.down.contains(id))];
+            // The first knocks were all at once, and so may have made each other late.
+            self.panel().contains(id) || lap == 0 || (lap + id.index()) % laps == 0
+        };
+        let turns =
+            (1..).find(|more| is_taken(turn + more)).expect("each is knocked at in the end");
+        self.wanted.insert(id_of(turn));
+        self.rotation = (turn + turns, now + self.rotation_gap * turns as u32);
     }
 
     /// When to call [`Health::start_checks`] if nothing happens first.
@@ -181,12 +229,16 @@ impl Health {
     /// Slows the rotation, if so many venues would otherwise burden each validator.
     pub fn share_with(&mut self, venues: usize) {
         let checks_per_s = CHECKS_OF_ALL_VENUES_PER_S * self.members.len() as u32;
-        self.rotation_gap = ROTATION_GAP.max(Duration::from_secs(venues as u64) / checks_per_s);
+        let size = self.members.len();
+        let least = if size > PANEL { LAP / size as u32 } else { Duration::ZERO };
+        self.rotation_gap =
+            ROTATION_GAP.max(least).max(Duration::from_secs(venues as u64) / checks_per_s);
     }
 
-    /// A part is being sent to a validator, so a check of it is due.
+    /// A part is being sent to a validator, so it joins the panel, and a check of it is due.
     pub fn sending(&mut self, id: ValidatorId, bytes: usize) {
         self.peers[id.index()].uploaded_bytes += bytes;
+        self.panel.members |= self.members & ValidatorSet::from_iter([id]);
         self.wanted.insert(id);
     }
 
@@ -206,11 +258,15 @@ impl Health {
         self.set_up(id, is_fit);
         let peer = &mut self.peers[id.index()];
         peer.asked_at = None;
+        if peer.least_ever.is_none() {
+            self.panel.reviewed_at = None;
+        }
         // A check that waited behind an upload says nothing about distance.
         if std::mem::take(&mut peer.uploaded_bytes) == 0 {
             peer.measured(round_trip);
         }
-        if peer.round_trips.len() < FIRST_SAMPLES {
+        let is_unsure = peer.is_knocked_at || peer.round_trips.len() < FIRST_SAMPLES;
+        if is_unsure && self.panel().contains(id) {
             self.wanted.insert(id);
         }
         self.slack = MOST_SLACK.min(SLACK + SLACK_FOR_LATENESS * self.median_lateness());
@@ -218,7 +274,10 @@ impl Health {
 
     /// Liars are too few to raise it beyond an honest validator's.
     fn median_lateness(&self) -> Duration {
-        let mut all = Vec::from_iter(self.ids().map(|id| self.peers[id.index()].lateness));
+        let mut all = Vec::from_iter(self.panel().iter().map(|id| self.peers[id.index()].lateness));
+        if all.is_empty() {
+            return Duration::ZERO;
+        }
         let middle = (all.len() - 1) / 2;
         *all.select_nth_unstable(middle).1
     }

@@ -1,7 +1,8 @@
 //! Which validators get a cycle, and when. Nothing here touches a socket or a clock, so the
 //! simulator's venues run the same code as real ones.
 //!
-//! [`Health`] knows who answers and how far away they are. [`Ranking`] adds how each has behaved,
+//! [`Health`] knows who answers, how far away they are, and which to stay connected to.
+//! [`Ranking`] adds how each has behaved,
 //! and puts them in an [`Order`]. A [`Route`] cuts a cycle into parts, and each part's
 //! [`Recipients`] say whom to send it to until it is answered.
 //!
@@ -12,7 +13,8 @@ mod ranking;
 mod recipients;
 mod route;
 
-pub use health::{CHECK_TIMEOUT, Health, flights};
+pub(crate) use health::NEAREST;
+pub use health::{CHECK_TIMEOUT, Health, PANEL, flights};
 pub use ranking::{Order, Ranking};
 pub use recipients::{Escape, Recipient, Recipients, Setback, Standbys};
 pub use route::{Part, Route};
@@ -41,9 +43,10 @@ mod fixture {
         ids.into_iter().map(ValidatorId).collect()
     }
 
-    /// A venue in Virginia that has just finished measuring everyone.
+    /// A venue in Virginia whose panel is everyone, and that has just finished measuring them.
     pub fn virginia(validators: u16, now: Instant) -> Ranking {
         let mut ranking = Ranking::new(0..validators.into(), now);
+        ranking.health.widen(validators.into(), now);
         while let checks = ranking.health.start_checks(now)
             && !checks.is_empty()
         {

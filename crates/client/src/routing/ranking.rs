@@ -14,7 +14,7 @@ use super::{Health, Recipient};
 use crate::Fault;
 
 /// Round trips are compared in steps of this, so the validators of one region are equally near.
-const NEAR: Duration = Duration::from_millis(15);
+pub(super) const NEAR: Duration = Duration::from_millis(15);
 /// No path on Earth is longer, and a liar must not lengthen the holds of others by seeming far.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(320);
 /// A recipient is suspected if the answer came this much later than its carrying would explain.
@@ -48,9 +48,10 @@ struct Conduct {
 /// The ranking at one moment.
 #[derive(Clone, Debug)]
 pub struct Order {
-    /// Every validator, best first. Those who are usable come by distance.
+    /// Every validator, best first. Those who are usable come by distance, and then any others
+    /// that are up.
     pub validators: Vec<ValidatorId>,
-    /// How many of the first are neither down nor avoided.
+    /// How many of the first are in the panel, and neither down nor avoided.
     pub usable: usize,
     /// Over how many of the first a large cycle is spread. It is 1 at least.
     pub carriers: usize,
@@ -80,11 +81,14 @@ impl Ranking {
     /// The order to try validators in. Those who have not answered yet count as the furthest.
     pub fn order(&self, now: Instant) -> Order {
         let Self { health, conducts, .. } = self;
+        let is_ailing = health.is_ailing();
         let is_bad = |id: ValidatorId| {
-            (conducts[id.index()].avoided_until > Some(now), health.down().contains(id))
+            let (is_down, is_outside) = (health.down().contains(id), !health.panel().contains(id));
+            let is_avoided = conducts[id.index()].avoided_until > Some(now);
+            [is_ailing && is_outside, is_avoided, is_down, is_outside]
         };
         let round_trip = |id| health.round_trip(id).unwrap_or(MAX_ROUND_TRIP).min(MAX_ROUND_TRIP);
-        let usable = || health.ids().filter(|&id| is_bad(id) == (false, false));
+        let usable = || health.ids().filter(|&id| is_bad(id) == [false; 4]);
         let edge = usable().map(round_trip).min().unwrap_or_default() + NEAR;
         let demerits = |id: ValidatorId| {
             let distance =
@@ -100,7 +104,7 @@ impl Ranking {
         let mut validators: Vec<_> = health.ids().collect();
         validators.sort_by_cached_key(|&id| (demerits(id), conducts[id.index()].tie_break));
         let trusted = validators.partition_point(|&id| demerits(id) == Default::default());
-        let near = validators.partition_point(|&id| demerits(id) < ((false, false), 1, None));
+        let near = validators.partition_point(|&id| demerits(id) < ([false; 4], 1, None));
         Order {
             validators,
             usable: usable().count(),
@@ -123,7 +127,9 @@ impl Ranking {
             },
             Fault::Garbled(_) | Fault::False(_) => {
                 conduct.lies = conduct.lies.saturating_add(1);
-                REMEMBERED_FOR * (1 << (conduct.lies - 1).min(6))
+                let avoid_for = REMEMBERED_FOR * (1 << (conduct.lies - 1).min(6));
+                self.health.distrust(id, Some(now + avoid_for));
+                avoid_for
             }
         };
         conduct.avoided_until = conduct.avoided_until.max(Some(now + avoid_for));
@@ -142,6 +148,10 @@ impl Ranking {
                 conduct.suspected_until = Some(now + REMEMBERED_FOR - hold);
             } else if hold.is_zero() {
                 conduct.suspected_until = None;
+            }
+            // A standby is suspected with its carrier, and seldom rightly.
+            if hold.is_zero() && conduct.avoided_until <= Some(now) {
+                self.health.distrust(validator, conduct.suspected_until);
             }
         }
         remember(&mut self.waits, wait, WAIT_SAMPLES);

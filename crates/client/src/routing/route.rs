@@ -11,7 +11,7 @@ use tidewater_types::api::{MAX_REQUEST_BATCHES, MAX_REQUEST_BYTES};
 use super::Order;
 
 /// A full batch is a little more. At 200 Mbit/s, each of them takes 130 ms to reach 149 peers.
-const WORTH_A_CARRIER_BYTES: usize = 16 << 10;
+pub(super) const WORTH_A_CARRIER_BYTES: usize = 16 << 10;
 /// The most that one part should have its carrier send, to all its peers together. That takes 80 ms
 /// at 1 Gbit/s, and is a part of 64 KiB at 150 validators. Past it, more distant carriers are used.
 const MAX_UPLOAD_BYTES: usize = 150 << 16;

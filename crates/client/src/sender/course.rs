@@ -9,10 +9,11 @@ use futures_util::stream::FuturesUnordered;
 use tidewater_types::{Batch, ValidatorId};
 
 use super::obstacle::lasts;
-use crate::delivery::{News, deliver};
+use crate::delivery::{News, deliver, request_sizes};
 use crate::pacing::{Load, Schedule};
 use crate::slices::Slices;
 use crate::{Client, Error, Settled};
+use tokio::time::Instant;
 
 /// How one cycle's batches are to be delivered.
 #[derive(Default)]
@@ -66,6 +67,8 @@ impl Client {
         let standbys = self.options().escape.standbys;
         let is_own = |batch: &Batch| Some(batch.terms().venue) == self.venue();
         let may_name = !self.chain().latest().is_private() || batches.iter().all(is_own);
+        self.ranking().health.make_room_for(request_sizes(batches).sum(), Instant::now());
+        self.0.wakes_survey.notify_one();
         let mut schedule = Schedule::new(batches, &self.order(), course.via, standbys, may_name);
         let open = schedule.lane_while_open().map(|lane| self.window().open(lane));
         let _open = OptionFuture::from(open).await;

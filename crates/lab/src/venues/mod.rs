@@ -186,6 +186,8 @@ impl Venues {
         let council = carrier.filter(|_| self.share.part == 0).map(|(_, carrier)| {
             tokio::spawn(council::sit(self.testnet.clone(), carrier.clone(), outlook.clone(), tell))
         });
+        let clients = Vec::from_iter(players.iter().map(|(_, venue)| venue.client().clone()));
+        let costs_before = Vec::from_iter(clients.iter().flat_map(|client| client.costs()));
         let mut playing: JoinSet<_> = players
             .into_iter()
             .map(|(id, venue)| play::play(id, venue, lines.clone(), clock, self.ration.clone()))
@@ -199,6 +201,12 @@ impl Venues {
         let mut record = VenuesRecord::default();
         let mut evidence = outlast(swarm, lines, outlook.hostile, patience, &mut record).await?;
         playing.shutdown().await;
+        let before = costs_before.into_iter().map(|(name, n)| (format!("{name}_at_start"), n));
+        let in_all = clients.iter().flat_map(|it| it.costs()).map(|(name, n)| (name.into(), n));
+        for (name, count) in before.chain(in_all) {
+            *record.client.entry(name).or_default() += count;
+        }
+        drop(clients);
         if let Some(mut council) = council {
             if let Ok(Ok(Err(error))) = timeout(patience, &mut council).await {
                 record.warnings.push(format!("the council gave up: {error:#}"));

@@ -34,6 +34,8 @@ impl Cycles {
         agenda: &mut Agenda,
     ) {
         let (venue, due) = (&mut self.venues[number], agenda.now());
+        let bytes = batches.iter().map(|batch| batch.bytes().len()).sum();
+        venue.ranking.health.make_room_for(bytes, self.origin + due);
         let order = venue.ranking.order(self.origin + due);
         let schedule = Schedule::new(batches, &order, &[], self.escape.standbys, true);
         let cycle = self.cycles.len();

@@ -4,6 +4,7 @@ mod ancestry;
 mod books;
 mod client;
 mod commands;
+mod crowd;
 mod cursors;
 mod damage;
 mod events;
