@@ -1,7 +1,7 @@
 //! What clients cost at their start and while idle, and how long their first cycles then take, with
 //! all well and with `f` validators dark. See `journal/decisions/700-a-client-keeps-a-panel.md`.
 //!
-//! Its arguments are the `tidewater` program, a number of validators and a number of clients.
+//! Its arguments are the `tidewater-lab` program, a number of validators and a number of clients.
 
 #![allow(clippy::disallowed_methods, reason = "it reads only /proc")]
 
@@ -12,8 +12,8 @@ use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use tidewater_cli::testnet::{LocalNetwork, Signal};
 use tidewater_client::{Cycle, Options, Outages, Sender};
-use tidewater_node::DelayProfile;
-use tidewater_types::{Timestamp, Transaction, VenueId};
+use tidewater_node::{DelayProfile, NodeConfig};
+use tidewater_types::{Protocol, Timestamp, Transaction, VenueId};
 use tokio::time::sleep;
 
 const REGIONS: usize = 8;
@@ -22,8 +22,8 @@ venues = 2000
 assets = ['USD']
 accounts = [{ count = 1, asset = 0, venue = 0, balance = 1 }]
 ";
-const SETTLING: Duration = Duration::from_secs(20);
-const IDLE: Duration = Duration::from_secs(25);
+const SETTLING: Duration = Duration::from_secs(16);
+const IDLE: Duration = Duration::from_secs(15);
 /// Long enough for the chain to replace a dark leader.
 const FAILOVER: Duration = Duration::from_secs(6);
 
@@ -33,7 +33,11 @@ async fn main() -> Result<()> {
     let (program, size) = (PathBuf::from(argument(1)?), argument(2)?.parse()?);
     let count: u16 = argument(3)?.parse()?;
     let (folder, ledger) = (tempfile::tempdir()?, toml::from_str(LEDGER)?);
-    let network = LocalNetwork::start(&program, folder.path(), size, &ledger, "world").await?;
+    let (base, dir) =
+        (NodeConfig { fast_signatures: true, ..NodeConfig::default() }, folder.path());
+    let network =
+        LocalNetwork::start_from(base, Protocol::default(), &program, dir, size, &ledger, "world");
+    let network = network.await?;
     let (testnet, delays) = (&network.testnet, DelayProfile::named("world")?);
     let by_tls = testnet.chain().entries().map(|(id, it)| (id, it.api.replace("http:", "https:")));
     let outages = Vec::from_iter((0..size).map(|_| Outages::default()));
