@@ -140,7 +140,8 @@ def test_a_revocation_that_no_disk_remembers_lets_nobody_debit(chain: Consortium
     for path, status, code in ("/cycles/3", 409, "on_hold"), ("/reopenings/2", 400, "bad_id"):
         answer = ask("PUT", path, mandate(4, False))
         assert (answer[0], answer[1]["error"]["code"]) == (status, code)
-    assert ask("PUT", "/reopenings/10", mandate(4, False))[1]["reopened_at"] == "10"
+    assert ask("PUT", "/reopenings/10?overrule=all", mandate(4, False))[0] == 400
+    assert ask("PUT", "/reopenings/10?overrule=2,3", mandate(4, False))[1]["reopened_at"] == "10"
     assert failed(submit(chain, 1, 2, debits)) == [1]
     assert [balance(chain, 4), balance(chain, 5)] == [BALANCE, BALANCE - 100]
     chain.run("audit", "--validator", ARCHIVE, *READER)

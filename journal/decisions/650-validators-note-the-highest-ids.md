@@ -1,6 +1,6 @@
 # Validators note each venue's highest id, and a venue asks a quorum
 
-**State:** in force
+**State:** in force. [A lone note](../bugs/clients/a-lone-note-of-ids-is-ignored.md) now refuses too, unless the venue overrules it
 **Area:** operations
 **Decision:** Each validator keeps every venue's first fresh id in a file beside `epochs.json`, and tells the venue. `reopen` needs a quorum that has seen no id from N up. No protocol changes.
 **Cost:** Eight bytes for each venue in one write for each height that raises an id, and one sync a second, on two threads of their own. `reopen` and `reopen --show` need a quorum to answer. Counted, and not timed.

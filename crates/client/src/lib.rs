@@ -115,5 +115,5 @@ pub use sender::{Sender, Settlement};
 pub use statement::{Failed, Movement, Page, Statement, movements};
 pub use tidewater_types::{Cause, for_each_movement, for_each_movement_by_trade};
 pub use venue::{
-    AccountRights, Limit, LostSweep, Netting, Paid, Progress, Rights, Undone, Unused, Venue,
+    AccountRights, IdNote, Limit, LostSweep, Netting, Paid, Progress, Rights, Undone, Unused, Venue,
 };

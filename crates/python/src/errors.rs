@@ -78,6 +78,7 @@ fn of_library(error: &Error) -> PyErr {
         | Error::BadIds(_)
         | Error::AboveCeiling { .. }
         | Error::TooLowToReopen { .. }
+        | Error::NotedAsSent { .. }
         | Error::BadPages(_)
         | Error::Malformed(..)
         | Error::BadCycle(_)

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::{FutureExt, TryFutureExt};
 use pyo3::prelude::*;
 use tidewater_client::{Consent, Cycle, Draft, Error, Settled};
-use tidewater_types::{AccountId, Timestamp, VenueId};
+use tidewater_types::{AccountId, Timestamp, ValidatorId, VenueId};
 use tokio::time::{sleep, timeout};
 
 use crate::arguments::{Decoded, Id, Number, Seconds, all_decoded};
@@ -213,9 +213,18 @@ impl Venue {
         self.call(py, |venue| async move { venue.rights().await })
     }
 
-    fn reopen(&self, py: Python<'_>, id: Id, corrections: &mut Transactions) -> PyResult<Call> {
+    fn reopen(
+        &self,
+        py: Python<'_>,
+        id: Id,
+        corrections: &mut Transactions,
+        overrule: Vec<Number<u16>>,
+    ) -> PyResult<Call> {
         let corrections = corrections.take();
-        self.call_for_receipts(py, |venue| async move { venue.reopen(id.0, corrections).await })
+        let overruled = Vec::from_iter(overrule.iter().map(|it| ValidatorId(it.0)));
+        self.call_for_receipts(py, |venue| async move {
+            venue.reopen_overruling(id.0, corrections, &overruled).await
+        })
     }
 
     fn allow_repeat(&self, py: Python<'_>, id: Id) -> PyResult<Call> {

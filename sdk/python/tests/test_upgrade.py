@@ -122,7 +122,8 @@ async def test_its_receipt_is_refused_by_a_chain_that_has_given_that_history_up(
                     await north.settle(1, [PAYMENT])
                 rights = await north.rights()
                 assert (rights.on_hold, rights.highest_id, rights.undone) == (True, 1, ())
-                await north.reopen(10, [Mandate(0, 1, True)])
+                assert rights.doubted_ids == ()
+                await north.reopen(10, [Mandate(0, 1, True)], overrule=[3])
                 rights = await north.rights()
                 assert (rights.reopened_at, rights.accounts[0].accounts[0]) == (10, 0)
                 assert 1 in rights.accounts[0].mandates

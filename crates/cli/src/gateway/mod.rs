@@ -264,7 +264,6 @@ fn routes(gateway: Arc<Gateway>) -> Router {
         .route("/ids", get(reads::ids))
         .route("/assets", get(reads::assets))
         .route("/rights", get(reopening::rights))
-        .route("/reopenings/{id}", put(reopening::reopen))
         .route("/repeats/{id}", put(reopening::allow_repeat))
         .route("/drafts/review", post(trades::review))
         .route("/accounts/{number}", get(reads::account))
@@ -273,6 +272,7 @@ fn routes(gateway: Arc<Gateway>) -> Router {
     // Each of these checks its own.
     without_parameters
         .route("/cycles/{id}", put(cycles::settle))
+        .route("/reopenings/{id}", put(reopening::reopen))
         .route("/trades/{id}/draft", put(trades::draft))
         .route("/trades/{id}/signature", put(trades::sign))
         .route("/trades/{id}", put(trades::settle))

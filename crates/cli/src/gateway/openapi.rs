@@ -97,6 +97,7 @@ fn add_reopening(it: &mut Document) {
     route(it, "GET /rights", "rights", "The venue's mandates, limits and pledges")
         .gives::<reopen::Report>("Its rights, and whether it is on hold");
     route(it, "PUT /reopenings/{id}", "reopen", "Lifts the hold that follows a restart")
+        .query::<super::reopening::Overruling>(&["overrule"])
         .takes_bytes("Any corrections, as JSON Lines", false)
         .gives::<reopen::Report>("Its rights, as the corrections have left them");
     route(

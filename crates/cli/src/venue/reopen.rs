@@ -6,9 +6,9 @@ use std::process::ExitCode;
 
 use schemars::JsonSchema;
 use serde::Serialize;
-use tidewater_client::{AccountRights, Limit, LostSweep, Rights, Undone};
+use tidewater_client::{AccountRights, IdNote, Limit, LostSweep, Rights, Undone};
 use tidewater_types::state::Restriction;
-use tidewater_types::{Instruction, VenueId};
+use tidewater_types::{Instruction, ValidatorId, VenueId};
 
 use super::cycle_file::CycleFile;
 use super::desk::{Desk, Open};
@@ -26,6 +26,9 @@ pub struct Options {
     /// Only shows your mandates, limits and pledges, and sends nothing. It needs no --id.
     #[arg(long, conflicts_with = "corrections")]
     show: bool,
+    /// Validators that have noted a higher id, which your books show that you never sent.
+    #[arg(long, value_name = "NUMBERS", value_delimiter = ',', conflicts_with = "show")]
+    overrule: Vec<u16>,
     /// The directory whose names the corrections use.
     #[arg(long, value_name = "FILE", requires = "corrections")]
     directory: Option<PathBuf>,
@@ -51,7 +54,7 @@ pub fn run(options: &Options) -> ExitCode {
         let corrections = file.map(|file| file.transactions).unwrap_or_default();
         signer.online(async |open| match options.show {
             true => show(&open).await,
-            false => reopen(open, corrections).await,
+            false => reopen(open, corrections, &options.overrule).await,
         })
     }))
 }
@@ -62,8 +65,13 @@ pub async fn show(open: &Open) -> Result<Report, Failure> {
 }
 
 /// The report has the rights as the corrections have left them.
-pub async fn reopen(open: Open, corrections: Vec<Instruction>) -> Result<Report, Failure> {
-    open.before_deadline(open.venue.reopen(open.id, corrections)).await?;
+pub async fn reopen(
+    open: Open,
+    corrections: Vec<Instruction>,
+    overruled: &[u16],
+) -> Result<Report, Failure> {
+    let overruled = Vec::from_iter(overruled.iter().copied().map(ValidatorId));
+    open.before_deadline(open.venue.reopen_overruling(open.id, corrections, &overruled)).await?;
     show(&open.restarted()).await.map_err(|Failure { code, message, .. }| {
         Failure::new(code, format!("the venue has reopened, but its rights are unread: {message}"))
     })
@@ -92,6 +100,21 @@ impl fmt::Display for Report {
                 f,
                 "A restart UNDID this sweep of the id {id}, which had moved {amount} in the smallest \
                  unit, and no repeat moves that again: {line}"
+            )?;
+        }
+        for IdNote { validator, id } in &rights.doubted_ids {
+            writeln!(
+                f,
+                "Validator {validator} has NOTED THE ID {id}, which nothing proves. Reopen above \
+                 that, or with --overrule if your books show that you never sent it."
+            )?;
+        }
+        if !rights.unheard.is_empty() {
+            let unheard = Vec::from_iter(rights.unheard.iter().map(ValidatorId::to_string));
+            writeln!(
+                f,
+                "These validators did not say which ids they had seen: {}.",
+                unheard.join(", ")
             )?;
         }
         if rights.hold_lifted {

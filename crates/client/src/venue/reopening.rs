@@ -15,7 +15,9 @@ use std::sync::Arc;
 
 use tidewater_types::api::{Answer, NonceRead};
 use tidewater_types::state::{Reopening, VenueState};
-use tidewater_types::{Chain, Epoch, Header, Instruction, Nonce, Outcome, Transaction};
+use tidewater_types::{
+    Chain, Epoch, Header, Instruction, Nonce, Outcome, Transaction, ValidatorId,
+};
 
 use super::Venue;
 use crate::id::check_id;
@@ -33,6 +35,17 @@ impl Venue {
         &self,
         id: u64,
         corrections: Vec<Instruction>,
+    ) -> Result<Vec<Settled>, Error> {
+        self.reopen_overruling(id, corrections, &[]).await
+    }
+
+    /// The same after [`Error::NotedAsSent`], if your books show that you have sent no such ids. It
+    /// sets aside the [notes](crate::Rights::doubted_ids) of the `overruled` validators.
+    pub async fn reopen_overruling(
+        &self,
+        id: u64,
+        corrections: Vec<Instruction>,
+        overruled: &[ValidatorId],
     ) -> Result<Vec<Settled>, Error> {
         check_id(id)?;
         let is_correction = |line: &Instruction| {
@@ -56,7 +69,7 @@ impl Venue {
                 return Err(Error::OnHold(self.id()));
             }
             let _turn = self.turn(id).await;
-            self.check_reopening(id).await?;
+            self.check_reopening(id, overruled).await?;
             Box::pin(self.check_pledges(id, &cycle.transactions)).await?;
             let first_nonce = *Nonce::all_of(id).start();
             let signing =
@@ -82,20 +95,25 @@ impl Venue {
 
     /// Fails unless `id` is above all that the chain, the validators and the journal know of, or is
     /// N already.
-    async fn check_reopening(&self, id: u64) -> Result<(), Error> {
+    async fn check_reopening(&self, id: u64, overruled: &[ValidatorId]) -> Result<(), Error> {
         let leaf = self.client().now().await?.nonce_read(self.id()).await?.proof.leaf;
         match leaf.reopening {
             None => return Err(Error::NotYet("no restart has held this venue")),
             Some(reopening) if reopening == Reopening::At(id) => return Ok(()),
             Some(_) => {}
         }
+        let notes = Box::pin(self.notes_of_ids(&leaf)).await?;
         // An open id may be an earlier call's, which got no further than its corrections.
-        let seen = Box::pin(self.highest_seen_id(&leaf, id)).await?;
-        let used =
-            leaf.highest_id().max(seen).filter(|&used| used != id || leaf.open_cycle(id).is_none());
-        match used.max(self.0.journal.lock().await.highest_id(leaf.ceiling)) {
-            Some(highest) if highest >= id => Err(Error::TooLowToReopen { id, highest }),
-            _ => Ok(()),
+        let first = id + u64::from(leaf.open_cycle(id).is_some());
+        let used = leaf.highest_id().max(notes.sure).filter(|&used| used >= first);
+        let known = used.max(self.0.journal.lock().await.highest_id(leaf.ceiling));
+        if let Some(highest) = known.filter(|&highest| highest >= id) {
+            return Err(Error::TooLowToReopen { id, highest });
+        }
+        let notes = Vec::from_iter(notes.reaching(first));
+        match notes.iter().all(|it| overruled.contains(&it.validator)) {
+            true => Ok(()),
+            false => Err(Error::NotedAsSent { id, notes }),
         }
     }
 

@@ -9,11 +9,11 @@ use tidewater_types::protocol::PAGE_ACCOUNTS;
 use tidewater_types::schema::Amount;
 use tidewater_types::state::{PledgeState, Reopening, Restriction};
 use tidewater_types::{
-    Account, AccountId, Chain, Epoch, Height, Instruction, Outcome, Position, Transaction, VenueId,
-    amount,
+    Account, AccountId, Chain, Epoch, Height, Instruction, Outcome, Position, Transaction,
+    ValidatorId, VenueId, amount,
 };
 
-use super::Venue;
+use super::{IdNote, Venue};
 use crate::Error;
 
 /// A venue's rights, at `height` or a little later.
@@ -29,11 +29,16 @@ pub struct Rights {
     #[serde(serialize_with = "optional_id")]
     #[schemars(with = "Option<String>")]
     pub reopened_at: Option<u64>,
-    /// The highest id that the chain or this journal knows, or on hold that the validators had seen.
-    /// Another journal may have a higher one.
+    /// The highest id that the chain or this journal knows, or on hold that over a third of the
+    /// validators had seen. Another journal may have a higher one.
     #[serde(serialize_with = "optional_id")]
     #[schemars(with = "Option<String>")]
     pub highest_id: Option<u64>,
+    /// On hold, the higher ids that some validators say they had seen, the highest first. They may
+    /// be lying, or have the only notes that are left. A reopening goes above each, or overrules it.
+    pub doubted_ids: Vec<IdNote>,
+    /// On hold, the validators that did not say which ids they had seen.
+    pub unheard: Vec<ValidatorId>,
     /// Every account that it keeps, and on an open chain every one that is pledged to it.
     pub accounts: Vec<AccountRights>,
     /// Its meters.
@@ -121,9 +126,12 @@ impl Venue {
             // `undone` takes this lock too, so it must be free by then.
             let journals_highest = self.0.journal.lock().await.highest_id(leaf.ceiling);
             let mut highest_id = leaf.highest_id().max(journals_highest);
+            let (mut doubted_ids, mut unheard) = Default::default();
             if leaf.must_reopen() {
-                let above = highest_id.map_or(0, |id| id + 1);
-                highest_id = Box::pin(self.highest_seen_id(&leaf, above)).await?.or(highest_id);
+                let notes = Box::pin(self.notes_of_ids(&leaf)).await?;
+                highest_id = highest_id.max(notes.sure);
+                doubted_ids = notes.reaching(highest_id.map_or(0, |id| id + 1)).collect();
+                unheard = notes.unheard;
             }
             let (undone, swept) = self.undone().await?;
             let mut rights = Rights {
@@ -135,6 +143,8 @@ impl Venue {
                     Some(Reopening::Due) | None => None,
                 },
                 highest_id,
+                doubted_ids,
+                unheard,
                 accounts: Vec::new(),
                 limits: Vec::new(),
                 undone,

@@ -36,6 +36,9 @@ class Rights:
     this journal saw succeed and a restart undid, with its id, but for any from before a reopening of its own
     that a later restart kept. `swept` has each such sweep, with its id and what it had moved. `hold_lifted`
     is true if the council has put its mandates and pledges in force before it has reopened.
+
+    `doubted_ids` has each validator that says it has seen a higher id, with that id. A reopening goes above
+    each, or overrules it. `unheard` are the validators that did not say.
     """
 
     height: int
@@ -47,6 +50,8 @@ class Rights:
     limits: tuple[Limit, ...]
     undone: tuple[tuple[int, Transaction], ...]
     swept: tuple[tuple[int, Transaction, int], ...]
+    doubted_ids: tuple[tuple[int, int], ...] = ()
+    unheard: tuple[int, ...] = ()
 
     @classmethod
     def _parse(cls, text: str) -> Self:
@@ -61,6 +66,8 @@ class Rights:
             tuple(Limit(it["meter"], it["account"], it["venue"], int(it["room"])) for it in form["limits"]),
             tuple((int(it["id"]), from_json(it["line"])) for it in form["undone"]),
             tuple((int(it["id"]), from_json(it["line"]), int(it["amount"])) for it in form["swept"]),
+            tuple((it["validator"], int(it["id"])) for it in form["doubted_ids"]),
+            tuple(form["unheard"]),
         )
 
 

@@ -219,13 +219,17 @@ class Venue:
         """Its mandates, limits and pledges. This reads every account, so it is slow on a large chain."""
         return await wait(self._native.rights())
 
-    async def reopen(self, above_all_ids: int | str, corrections: Iterable[Given] = ()) -> list[Receipt]:
+    async def reopen(
+        self, above_all_ids: int | str, corrections: Iterable[Given] = (), *, overrule: Iterable[int] = ()
+    ) -> list[Receipt]:
         """Lifts the hold that a restart has put on this venue. First check `rights`.
 
         The id must be above every one that any of your machines has ever sent, and new cycles take higher
         ones. `corrections` set the rights that are wrong. If one fails, the hold stays and the id is ended.
+        `overrule` names the validators whose `doubted_ids` your books show to be false.
         """
-        return receipts_of(await wait(self._native.reopen(above_all_ids, gathered(corrections))))
+        call = self._native.reopen(above_all_ids, gathered(corrections), list(overrule))
+        return receipts_of(await wait(call))
 
     async def allow_repeat(self, lost_id: int | str) -> None:
         """Lets the next calls for this id pay again what a restart has undone. This itself sends nothing.

@@ -4,7 +4,9 @@ use serde_json::{Value, json};
 use tidewater_client::{Consent, Cycle, Draft, DraftError, Error, Sender, Settled, Venue};
 use tidewater_types::api::Answer;
 use tidewater_types::protocol::ceilings::FIRST_CEILING;
-use tidewater_types::{AccountId, Epoch, Instruction, Nonce, Plan, Transaction, VenueId};
+use tidewater_types::{
+    AccountId, Epoch, Instruction, Nonce, Plan, Transaction, ValidatorId, VenueId,
+};
 
 use super::stage::{Branch, REOPENED_AT, Role, Stage, other_key, payment, venue_key};
 use super::{in_time, settle_or_repeat};
@@ -515,47 +517,83 @@ async fn no_repeat_is_allowed_beside_a_lost_receipt_that_the_chain_contradicts()
     }
 }
 
-/// The least N with which a new journal reopens, if the validators have seen the ids below these.
-async fn least_n(seen: [Option<u64>; 4]) -> u64 {
+/// A restarted chain whose validators have seen the ids below these.
+async fn having_seen(seen: [Option<u64>; 4]) -> Stage {
     let (stage, branch) = Stage::start().await;
     let kept = branch.hand_over_at(2, true).idle(1).keep_time();
     for (validator, first) in seen.into_iter().enumerate() {
         let forgetful = Role::KeepsNoNote(kept.clone());
         stage.cast(validator, first.map_or(forgetful, |it| Role::HasSeen(kept.clone(), it)));
     }
+    stage
+}
+
+/// The least N with which a new journal reopens there, and whom it must overrule for that.
+async fn least_n(seen: [Option<u64>; 4]) -> (u64, Vec<usize>) {
+    let stage = having_seen(seen).await;
     let venue = stage.venue().await;
-    let least = in_time(venue.rights()).await.unwrap().highest_id.map_or(0, |id| id + 1);
+    let rights = in_time(venue.rights()).await.unwrap();
+    let least = rights.highest_id.map_or(0, |id| id + 1);
     if let Some(highest) = least.checked_sub(1) {
-        let refusal = in_time(venue.reopen(highest, Vec::new())).await.unwrap_err();
-        assert!(matches!(refusal, Error::TooLowToReopen { .. }), "{refusal}");
+        let everyone = [0, 1, 2, 3].map(ValidatorId);
+        let refusal = in_time(venue.reopen_overruling(highest, Vec::new(), &everyone)).await;
+        assert!(matches!(refusal, Err(Error::TooLowToReopen { .. })), "{refusal:?}");
     }
-    in_time(venue.reopen(least, Vec::new())).await.unwrap();
-    least
+    let doubted = Vec::from_iter(rights.doubted_ids.iter().map(|it| it.validator));
+    if let [_, others @ ..] = &doubted[..] {
+        let refusal = in_time(venue.reopen_overruling(least, Vec::new(), others)).await;
+        assert!(matches!(refusal, Err(Error::NotedAsSent { .. })), "{refusal:?}");
+    }
+    in_time(venue.reopen_overruling(least, Vec::new(), &doubted)).await.unwrap();
+    (least, doubted.iter().map(|it| it.index()).collect())
 }
 
 #[tokio::test]
 async fn a_venue_reopens_only_above_the_ids_that_validators_have_seen_whatever_one_says() {
     for liar in 0..4 {
-        for lie in [0, u64::MAX] {
+        for (lie, overruled) in [(0, vec![]), (u64::MAX, vec![(3 + liar) % 4])] {
             // One honest validator has been away.
             let mut seen = [23, 23, 2, lie].map(Some);
             seen.rotate_right(liar);
-            assert_eq!(least_n(seen).await, 23);
+            assert_eq!(least_n(seen).await, (23, overruled));
         }
     }
-    assert_eq!(least_n([None; 4]).await, 0);
+    assert_eq!(least_n([None; 4]).await, (0, vec![]));
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue a-lone-note-of-ids-is-ignored")]
 async fn a_venue_does_not_reopen_unawares_below_an_id_that_one_validator_remembers() {
-    let least = least_n([23, 2, 2, 2].map(Some)).await;
-    assert_eq!(least, 23, "known issue a-lone-note-of-ids-is-ignored");
+    for holder in 0..4 {
+        let mut seen = [Some(23), Some(2), Some(2), None];
+        seen.rotate_right(holder);
+        let stage = having_seen(seen).await;
+        let venue = stage.venue().await;
+        for id in [2, 22] {
+            let refusal = in_time(venue.reopen(id, Vec::new())).await.unwrap_err();
+            assert!(refusal.to_string().contains(&format!("{holder} has noted the id 22")));
+        }
+        in_time(venue.reopen(23, Vec::new())).await.unwrap();
+    }
 }
 
+#[tokio::test]
+async fn a_liar_beside_a_silent_validator_costs_a_venue_one_flag_and_no_ids() {
+    let stage = having_seen([u64::MAX, 2, 2, 2].map(Some)).await;
+    stage.cast(3, Role::Down);
+    let venue = stage.venue().await;
+    let rights = in_time(venue.rights()).await.unwrap();
+    assert_eq!((rights.highest_id, rights.unheard), (Some(1), vec![ValidatorId(3)]));
+    let refusal = in_time(venue.reopen(2, Vec::new())).await.unwrap_err();
+    assert!(refusal.to_string().ends_with("`--overrule 0`"), "{refusal}");
+    in_time(venue.reopen_overruling(2, Vec::new(), &[ValidatorId(0)])).await.unwrap();
+}
+
+/// The venue's own ids may be that high, so it must say that they were not.
 #[tokio::test]
 async fn a_thief_that_took_the_last_id_in_lost_heights_leaves_the_venue_room_to_reopen() {
-    assert!(least_n([Some(FIRST_CEILING); 4]).await < FIRST_CEILING - 1_000_000_000);
+    let (least, overruled) = least_n([Some(FIRST_CEILING); 4]).await;
+    assert!(least < FIRST_CEILING - 1_000_000_000);
+    assert_eq!(overruled, [0, 1, 2, 3]);
 }
 
 /// In the other of the two histories no journal was lost, and these ids are new.
