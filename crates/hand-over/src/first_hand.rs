@@ -190,14 +190,16 @@ impl FirstHand {
     }
 
     /// Refuses a plan that lifts a suspension, or hides a lost decree, which these reports show.
+    /// A header `is_refuted` if the signer's folder has another on its way to the base.
     pub(crate) fn check_suspensions(
         &self,
         proposal: &Proposal,
         at_base: Option<&CouncilState>,
+        is_refuted: impl Fn(&Header) -> bool,
     ) -> Result<(), Refusal> {
         let (plan, kept) =
             (proposal.plan(), proposal.heights.followed_by(proposal.rebuilt.as_ref()));
-        let parted = parted((&plan.base, at_base), &self.councils);
+        let parted = parted(&self.chain, (&plan.base, at_base), &self.councils, is_refuted);
         let is_left_out = |it: &Header| kept.leave_out_payments_of(it) || parted.contains(it);
         let undone = Suspensions::undone(
             &self.chain,

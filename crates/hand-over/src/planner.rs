@@ -339,7 +339,7 @@ impl Planner {
             .find(|it| self.gives_up && it.verify(base.state).is_ok())
             .cloned();
         let at_base = (&base, proof.as_ref().map(|it| &*it.state));
-        let parted = parted(at_base, &self.councils);
+        let parted = parted(&self.chain, at_base, &self.councils, |_| false);
         let is_of_a_fork = |it: &Header| kept.contradict(it) || landmarks.contradict(it);
         let is_left_out = |header: &Header| {
             kept.leave_out_payments_of(header)

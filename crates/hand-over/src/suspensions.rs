@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewater_types::api::CouncilRead;
-use tidewater_types::state::{CouncilState, VenueSet};
+use tidewater_types::state::{CouncilState, Decided, VenueSet};
 use tidewater_types::{
     Batch, Chain, Epoch, Header, HeightRecord, Order, Outcome, Plan, Pledgees, Suspension, VenueId,
 };
@@ -105,25 +105,51 @@ impl Suspensions {
     }
 }
 
-/// The headers of those `councils` that cannot have led to the state at the `base`: they have passed
-/// more decrees, or as many to another effect. So they are lost, even if they lie on a fork's other
-/// side far below the base, where no header of the plan contradicts them.
+/// The headers of those `councils` that cannot have led to the `base`. So they are lost, even if they
+/// lie on a fork's other side far below it, where no header of the plan contradicts them.
+///
+/// Their states may show that. Otherwise it takes a folder that holds another header at that height,
+/// and so `is_refuted`. An offline hand-over has judged whatever came before it.
 pub(crate) fn parted(
+    chain: &Chain,
     (base, at_base): (&Header, Option<&CouncilState>),
     councils: &[(Header, Arc<CouncilState>)],
+    is_refuted: impl Fn(&Header) -> bool,
 ) -> Vec<Header> {
-    let Some(own) = at_base else { return Vec::new() };
-    let differs = |it: &CouncilState| {
-        let pending = |it: &CouncilState| it.pending.as_ref().map(|it| it.decree.digest());
-        (&it.suspended_keys, &it.honours_pledges, &it.administrations, pending(it))
-            != (&own.suspended_keys, &own.honours_pledges, &own.administrations, pending(own))
-            || it.assets.iter().zip(&own.assets).any(|(one, other)| one.issuer != other.issuer)
-    };
+    let plans = chain.hand_overs();
+    let offline = plans.iter().filter(|it| it.plan.online.is_none()).map(|it| it.plan.epoch());
+    let epochs = offline.filter(|it| *it <= base.epoch()).max().unwrap_or_default()..=base.epoch();
     let has_parted = |(header, it): &&(Header, Arc<CouncilState>)| {
-        header.epoch() == base.epoch()
-            && (it.serial > own.serial || it.serial == own.serial && differs(it))
+        epochs.contains(&header.epoch())
+            && (is_refuted(header) || at_base.is_some_and(|own| !may_lead_to(it, own)))
     };
     councils.iter().filter(has_parted).map(|(header, _)| *header).collect()
+}
+
+/// Whether decrees alone could have made the `later` state of the `earlier` one.
+fn may_lead_to(earlier: &CouncilState, later: &CouncilState) -> bool {
+    let place = (earlier.charter.epoch, earlier.serial);
+    let is_of_one_epoch = earlier.charter.epoch == later.charter.epoch;
+    // Each state knows when the council last decided on each venue.
+    let (old, new) = (&earlier.superseded.venues, &later.superseded.venues);
+    let is_since = |it: &Decided| (it.epoch, it.serial) > place;
+    let is_kept = |it: &Decided| match new.iter().find(|last| last.venue == it.venue) {
+        Some(last) if last == it => {
+            !is_of_one_epoch || earlier.suspension_of(it.venue) == later.suspension_of(it.venue)
+        }
+        last => last.is_some_and(is_since),
+    };
+    let has_same_effect = || {
+        let pending = |it: &CouncilState| it.pending.as_ref().map(|it| it.decree.digest());
+        let (a, b) = (earlier, later);
+        (&a.suspended_keys, &a.honours_pledges, &a.administrations, pending(a))
+            == (&b.suspended_keys, &b.honours_pledges, &b.administrations, pending(b))
+            && a.assets.iter().zip(&b.assets).all(|(one, other)| one.issuer == other.issuer)
+    };
+    earlier.serial <= later.serial
+        && (earlier.serial < later.serial || !is_of_one_epoch || has_same_effect())
+        && old.iter().all(is_kept)
+        && new.iter().all(|it| is_since(it) || old.contains(it))
 }
 
 /// The header and the state that `read` proves, even if a restart would have to anchor it.

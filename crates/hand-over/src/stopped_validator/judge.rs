@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use tidewater_store::{Choice, Replayed, Stopped};
 use tidewater_types::state::CouncilState;
-use tidewater_types::{CertifiedHeader, Chain, Height, Plan, ProofError};
+use tidewater_types::{CertifiedHeader, Chain, Header, Height, Plan, ProofError};
 use tidewater_validator::{Execution, UnloggedGraph, UnloggedHeight};
 
 use super::StoppedValidator;
@@ -119,6 +119,12 @@ impl Loss {
 }
 
 impl Case<'_> {
+    /// Whether the folder keeps another header of that height.
+    fn refutes(&self, header: &Header) -> bool {
+        let own = self.folder.height(header.height).filter(|own| own.height() <= self.keeps);
+        own.is_some_and(|own| own.header() != header)
+    }
+
     /// The last hand-over's base, if the plan goes back behind its payments. Clients have been told
     /// that all below it is anchored.
     fn anchored_and_left_out(&self) -> Option<Height> {
@@ -282,7 +288,7 @@ impl StoppedValidator<'_> {
 
         // Even a whole folder cannot show a fork, or a suspension, that only others hold.
         if let Some(reports) = reports {
-            reports.check_suspensions(proposal, survey.council())?;
+            reports.check_suspensions(proposal, survey.council(), |it| case.refutes(it))?;
             proposal.check_names_pending(case.ending, survey.council())?;
             reports.check_disputes(proposal, &side_of(folder, proposal.plan())?)?;
             reports.count(validator)?;
@@ -300,9 +306,7 @@ impl StoppedValidator<'_> {
         proposal.check_orders(&chain, council.map(|it| &**it))?;
 
         let is_refuted = |it: &&Arc<CertifiedHeader>| {
-            let own = folder.height(it.header.height).filter(|own| own.height() <= keeps);
-            own.is_some_and(|own| *own.header() != it.header)
-                && it.verify_unanchored(&chain).is_ok()
+            case.refutes(&it.header) && it.verify_unanchored(&chain).is_ok()
         };
         let refuted = proposal.receipts.iter().filter(is_refuted).map(|it| it.header.height).max();
         let shown = shown_and_left_out(folder, base)?;

@@ -426,29 +426,102 @@ fn a_restart_repeats_a_suspension_that_is_proved_far_below_its_base() {
     assert!(draft(&kept, &reports, true).unwrap().plan().suspends.contains(VenueId(1)));
 }
 
-/// The same, but the kept side has passed more decrees than the lost one.
-#[test]
-#[should_panic(expected = "known issue a-proof-from-a-long-fork-was-ignored")]
-fn a_restart_repeats_a_suspension_from_a_side_with_fewer_decrees() {
-    let pass = |network: &mut Network, serial, orders| {
-        let mut passing = decree(network, serial, orders);
+fn suspend() -> Vec<Order> {
+    vec![Order::Suspend(Suspension::blocking(VenueId(1)))]
+}
+
+/// A chain that has passed these decrees, and has stopped.
+fn having_passed(decrees: &[Vec<Order>]) -> Network {
+    let mut network = Network::with_a_ledger();
+    pass_from(&mut network, 1, decrees);
+    network.stop_all();
+    network
+}
+
+fn pass_from(network: &mut Network, first: u64, decrees: &[Vec<Order>]) {
+    for (serial, orders) in (first..).zip(decrees) {
+        let mut passing = decree(network, serial, orders.clone());
         passing.signatures.truncate(1);
         network.commit(0, serial - 1, Transaction::Decree(passing.into()));
         network.run_ms(1000);
-    };
-    let (mut lost, mut kept) = (Network::with_a_ledger(), Network::with_a_ledger());
-    pass(&mut lost, 1, vec![Order::Suspend(Suspension::blocking(VenueId(1)))]);
-    lost.stop_all();
-    let (certified, proof) = lost.report(3).unwrap().council.unwrap();
-    (1..=2).for_each(|serial| pass(&mut kept, serial, Vec::new()));
-    assert!(kept.runs_until(600_000, |it| it.highest() > certified.header.height + 300));
+    }
+}
+
+/// Runs the stopped `kept` far beyond the last state of `earlier`, or else its own, and passes `more`.
+/// Validator 3 then loses its folder, and remembers that state.
+fn remembering(
+    earlier: Option<Network>,
+    mut kept: Network,
+    more: &[Vec<Order>],
+) -> (Network, [Report; 4]) {
+    let (_, own) = kept.report(3).unwrap().council.unwrap();
+    let report = earlier.map_or_else(|| kept.report(3), |mut it| it.report(3));
+    let (certified, proof) = report.unwrap().council.unwrap();
+    ALL.into_iter().for_each(|id| kept.start(id));
+    assert!(kept.goes_on());
+    pass_from(&mut kept, own.state.serial + 1, more);
+    assert!(kept.runs_until(600_000, |it| it.highest() > certified.header.height + 600));
     kept.stop_all();
     kept.wipe(3);
-
     let mut reports = ALL.map(|id| kept.report(id).unwrap());
     reports[3].remembered = Some(CouncilRead { certified, proof });
-    let suspends = draft(&kept, &reports, true).unwrap().plan().suspends.contains(VenueId(1));
-    assert!(suspends, "known issue a-proof-from-a-long-fork-was-ignored");
+    (kept, reports)
+}
+
+/// The same, but the kept side has passed more decrees than the lost one.
+#[test]
+fn a_restart_repeats_a_suspension_from_a_side_with_fewer_decrees() {
+    let mild = vec![Order::Suspend(Suspension { venue: VenueId(1), pledgees: Pledgees::Keep })];
+    for first in [Vec::new(), mild] {
+        let (lost, kept) = (having_passed(&[suspend()]), having_passed(&[first]));
+        let (kept, mut reports) = remembering(Some(lost), kept, &[Vec::new()]);
+        // No landmark happens to be of the proof's height.
+        reports.iter_mut().for_each(|it| it.landmarks = Default::default());
+        let plan = draft(&kept, &reports, true).unwrap();
+        let repeated = Vec::from_iter(plan.plan().suspensions());
+        assert_eq!(repeated, [Suspension::blocking(VenueId(1))]);
+    }
+}
+
+#[test]
+fn an_old_proof_of_the_kept_side_suspends_no_venue_that_was_resumed() {
+    let resume = vec![Order::Resume(VenueId(1))];
+    let (kept, reports) = remembering(None, having_passed(&[suspend()]), &[resume]);
+    let mut plan = draft(&kept, &reports, true).unwrap();
+    assert_eq!((plan.plan().suspensions().count(), plan.leaves_out), (0, None));
+    plan.approve(&kept.chain, &key(COUNCILLOR), &mut Notes::default()).unwrap();
+    for id in [0, 3] {
+        kept.sign_against((&reports, &[]), id, &mut plan, None).unwrap();
+    }
+}
+
+/// What `signer` says to the plan, if the kept side has since suspended and resumed the same venue.
+/// The two states could then be of one history.
+fn answer_where_no_state_shows_the_fork(signer: u16) -> &'static str {
+    let (lost, kept) = (having_passed(&[suspend()]), having_passed(&[Vec::new()]));
+    let more = [suspend(), vec![Order::Resume(VenueId(1))]];
+    let (kept, reports) = remembering(Some(lost), kept, &more);
+    let [blind, mended] = [Vec::new(), suspend()].map(|orders| {
+        let mut draft = Planner::new(&kept.chain, None, true);
+        reports.iter().for_each(|it| draft.add(it.clone()).unwrap());
+        let mut plan = draft.finish_with(Orders { orders, ..Orders::default() }).unwrap();
+        plan.approve(&kept.chain, &key(COUNCILLOR), &mut Notes::default()).unwrap();
+        code(kept.sign_against((&reports, &[]), signer, &mut plan, Some(Height(u64::MAX))))
+    });
+    assert_eq!(mended, "ok");
+    blind
+}
+
+#[test]
+fn a_signer_whose_folder_refutes_a_proof_demands_its_suspension() {
+    assert_eq!(answer_where_no_state_shows_the_fork(0), "bad_orders");
+}
+
+#[test]
+#[should_panic(expected = "known issue a-proof-from-a-long-fork-was-ignored")]
+fn a_signer_that_lacks_the_height_of_a_lost_proof_demands_its_suspension() {
+    let answer = answer_where_no_state_shows_the_fork(3);
+    assert_eq!(answer, "bad_orders", "known issue a-proof-from-a-long-fork-was-ignored");
 }
 
 /// The councillor has signed two decrees of one serial, one on each side of a fork that no report shows.
