@@ -19,3 +19,6 @@ In `crates/ledger/tests/ledger/protocol_13.rs`, the scene `a_pledge_that_would_b
 
 ## `reopen` still signed one
 An independent review gave such a pledge as a correction after a restart. It was `ok`, and the keeper emptied the account. `reopen` signs by a path of its own, which lacked the check, and now has it. The test is `test_no_correction_is_signed_whose_pledge_would_be_void` in `check/guards/test_rights.py`.
+
+## So did the repeat of a partly paid cycle
+An independent review found it. The check let any id through that had a used nonce, so that a repeat would get its receipts. It now passes over only the pledges whose own nonces are used. The refusal is `id_in_use`, since `suspended` would pass for unpaid. A repeat beside another cycle's signing in the journal had no check at all, and now has this one. The test of the commands ends with the pledge on either side of a batch's end.

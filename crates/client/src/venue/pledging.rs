@@ -5,23 +5,28 @@
 
 use std::borrow::Borrow;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use tidewater_types::state::Stops;
-use tidewater_types::{AccountId, Batch, Height, Instruction, VenueId};
+use tidewater_types::{AccountId, Batch, Height, Instruction, Nonce, VenueId};
 
 use super::Venue;
 use super::committed_batches::is_touched;
+use super::refusing::USED;
 use crate::draft::pledged_by;
 use crate::{Draft, Error, Reads};
 
 impl Venue {
-    /// Call it before `lines` are signed or sent for `id`. It reads nothing unless one is a pledge.
+    /// Call it before any of a cycle's `lines` are signed or sent for `id`. It takes them all, and
+    /// reads nothing unless one is a pledge.
     pub(super) async fn check_pledges(
         &self,
         id: u64,
         lines: impl IntoIterator<Item: Borrow<Instruction>>,
     ) -> Result<(), Error> {
-        self.check_pledges_by(self.id(), id, lines, &[]).await
+        let nonces = (Nonce::all_of(id).start().0..=u64::MAX).map(|it| Nonce(it)..=Nonce(it));
+        let pledged = self.doubtful_pledges(lines.into_iter().zip(nonces));
+        self.check_pledges_by(self.id(), id, pledged, &[]).await
     }
 
     /// The same for a trade, whose pledges are its drafter's. `drafts` are copies of it.
@@ -31,8 +36,9 @@ impl Venue {
         batch: &Batch,
         drafts: &[Draft],
     ) -> Result<(), Error> {
-        let lines = Vec::from_iter(batch.instructions());
-        self.check_pledges_by(batch.terms().venue, id, lines, drafts).await
+        // A trade takes its whole id, or nothing.
+        let pledged = self.doubtful_pledges(batch.instructions().map(|it| (it, Nonce::all_of(id))));
+        self.check_pledges_by(batch.terms().venue, id, pledged, drafts).await
     }
 
     /// The accounts that a draft of `trade` must also describe, so that a cosigner can tell them from
@@ -42,7 +48,8 @@ impl Venue {
         &self,
         trade: &[Instruction],
     ) -> Result<BTreeSet<AccountId>, Error> {
-        let pledged = self.doubtful_pledges(trade);
+        let pledged = self.doubtful_pledges(trade.iter().map(|line| (line, ())));
+        let pledged = BTreeSet::from_iter(pledged.into_iter().map(|(account, ())| account));
         if pledged.is_empty() || !self.client().chain().is_private() {
             return Ok(BTreeSet::new());
         }
@@ -51,27 +58,28 @@ impl Venue {
         Ok(if voids { pledged } else { BTreeSet::new() })
     }
 
-    /// The accounts that `lines` pledge, unless the ledger would itself fail a void pledge.
-    fn doubtful_pledges(
+    /// The accounts that `lines` pledge, each with its line's place, unless the ledger would itself
+    /// fail a void pledge.
+    fn doubtful_pledges<P>(
         &self,
-        lines: impl IntoIterator<Item: Borrow<Instruction>>,
-    ) -> BTreeSet<AccountId> {
+        lines: impl Iterator<Item = (impl Borrow<Instruction>, P)>,
+    ) -> Vec<(AccountId, P)> {
         let chain = self.client().chain().latest();
         if !chain.has_council() || chain.rules().refuses_void_pledges() {
-            return BTreeSet::new();
+            return Vec::new();
         }
-        lines.into_iter().filter_map(|line| pledged_by(line.borrow())).collect()
+        lines.filter_map(|(line, place)| Some((pledged_by(line.borrow())?, place))).collect()
     }
 
+    /// Each account comes with the nonces that its pledge needs.
     async fn check_pledges_by(
         &self,
         pledger: VenueId,
         id: u64,
-        lines: impl IntoIterator<Item: Borrow<Instruction>>,
+        mut pledged: Vec<(AccountId, RangeInclusive<Nonce>)>,
         drafts: &[Draft],
     ) -> Result<(), Error> {
         let client = self.client();
-        let pledged = self.doubtful_pledges(lines);
         if pledged.is_empty() {
             return Ok(());
         }
@@ -79,25 +87,33 @@ impl Venue {
         let proved = BTreeMap::from_iter(proved.map(|(id, account)| (id, account.venue)));
         let ranged = |id| Some(client.chain().genesis().range_of(id)?.venue);
         let keeper = |id| (id, proved.get(&id).copied().or_else(|| ranged(id)));
-        let pledged = Vec::from_iter(pledged.into_iter().map(keeper));
+        let keepers =
+            |all: &[(AccountId, _)]| BTreeMap::from_iter(all.iter().map(|it| keeper(it.0)));
         // The first look waits for no commit, but may be from before a `resume`.
         let recent = client.header_of_an_honest_validator().await?.header.height;
-        if self.void_pledge(pledger, &pledged, client.at_least(recent)).await?.is_none() {
+        if self.void_pledge(pledger, keepers(&pledged), client.at_least(recent)).await?.is_none() {
             return Ok(());
         }
-        // The repeat of a cycle that has begun must get its receipts.
+        // A pledge whose nonce is used cannot be made again, and a repeat must get its receipt.
         let now = client.now().await?;
-        if is_touched(&now.nonce_read(self.id()).await?, id) {
+        let read = now.nonce_read(self.id()).await?;
+        pledged.retain(|(_, nonces)| !read.proof.leaf.used.overlaps(nonces.clone()));
+        if pledged.is_empty() {
             return Ok(());
         }
-        self.void_pledge(pledger, &pledged, now).await?.map_or(Ok(()), Err)
+        match self.void_pledge(pledger, keepers(&pledged), now).await? {
+            Some(void) if is_touched(&read, id) => {
+                Err(Error::RefusedInUse { id, state: USED, why: void.to_string() })
+            }
+            void => void.map_or(Ok(()), Err),
+        }
     }
 
     /// The refusal, if there is one. Each account comes with its keeper, if that is known.
     async fn void_pledge(
         &self,
         pledger: VenueId,
-        accounts: &[(AccountId, Option<VenueId>)],
+        accounts: BTreeMap<AccountId, Option<VenueId>>,
         reads: Reads<'_>,
     ) -> Result<Option<Error>, Error> {
         let council = reads.council().await?.value;
@@ -106,7 +122,7 @@ impl Venue {
         let Some(voided) = voided else { return Ok(None) };
         let is_hidden = self.client().confined_to().is_some_and(|reader| reader != pledger);
         let stops = Stops::of(&council);
-        for &(account, known) in accounts {
+        for (account, known) in accounts {
             let keeper = match known {
                 None => reads.account(account).await?.value.map(|it| it.venue),
                 known => known,

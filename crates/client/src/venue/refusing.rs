@@ -19,7 +19,7 @@ use crate::{DraftError, Error};
 /// Time for a few commits. Bad input is still reported when the chain cannot be read.
 const ASK_FOR: Duration = Duration::from_secs(5);
 
-const USED: &str = "HAS BEEN USED: it is paid, wholly or in part, or withdrawn";
+pub(super) const USED: &str = "HAS BEEN USED: it is paid, wholly or in part, or withdrawn";
 const SIGNED: &str = "has been signed for, and MAY YET BE PAID";
 const OLD: &str = "may be from before a restart of the chain, and another journal MAY YET PAY IT";
 

@@ -10,7 +10,10 @@ use tidewater_cli::testnet::{Founding, LocalNetwork};
 use tidewater_client::{Client, Cycle, LogStart, Options, Sender};
 use tidewater_node::NodeConfig;
 use tidewater_types::api::{CouncilRead, Progress, Reply, ReplyEncoder};
-use tidewater_types::{Chain, DropReason, Nonce, Protocol, Transaction, ValidatorId, VenueId};
+use tidewater_types::{
+    Batch, BatchTerms, Chain, DropReason, Instruction, Nonce, Protocol, Transaction, ValidatorId,
+    VenueId,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -412,6 +415,35 @@ async fn a_pledge_that_the_council_has_voided_in_advance_is_not_signed() {
     assert!(submit(2, "second").0, "a repeat gets its receipt");
     pledge(kept_by(0));
     assert!(submit(4, "first").0, "its own pledges are good, and the id is still free");
+
+    // Of a cycle of two batches, only the first is paid.
+    let to = json!({"pledged": {"venue": 1, "until": 9_000_000_000_000_u64}});
+    let void = json!({"restrict": {"account": kept_by(1), "to": to}});
+    let mut lines = vec![json!({"noop": {}}); 1024];
+    for (id, place) in [(7, 1024), (8, 1023)] {
+        lines.insert(place, void.clone());
+        desk.write("pledge.jsonl", &String::from_iter(lines.iter().map(|it| format!("{it}\n"))));
+        pay_first_batch(&desk, id, &lines).await;
+        let (is_sent, said) = submit(id, "first");
+        assert_eq!(is_sent, place < 1024, "{said}");
+        assert!(is_sent || said.contains("HAS BEEN USED") && said.contains("worthless"), "{said}");
+        lines.remove(place);
+    }
+}
+
+/// Signs as a client would that took no care of pledges, and was then killed.
+async fn pay_first_batch(desk: &Desk, id: u64, lines: &[Value]) {
+    let (testnet, venue) = (&desk.network.testnet, VenueId(0));
+    let client = Client::connect(testnet.chain().clone(), Options::default()).await.unwrap();
+    let sender = Sender::new(client, venue, testnet.venue_key(venue), Nonce(0)).unwrap();
+    let lines: Vec<Instruction> = serde_json::from_value(lines.into()).unwrap();
+    // Another id gives the cycle's digest.
+    let whole = sender.settle_as(id + 100, Cycle::new(lines.clone())).unwrap().await.unwrap();
+    let first = &whole[0].batch;
+    let terms = BatchTerms { first_nonce: *Nonce::all_of(id).start(), ..*first.terms() };
+    let (chain, key) = (testnet.chain(), testnet.venue_key(venue));
+    let half = Batch::of_cycle(chain, &key, terms, first.part(), &[], &lines[..1024]).unwrap();
+    assert!(sender.client().submit(&[half]).await.unwrap()[0].receipt().is_some());
 }
 
 #[tokio::test(flavor = "multi_thread")]
