@@ -15,7 +15,7 @@ Once keys have retired, a receipt needs a path to its epoch's base, and nobody h
 
 The commands and the gateway answer from the journal with `anchored: false`, unless a hand-over gave that epoch's heights up. `withdraw`, `cosign withdraw` and `mandate` take the mark from their own receipts, and its words name both causes.
 
-The libraries' `withdraw` answers from the journal too, and their `paid` has the mark. Its bare list cannot carry one, so it writes a withdrawal to the journal only once a quorum has confirmed the epoch. A receipt that another call took with `anchored: false` is believed too, unless some validator's headers refute it. To keep the path in the journal would help only ids that are asked about between the hand-over and the pruning, and would close the journal to the earlier release.
+The libraries' `withdraw` answers from the journal too, and their `paid` has the mark. Its bare list cannot carry one, so it writes a withdrawal to the journal only once a quorum has confirmed the epoch. One that another call took with `anchored: false` [is not believed](a-journal-keeps-a-doubted-withdrawal.md). To keep the path in the journal would help only ids that are asked about between the hand-over and the pruning, and would close the journal to the earlier release.
 
 ## The tests
 

@@ -79,6 +79,7 @@ impl Venue {
         paid.retain(is_paid);
         // An error has no place for the mark of a withdrawal that a hand-over may have given up.
         self.client().require_newest_epoch().await?;
+        Box::pin(self.refuse_doubted_withdrawal(id)).await?;
         Err(Error::TooLate { id, paid })
     }
 }

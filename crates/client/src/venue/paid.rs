@@ -115,6 +115,7 @@ impl Venue {
             {
                 return Err(Error::BeforeRestart(id));
             }
+            Box::pin(self.refuse_doubted_withdrawal(id)).await?;
             Ok(Some(paid.unpaid_of(cycle.to_vec())))
         };
         self.client().in_one_history(look_up).await

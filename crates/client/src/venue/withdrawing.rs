@@ -65,9 +65,8 @@ impl Venue {
         let is_new = self.find_ending(None, id, &mut recorded).await?;
         let batches = &recorded.committed_batches;
         if is_new {
-            // A repeat takes the journal's word, so that gets no withdrawal which a plain call doubts.
             if !is_marked && batches.iter().all(CommittedBatch::is_withdrawal) {
-                self.client().require_newest_epoch().await?;
+                Box::pin(self.confirm_withdrawals(id, batches)).await?;
             }
             self.record_committed_batches(id, batches.clone()).await?;
         }
@@ -92,6 +91,34 @@ impl Venue {
             }
         }
         Ok(paid)
+    }
+
+    /// Fails if retired keys could have forged a withdrawal among these `batches` of `id`.
+    ///
+    /// Once its height is pruned, nothing can refute one, and the id may have been paid. So the
+    /// journal's word counts only for an id that it has finished, which takes this check.
+    pub(super) async fn confirm_withdrawals(
+        &self,
+        id: u64,
+        batches: &[CommittedBatch],
+    ) -> Result<(), Error> {
+        let client = self.client();
+        for header in batches.iter().filter(|it| it.is_withdrawal()).map(CommittedBatch::header) {
+            client.require_newest_epoch().await?;
+            client.seek_anchor(&header).await;
+            if client.lacks_needed_anchor(&header) != Ok(false) {
+                return Err(Error::UsedBefore(id));
+            }
+        }
+        Ok(())
+    }
+
+    /// Call it before an answer that has no place for a mark says that lines of `id` are unpaid.
+    pub(super) async fn refuse_doubted_withdrawal(&self, id: u64) -> Result<(), Error> {
+        if self.stage(id).await == Stage::Finished {
+            return Ok(());
+        }
+        self.confirm_withdrawals(id, &self.recall(id).await?.committed_batches).await
     }
 
     /// Uses up the rest of `id`, and leaves all its committed batches in `recorded` and in the journal.

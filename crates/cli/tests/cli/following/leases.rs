@@ -2,9 +2,9 @@
 
 use tidewater_client::{Cycle, Venue};
 use tidewater_types::api::CONFIRMED_FOR;
-use tidewater_types::{Epoch, Timestamp};
+use tidewater_types::{Epoch, Timestamp, VenueId};
 
-use super::stage::{REOPENED_AT, Role, Stage, payment};
+use super::stage::{REOPENED_AT, Role, Stage, payment, venue_key};
 use super::{in_time, settle_or_repeat};
 
 /// The epoch of an id's receipt, and whether it is anchored.
@@ -87,4 +87,56 @@ async fn reads_say_that_they_are_not_anchored_just_while_no_quorum_confirms_the_
             assert_eq!(report["anchored"] != false, has_quorum, "{line}: {report}");
         }
     }
+}
+
+/// The chain has paid the id, unseated a validator, and pruned those heights.
+#[tokio::test]
+async fn a_withdrawal_that_retired_keys_forged_never_becomes_the_journals_word() {
+    for was_late in [false, true] {
+        let (stage, forged) = Stage::start().await;
+        let real = forged.fork_at(2).idle(20);
+        stage.serve(&real);
+        let journal = stage.path("another");
+        let other = Venue::open(stage.client().await, VenueId(0), venue_key(), &journal).unwrap();
+        settle(&other, 1).await;
+        real.idle(3);
+        real.retire_a_key();
+        real.idle(2).keep_time().prune_below(real.height());
+
+        stage.serve(&forged);
+        (2..4).for_each(|id| stage.cast(id, Role::Replays(forged.clone())));
+        let late = Cycle { not_after: Some(Timestamp(1)), ..Cycle::new(vec![payment()]) };
+        let venue = stage.venue().await;
+        if was_late {
+            assert_eq!(
+                in_time(venue.settle(1, late.clone())).await.unwrap_err().code(),
+                "unanswered"
+            );
+        } else {
+            let marked = in_time(venue.withdraw_marked(1)).await.unwrap();
+            assert!(marked.is_withdrawn && !marked.is_anchored);
+        }
+        drop(venue);
+
+        stage.serve(&real);
+        let venue = stage.venue().await;
+        venue.client().ask_for_hand_overs().await.unwrap();
+        let codes = [
+            in_time(venue.withdraw(1)).await.map(drop),
+            in_time(venue.unpaid(1, &late.transactions)).await.map(drop),
+            in_time(venue.settle(1, late)).await.map(drop),
+        ];
+        assert_eq!(codes.map(|it| it.map_err(|why| why.code())), [Err("used_before"); 3]);
+    }
+}
+
+#[tokio::test]
+async fn a_doubted_withdrawal_counts_once_a_quorum_has_confirmed_its_epoch() {
+    let (stage, branch) = Stage::start().await;
+    (2..4).for_each(|id| stage.cast(id, Role::Replays(branch.clone())));
+    let venue = stage.venue().await;
+    assert!(!in_time(venue.withdraw_marked(1)).await.unwrap().is_anchored);
+    stage.serve(&branch);
+    assert!(in_time(venue.withdraw(1)).await.unwrap().is_empty());
+    assert_eq!(venue.stage(1).await, tidewater_client::Stage::Finished);
 }

@@ -218,7 +218,35 @@ impl Branch {
         self.hand_over_by(|plan| Plan { gives_up, ..plan });
     }
 
-    /// The same with a plan of the caller's.
+    /// Founds a council, whose decree then gives validator 3's seat to a key that never answers.
+    pub fn retire_a_key(&self) {
+        let (councillor, heir) = (key(200), key(201));
+        let contribution = |key, role| Contribution::sign(key, KeyUse::Test, role);
+        self.hand_over_by(|mut plan| {
+            let members = vec![Member { key: councillor.public(), name: Default::default() }];
+            (plan.charter.threshold, plan.charter.councillors) = (1, members);
+            plan
+        });
+        let chain = self.idle(1).lock().chain.latest();
+        let ValidatorEntry { address, api, .. } = chain.entry(ValidatorId(3)).clone();
+        let mut decree = Decree {
+            chain: chain.id(),
+            serial: 1,
+            hand_over: chain.epoch_id(),
+            deadline: Time::MAX,
+            orders: vec![Order::Unseat(ValidatorId(3)), Order::Seat(ValidatorId(4))],
+            contributions: vec![contribution(
+                &heir,
+                tidewater_types::Role::Validator { address, api },
+            )],
+            signatures: Vec::new(),
+        };
+        decree.sign(0, &councillor);
+        let online = Online { decree: decree.into(), leader: ValidatorId(0) };
+        self.hand_over_by(|plan| Plan::online(&chain, plan.base, online).unwrap());
+    }
+
+    /// Ends its epoch with a plan of the caller's.
     pub fn hand_over_by(&self, amend: impl FnOnce(Plan) -> Plan) {
         let heights = self.lock();
         let (chain, base) = (&heights.chain, *heights.records.last().unwrap().header());
