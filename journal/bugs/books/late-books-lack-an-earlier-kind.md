@@ -13,13 +13,11 @@ The kinds came from a proof of the present state, and were booked as of the admi
 
 ## The fix
 
-The books note the proof's height. Its kind holds back to the admission unless a decree between has set it, and otherwise a camt.053 fails as `other_books`. Books that are made from [an export](an-admitted-payees-export-proved-nothing.md) take its earlier proof, and so agree with the first ones. An auditor that follows validators takes no proof.
+The books note the proof's height. Its kind holds back to the admission unless a decree between has set it, and otherwise a camt.053 fails as `other_books`. Books that are made from [an export](an-admitted-payees-export-proved-nothing.md) take its earlier proof, and so agree with the first ones. An auditor that follows validators takes no proof, and neither does anyone whose export is whole up to the admission.
 
 ## What is left to try
 
 Nothing that the venue can read has the kind as of its admission: its earlier views are empty, an order does not say what it replaces, and no validator keeps that state. Validators could keep the council's proof at each admitting base and hand it on when they catch up, or the state could keep each asset's former kinds. Both change what is stored, and neither was tried.
-
-An auditor that passes its key beside a whole export gets the same refusal, though that export has the true kinds. It should take no proof then.
 
 ## The test
 

@@ -146,7 +146,18 @@ fn index_known_epochs(
     })?;
     tracing::info!(height = %keeper.height(), "opened the books");
     let is_auditor = identity.is_some() && reader.is_none();
-    if keeper.lacks_earlier_assets()? && !(is_auditor && options.history.is_none()) {
+    // Whole heights have each asset's kind as it was, where a proof has only the present one.
+    let sees_all = || match &options.history {
+        None => is_auditor,
+        Some(folder) => {
+            let unseen = venue.and_then(|venue| last_unseen_height(&chain, venue));
+            matches!(
+                Reader::open(folder, chain.clone(), unseen).and_then(|mut it| it.next()),
+                Ok(Some(_))
+            )
+        }
+    };
+    if keeper.lacks_earlier_assets()? && !sees_all() {
         let exported = options.history.as_ref().and_then(|it| earlier_assets::exported(it, &chain));
         let ask = || earlier_assets::ask(&chain, identity.clone(), options.history.is_none());
         match exported.map_or_else(ask, Ok) {
@@ -154,7 +165,7 @@ fn index_known_epochs(
                 let assets = Vec::from_iter(read.proof.state.assets.iter().map(AssetState::asset));
                 keeper.enter_earlier_assets(&assets, read.certified.header.height)?;
             }
-            // Whole heights have every listing, and books that lack one say so when they are asked.
+            // Books that lack a listing say so when they are asked.
             Err(why) if options.history.is_some() => {
                 tracing::warn!("no earlier assets could be learnt: {}", why.message);
             }
