@@ -597,7 +597,7 @@ def history():
     for heights, field in [([rng.choice(lone)], "outcome"), (range(rng.choice(lone), len(frames) + 1), state)]:
         forge(chain, frames, heights, field)
         shutil.rmtree("v0/data")
-        must("history", "restore", "forged", "--config", "v0/config.toml")
+        must("history", "restore", "forged", "--config", "v0/config.toml", "--unconfirmed")
         chain.start(0)
         until(lambda: chain.nodes[0].poll() is not None)
         chain.kill(0)

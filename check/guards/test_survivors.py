@@ -199,6 +199,24 @@ def test_an_export_saves_what_a_stalled_chain_has(disaster: Disaster, dead: list
     assert chain.run("audit", "--history", "history", *OPENING)["heights"] >= height
 
 
+def test_an_export_that_is_damaged_where_a_survivor_is_whole_gives_its_later_heights(
+    disaster: Disaster,
+) -> None:
+    chain = disaster
+    chain.settle(1)
+    chain.run(*EXPORT, *AUDITOR)
+    damaged = list(chain.home.glob("history/*/*.zst"))
+    chain.leave_behind(3)
+    shown = chain.settle(2)
+    chain.run(*EXPORT, *AUDITOR)
+    for file in damaged:
+        file.write_bytes(b"rot")
+    chain.lose([0, 1, 2])
+    chain.run("migrate", "all", *configs(EVERYONE), *RESTART, "--history", "history", *shown)
+    chain.start()
+    assert chain.times_paid(2) == 1
+
+
 def test_a_newcomer_that_awaits_its_seat_takes_history_and_gives_it_to_a_restart(disaster: Disaster) -> None:
     chain = disaster
     chain.decree([{"set": {"notice_s": 86400}}])
@@ -210,7 +228,7 @@ def test_a_newcomer_that_awaits_its_seat_takes_history_and_gives_it_to_a_restart
     chain.make_validator(4)
     chain.set_up(chain.chain_id, *OPENING, "--number", 4, "--archive", validators=[4])
     shutil.copy(chain.home / "history/epochs.json", chain.home / "v4")
-    chain.run("history", "restore", "history", *config(4))
+    chain.run("history", "restore", "history", *config(4), "--unconfirmed")
     chain.lose([0, 1, 2])
     chain.run("migrate", "all", *configs(range(5)), *RESTART, *shown)
     chain.start()
@@ -247,7 +265,7 @@ def test_all_finishes_no_earlier_plan_whose_source_has_grown(disaster: Disaster,
     chain.leave_behind(3)
     chain.settle(2)
     chain.run(*EXPORT, *AUDITOR)
-    chain.run("history", "restore", "history", *config(4))
+    chain.run("history", "restore", "history", *config(4), "--unconfirmed")
     chain.lose([0, 1, 2])
 
     def swap_copies() -> None:

@@ -49,6 +49,11 @@ impl Import {
         self.reader.checkpoints().last().map(|it| it.height)
     }
 
+    /// Whether the folder has a header of this height.
+    pub fn holds(&self, height: Height) -> bool {
+        self.held(height).is_some()
+    }
+
     /// The header that the log or a checkpoint has at a height.
     fn held(&self, height: Height) -> Option<Header> {
         self.reader.logged(height).map(|(record, _)| *record.header()).or_else(|| {

@@ -1,7 +1,7 @@
 # `history restore` takes another history if it has nothing to hold it against
 
-**State:** partly mended
-**Cost:** files that do not join an archive's heights need `--across-gap`, so after a checkpoint a restore must wait until the export has reached it. A validator stops if a height that it logs does not join its neighbours, and may read two heights to see that
+**State:** mended
+**Cost:** files that no running validator confirms need `--unconfirmed`, and those that do not join an archive's heights need `--across-gap`, so after a checkpoint a restore must wait until the export has reached it. A validator stops if a height that it logs does not join its neighbours, and may read two heights to see that
 
 ## How it showed
 One genesis was run twice, as it may be after [more than `f` lost disks](P13-more-than-f-lost-disks.md). A validator of the second run, which had taken a checkpoint, was given height 440 of the first, which lay in a gap of its log.
@@ -63,8 +63,8 @@ An empty folder still took either side of a fork, and so did `--across-gap`. `re
 
 A real chain answers no stranger, and the manual's command has no `--key`. To demand one would have broken it, and a route for strangers would have widened what they see. So the API now knows a seated validator's key. All validators are one party, with one share, and see no private height.
 
-If no other validator answers, nothing on the machine can tell the sides apart. It then restores, says so, and the stops above remain. A validator that is out of reach costs it up to 10 s.
+If no other validator answers, nothing on the machine can tell the sides apart. It then refuses, unless the files lead to a header that the folder holds or to a base. With `--unconfirmed` the operator answers for them, and the stops above remain. At first it restored and only said so. It also counted a peer that was behind, which may have stopped before the fork, so only the files' last header now confirms them. A newcomer with no seat gets no answers, and always needs the flag. A validator that is out of reach costs it up to 10 s.
 
 `an_empty_folder_takes_no_history_that_its_peers_contradict` shows it, and `check/guards/test_the_past.py` has a real private chain. The two tests of an archive that stops now restore while its peers are down.
 
-What is left to try is to refuse without a flag if no peer confirms. `an_empty_folder_takes_no_history_unasked_that_no_peer_can_confirm` is expected to fail.
+`an_empty_folder_takes_no_history_unasked_that_no_peer_can_confirm` has the refusal. The other tests that restore beside stopped peers now pass the flag, so that it is still their own check which refuses.

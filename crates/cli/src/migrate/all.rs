@@ -357,6 +357,8 @@ fn give_history(history: &Path, homes: &[Home], height: Option<Height>) -> Resul
     for home in homes {
         match home.take_history(history, height) {
             Err(gap @ Failure { code: "history_gap", .. }) => refusal = refusal.or(Some(gap)),
+            // Another folder may hold the heights that the files have lost.
+            Err(flaw @ Failure { code: "bad_history" | "not_held", .. }) => refusal = Some(flaw),
             taken => return taken,
         }
     }

@@ -277,7 +277,7 @@ async fn another_history_of_the_same_chain_is_not_restored() {
             let whole = folder.join(of).join(name((1, last)));
             fs::copy(whole, folder.join("history").join(name(span))).unwrap();
         }
-        let answer = network.json(RESTORE);
+        let answer = network.json(&format!("{RESTORE} --unconfirmed"));
         answer.get("added").unwrap_or(&answer["error"]["code"]).clone()
     };
     let (whole, head, tail) = ((1, last), (1, last - 1), (last, last));
@@ -312,8 +312,13 @@ async fn two_histories() -> (Network, u64) {
     (network, last)
 }
 
-/// How many heights were added of these parts of the one file in each export, or else the error's code.
+/// The same as [`offer_parts`], by an operator who vouches for them.
 fn restore_parts(network: &Network, parts: &[(&str, u64, u64)], flags: &str) -> Value {
+    offer_parts(network, parts, &format!(" --unconfirmed{flags}"))
+}
+
+/// How many heights were added of these parts of the one file in each export, or else the error's code.
+fn offer_parts(network: &Network, parts: &[(&str, u64, u64)], flags: &str) -> Value {
     let folder = network.folder.path();
     _ = fs::remove_dir_all(folder.join("history"));
     fs::create_dir_all(folder.join("history/000000")).unwrap();
@@ -353,15 +358,19 @@ async fn an_empty_folder_takes_no_history_that_its_peers_contradict() {
     network.restart_others(Some(1000)).await;
     until_others_pass(&network, last).await;
     assert_eq!(restore_parts(&network, &[("first", 1, last)], ""), "forked");
-    assert_eq!(restore_parts(&network, &[("second", 1, last)], ""), last);
+    assert_eq!(offer_parts(&network, &[("second", 1, last)], ""), last);
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue restore-across-a-gap")]
 async fn an_empty_folder_takes_no_history_unasked_that_no_peer_can_confirm() {
     let (network, last) = two_histories().await;
-    let answer = restore_parts(&network, &[("first", 1, last)], "");
-    assert!(answer != last, "known issue restore-across-a-gap");
+    for flags in ["", " --across-gap"] {
+        assert_eq!(offer_parts(&network, &[("first", 1, last)], flags), "history_gap");
+    }
+    // To go on from the folder's heights shows nothing, but to lead to them does.
+    assert_eq!(restore_parts(&network, &[("second", 3, 3)], ""), 1);
+    assert_eq!(offer_parts(&network, &[("second", 4, last)], ""), "history_gap");
+    assert_eq!(offer_parts(&network, &[("second", 1, 2)], ""), 2);
 }
 
 /// Both are certified, and the folder has only the hand-over to hold them against.

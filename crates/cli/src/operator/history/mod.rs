@@ -80,6 +80,9 @@ pub struct Restore {
     /// Takes files that do not join the heights that it holds. Nothing then shows that they are of the same history.
     #[arg(long)]
     across_gap: bool,
+    /// Takes files whose last height no other validator shows. After a fork, they may be of its other side.
+    #[arg(long)]
+    unconfirmed: bool,
     #[command(flatten)]
     format: Format,
 }
@@ -171,7 +174,7 @@ fn restore(options: &Restore) -> Result<Restored, Failure> {
     let id = config.number_in(&chain, &key).map_or_else(|| validator_of(&chain, &key), Ok)?;
     let disk = Arc::new(Folder::lock(&config.data_dir)?);
     let span = if options.across_gap { Span::AcrossGap } else { Span::Whole };
-    let peers = Some(Peers::of(config.load_chain()?, id, secret));
+    let peers = Some(Peers::of(config.load_chain()?, id, secret, options.unconfirmed));
     Target { config: &options.config, chain, disk, id, key, peers }.restore(&options.folder, span)
 }
 

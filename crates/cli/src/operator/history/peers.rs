@@ -25,14 +25,17 @@ pub struct Peers {
     chain: Arc<Chain>,
     own: ValidatorId,
     identity: Identity,
+    /// The operator answers for the files, if none of them can.
+    pub is_vouched_for: bool,
 }
 
 impl Peers {
-    pub fn of(chain: Chain, own: ValidatorId, key: SecretKey) -> Self {
-        Self { chain: chain.into(), own, identity: Identity::unplaced(key, None) }
+    pub fn of(chain: Chain, own: ValidatorId, key: SecretKey, is_vouched_for: bool) -> Self {
+        Self { chain: chain.into(), own, identity: Identity::unplaced(key, None), is_vouched_for }
     }
 
-    /// Fails if one has another header than these `heights` of the `folder`. Says how many agree.
+    /// Fails if one has another header than these `heights` of the `folder`. Says how many have
+    /// the last. One that is behind may have stopped before a fork, and so confirms nothing.
     pub(super) fn confirm(
         self,
         folder: &Path,
@@ -61,7 +64,7 @@ impl Peers {
                 return Err(Failure::new(code, message));
             }
         }
-        Ok(shown.len())
+        Ok(shown.iter().filter(|(_, header)| header.height == *heights.end()).count())
     }
 
     /// Each one's header of that height, or its latest if it lacks that.

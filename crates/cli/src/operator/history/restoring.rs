@@ -44,7 +44,7 @@ pub struct Restored {
     /// The last height in the files.
     height: Height,
     added: u64,
-    /// How many other validators showed a header that is in the files.
+    /// How many other validators showed the files' last header.
     confirmed_by: usize,
 }
 
@@ -87,9 +87,26 @@ impl Target<'_> {
             reader.skip_to(state);
             ahead.skip_to(state);
         }
+        let check = |ahead| {
+            progress::during("Checking the history", || refuse_another_history(ahead, &import))
+        };
+        let (mut checked, mut damage) = check(ahead)?;
+        // A restart needs of the files only what the folder lacks.
+        if is_onward && matches!(damage, Some(Failure { code: "bad_history" | "not_held", .. })) {
+            let mut lacked = reader.next_height();
+            while import.holds(lacked) {
+                lacked = lacked + 1;
+            }
+            let flawed = checked.map_or(reader.next_height(), |it| it.height + 1);
+            if flawed < lacked {
+                if reader.last() < lacked {
+                    return Ok(Restored { height: reader.last(), added: 0, confirmed_by: 0 });
+                }
+                reader.skip_to(lacked);
+                (checked, damage) = check(Reader::open(folder, chain.clone(), Some(lacked))?)?;
+            }
+        }
         let first = reader.next_height();
-        let (checked, mut damage) =
-            progress::during("Checking the history", || refuse_another_history(ahead, &import))?;
         let mut last = checked.map_or(first - 1, |it| it.height);
         if damage.take_if(|it| may_end_in_views && it.code == "not_permitted").is_some() {
             _ = writeln!(
@@ -135,8 +152,22 @@ impl Target<'_> {
             );
             return Err(damage.unwrap_or(Failure::new("history_gap", message)));
         }
+        // Headers that lead to one which the folder holds, or to a base, need nobody's word.
+        let needs_a_peer = peers.as_ref().is_some_and(|it| !it.is_vouched_for)
+            && chain.committee().size() > 1
+            && !(import.holds(last) || import.holds(last + 1))
+            && chain.end_of(checked.epoch()) != Some(checked);
         let confirm = |peers: Peers| peers.confirm(folder, &chain, first..=last);
         let confirmed_by = peers.map_or(Ok(0), confirm)?;
+        if needs_a_peer && confirmed_by == 0 {
+            let message = format!(
+                "no other validator showed height {last}, so the files may be of a fork's other \
+                 side, and nothing was added; repeat this once this validator has a seat and \
+                 another that holds that height is running, or with --unconfirmed if you know that \
+                 they are of the chain's history"
+            );
+            return Err(damage.unwrap_or(Failure::new("history_gap", message)));
+        }
         let (mut added, progress) = (0, progress::heights(first, Some(last)));
         while reader.next_height() <= last
             && let Some(record) = reader.next()?
