@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import time
 from collections.abc import Iterator
 from contextlib import closing, suppress
@@ -109,6 +110,20 @@ def test_the_four_pods_settle_keep_books_and_come_back(chain: WithAPod) -> None:
     until("it is ready", lambda: page(7401, "/health"))
     assert terminate(validator) == 0
     assert all(json.loads(line)["level"] for line in chain.read("pods.log").splitlines())
+
+    # The data's volume is lost, and no peer is left to learn from.
+    chain.kill()
+    shutil.rmtree(setup.volume("state"))
+    setup.give("state", "given.toml", chain.read("genesis.toml"))
+    setup.give("state", "given.csv", chain.read("openings/accounts.csv"))
+    assert answer_in(setup, *words)["data"] == "empty"
+    validator = chain.pod("validator").start()
+    note = setup.volume("state") / "epochs.json.ids-3"
+    until(
+        "it has its note again",
+        lambda: note.exists() and note.read_bytes()[32:40] == (3).to_bytes(8, "little"),
+    )
+    terminate(validator)
 
 
 @pytest.mark.parametrize(

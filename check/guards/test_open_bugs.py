@@ -1,8 +1,5 @@
 """What a private chain's commands should answer, and do not yet."""
 
-import re
-from pathlib import Path
-
 import pytest
 
 from test_classes import told
@@ -24,14 +21,3 @@ def test_a_venue_reads_its_last_balance_in_a_stall(chain: Private) -> None:
     if "error" in answer and told(answer) != ("not_current", "retry"):
         pytest.fail(str(answer))
     assert answer.get("current") is False
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue notes-are-lost-with-the-data-volume"
-)
-def test_kubernetes_gives_the_notes_for_a_restart_a_volume_apart_from_the_data() -> None:
-    manifest = Path(__file__).parents[2] / "deploy/kubernetes/validator.yml"
-    writable = re.findall(r"name: (\w+), mountPath: \S+ }", manifest.read_text())
-    if "state" not in writable:
-        pytest.fail("the data's volume has another name")
-    assert writable != ["state"]

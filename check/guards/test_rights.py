@@ -74,6 +74,48 @@ def await_proof(chain: Disaster, serial: int) -> None:
     until("it has saved that", lambda: json.loads(saved.read_text())["proof"]["state"]["serial"] == serial)
 
 
+def test_notes_on_a_second_disk_outlive_the_first(disaster: Disaster) -> None:
+    """The disk is added only after the decree and the payment."""
+    chain = disaster
+    chain.leave_behind(3)
+    chain.decree([SUSPEND])
+    chain.outcomes(0, [{"settle": [[0, -9], [1, 9]]}])
+    await_proof(chain, 1)
+    chain.kill([0])
+    (chain.home / "v0/second-disk").mkdir()
+    chain.start([0])
+    chain.lose([0, 1, 2])
+    for note in chain.home.glob("v*/epochs.json.*"):
+        note.unlink()
+    chain.report(EVERYONE)
+    chain.draft()
+    assert suspended(chain) == [1]
+    assert code(chain.call()) == "ok"
+    chain.finish("--discard-to", 10**9)
+
+    standby = ["reopen", "--key", "w0/venue.key", "--journal", "standby"]
+    shown = chain.run(*standby, "--show")
+    [note] = shown["doubted_ids"]
+    assert note["validator"] == 0
+    assert chain.refusal(*standby, "--id", note["id"]) == "bad_id"
+    assert chain.run(*standby, "--id", note["id"], "--overrule", 0)["reopened_at"] == note["id"]
+
+
+def test_a_report_passes_over_no_note_of_an_epoch_that_it_has_forgotten(disaster: Disaster) -> None:
+    chain = disaster
+    chain.leave_behind(3)
+    chain.decree([{"set": {"checkpoint_heights": 512}}])
+    await_epoch(chain, 1)
+    chain.decree([SUSPEND])
+    await_proof(chain, 2)
+    chain.lose([0, 1, 2])
+    (chain.home / "v0/epochs.json").unlink()
+    report = ["migrate", "report", "--config", "v0/config.toml", "--out", "report"]
+    assert "were suspended: [1]" in chain.attempt(*report).get("error", {}).get("message", "")
+    chain.catch_up_on_epochs([0])
+    chain.run(*report)
+
+
 def test_a_restart_carries_out_no_pending_decree_that_a_lost_one_had_replaced(disaster: Disaster) -> None:
     chain = disaster
     give_notice(chain)

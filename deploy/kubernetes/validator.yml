@@ -38,10 +38,21 @@ spec:
             capabilities: { drop: [ALL] }
           volumeMounts:
             - { name: state, mountPath: /var/lib/tidewater }
+            - { name: notes, mountPath: /var/lib/tidewater/second-disk }
             - { name: key, mountPath: /var/lib/tidewater/validator.key, subPath: validator.key, readOnly: true }
       volumes:
         - { name: state, persistentVolumeClaim: { claimName: tidewater-validator } }
+        - { name: notes, persistentVolumeClaim: { claimName: tidewater-validator-notes } }
         - { name: key, secret: { secretName: tidewater-validator, defaultMode: 288 } } # 0440
+---
+# The notes that a restart needs once the data is lost. Both of a validator's files have this claim,
+# so that either can be applied first. Choose a storage class that does not fail with the data's.
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata: { name: tidewater-validator-notes }
+spec:
+  accessModes: [ReadWriteOncePod]
+  resources: { requests: { storage: 1Gi } }
 ---
 apiVersion: v1
 kind: Service

@@ -39,10 +39,10 @@ It refused four limits, which are open bugs again: a heavy draft, the rest of a 
 - A validator that has said `ready`, and goes back to the old program, still counts.
 - After an offline hand-over on 13, the old client says `unanswered` or `foreign_journal`, which mislead.
 - `latest_header` reports any failure of its fresh reads as a stall, even that of a replaced key.
-- A report whose `epochs.json.council` is of a later epoch than anyone's `epochs.json` is passed over. A folder with neither key nor data cannot report.
-- Damage to an export, at a height that a survivor holds, keeps out all later heights.
-- A note of ids counts only up to 5 × 10^10 below the ceiling.
+- A folder with neither key nor data cannot report.
 - `books verify --history` needs `--from` if the export begins above height 1.
 - With softhsm2, 18 of 411 concurrent starts failed as `bad_key`. It may be that module's own race.
 - Unseating the first validator can leave a default chain with one archive, and nothing says so.
 - A newcomer takes batches while its start still waits. Seed 1300848 then waits 2 s, where 1.98 are allowed.
+
+Three more have since been mended: [a note of a later epoch](../bugs/operations/a-note-of-a-later-epoch-was-passed-over.md), [early damage to an export](../bugs/operations/early-damage-kept-an-export-out.md), and [notes of ids near the ceiling](../bugs/clients/a-lone-note-of-ids-is-ignored.md).

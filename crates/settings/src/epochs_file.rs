@@ -3,7 +3,8 @@
 //!
 //! A validator writes these while it runs, and after its folder is sealed. So if the place that its
 //! config names is read only, as a mounted config folder is, they go in the data folder instead.
-//! Whoever reads one looks in both places.
+//! What a restart needs is also copied to any [second disk](NodeConfig::second_disk). Whoever reads
+//! one looks in every place.
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
@@ -135,17 +136,19 @@ impl NodeConfig {
             file.hand_overs.len() > ours.hand_overs.len()
                 && file.hand_overs.iter().zip(&ours.hand_overs).all(same)
         };
-        self.keep("", |path| write_unless(path, &ours, || read(path).is_ok_and(is_later)))
+        let write = |path: &Path| write_unless(path, &ours, || read(path).is_ok_and(is_later));
+        self.keep_twice("", write).map(drop)
     }
 
     /// Fails if that would, for lack of a place. Call it before any step that cannot be undone.
     pub fn try_saving_epochs(&self) -> Result<(), FileError> {
         // Several validators may share a folder.
-        self.keep(&format!("{:016x}", rand::random::<u64>()), |path| match fs::write(path, "") {
+        let probe = |path: &Path| match fs::write(path, "") {
             // Space can be freed at any time, and the data folder's own error says how.
             Err(error) if is_full(&error) => Ok(()),
             written => written.and_then(|()| fs::remove_file(path)),
-        })
+        };
+        self.keep_twice(&format!("{:016x}", rand::random::<u64>()), probe).map(drop)
     }
 
     /// Durably keeps a hand-over that [forks](Chain::is_forked_by) the chain, beside the epochs file.
@@ -191,7 +194,7 @@ impl NodeConfig {
 
     /// Durably keeps proof of what the council has decided, for a restart that loses those heights.
     pub fn save_council(&self, council: &CouncilRead) -> Result<(), FileError> {
-        self.keep("council", |path| write(path, council))
+        self.keep_twice("council", |path| write(path, council)).map(drop)
     }
 
     /// The latest that was kept. It is not verified.
@@ -232,7 +235,66 @@ impl NodeConfig {
         let is_named = named.try_exists().map_err(|error| io_error(&named, error))?;
         // Whoever opens the data folder says what is wrong with it, if it cannot be read.
         let is_spare = spare.exists();
-        Ok(is_named.then_some(named).into_iter().chain(is_spare.then_some(spare)).collect())
+        let mut found = Vec::from_iter(is_named.then_some(named));
+        found.extend(is_spare.then_some(spare));
+        if let Some(copy) = self.copy_of(extension)
+            && copy.try_exists().map_err(|error| io_error(&copy, error))?
+        {
+            found.push(copy);
+        }
+        Ok(found)
+    }
+
+    /// The folder, mount or link that an operator may put beside the epochs file, for copies that
+    /// outlive the data's disk. It is no setting, so that earlier releases still take the config,
+    /// and a validator that is set up again after a lost disk finds it unasked.
+    pub fn second_disk(&self) -> PathBuf {
+        self.epochs_file.with_file_name("second-disk")
+    }
+
+    /// A link whose disk is not mounted counts, so that it is an error.
+    fn copy_of(&self, extension: &str) -> Option<PathBuf> {
+        let folder = Some(self.second_disk()).filter(|it| it.symlink_metadata().is_ok())?;
+        Some(folder.join(self.epochs_file.file_name()?).with_added_extension(extension))
+    }
+
+    /// Brings a second disk up to date, or the first place from it. Either may be new.
+    pub fn copy_notes(&self, chain: &Chain, id: ValidatorId) -> Result<(), FileError> {
+        if self.copy_of("").is_none() {
+            return Ok(());
+        }
+        if !chain.hand_overs().is_empty() {
+            self.save_epochs(chain)?;
+        }
+        self.load_council()?.iter().try_for_each(|council| self.save_council(council))?;
+        let (ids, file) =
+            (self.load_seen_ids(chain.id(), id)?, self.open_seen_ids(chain.id(), id)?);
+        file.write(&ids)
+            .and_then(|()| file.sync())
+            .map_err(|why| io_error(&self.second_disk(), why))
+    }
+
+    /// Whether the disk of the data folder, which must exist, would take all the notes with it.
+    pub fn keeps_notes_with_the_data(&self) -> bool {
+        let disk = |path: &Path| fs::metadata(path).ok().map(|it| it.dev());
+        let first = disk(&self.epochs_file.with_file_name("."));
+        [first, disk(&self.second_disk())]
+            .into_iter()
+            .flatten()
+            .all(|it| Some(it) == disk(&self.data_dir))
+    }
+
+    /// As [`Self::keep`], and then again on any second disk.
+    pub(crate) fn keep_twice<T>(
+        &self,
+        extension: &str,
+        write: impl Fn(&Path) -> io::Result<T>,
+    ) -> Result<Vec<T>, FileError> {
+        let copy = |path: PathBuf| write(&path).map_err(|error| io_error(&path, error));
+        [self.keep(extension, &write)]
+            .into_iter()
+            .chain(self.copy_of(extension).map(copy))
+            .collect()
     }
 
     pub(crate) fn keep<T>(

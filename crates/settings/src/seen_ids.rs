@@ -13,9 +13,9 @@ use tidewater_types::{Digest, ValidatorId};
 use crate::epochs_file::io_error;
 use crate::{FileError, NodeConfig, sync_name};
 
-/// That file, open for writing.
+/// That file and its copy, open for writing.
 pub struct SeenIdsFile {
-    file: File,
+    files: Vec<File>,
     chain: Digest,
 }
 
@@ -23,12 +23,18 @@ impl SeenIdsFile {
     /// Overwrites the ids, which outlast the process at once, and a power cut once they are synced.
     pub fn write(&self, ids: &[u64]) -> io::Result<()> {
         let bytes = self.chain.0.into_iter().chain(ids.iter().flat_map(|id| id.to_le_bytes()));
-        self.file.write_all_at(&Vec::from_iter(bytes), 0)
+        let bytes = Vec::from_iter(bytes);
+        self.for_each(|file| file.write_all_at(&bytes, 0))
     }
 
     /// Makes them durable.
     pub fn sync(&self) -> io::Result<()> {
-        self.file.sync_data()
+        self.for_each(File::sync_data)
+    }
+
+    /// One that fails must not keep the other behind.
+    fn for_each(&self, step: impl Fn(&File) -> io::Result<()>) -> io::Result<()> {
+        Vec::from_iter(self.files.iter().map(step)).into_iter().collect()
     }
 }
 
@@ -46,15 +52,16 @@ impl NodeConfig {
 
     /// Opens the file that keeps those, and empties it if it is of another chain.
     pub fn open_seen_ids(&self, chain: Digest, id: ValidatorId) -> Result<SeenIdsFile, FileError> {
-        self.keep(&extension(id), |path| {
+        let files = self.keep_twice(&extension(id), |path| {
             // The ids tell how much each venue trades.
             let mut options = File::options();
             let file = options.write(true).create(true).truncate(false).mode(0o600).open(path)?;
             if !fs::read(path)?.starts_with(&chain.0) {
                 file.set_len(0)?;
             }
-            sync_name(path).map(|()| SeenIdsFile { file, chain })
-        })
+            sync_name(path).map(|()| file)
+        })?;
+        Ok(SeenIdsFile { files, chain })
     }
 }
 

@@ -1,15 +1,26 @@
-# The notes that a restart needs are lost with the data's volume
+# The notes that a restart needs were lost with the data's volume
 
-**State:** open
-**Cost:** An operator must put `epochs_file` on another disk.
+**State:** mended, where the validator has a second disk. On Kubernetes it has one by default
+**Cost:** One more small volume. It takes a second write of eight bytes for each venue at each height that raises an id, and a second sync a second, on the threads that did the first. Counted, and not timed. If that disk fails, the validator does not start or enter an epoch until it is mended or unlinked.
 
 ## How it showed
-By reading, and an independent review agreed. `epochs.json.council` and `epochs.json.ids-N` are meant to outlive the data folder. They tell a restart what the council had decided, and how high each venue's ids had gone. But `setup` puts them beside the data folder, the Kubernetes manifest has one writable volume, and with a read-only config folder they go in the data folder itself.
+By reading, and an independent review agreed. `epochs.json.council` and `epochs.json.ids-N` are meant to outlive the data folder. They tell a restart what the council had decided, and how high each venue's ids had gone. But `setup` puts them beside the data folder, the Kubernetes manifest had one writable volume, and with a read-only config folder they go in the data folder itself.
 
-So the disaster that loses the heights usually loses the notes. Only a councillor's own notes then show a lost suspension, and [too low an N](../clients/a-low-n-that-nobody-remembers.md) can pay a line twice.
+So the disaster that lost the heights usually lost the notes.
 
-## What is left to try
-No fix has been attempted. The manifest could have a second volume, and `setup` could ask for a second disk. Existing validators would have to move their `epochs.json` there.
+## The fix
+A folder `second-disk` beside the epochs file gets a copy of that file and of both notes, and every reader looks there too. The manifests mount a second claim there. It also serves a read-only config folder. Each start brings both places up to date, so a disk that is added late has the earlier decrees.
 
-## The test
-`test_kubernetes_gives_the_notes_for_a_restart_a_volume_apart_from_the_data`, in `check/guards/test_open_bugs.py`, is expected to fail. It reads the manifest, and does not cover `setup` or a read-only folder.
+| Option | Verdict |
+| --- | --- |
+| Move the data folder to a new claim. | Operators who applied the new manifest would all start on empty disks. |
+| Point `epochs_file` at the new claim. | Every operator must move files by hand, and edit the config again after each lost disk. |
+| A new setting. | The last release refuses a config that has it, so nobody could go back. The setting is lost with the disk too. |
+| Have `setup` refuse a single disk. | It breaks every documented ceremony, and a machine with one disk has no better answer to give. `setup` says what to mount instead. |
+| A copy in a folder of a fixed name. | Chosen. |
+
+## What is left
+A machine that is given one disk has no place that outlives it, and no program can choose a second one unasked. That is the loss of a whole machine, which [the limit](../clients/a-low-n-that-nobody-remembers.md) covers. Only the councillors' notes then show a lost suspension.
+
+## The tests
+`test_notes_on_a_second_disk_outlive_the_first` in `check/guards/test_rights.py`. `check/deploy/test_pods.py` ends by destroying the pod's first volume, and replaces a test that only read the manifest.

@@ -85,7 +85,25 @@ impl Home {
 
     /// The folder's report, with what the validator has kept beside it.
     pub fn describe(&self, asked: Reporting) -> Result<Report, Failure> {
-        let remembered = self.file.config.load_council()?;
+        let (remembered, chain) = (self.file.config.load_council()?, self.chain().latest());
+        // No drafter could verify that proof, and so would pass over it.
+        let states = remembered.iter().map(|it| &it.proof.state);
+        if let Some(later) =
+            states.filter(|it| it.chain == chain.id()).find(|it| it.charter.epoch > chain.epoch())
+        {
+            let suspended = Vec::from_iter(later.suspended.iter().map(|it| it.to_string()));
+            let message = format!(
+                "this validator's `epochs.json.council` is of epoch {}, and its epochs file ends \
+                 with epoch {}. Ask operators and venues for a later `epochs.json`, and have all \
+                 `migrate apply` it. If nobody has one, move that note away, and tell the council \
+                 that a restart will lose its decrees up to number {}. These venues were suspended: [{}]",
+                later.charter.epoch,
+                chain.epoch(),
+                later.serial,
+                suspended.join(", "),
+            );
+            return Err(Failure::new("epoch_ended", message));
+        }
         Ok(Report { remembered, ..self.stopped.describe(asked, rand::random())? })
     }
 
