@@ -10,7 +10,7 @@ An independent test left it as a lead. A validator had lost its `epochs.json`, a
 A drafter cannot verify a proof of an epoch that it does not know, and must pass over it, or any liar could stop a restart.
 
 ## The fix
-A validator can believe its own note. So its `migrate report` refuses, names the suspended venues, and says where to look for the hand-over.
+A validator can believe its own note. So its `migrate report` refuses, names the suspended venues, and says where to look for the hand-over. A note with no suspension stops nothing: to refuse those too broke the manual's steps for a forgotten epoch, to which a councillor already objects. For an office, only the councillors' notes then speak.
 
 ## The test
 `test_a_report_passes_over_no_note_of_an_epoch_that_it_has_forgotten` in `check/guards/test_rights.py`.

@@ -86,10 +86,11 @@ impl Home {
     /// The folder's report, with what the validator has kept beside it.
     pub fn describe(&self, asked: Reporting) -> Result<Report, Failure> {
         let (remembered, chain) = (self.file.config.load_council()?, self.chain().latest());
-        // No drafter could verify that proof, and so would pass over it.
+        // No drafter could verify that proof, and so a plan would lift its suspensions in silence.
         let states = remembered.iter().map(|it| &it.proof.state);
-        if let Some(later) =
-            states.filter(|it| it.chain == chain.id()).find(|it| it.charter.epoch > chain.epoch())
+        if let Some(later) = states
+            .filter(|it| it.chain == chain.id() && !it.suspended.is_empty())
+            .find(|it| it.charter.epoch > chain.epoch())
         {
             let suspended = Vec::from_iter(later.suspended.iter().map(|it| it.to_string()));
             let message = format!(
