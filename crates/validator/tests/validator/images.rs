@@ -474,3 +474,81 @@ fn after_an_outage_that_only_fast_clocks_show_the_chain_resumes_at_once() {
     network.link(3, false);
     assert!(resumes_within(&mut network, 60_000), "known limit fast-clocks-fake-an-outage");
 }
+
+/// Of ten, the last `dead` have gone. Validator 0 is away for 2 s, and starts again on its disk.
+fn returning_beside(dead: u16) -> Network {
+    let mut network = patient(10);
+    (0..10).for_each(|id| network.start(id));
+    network.run_ms(1000);
+    (10 - dead..10).chain([0]).for_each(|id| network.link(id, false));
+    network.run_ms(2000);
+    network.salts.insert(0, [99; 8]);
+    network.cut_power(0);
+    (10 - dead..10).for_each(|id| network.link(id, false));
+    network
+}
+
+#[test]
+fn a_start_waits_for_no_silent_peer_once_a_quorum_has_gone_on_without_it() {
+    let mut network = returning_beside(2);
+    network.run_ms(700);
+    let status = network.status(0);
+    assert_eq!(status.phase, Phase::Running);
+    assert!(status.proposed_round + 1 >= network.status(1).round);
+}
+
+#[test]
+fn a_start_that_the_chain_needs_still_waits_for_silent_peers() {
+    let mut network = returning_beside(3);
+    network.run_ms(1900);
+    assert_eq!(network.status(0).proposals, 0);
+    network.run_ms(200);
+    assert!(network.status(0).proposals > 0);
+}
+
+/// Validator 0 signs a few more rounds, which no running peer is sent, and starts on an image from
+/// before those. Validator 6 is silent, and the test speaks for it.
+fn on_an_image_that_no_running_peer_exposes() -> (Network, Round) {
+    let mut network = patient(7);
+    (0..6).for_each(|id| network.start(id));
+    network.run_ms(3000);
+    let imaged = network.status(0).proposed_round;
+    network.muffled.insert(0);
+    network.run_ms(800);
+    network.muffled.clear();
+    let forgotten = network.status(0).proposed_round;
+    assert!(forgotten > imaged + 1);
+    network.salts.insert(0, [99; 8]);
+    network.start_on_image(0, |it| matches!(it, Record::Signed(it) if it.vertex.round() > imaged));
+    (network, forgotten)
+}
+
+#[test]
+fn an_overtaken_image_signs_above_all_that_it_has_forgotten() {
+    let (mut network, forgotten) = on_an_image_that_no_running_peer_exposes();
+    network.run_ms(1000);
+    assert_eq!(network.forgettings(0), 0);
+    let own = network.proposed.values().filter_map(|round| round.get(&0));
+    let first = own.map(|(vertex, _)| vertex).find(|it| it.salt() == [99; 8]).unwrap();
+    assert!(first.round() > forgotten);
+}
+
+/// A peer that has lost its disk would otherwise take the image's last vertex for its latest.
+#[test]
+fn an_overtaken_validator_answers_as_unsure_until_it_has_sent_a_vertex() {
+    let (mut network, forgotten) = on_an_image_that_no_running_peer_exposes();
+    network.overhear();
+    network.slow_disks.insert(0);
+    network.run_ms(1000);
+    network.say(6, 0, Message::Challenge([7; 8]));
+    network.run_ms(50);
+    network.slow_disks.clear();
+    network.run_ms(50);
+    let answers = network.overhear().into_iter().filter_map(|said| match said {
+        (0, 6, Message::Answer { forgotten: is_unsure, mine, .. }) => {
+            Some((is_unsure, mine.unwrap().vertex.round() > forgotten))
+        }
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(answers), [(true, false), (false, true)]);
+}

@@ -34,7 +34,7 @@ pub(crate) use self::succession::Counts;
 pub use self::unlogged::{Closing, UnloggedGraph, UnloggedHeight};
 use crate::context::Context;
 use crate::dag::bounded::SlowPath;
-use crate::dag::proposer::rejoin::Rejoin;
+use crate::dag::proposer::rejoin::{Rejoin, State};
 use crate::dag::proposer::{Outlook, Pacemaker, Proposer, ROUNDS_TO_ACKNOWLEDGE, View};
 use crate::dag::sync::{HORIZON_ROUNDS, Intake, Server, VertexFetcher, Via};
 use crate::peers::Peers;
@@ -287,7 +287,11 @@ impl Ordering {
     pub(crate) fn synced(&mut self, vertex: Vertex, cx: &mut Context) {
         if let Some(hinted) = self.proposer.synced(vertex, &mut cx.outbox) {
             let (round, collected) = (hinted.vertex.round(), self.intake.graph.collected());
+            let was_following = matches!(self.rejoin.state(), State::Following(_));
             self.rejoin.sent(round);
+            if was_following {
+                self.answer_again(cx);
+            }
             let added = self.intake.add_logged(&hinted, cx);
             if let Some(pacemaker) = &mut self.proposer.pacemaker {
                 pacemaker.cited(&added, round, collected);

@@ -17,6 +17,10 @@
 //! them is an image, lies, has lost its disk, or is not heard. [`Wait::Present`] keeps the unheard
 //! few.
 //!
+//! A validator that is [overtaken](crate::dag::proposer::rejoin) does not wait for stragglers. None
+//! could show it a vertex in a round that it will sign. And the quorum that overtook it orders
+//! without it, so whatever its vertex might help to contradict, they can contradict alone.
+//!
 //! Invariant: the proposer can sign only while the validator is cleared.
 
 use std::time::Duration;
@@ -27,7 +31,7 @@ use tidewater_types::{Chain, Header, Height, Round, Timestamp, ValidatorId, Vali
 
 use super::Ordering;
 use crate::context::Context;
-use crate::dag::proposer::rejoin::State;
+use crate::dag::proposer::rejoin::{Rejoin, State};
 use crate::disk::Withheld;
 use crate::finality::{Doubt, Finality};
 use crate::{Effect, Record, Unsent};
@@ -43,13 +47,13 @@ const ROUNDS_TO_SHOW_ABSENCE: u64 = 8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Wait {
     /// A peer has proved that it is far ahead. This ends when its heights have come, or stop
-    /// coming, or the graph leads to them.
+    /// coming, or the graph leads to them, or the validator is overtaken and has ordered them.
     Heights,
     /// The start is cold after a long outage, and any silent peer may have gone on without this
     /// disk. This ends after `hear_all_after_outage`, or when the operator says so.
     Outage,
     /// Some peer has not answered, or claims to be ahead. This ends after `hear_all_within`, since
-    /// `f` may never answer.
+    /// `f` may never answer, or when the validator is overtaken.
     Stragglers,
     /// The start is cold, and over a quarter of `f` are silent among the peers that the disk shows
     /// were present, or after a long outage have lost their disks. No clock or timer ends this,
@@ -144,15 +148,17 @@ impl Ordering {
         }
         let doubt = finality.doubt(cx);
         self.update_waits(finality.witness_ahead(), clock, cx.now);
-        let wait = self.first_wait(doubt, finality.highest_header(), cx.now);
+        let is_overtaken = self.rejoin.is_overtaken(self.orderer.round());
+        let wait = self.first_wait(doubt, finality.highest_header(), is_overtaken, cx.now);
         if std::mem::replace(&mut self.start.logged, wait) != wait {
             tracing::debug!(?wait, state = ?self.rejoin.state(), "start waits");
         }
         let has_heard_all = self.silent().is_empty();
+        let clear = if is_overtaken { Rejoin::try_follow } else { Rejoin::try_clear };
         if wait.is_none()
-            && let Some(floor) = self.rejoin.try_clear(&self.intake.graph)
+            && let Some(floor) = clear(&mut self.rejoin, &self.intake.graph)
         {
-            tracing::info!(%floor, has_heard_all, "cleared to sign");
+            tracing::info!(%floor, has_heard_all, is_overtaken, "cleared to sign");
             self.proposer.allow(floor);
             // Every answer of ours so far said "forgotten", and a peer that lost its disk cannot
             // count such a one.
@@ -204,10 +210,13 @@ impl Ordering {
         &mut self,
         doubt: Doubt,
         highest: Option<&Header>,
+        is_overtaken: bool,
         now: Duration,
     ) -> Option<Wait> {
         // A liar may be the only one that can serve those heights, and at any pace.
-        if doubt == Doubt::Proved && !highest.is_some_and(|it| self.leads_to(it)) {
+        let mut is_reached =
+            |it: &Header| is_overtaken && it.height <= self.orderer.height() || self.leads_to(it);
+        if doubt == Doubt::Proved && !highest.is_some_and(&mut is_reached) {
             return Some(Wait::Heights);
         }
         if !self.start.awaited_for_a_time.is_empty() {
@@ -215,7 +224,7 @@ impl Ordering {
         }
         let within = self.config.tuning.hear_all_within;
         let is_early = now < *self.start.hear_all_until.get_or_insert(now + within);
-        if is_early && (doubt != Doubt::None || !self.silent().is_empty()) {
+        if is_early && !is_overtaken && (doubt != Doubt::None || !self.silent().is_empty()) {
             return Some(Wait::Stragglers);
         }
         if !self.start.awaited_for_good.is_empty() {

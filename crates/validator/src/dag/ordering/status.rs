@@ -63,7 +63,7 @@ impl Ordering {
 
     fn phase(&self) -> Phase {
         match self.rejoin.state() {
-            State::Starting(_) => Phase::Starting,
+            State::Starting(_) | State::Following(_) => Phase::Starting,
             State::Running(_) => Phase::Running,
             State::Forgotten(_) | State::Returning(_) => Phase::Forgotten,
         }

@@ -54,7 +54,7 @@ impl Ordering {
     pub(crate) fn carry_over(&self) -> CarryOver {
         let standing = match self.rejoin.state() {
             State::Starting(_) => Standing::Starting,
-            State::Running(_) | State::Returning(_) => Standing::Cleared,
+            State::Running(_) | State::Following(_) | State::Returning(_) => Standing::Cleared,
             State::Forgotten(_) => Standing::Forgotten,
         };
         let at_the_tip = self.last_certified.iter().map(|state| {

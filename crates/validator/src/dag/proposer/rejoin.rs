@@ -6,7 +6,10 @@
 //! disk. Otherwise it has **forgotten** what it signed, and must find a round above all of that.
 //!
 //! ```text
-//!  the disk says                        Cleared, or CarriedOn
+//!                                Overtaken              Sent
+//!                              ┌───────────▶ Following ────────────┐
+//!                              │                                   │
+//!  the disk says               │        Cleared, or CarriedOn      ▼
 //!  what it last signed ───▶ Starting ───────────────────────────▶ Running ◀─┐ Signed,
 //!                              │                                   │ ▲ └────┘ Sent
 //!                       SawOwn │   ┌───────────── SawOwn ──────────┘ │ Sent
@@ -20,6 +23,7 @@
 //! | ----------- | ----- | ------------------- | ------------------------------------------------ |
 //! | `Starting`  | no    | yes                 | any answers from the rest of a quorum            |
 //! | `Running`   | yes   | no                  |                                                  |
+//! | `Following` | yes   | yes                 |                                                  |
 //! | `Forgotten` | no    | yes                 | as many, and `2f + 1`, from peers that are sure  |
 //! | `Returning` | yes   | yes                 |                                                  |
 //!
@@ -32,6 +36,10 @@
 //! then held vertices of a quorum in `r - 1`, and any `2f + 1` other validators include an honest
 //! member of that quorum: at most `f` are outside it, and at most `f` lie. So the latest vertex
 //! among that many answers is in round `r - 1` or later, and two rounds above that is above `r`.
+//!
+//! A validator is **overtaken** once it has ordered an anchor as high as the latest vertices in the
+//! answers of a whole quorum of running peers. It signs two rounds above its last anchor or higher,
+//! so by the same argument it then signs no twin, however old its disk is.
 //!
 //! A vertex that was signed after this start says as much as an answer. So liars that do not answer
 //! can keep this validator out only by signing nothing, and then the others are too few to go on
@@ -52,6 +60,9 @@ pub(crate) enum State {
     Starting(Round),
     /// The validator signs, and knows its last vertex.
     Running(Round),
+    /// It was overtaken, and has not waited for every peer that might know its disk to be old. So
+    /// its last vertex may be too low, and no peer may count its answer until it has sent another.
+    Following(Round),
     /// The disk is empty or old. The validator may have signed in any round that the chain has
     /// reached, and the round is only that of the latest such vertex that it has seen.
     Forgotten(Round),
@@ -64,6 +75,8 @@ pub(crate) enum State {
 enum Event {
     /// Enough answers count, and `highest` is the round of the latest vertex in them.
     Cleared { highest: Round },
+    /// Enough answers count, and the validator [is overtaken](Rejoin::is_overtaken).
+    Overtaken,
     /// The validator was cleared in the epoch before, so it cannot have been in this one.
     CarriedOn,
     /// It has signed a vertex in this round.
@@ -80,17 +93,21 @@ impl State {
     /// Panics on an event that the state does not allow. No peer can cause one, and to go on could
     /// be to sign twice in a round.
     fn next(self, event: Event) -> Self {
-        use Event::{CarriedOn, Cleared, SawOwn, Sent, Signed};
-        use State::{Forgotten, Returning, Running, Starting};
+        use Event::{CarriedOn, Cleared, Overtaken, SawOwn, Sent, Signed};
+        use State::{Following, Forgotten, Returning, Running, Starting};
 
         let next = match (self, event) {
             (Starting(last), Cleared { .. }) => Running(last),
+            (Starting(last), Overtaken) => Following(last),
             (Starting(Round(0)), CarriedOn) => Running(Round(0)),
             // The forgotten vertex may be one round above the latest in the answers.
             (Forgotten(seen), Cleared { highest }) => Returning(seen.max(highest + 1)),
             (Running(last), Signed(round)) if round > last => Running(round),
+            (Following(last), Signed(round)) if round > last => Following(round),
             (Returning(last), Signed(round)) if round > last => Returning(round),
-            (Running(last) | Returning(last), Sent(round)) if round == last => Running(last),
+            (Running(last) | Following(last) | Returning(last), Sent(round)) if round == last => {
+                Running(last)
+            }
             // A vertex from before `SawOwn` says nothing of what was forgotten.
             (Forgotten(last) | Returning(last), Sent(round)) if round < last => self,
             // Even `Running` is not final: the quorum that cleared an old image may have been old
@@ -105,6 +122,7 @@ impl State {
     fn accounted_for(self) -> Round {
         let (Self::Starting(round)
         | Self::Running(round)
+        | Self::Following(round)
         | Self::Forgotten(round)
         | Self::Returning(round)) = self;
         round
@@ -143,7 +161,7 @@ impl Rejoin {
 
     /// Whether the validator knows from which round it is safe to sign.
     pub(crate) fn is_cleared(&self) -> bool {
-        matches!(self.state, State::Running(_) | State::Returning(_))
+        matches!(self.state, State::Running(_) | State::Following(_) | State::Returning(_))
     }
 
     /// True from when the disk is found to be empty or old, until a new vertex is sent.
@@ -213,6 +231,25 @@ impl Rejoin {
         let latest = self.countable(graph).filter_map(|(_, answer)| answer.latest);
         let highest = latest.map(|vertex| vertex.slot.round).max().unwrap_or_default();
         self.state = self.state.next(Event::Cleared { highest });
+        Some(self.state.accounted_for() + 1)
+    }
+
+    /// Whether a quorum of running peers has gone on without this validator, whose last ordered
+    /// anchor is of the round `decided`. A liar that names a far round only fails to count.
+    pub(crate) fn is_overtaken(&self, decided: Round) -> bool {
+        let is_passed = |answer: &&Answer| {
+            !answer.forgotten && answer.latest.is_none_or(|it| it.slot.round <= decided)
+        };
+        decided > self.state.accounted_for()
+            && self.answers.values().filter(is_passed).count() >= self.committee.quorum()
+    }
+
+    /// As [`Self::try_clear`], for a validator that [is overtaken](Self::is_overtaken).
+    pub(crate) fn try_follow(&mut self, graph: &Graph) -> Option<Round> {
+        if !matches!(self.state, State::Starting(_)) {
+            return self.try_clear(graph);
+        }
+        self.state = self.state.next(Event::Overtaken);
         Some(self.state.accounted_for() + 1)
     }
 
@@ -290,6 +327,7 @@ mod tests {
         for (state, is_cleared) in [
             (State::Starting(Round(10)), false),
             (State::Running(Round(10)), true),
+            (State::Following(Round(10)), true),
             (State::Forgotten(Round(10)), false),
             (State::Returning(Round(10)), true),
         ] {
@@ -314,6 +352,25 @@ mod tests {
             [3, 4, 5, 6].map(|peer| answer(&mut rejoin, peer, 46 - u64::from(peer), false));
         assert_eq!(floors, [None; 4]);
         assert_eq!(answer(&mut rejoin, 2, 30, false), Some(45));
+    }
+
+    #[test]
+    fn only_a_whole_quorum_of_running_peers_whose_rounds_are_decided_overtakes_it() {
+        let mut rejoin = starting(Some(10));
+        for (peer, round, forgotten) in
+            [(1, 20, false), (2, 21, false), (3, 22, false), (4, 8, false), (5, 9, true)]
+        {
+            answer(&mut rejoin, peer, round, forgotten);
+        }
+        assert!(!rejoin.is_overtaken(Round(40)));
+        answer(&mut rejoin, 6, 9999, false);
+        assert!(!rejoin.is_overtaken(Round(40)));
+        answer(&mut rejoin, 5, 23, false);
+        assert_eq!([22, 23].map(|round| rejoin.is_overtaken(Round(round))), [false, true]);
+
+        // Peers that are behind its own disk have not gone on without it.
+        (1..=6).for_each(|peer| _ = answer(&mut rejoin, peer, 8, false));
+        assert_eq!([10, 11].map(|round| rejoin.is_overtaken(Round(round))), [false, true]);
     }
 
     #[test]
