@@ -4,19 +4,28 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use tidewater_ledger::{Restore, State};
 use tidewater_types::state::CouncilState;
-use tidewater_types::{Chain, Halt, Height, HeightRecord, Round, UsedNonces, VenueId};
+use tidewater_types::{
+    Chain, Halt, Height, HeightRecord, Round, UnpackedAllowance, UsedNonces, VenueId,
+};
 
 use crate::blocks::BlockReader;
 use crate::checkpoint::Checkpoint;
+use crate::helpers::read_ahead;
 use crate::index::{Index, Key};
 use crate::name::Name;
 use crate::reader::read_height;
 use crate::recovery::discard;
 use crate::{Options, StoreError, StoreReader};
+
+/// Reading a height takes half as long as executing it on one thread.
+const MOST_READERS: usize = 3;
+/// Enough for the heights that those read ahead, at 400,000 transactions a second.
+const DECODED_AHEAD_BYTES: usize = 32 << 20;
 
 /// Whatever executes the logged heights at a start.
 pub trait Replay {
@@ -50,26 +59,37 @@ pub(crate) fn replay<X: Replay>(
 ) -> Result<(X, Reached), StoreError> {
     let header = reached.as_ref().map(|(record, _)| *record.header());
     let mut execution = X::start(options, state, reached.as_ref().map(|(record, _)| &**record));
-    let mut next = header.map_or(Height(1), |header| header.height + 1);
-    let mut rebuilt = None;
-    while next <= last
-        && let Some((record, collected)) = find(reader, next, &mut rebuilt)?
-    {
+    let first = header.map_or(Height(1), |header| header.height + 1);
+    let (allowance, mut rebuilt) = (UnpackedAllowance::new(DECODED_AHEAD_BYTES), None);
+    let read = |height| reader.logged_keeping(Height(height), Some(&allowance));
+    // Says whether the log has the height.
+    let mut execute = |height, read: Option<_>| -> Result<bool, StoreError> {
+        let found = if read.is_some() { read } else { search(reader, height, &mut rebuilt)? };
+        let Some((record, collected)) = found else { return Ok(false) };
         execution.replay(&record)?;
-        (reached, next) = (Some((Arc::new(record), collected)), next + 1);
-    }
+        reached = Some((Arc::new(record), collected));
+        Ok(true)
+    };
+    let helpers = reader.0.disk.helpers().min(MOST_READERS);
+    let ended = read_ahead(helpers, first.0..=last.0, read, |height, read| {
+        match execute(Height(height), read) {
+            Ok(true) => ControlFlow::Continue(()),
+            end => ControlFlow::Break(end),
+        }
+    });
+    ended.break_value().transpose()?;
     execution.settle()?;
     Ok((execution, reached))
 }
 
-/// A height that the log holds. A read that fails, or a damaged index, is not the end of the log:
-/// perhaps no peer holds what follows. `rebuilt` keeps the index of the last segment that was searched.
-fn find(
+/// A height that could not be read by its index. That is not the end of the log: perhaps no peer
+/// holds what follows. `rebuilt` keeps the index of the last segment that was searched.
+fn search(
     reader: &StoreReader,
     height: Height,
     rebuilt: &mut Option<(u64, Index)>,
 ) -> io::Result<Option<(HeightRecord, Round)>> {
-    let mut found = reader.logged(height);
+    let mut found = None;
     let mut segments = reader.candidates(Key::Height(height)).into_iter();
     while found.is_none()
         && let Some(number) = segments.next().map(|segment| segment.number)
