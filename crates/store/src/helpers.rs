@@ -4,6 +4,22 @@ use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::mpsc;
 use std::thread;
 
+use tidewater_ledger::Threads;
+
+/// A new thread for each item but the first, which is the caller's.
+pub(crate) struct NewThreads;
+
+impl Threads for NewThreads {
+    fn each<T: Send>(&mut self, items: &mut [T], work: impl Fn(usize, &mut T) + Sync) {
+        let (mut items, work) = (items.iter_mut().enumerate(), &work);
+        thread::scope(|scope| {
+            let own = items.next();
+            items.for_each(|(index, item)| _ = scope.spawn(move || work(index, item)));
+            own.into_iter().for_each(|(index, item)| work(index, item));
+        });
+    }
+}
+
 /// Gives `take` what `read` makes of each number in turn, until it breaks off. Each of the `helpers`
 /// reads up to two numbers ahead. With none, the caller reads.
 pub(crate) fn read_ahead<T: Send, B>(

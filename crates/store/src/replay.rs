@@ -15,7 +15,7 @@ use tidewater_types::{
 
 use crate::blocks::BlockReader;
 use crate::checkpoint::Checkpoint;
-use crate::helpers::read_ahead;
+use crate::helpers::{NewThreads, read_ahead};
 use crate::index::{Index, Key};
 use crate::name::Name;
 use crate::reader::read_height;
@@ -108,7 +108,7 @@ pub(crate) fn restore_newest(
     chain: &Chain,
 ) -> io::Result<Option<(State, Reached)>> {
     for checkpoint in reader.checkpoints().iter().rev() {
-        if let Some((state, record)) = restore(checkpoint, chain) {
+        if let Some((state, record)) = restore(reader, checkpoint, chain) {
             return Ok(Some((state, Some((record, checkpoint.collected())))));
         }
         checkpoint.file.confirm_damage()?;
@@ -120,14 +120,13 @@ pub(crate) fn restore_newest(
 }
 
 pub(crate) fn restore(
+    reader: &StoreReader,
     checkpoint: &Checkpoint,
     chain: &Chain,
 ) -> Option<(State, Arc<HeightRecord>)> {
     let (record, manifest) = checkpoint.head()?;
     record.verify_unanchored(chain).ok()?;
-    let mut restore = Restore::of_checkpoint(chain, record.header(), &manifest).ok()?;
-    for index in 0..restore.piece_count() {
-        restore.add(index, &checkpoint.piece(index)?).ok()?;
-    }
-    Some((restore.finish().ok()?, record))
+    let restore = Restore::of_checkpoint(chain, record.header(), &manifest).ok()?;
+    let (width, piece) = (1 + reader.0.disk.helpers(), |index| checkpoint.piece(index));
+    Some((restore.read_all(&mut NewThreads, width, piece).ok()?, record))
 }

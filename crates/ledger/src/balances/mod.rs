@@ -49,6 +49,18 @@ pub(crate) struct SplitOff {
     top: Tree,
 }
 
+/// Consecutive shards, which one thread can fill while others fill theirs.
+pub(crate) struct Stretch<'a>(&'a mut [Shard]);
+
+impl Stretch<'_> {
+    /// Copies all of `hashed`, whose root is fresh, and gives the roots of its shards.
+    pub(crate) fn fill(self, hashed: &Balances) -> Vec<Digest> {
+        let shards = &hashed.memory.shards()[..hashed.count.div_ceil(SHARD_ACCOUNTS)];
+        self.0[..shards.len()].copy_from_slice(shards);
+        (0..shards.len()).map(|nth| hashed.top.node(0, nth)).collect()
+    }
+}
+
 struct Memory(MmapMut);
 
 impl Memory {
@@ -305,10 +317,20 @@ impl Balances {
     /// It copies the digests too.
     pub(crate) fn copy_hashed(&mut self, first: usize, hashed: &Self) {
         self.grow_to(self.count.max(first + hashed.count));
-        let shards = &hashed.memory.shards()[..hashed.count.div_ceil(SHARD_ACCOUNTS)];
-        let first = first / SHARD_ACCOUNTS;
-        self.memory.shards_mut()[first..][..shards.len()].copy_from_slice(shards);
-        (0..shards.len()).for_each(|nth| self.top.set(first + nth, hashed.top.node(0, nth)));
+        let roots = Stretch(&mut self.memory.shards_mut()[first / SHARD_ACCOUNTS..]).fill(hashed);
+        self.set_roots(first, roots);
+    }
+
+    /// Makes room for `count` accounts, in stretches of `each`, which is a number of whole shards.
+    pub(crate) fn stretches(&mut self, count: usize, each: usize) -> Vec<Stretch<'_>> {
+        self.grow_to(count);
+        let shards = &mut self.memory.shards_mut()[..count.div_ceil(SHARD_ACCOUNTS)];
+        shards.chunks_mut(each / SHARD_ACCOUNTS).map(Stretch).collect()
+    }
+
+    /// Takes what [`Stretch::fill`] gave for the accounts from `first`.
+    pub(crate) fn set_roots(&mut self, first: usize, roots: Vec<Digest>) {
+        (first / SHARD_ACCOUNTS..).zip(roots).for_each(|(shard, root)| self.top.set(shard, root));
     }
 
     /// Hashes the tree above the shards that were [copied](Self::copy_hashed).
