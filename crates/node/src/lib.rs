@@ -9,6 +9,7 @@ mod backend;
 mod clock;
 mod error;
 mod heap;
+mod linking;
 mod logging;
 mod metrics;
 mod node;

@@ -26,6 +26,12 @@ impl Port {
         Ok(Self { setting, address, socket })
     }
 
+    /// Claims the same port, once this claim and its listener are gone.
+    pub fn claimer(&self) -> impl Fn() -> Result<Self, NodeError> + use<> {
+        let (setting, address) = (self.setting, self.address);
+        move || Self::claim(setting, address)
+    }
+
     /// The listener is non-blocking.
     pub fn listen(self) -> Result<TcpListener, NodeError> {
         let Self { setting, address, socket } = self;
