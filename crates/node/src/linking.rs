@@ -67,3 +67,86 @@ fn keep_events(mut mesh: Mesh, is_loaded: &AtomicBool) -> io::Result<Option<Mesh
     mesh.put_back(events);
     Ok(Some(mesh))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+    use std::sync::Arc;
+    use std::sync::atomic::AtomicUsize;
+
+    use bytes::Bytes;
+    use tidewater_transport::{Emulator, Greeter};
+    use tidewater_types::{
+        Chain, Lane, LedgerFile, SecretKey, ValidatorEntry, ValidatorId, Versions,
+    };
+
+    use super::*;
+    use crate::NodeConfig;
+
+    const LOADER: ValidatorId = ValidatorId(0);
+    const PEER: ValidatorId = ValidatorId(1);
+
+    /// Loads for as long as `load` drives the peer's mesh. Gives what the validator would be told,
+    /// and how many meshes it has opened.
+    fn load_beside_a_peer(load: impl FnOnce(&mut Mesh)) -> (Vec<Event>, usize) {
+        let key = |id: ValidatorId| SecretKey::from_seed([id.0 as u8; 32]);
+        let claim = || Port::claim("peer_listen", SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
+        let listener = claim().listen().unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let entry =
+            |id| ValidatorEntry { key: key(id).public(), address: address.clone(), api: "".into() };
+        let ledger: LedgerFile =
+            toml::from_str("venues = 1\nassets = ['USD']\naccounts = []").unwrap();
+        let genesis =
+            ledger.test_genesis("ours", vec![key(PEER).public()], [LOADER, PEER].map(entry).into());
+        let (chain, config) = (Arc::new(Chain::new(genesis).unwrap()), NodeConfig::default());
+        let mesh = |id, listener| {
+            let greeter = Greeter::new(Versions::IN_GREETINGS);
+            let emulator = Emulator::new(&config.emulation).unwrap();
+            Mesh::new(&chain, id, &key(id), greeter, listener, &config, emulator).unwrap()
+        };
+        let (mut peer, opened) = (mesh(PEER, listener), AtomicUsize::new(0));
+        let open = |port: Port| {
+            opened.fetch_add(1, Relaxed);
+            Ok(mesh(LOADER, port.listen()?))
+        };
+        let load = || {
+            load(&mut peer);
+            Ok(())
+        };
+        let ((), mut mesh) = link_beside(claim(), open, load).unwrap();
+        (mesh.receive(Duration::ZERO).unwrap().collect(), opened.into_inner())
+    }
+
+    fn turn(mesh: &mut Mesh) -> Vec<Event> {
+        mesh.flush(Instant::now());
+        mesh.receive(TURN).unwrap().collect()
+    }
+
+    #[test]
+    fn what_a_peer_sends_during_the_load_is_kept_unless_that_link_is_never_told_of() {
+        let message = Bytes::from_static(b"witness");
+        let (events, opened) = load_beside_a_peer(|peer| {
+            while turn(peer).is_empty() {}
+            peer.send(LOADER, message.clone(), Lane::Control, Instant::now());
+            while peer.queued_bytes(LOADER) > 0 {
+                turn(peer);
+            }
+        });
+        // A busy machine may take longer over even this load than links are kept.
+        let whole = [Event::Connected(PEER), Event::Message(PEER, message)];
+        assert_eq!(events, if opened == 1 { &whole[..] } else { &[] });
+    }
+
+    #[test]
+    fn a_peer_that_floods_the_load_has_all_links_begin_again() {
+        let (events, opened) = load_beside_a_peer(|peer| {
+            while !turn(peer).contains(&Event::Disconnected(LOADER)) {
+                if peer.queued_bytes(LOADER) == 0 {
+                    peer.send(LOADER, vec![0; 1 << 20].into(), Lane::History, Instant::now());
+                }
+            }
+        });
+        assert_eq!((events, opened), (Vec::new(), 2));
+    }
+}

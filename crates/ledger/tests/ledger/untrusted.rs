@@ -4,7 +4,7 @@ use crate::common::{World, batch, block, genesis, range, terms};
 use bytes::Bytes;
 use rand::RngExt;
 use rand::seq::SliceRandom;
-use tidewater_ledger::{Restore, RestoreError, State, reference};
+use tidewater_ledger::{Restore, RestoreError, State, Threads, reference};
 use tidewater_types::{AccountId, AccountProof, AssetId, NonceProof, Transaction, VenueId, Wire};
 
 /// A world of several pieces, after some business.
@@ -54,6 +54,42 @@ fn a_snapshot_is_of_its_root_however_many_blocks_run_meanwhile() {
         assert_eq!(restored.root(), root);
         blocks.iter().for_each(|batches| _ = reference::execute(&mut restored, block(batches)));
         assert_eq!(restored.root(), state.root(), "seed {seed}");
+    }
+}
+
+struct Scoped;
+
+impl Threads for Scoped {
+    fn each<T: Send>(&mut self, items: &mut [T], work: impl Fn(usize, &mut T) + Sync) {
+        let (items, work) = (items.iter_mut().enumerate(), &work);
+        std::thread::scope(|scope| {
+            items.for_each(|(at, it)| _ = scope.spawn(move || work(at, it)))
+        });
+    }
+}
+
+#[test]
+fn a_snapshot_that_threads_read_is_the_same_state_and_fails_for_any_bad_piece() {
+    for (seed, width) in [(0, 1), (1, 2), (2, 3), (3, 64)] {
+        let (mut world, mut state) = busy(seed);
+        let (root, manifest, made) = (state.root(), state.begin_snapshot(), pieces(&mut state));
+        let genesis = world.genesis.clone();
+        let read_with = |bad: u32, instead: Option<Bytes>| {
+            let read =
+                |at| if at == bad { instead.clone() } else { Some(made[at as usize].1.clone()) };
+            Restore::new(&genesis, root, &manifest).unwrap().read_all(&mut Scoped, width, read)
+        };
+        for (index, piece) in &made {
+            assert!(read_with(*index, Some(spoil(piece, &mut world))).is_err());
+            assert_eq!(read_with(*index, None).unwrap_err(), RestoreError::MissingPiece(*index));
+        }
+        let mut restored = read_with(u32::MAX, None).unwrap();
+        assert_eq!((&restored.begin_snapshot(), &pieces(&mut restored)), (&manifest, &made));
+        let batches = world.batches(2000);
+        for state in [&mut state, &mut restored] {
+            reference::execute(state, block(&batches));
+        }
+        assert_eq!(restored.root(), state.root());
     }
 }
 
