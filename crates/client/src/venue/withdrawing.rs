@@ -104,10 +104,15 @@ impl Venue {
     ) -> Result<(), Error> {
         let client = self.client();
         for header in batches.iter().filter(|it| it.is_withdrawal()).map(CommittedBatch::header) {
-            client.require_newest_epoch().await?;
-            client.seek_anchor(&header).await;
+            // That also fails if it has just learnt of a hand-over, which the anchor accounts for.
+            let confirmed = client.require_newest_epoch().await;
+            confirmed.or_else(|why| client.knows_newest_epoch().then_some(()).ok_or(why))?;
             if client.lacks_needed_anchor(&header) != Ok(false) {
-                return Err(Error::UsedBefore(id));
+                match client.upholds(&header).await {
+                    Ok(true) => {}
+                    Ok(false) | Err(Error::NotHeld) => return Err(Error::UsedBefore(id)),
+                    Err(passing) => return Err(passing),
+                }
             }
         }
         Ok(())
