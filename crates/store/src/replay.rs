@@ -22,18 +22,24 @@ use crate::reader::read_height;
 use crate::recovery::discard;
 use crate::{Options, StoreError, StoreReader};
 
-/// Reading a height takes half as long as executing it on one thread.
+/// Reading a height takes up to twice as long as redoing it.
 const MOST_READERS: usize = 3;
 /// Enough for the heights that those read ahead, at 400,000 transactions a second.
 const DECODED_AHEAD_BYTES: usize = 32 << 20;
 
 /// Whatever executes the logged heights at a start.
 pub trait Replay {
+    /// A running validator logs at most so many heights beyond those whose results it has checked.
+    const MOST_UNCHECKED: u64;
+
     /// Starts from `state`, which is of the checkpoint at `record`, or of the genesis if there is none.
     fn start(options: &Options, state: State, record: Option<&HeightRecord>) -> Self;
 
     /// Executes the next height, and checks its results.
     fn replay(&mut self, record: &HeightRecord) -> Result<(), Halt>;
+
+    /// Executes the next height, whose results this validator has checked before.
+    fn redo(&mut self, record: &HeightRecord) -> Result<(), Halt>;
 
     /// Checks the state against the last header.
     fn settle(&mut self) -> Result<(), Halt>;
@@ -50,11 +56,12 @@ pub trait Replay {
 /// A height that the state stands at, and its collection round. `None` is the genesis.
 pub(crate) type Reached = Option<(Arc<HeightRecord>, Round)>;
 
-/// Executes logged heights for as long as they follow one another, but not past `last`.
+/// Executes logged heights for as long as they follow one another, but not past `last`. Those up
+/// to `checked` are only [redone](Replay::redo).
 pub(crate) fn replay<X: Replay>(
     reader: &StoreReader,
     (state, mut reached): (State, Reached),
-    last: Height,
+    (checked, last): (Height, Height),
     options: &Options,
 ) -> Result<(X, Reached), StoreError> {
     let header = reached.as_ref().map(|(record, _)| *record.header());
@@ -66,11 +73,12 @@ pub(crate) fn replay<X: Replay>(
     let mut execute = |height, read: Option<_>| -> Result<bool, StoreError> {
         let found = if read.is_some() { read } else { search(reader, height, &mut rebuilt)? };
         let Some((record, collected)) = found else { return Ok(false) };
-        execution.replay(&record)?;
+        if height <= checked { execution.redo(&record) } else { execution.replay(&record) }?;
         reached = Some((Arc::new(record), collected));
         Ok(true)
     };
-    let helpers = reader.0.disk.helpers().min(MOST_READERS);
+    // This thread often waits for them, so on two cores it pays to have two.
+    let helpers = (2 * reader.0.disk.helpers()).min(MOST_READERS);
     let ended = read_ahead(helpers, first.0..=last.0, read, |height, read| {
         match execute(Height(height), read) {
             Ok(true) => ControlFlow::Continue(()),
@@ -80,6 +88,20 @@ pub(crate) fn replay<X: Replay>(
     ended.break_value().transpose()?;
     execution.settle()?;
     Ok((execution, reached))
+}
+
+/// The last height from `first` on whose results this validator has certainly checked.
+///
+/// It may have logged a peer's height that its own execution then contradicted, and must halt for
+/// that at every start. So the last heights do not count. Nor do those that an operator has
+/// restored: only a running validator's segments have rounds.
+pub(crate) fn last_checked<X: Replay>(reader: &StoreReader, first: Height) -> Height {
+    let catalogue = reader.0.catalogue.lock();
+    let run = catalogue.held_runs().into_iter().find(|run| run.contains(first.0));
+    let own = catalogue.sealed.iter().filter(|segment| segment.highest_round > Round(0));
+    let ends = own.map(|segment| segment.highest_height());
+    let last = ends.filter(|end| run.is_some_and(|run| run.contains(end.0))).max();
+    Height(last.unwrap_or_default().0.saturating_sub(X::MOST_UNCHECKED))
 }
 
 /// A height that could not be read by its index. That is not the end of the log: perhaps no peer

@@ -130,6 +130,37 @@ fn blocks_with_decrees_suspensions_and_changes_of_epoch_agree() {
 }
 
 #[test]
+fn redoing_blocks_from_their_results_gives_the_same_results_and_roots_and_decides_no_transfer() {
+    for seed in 0..24 {
+        let (mut world, mut politics) = (World::with_nets(seed, 30), Politics::new(seed));
+        let genesis = Genesis { private: seed % 2 == 1, ..with_council(world.genesis.clone()) };
+        let Pair { mut executor, mut state, mut expected } = Pair::new(&genesis, 1);
+        for number in 0..BLOCKS_A_SEED {
+            let (mut batches, council) = (world.batches(1500), state.council().unwrap().clone());
+            politics.meddle(&council, &mut batches);
+            let executed = reference::execute(&mut expected, block(&batches));
+            let redone = executor.redo(&mut state, block(&batches), &executed.results);
+            assert!(redone == executed, "seed {seed}, block {number}");
+            let (notes, now) = politics.notes(&council);
+            for state in [&mut state, &mut expected] {
+                state.take_notes(&notes, now);
+                if state.closing_decree().is_some() {
+                    state.begin_epoch(Digest([number as u8; 32]));
+                }
+            }
+            assert_eq!(executor.root(&mut state), expected.root(), "seed {seed}, root {number}");
+        }
+    }
+    let genesis = genesis(1, 1, 0, vec![range(2, 0, 0, 5)]);
+    let postings = [(0, -3), (1, 3)].map(|(at, delta)| Posting { account: AccountId(at), delta });
+    let batches = [batch(terms(0, 0), &vec![Transaction::Settle(postings.into()); 2])];
+    let Pair { mut executor, mut state, mut expected } = Pair::new(&genesis, 1);
+    let results = reference::execute(&mut expected, block(&batches)).results;
+    executor.redo(&mut state, block(&batches), &results);
+    assert_eq!((state.root(), executor.stats().finished_serially), (expected.root(), 0));
+}
+
+#[test]
 fn generated_blocks_of_a_private_chain_agree_at_1_to_32_threads() {
     check_blocks(block_count() / 6, |seed, padding| {
         let mut world = World::with_nets(seed, padding);

@@ -8,6 +8,7 @@ mod history;
 mod maintenance;
 mod mending;
 mod parcels;
+mod redoing;
 mod repeats;
 mod restores;
 mod ripeness;

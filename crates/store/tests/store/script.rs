@@ -101,11 +101,15 @@ pub fn open(disk: Arc<dyn Disk>, options: &Options) -> Result<Store, StoreError>
 pub struct Serial {
     state: State,
     header: Option<Header>,
+    /// The heights that it was told had been checked before.
+    pub redone: Vec<u64>,
 }
 
 impl Replay for Serial {
+    const MOST_UNCHECKED: u64 = 4;
+
     fn start(_: &Options, state: State, record: Option<&HeightRecord>) -> Self {
-        Self { state, header: record.map(|record| *record.header()) }
+        Self { state, header: record.map(|record| *record.header()), redone: Vec::new() }
     }
 
     fn replay(&mut self, record: &HeightRecord) -> Result<(), Halt> {
@@ -116,6 +120,11 @@ impl Replay for Serial {
             follows && reference::execute(&mut self.state, block).results == record.results;
         self.header = Some(*record.header());
         if agrees { Ok(()) } else { Err(Halt { height, part: "list of results" }) }
+    }
+
+    fn redo(&mut self, record: &HeightRecord) -> Result<(), Halt> {
+        self.redone.push(record.height().0);
+        self.replay(record)
     }
 
     fn settle(&mut self) -> Result<(), Halt> {
