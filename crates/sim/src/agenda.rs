@@ -32,6 +32,8 @@ pub(super) enum Event {
     },
     /// Hosts that can reach each other connect.
     Dial,
+    /// The handshake of a link that starts cold is over.
+    Handshake(HostId, HostId),
     /// The plan's incident of this number begins, or ends.
     Begin(usize),
     End(usize),

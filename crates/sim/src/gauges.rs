@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_consensus::Slot;
 use tidewater_types::{Batch, Digest, HeightRecord, ValidatorId, ValidatorSet};
+use tidewater_workload::Outage;
 
 /// What one host has done.
 #[derive(Clone, Copy, Debug, Default)]
@@ -18,8 +19,18 @@ pub(super) struct Work {
     pub busy: Duration,
 }
 
+/// One honest validator's return.
+pub(super) struct Return {
+    pub validator: ValidatorId,
+    pub outage: Outage,
+    pub at: Duration,
+    pub current_at: Option<Duration>,
+}
+
 #[derive(Default)]
 pub(super) struct Gauges {
+    /// Every return from a crash, a pause or darkness.
+    pub returns: Vec<Return>,
     /// When each vertex of an honest validator was signed, and how long after its last.
     pub rounds: Vec<(Duration, Duration)>,
     /// How long each validator that started again took to propose in its current round and serve reads.

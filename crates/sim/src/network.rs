@@ -15,7 +15,7 @@ use tidewater_types::{ValidatorId, ValidatorSet};
 use tidewater_validator::{Lane, Message, Urgency};
 
 use super::agenda::{Agenda, Appointment, Event};
-use super::path::{Links, Map, Uplink};
+use super::path::{Links, Map, SlowStart, Uplink};
 
 /// One machine. There is one for each validator, and a second for each twin.
 pub(super) type HostId = usize;
@@ -33,6 +33,7 @@ struct End {
     alive: bool,
     /// For each lane that keeps order.
     last_arrivals: [Duration; 3],
+    slow_start: SlowStart,
 }
 
 /// A message on its way out.
@@ -145,12 +146,18 @@ impl Network {
         self.sites[a].ends[self.sites[b].id.index()].is_some_and(|end| end.alive && end.remote == b)
     }
 
+    /// TCP, TLS, the greetings and the first packet take three round trips.
+    pub(super) fn handshake(&self, a: HostId, b: HostId) -> Duration {
+        6 * self.sites[a].delays[b]
+    }
+
     /// Links two hosts, and says for each whether that replaces a link that it thought was up.
     pub(super) fn link(&mut self, a: HostId, b: HostId) -> [bool; 2] {
         self.sessions += 1;
         [(a, b), (b, a)].map(|(host, remote)| {
             let (session, last_arrivals) = (self.sessions, Default::default());
-            let end = End { remote, session, alive: true, last_arrivals };
+            let slow_start = SlowStart::NEW;
+            let end = End { remote, session, alive: true, last_arrivals, slow_start };
             let peer = self.sites[remote].id;
             self.sites[host].ends[peer.index()].replace(end).is_some()
         })
@@ -210,6 +217,9 @@ impl Network {
         let jitter = Duration::from_nanos(rng.random_range(0..=links.jitter.as_nanos() as u64));
         let mut arrival = left.max(weather.hoards_until).max(dark_until) + way + jitter;
         arrival += links.setback(packets, way, rng);
+        if links.start_cold {
+            arrival += 2 * way * end.slow_start.round_trips(message.len());
+        }
 
         let (to, from, session) = (end.remote, *id, end.session);
         let [control, parcels, history] = &mut end.last_arrivals;

@@ -1,8 +1,8 @@
 //! The model of one message's delay from host to host: queueing at the uplink, latency, and packet
 //! loss.
 //!
-//! There is no congestion window and no downlink. The uplink is the only bottleneck, and it is
-//! always used to the full.
+//! There is no downlink, and no congestion window unless links [start cold](Links::start_cold). The
+//! uplink is the only bottleneck, and it is always used to the full.
 
 use std::time::Duration;
 
@@ -35,6 +35,8 @@ pub struct Links {
     pub uplink_mbit: u64,
     /// How many times a critical message is sent.
     pub copies: u32,
+    /// Whether a link takes a handshake to make, and then begins with a small congestion window.
+    pub start_cold: bool,
 }
 
 /// How far apart hosts are.
@@ -56,6 +58,7 @@ impl Links {
         repeats: 0.0,
         uplink_mbit: 1000,
         copies: 3,
+        start_cold: false,
     };
 
     /// The longest that a small message takes if it is not lost.
@@ -105,6 +108,27 @@ pub(super) struct Packets {
     count: usize,
     copies: u32,
     pub wire_bytes: usize,
+}
+
+/// A link's congestion window, in slow start. No loss shrinks it.
+#[derive(Clone, Copy)]
+pub(super) struct SlowStart {
+    window_bytes: usize,
+}
+
+impl SlowStart {
+    pub(super) const NEW: Self = Self { window_bytes: 128 << 10 };
+
+    /// How many round trips a message waits for the window, which doubles with each.
+    pub(super) fn round_trips(&mut self, mut bytes: usize) -> u32 {
+        let mut round_trips = 0;
+        while bytes > self.window_bytes {
+            bytes -= self.window_bytes;
+            self.window_bytes *= 2;
+            round_trips += 1;
+        }
+        round_trips
+    }
 }
 
 /// One host's way out. Each lane goes ahead of those after it, and within a lane it is first come.

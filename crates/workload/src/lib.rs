@@ -31,6 +31,8 @@ pub use trace::{Line, Trace, timed_until_ms};
 pub const GIANT_TRANSACTIONS: usize = 600_000;
 /// The most that the workload `auction` adds. Half of it is one cycle.
 pub const AUCTION_TRANSACTIONS: usize = 2_000_000;
+/// Validators on different continents reach a height up to this far apart, so it counts as current.
+pub const CURRENT_WITHIN_MS: u64 = 500;
 
 const SCENARIO: FileKind = FileKind::new("scenario", "bad_scenario");
 

@@ -8,6 +8,7 @@ use rand::seq::IndexedRandom;
 use serde::Deserialize;
 use tidewater_client::Remote;
 use tidewater_types::{AccountId, Header, Height, ValidatorId, api};
+use tidewater_workload::CURRENT_WITHIN_MS;
 use tokio::sync::watch;
 
 use super::Outlook;
@@ -17,8 +18,6 @@ use crate::record::{CatchUp, Tally};
 const READ_EVERY_MS: u64 = 1000;
 /// Just after a return is when a read is likeliest to go backwards.
 const READ_WHILE_RETURNING_EVERY_MS: u64 = 100;
-/// Validators on different continents reach a height up to this far apart, so it counts as current.
-const CURRENT_WITHIN_MS: u64 = 500;
 const LOOKUPS_EACH: usize = 12;
 
 /// What the probes are told once the venues have stopped waiting.

@@ -180,6 +180,7 @@ impl<'a> World<'a> {
                 Event::Defection(host) => self.defect(host),
                 Event::Release(host, peer, reply) => self.reply(host, peer, reply)?,
                 Event::Dial => self.dial(),
+                Event::Handshake(a, b) => self.link(a, b),
                 Event::Begin(number) => self.begin(number),
                 Event::End(number) => self.end(number)?,
                 Event::Venue(turn) => self.take_turn(turn),

@@ -74,18 +74,30 @@ impl World<'_> {
 
     pub(super) fn dial(&mut self) {
         for (a, b) in self.pairs() {
-            if self.network.is_linked(a, b) || !self.can_link(a, b) {
-                continue;
+            if !self.plan.links.start_cold {
+                self.link(a, b);
+            } else if self.lacks_link(a, b) {
+                let dialled = Duration::from_millis(self.rng.random_range(0..200));
+                self.agenda.after(dialled + self.network.handshake(a, b), Event::Handshake(a, b));
             }
-            for ((host, remote), replaced) in
-                [(a, b), (b, a)].into_iter().zip(self.network.link(a, b))
-            {
-                let peer = self.hosts[remote].id;
-                if replaced {
-                    self.tell(host, |validator| validator.disconnected(peer));
-                }
-                self.tell(host, |validator| validator.connected(peer));
+        }
+    }
+
+    fn lacks_link(&self, a: HostId, b: HostId) -> bool {
+        !self.network.is_linked(a, b) && self.can_link(a, b)
+    }
+
+    pub(super) fn link(&mut self, a: HostId, b: HostId) {
+        if !self.lacks_link(a, b) {
+            return;
+        }
+        for ((host, remote), replaced) in [(a, b), (b, a)].into_iter().zip(self.network.link(a, b))
+        {
+            let peer = self.hosts[remote].id;
+            if replaced {
+                self.tell(host, |validator| validator.disconnected(peer));
             }
+            self.tell(host, |validator| validator.connected(peer));
         }
     }
 
