@@ -109,7 +109,8 @@ impl Ordering {
         cx: &mut Context,
     ) {
         let peer = cx.peers.get_mut(from);
-        peer.round_trip.get_or_insert(cx.now - peer.connected_at);
+        let taken = cx.now - peer.connected_at;
+        peer.round_trip = Some(peer.round_trip.map_or(taken, |least| least.min(taken)));
         if challenge != self.config.salt {
             return;
         }

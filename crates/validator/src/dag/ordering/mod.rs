@@ -232,7 +232,7 @@ impl Ordering {
 
     pub(crate) fn disconnected(&mut self, peer: ValidatorId, now: Duration) {
         self.intake.parking.evict(peer);
-        self.fetcher.answered(peer, now);
+        self.fetcher.disconnected(peer, now);
     }
 
     pub(crate) fn hear_proposal(&mut self, from: ValidatorId, hinted: Hinted, cx: &mut Context) {
@@ -276,10 +276,8 @@ impl Ordering {
         vertices: Vec<Hinted>,
         cx: &mut Context,
     ) {
-        if self.fetcher.answered(from, cx.now) {
-            vertices
-                .into_iter()
-                .for_each(|hinted| self.intake.hear_relay(hinted, from, Via::Answer, cx.now));
+        if let Some(answer) = self.fetcher.hear(from, vertices, cx.now) {
+            self.intake.hear_answer(answer, from, cx.now);
         }
     }
 
@@ -449,9 +447,16 @@ impl Ordering {
     }
 
     /// Fetches the missing parts of the graph, and answers others who do. A validator that is
-    /// `behind` takes heights instead of whole rounds. Returns those who were answered.
+    /// `behind` takes heights, and only the rounds that those will leave. Returns those who were answered.
     pub(crate) fn repair(&mut self, behind: bool, cx: &mut Context) -> ValidatorSet {
         let stalled = self.is_stalled(cx.now);
+        let depth = self.config.chain.protocol().collection_depth;
+        self.fetcher.ask_for_spans(&self.intake.graph, behind.then_some(depth), cx);
+        if !self.is_reading_rounds()
+            && let Some((peer, answer)) = self.fetcher.next_span(&self.intake.graph, cx.now)
+        {
+            self.intake.hear_answer(answer, peer, cx.now);
+        }
         let Intake { graph, visibility, parking, .. } = &self.intake;
         // A convicted peer is not asked for the history of its vertices, unless rounds have stalled.
         let convicted = if stalled { ValidatorSet::default() } else { cx.peers.convicted() };
@@ -461,11 +466,15 @@ impl Ordering {
         self.fetcher.ask_for_parents(graph, parking, busy, cx);
         let missing = self.slow_path.missing();
         self.fetcher.ask_for_delivered(graph, missing, self.config.id, busy, cx);
-        if !behind && self.fetcher.rounds_source().is_none_or(|peer| !unread.contains(peer)) {
+        if !behind && !self.is_reading_rounds() {
             self.fetcher.ask_for_rounds(graph, stalled, cx);
         }
         let own = self.proposer.last_sent().map(|own| own.vertex.citation());
         self.server.serve(graph, visibility, own, cx)
+    }
+
+    fn is_reading_rounds(&self) -> bool {
+        self.fetcher.rounds_source().is_some_and(|it| self.intake.unread_answers().contains(it))
     }
 
     /// Whom our next vertex accuses: the peers that were reported for a fault, and those whose vertices

@@ -2,8 +2,8 @@
 //!
 //! A peer is asked only about vertices that it has itself sent or echoed, since an honest one holds their
 //! whole history, and it has one request at a time. So nothing that liars send makes this validator
-//! burden an honest peer. A validator that is whole rounds behind asks one peer at a time for those,
-//! and only a few at a time about single vertices.
+//! burden an honest peer. A validator that is whole rounds behind asks for a few [spans](super::spans) of
+//! them at once, then one peer at a time for the rest, and only a few at a time about single vertices.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,20 +11,23 @@ use std::time::Duration;
 use tidewater_consensus::{Citation, Graph, Obstacle, Slot};
 use tidewater_types::{Committee, Domain, Round, ValidatorId, ValidatorSet};
 
+use super::spans::Spans;
 use super::{Holdings, Parked, Parking};
 use crate::context::Context;
-use crate::peers::Peer;
-use crate::{Fetch, Message, Tuning};
+use crate::{Fetch, Hinted, Message, Tuning};
 
 /// How many citers are asked for one slot at first. A hundred may cite it, and each would send it.
 const ASKED_AT_ONCE: usize = 3;
 /// The parents of a parked vertex are asked for only if it is at most this many rounds above our
 /// highest quorum. Beyond that we are behind, and fetch whole rounds.
-const REPAIRED_AHEAD: u64 = 3;
+pub(super) const REPAIRED_AHEAD: u64 = 3;
 
 /// One fetch [subscribes](Fetch::subscribes) in this many of [`Tuning::widen_after`]. That is about how long
 /// a needless pusher takes to be stopped, so few push at once.
 const WIDENINGS_BETWEEN_SUBSCRIPTIONS: u32 = 4;
+
+/// A full answer takes four round trips on a new link, and one more if a packet is lost.
+const ROUND_TRIPS_FOR_A_SPAN: u32 = 5;
 
 /// Orders the holders of a vertex differently on each validator, and for each vertex.
 const CHOICE: Domain = Domain::new("tidewater/fetch-from");
@@ -54,6 +57,7 @@ pub(crate) struct VertexFetcher {
     asked_for_rounds: ValidatorSet,
     /// The same for those who have won a lot to be asked about parents.
     won_a_lot: ValidatorSet,
+    spans: Spans,
     /// When each peer was last subscribed to, if that was lately.
     subscribed: BTreeMap<ValidatorId, Duration>,
     deadline: Option<Duration>,
@@ -70,6 +74,7 @@ impl VertexFetcher {
             rounds: None,
             asked_for_rounds: ValidatorSet::EMPTY,
             won_a_lot: ValidatorSet::EMPTY,
+            spans: Spans::default(),
             subscribed: BTreeMap::new(),
             deadline: None,
         }
@@ -84,9 +89,24 @@ impl VertexFetcher {
         self.rounds.map(|(peer, ..)| peer)
     }
 
+    /// Gives back a peer's answer if it is to be read now.
+    pub(crate) fn hear(
+        &mut self,
+        peer: ValidatorId,
+        answer: Vec<Hinted>,
+        now: Duration,
+    ) -> Option<Vec<Hinted>> {
+        self.answered(peer, now).then(|| self.spans.keep(peer, answer))?
+    }
+
+    pub(crate) fn disconnected(&mut self, peer: ValidatorId, now: Duration) {
+        self.answered(peer, now);
+        self.spans.abandon(peer);
+    }
+
     /// Takes it that `peer` has answered, or that its link has gone and it never will. Returns
     /// whether it was asked.
-    pub(crate) fn answered(&mut self, peer: ValidatorId, now: Duration) -> bool {
+    fn answered(&mut self, peer: ValidatorId, now: Duration) -> bool {
         let source = &mut self.sources[peer.index()];
         let was_asked = std::mem::take(&mut source.awaited);
         if was_asked {
@@ -208,6 +228,50 @@ impl VertexFetcher {
         }
     }
 
+    /// Asks the nearest peers for the spans of a long gap. If heights are being fetched, those leave
+    /// only the last `depth` rounds of it.
+    pub(crate) fn ask_for_spans(&mut self, graph: &Graph, depth: Option<u64>, cx: &mut Context) {
+        let (network, now) = (cx.peers.round(), cx.now);
+        let floors = self.spans.plan(graph, network, depth);
+        if floors.is_empty() {
+            return;
+        }
+        let suitable = self.holders_of(network - REPAIRED_AHEAD, cx).into_iter();
+        let mut nearest =
+            Vec::from_iter(suitable.filter_map(|id| Some((cx.peers.get(id).round_trip?, id))));
+        nearest.sort_unstable();
+        for (floor, (round_trip, peer)) in floors.into_iter().zip(nearest) {
+            let held = match floor == graph.top() {
+                true => Holdings::of(graph, &BTreeSet::new()),
+                false => Holdings::up_to(floor),
+            };
+            self.send(graph, peer, Vec::new(), held, cx);
+            let patience = self.tuning.widen_after + round_trip * ROUND_TRIPS_FOR_A_SPAN;
+            self.spans.asked(floor, peer, now + patience.min(self.tuning.stall));
+            self.asked_for_rounds.insert(peer);
+        }
+    }
+
+    /// The answer of the span that the graph has come to. It counts as the last about whole rounds.
+    pub(crate) fn next_span(
+        &mut self,
+        graph: &Graph,
+        now: Duration,
+    ) -> Option<(ValidatorId, Vec<Hinted>)> {
+        let (peer, answer) = self.spans.take_next(graph.top())?;
+        self.rounds = Some((peer, now, reach(graph)));
+        Some((peer, answer))
+    }
+
+    /// The peers that claim to have passed `round`, and may be asked for whole rounds.
+    fn holders_of(&self, round: Round, cx: &Context) -> Vec<ValidatorId> {
+        let suits = |id: &ValidatorId| {
+            let (peer, source) = (cx.peers.get(*id), &self.sources[id.index()]);
+            peer.round > round && cx.now >= source.free_at && peer.twins.allows(cx.now)
+        };
+        cx.peers.connected().iter().filter(suits).collect()
+    }
+
     /// Asks one peer at a time for whole rounds, while others are clearly ahead.
     ///
     /// The nearest answer soonest, but they may all be liars, which can serve just enough not to fail (`dribble`).
@@ -216,7 +280,7 @@ impl VertexFetcher {
     pub(crate) fn ask_for_rounds(&mut self, graph: &Graph, stalled: bool, cx: &mut Context) {
         let (top, now) = (graph.top(), cx.now);
         let behind = is_rounds_behind(graph, cx);
-        let reach = (top, graph.authors(top + 1).len());
+        let reach = reach(graph);
         // If an answer did not advance the graph, the next request waits for the `stall` timeout.
         let pending = |(peer, at, reached): (ValidatorId, Duration, (Round, usize))| {
             now < at + self.tuning.stall && (self.sources[peer.index()].awaited || reach <= reached)
@@ -224,14 +288,9 @@ impl VertexFetcher {
         if !(behind || stalled) {
             (self.asked_for_rounds, self.won_a_lot) = Default::default();
             return;
-        } else if self.rounds.is_some_and(pending) {
+        } else if self.rounds.is_some_and(pending) || self.spans.is_next_awaited(top, now) {
             return;
         }
-        let suits = |id: ValidatorId, peer: &Peer| {
-            peer.round > top && now >= self.sources[id.index()].free_at && peer.twins.allows(now)
-        };
-        let suitable =
-            Vec::from_iter(cx.peers.connected().iter().filter(|id| suits(*id, cx.peers.get(*id))));
         let has_failed = self.rounds.is_some_and(|(.., reached)| reach <= reached);
         let is_drawn = has_failed || self.asked_for_rounds.len() % 2 == 1;
         let rank = |id: &ValidatorId| {
@@ -239,7 +298,7 @@ impl VertexFetcher {
             let lot = CHOICE.hash_value(&(now.as_micros() as u64, *id));
             (self.asked_for_rounds.contains(*id), distance.unwrap_or(Duration::MAX), lot)
         };
-        if let Some(peer) = suitable.into_iter().min_by_key(rank) {
+        if let Some(peer) = self.holders_of(top, cx).into_iter().min_by_key(rank) {
             if self.asked_for_rounds.contains(peer) {
                 self.asked_for_rounds = ValidatorSet::EMPTY;
             }
@@ -297,6 +356,7 @@ impl VertexFetcher {
         held: Holdings,
         cx: &mut Context,
     ) {
+        self.spans.abandon(peer);
         let source = &mut self.sources[peer.index()];
         let about = wanted.first().copied();
         let has_failed = source.awaited || about.is_some() && about == source.about;
@@ -319,6 +379,11 @@ impl VertexFetcher {
         self.subscribed.extend(is_free.then_some((peer, now)));
         is_free
     }
+}
+
+/// How far the graph goes: its top, and how many vertices it has above that.
+fn reach(graph: &Graph) -> (Round, usize) {
+    (graph.top(), graph.authors(graph.top() + 1).len())
 }
 
 /// Whether an honest peer is further ahead than asking for parents can make up.

@@ -46,6 +46,11 @@ impl Holdings {
         Self { floor, rounds, firsts }
     }
 
+    /// Wants all of the rounds above `floor`, and nothing else.
+    pub(super) fn up_to(floor: Round) -> Self {
+        Self { floor, rounds: vec![ValidatorSet::EMPTY], firsts: Vec::new() }
+    }
+
     /// Lists those of the `cited` twins that `graph` holds in place of their slots' first vertices,
     /// so that they are not sent again.
     pub(crate) fn with_twins(mut self, graph: &Graph, cited: &[Hint]) -> Self {
@@ -105,7 +110,7 @@ impl Holdings {
         })
     }
 
-    fn authors(&self, round: Round) -> ValidatorSet {
+    pub(super) fn authors(&self, round: Round) -> ValidatorSet {
         let above = round.since(self.floor).checked_sub(1).and_then(|at| usize::try_from(at).ok());
         above.and_then(|above| self.rounds.get(above)).copied().unwrap_or_default()
     }

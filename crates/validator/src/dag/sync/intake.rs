@@ -36,7 +36,7 @@ pub const MAX_UNCERTIFIED_ROUNDS: u64 = 160;
 pub(crate) const ROUNDS_FOR_A_LONG_STALL: u64 = 688;
 /// A validator whose heights are further behind than this keeps no broadcasts, since they would be collected
 /// before it came to them. With the collection depth, it is about as many as a peer may have parked.
-const KEPT_BEHIND_ROUNDS: u64 = 64;
+pub(super) const KEPT_BEHIND_ROUNDS: u64 = 64;
 /// For how many rounds it is remembered when a vertex first came.
 const TIMED_ROUNDS: u64 = 8;
 /// An answer counts as unread for as many steps as this many of the longest take to read. A validator that is behind has no more.
@@ -287,6 +287,11 @@ impl Intake {
         if self.screen(Arrival { hinted, via: Via::Proposal, at: cx.now }, from, cx) {
             self.check_by = Some(self.check_by.map_or(due, |earlier| earlier.min(due)));
         }
+    }
+
+    /// Queues a peer's answer to a fetch.
+    pub(crate) fn hear_answer(&mut self, answer: Vec<Hinted>, from: ValidatorId, now: Duration) {
+        answer.into_iter().for_each(|hinted| self.hear_relay(hinted, from, Via::Answer, now));
     }
 
     /// Queues a vertex that a peer passes on.

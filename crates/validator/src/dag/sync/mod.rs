@@ -7,6 +7,7 @@ pub(crate) mod intake;
 mod parking;
 mod push;
 mod serve;
+mod spans;
 #[cfg(test)]
 mod tests;
 

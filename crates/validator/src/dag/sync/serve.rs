@@ -24,7 +24,7 @@ use crate::{Effect, Fetch, Hinted, Message};
 
 /// An answer takes no more history once it has this many bytes. At 150 validators, less would not let a
 /// distant peer fetch rounds faster than new ones are made.
-const ANSWER_BYTES: usize = 3 << 19;
+pub(super) const ANSWER_BYTES: usize = 3 << 19;
 /// The least room for an answer's [sure part](Answer::begin_with_the_sure), which is what a message has left.
 const SURE_BYTES: usize = 7 << 16;
 const SURE_VERTICES: usize = MAX_FETCHED / 4;
@@ -77,7 +77,8 @@ impl Server {
             let (mut roots, convicted) = (wanted.clone(), cx.peers.convicted());
             if wanted.is_empty() {
                 let newest = newest(graph, visibility, own, convicted);
-                roots.extend(newest.filter(|root| held.lacks(root.slot)));
+                let all = lowest_first(graph, visibility, held).chain(newest);
+                roots.extend(all.filter(|root| held.lacks(root.slot)));
             }
             let sent_twins = self.sent_twins.remove(peer).unwrap_or_default();
             let is_sequel = sent_twins.top().is_some();
@@ -141,7 +142,7 @@ impl Server {
     }
 }
 
-fn bytes_of(Hinted { hints, vertex }: &Hinted) -> usize {
+pub(super) fn bytes_of(Hinted { hints, vertex }: &Hinted) -> usize {
     vertex.footprint_bytes() + size_of_val(&hints[..])
 }
 
@@ -153,6 +154,24 @@ fn is_in(region: &Region, graph: &Graph, vertex: &Vertex) -> bool {
 /// How long until a peer has paid for its earlier answers.
 fn wait(peer: &Peer, now: Duration) -> Duration {
     peer.relayed_out.wait(now).max(peer.history.wait(now))
+}
+
+/// The vertices that are public or in our own history, round by round, as far as an answer goes.
+///
+/// One that began with the history of the newest would leave out the vertices of its rounds that were
+/// cited late. The next [span](super::spans) rests on those, and does not reach down to them.
+fn lowest_first(
+    graph: &Graph,
+    visibility: &Visibility,
+    held: &Holdings,
+) -> impl Iterator<Item = Citation> {
+    let rows = graph.rows().filter(|(at, _)| held.wants(*at));
+    let lacked = rows.flat_map(move |(at, row)| {
+        let shown = visibility.public().at(at).firsts | visibility.ours().at(at).firsts;
+        let authors = shown - graph.equivocators() - held.authors(at);
+        authors.iter().map(|author| row.node(Place::First(author)).vertex().citation())
+    });
+    lacked.take(MAX_FETCHED)
 }
 
 /// The vertices whose history is sent to a peer that asks for whole rounds. They are our own last
