@@ -24,6 +24,8 @@ pub(super) type Session = u64;
 
 /// The transport gives a link up when it has heard nothing on it for this long.
 pub(super) const SILENCE: Duration = Duration::from_secs(4);
+/// For this much longer, one packet brings the link back.
+pub(super) const SUSPENSION: Duration = Duration::from_secs(60);
 
 /// One end of a link, as its host sees it.
 #[derive(Clone, Copy)]
@@ -146,9 +148,9 @@ impl Network {
         self.sites[a].ends[self.sites[b].id.index()].is_some_and(|end| end.alive && end.remote == b)
     }
 
-    /// TCP, TLS, the greetings and the first packet take three round trips.
-    pub(super) fn handshake(&self, a: HostId, b: HostId) -> Duration {
-        6 * self.sites[a].delays[b]
+    /// One way.
+    pub(super) fn delay(&self, a: HostId, b: HostId) -> Duration {
+        self.sites[a].delays[b]
     }
 
     /// Links two hosts, and says for each whether that replaces a link that it thought was up.

@@ -75,6 +75,18 @@ impl Mesh {
         }
     }
 
+    /// If this process has been stopped, its peers may have suspended their links to it.
+    pub(super) fn notice_a_pause(&mut self, now: Instant) {
+        if now > self.next_tending + self.timers.link_silence / 2 {
+            for peer in self.connected.iter() {
+                self.with_link(peer, now, |link, _| {
+                    link.resume(now);
+                    Ok(())
+                });
+            }
+        }
+    }
+
     /// Ends dead links, takes up what waits for a budget, and dials whoever is missing.
     pub(super) fn tend(&mut self, passed_over: ValidatorSet, now: Instant) {
         self.next_tending = now + TEND_INTERVAL;
@@ -84,10 +96,16 @@ impl Mesh {
         for peer in (self.linked - passed_over).iter() {
             self.with_link(peer, now, |link, outlet| link.tend(outlet, timers, now));
         }
+        let is_suspended = |id: &_| self.link(*id).is_some_and(|it| it.session.is_suspended());
+        let suspended: ValidatorSet = self.linked.iter().filter(is_suspended).collect();
+        for peer in (suspended & self.connected).iter() {
+            self.redial_soon(peer);
+            self.announce_loss(peer, &LinkError::Silent);
+        }
         self.pending.expire(now);
         self.pending.accept(&self.diallers, self.poll.registry(), now);
 
-        let reached = self.linked | self.pending.awaited(now).collect();
+        let reached = (self.linked - suspended) | self.pending.awaited(now).collect();
         for (peer, dialler) in self.diallers.iter_mut().filter(|(peer, _)| !reached.contains(*peer))
         {
             dialler.look_up(timers.name_lookup, now);
@@ -135,19 +153,28 @@ impl Mesh {
     pub(super) fn disconnect(&mut self, peer: ValidatorId, error: &LinkError) {
         let link = self.peers[peer.index()].link.take();
         self.peers[peer.index()].failures = link.as_ref().map_or(0, |link| link.failures_after());
-        if link.is_some_and(|link| link.opened.elapsed() > self.timers.link_silence)
-            && let Some((_, dialler)) = self.diallers.iter_mut().find(|(each, _)| *each == peer)
-        {
-            dialler.reset();
-        }
-        if self.connected.contains(peer) {
-            self.outlet.traffic[peer.index()].links_lost += 1;
-            self.events.push(Event::Disconnected(peer));
+        if link.is_some_and(|link| link.opened.elapsed() > self.timers.link_silence) {
+            self.redial_soon(peer);
         }
         self.outlet.sockets[peer.index()] = None;
         self.due[peer.index()] = None;
-        for set in [&mut self.linked, &mut self.connected, &mut self.unread, &mut self.closing] {
+        for set in [&mut self.linked, &mut self.unread, &mut self.closing] {
             set.remove(peer);
+        }
+        self.announce_loss(peer, error);
+    }
+
+    fn redial_soon(&mut self, peer: ValidatorId) {
+        if let Some((_, dialler)) = self.diallers.iter_mut().find(|(each, _)| *each == peer) {
+            dialler.reset();
+        }
+    }
+
+    fn announce_loss(&mut self, peer: ValidatorId, error: &LinkError) {
+        if self.connected.contains(peer) {
+            self.connected.remove(peer);
+            self.outlet.traffic[peer.index()].links_lost += 1;
+            self.events.push(Event::Disconnected(peer));
         }
         match error {
             LinkError::NoPackets => tracing::warn!(%peer, %error, "could not link"),

@@ -3,6 +3,17 @@
 //! That connection carries nothing after the handshake. It is kept because the peer's kernel closes
 //! it the moment the peer's process dies. A machine that is reset closes nothing, so it is probed
 //! for as long as the link would bear a long silence.
+//!
+//! A link that falls silent is **suspended**. To the validator it has ended, and the peer is dialled
+//! again. But it keeps its keys and its socket for a while, so that if the peer was only paused or
+//! cut off, one packet does the work of a handshake.
+//!
+//! ```text
+//!         first packet            silence              a long silence
+//!   New ───────────────▶ Up ───────────────▶ Suspended ──────────────▶ ended
+//!                           ◀───────────────
+//!                               any packet
+//! ```
 
 use std::io::{ErrorKind, Read};
 use std::net::SocketAddr;
@@ -31,6 +42,11 @@ const PACKET_COST_BYTES: usize = 512;
 /// A link or a handshake waits up to this many doublings longer for a peer that may be far away.
 pub(super) const MOST_DOUBLINGS: u32 = 6;
 
+/// A suspended link ends after this many times the silence that suspended it.
+const SILENCES_UNTIL_ENDED: u32 = 16;
+/// Meanwhile it pings this often, which is how late the end of a cut may be noticed.
+const SUSPENDED_PING_EVERY: Duration = Duration::from_millis(150);
+
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// Linux takes no more.
 const MOST_PROBES: u64 = 127;
@@ -43,6 +59,8 @@ pub(super) struct Link {
     /// A link is up from its first packet: a firewall may pass TCP and drop UDP.
     heard: Option<Instant>,
     wrote: Instant,
+    /// No acknowledgement was owed before this, since one end or the path was out.
+    resumed: Instant,
     /// How many links in a row to this peer have ended before a round trip was measured.
     failures: u32,
 }
@@ -55,7 +73,16 @@ impl Link {
         failures: u32,
         now: Instant,
     ) -> Self {
-        Self { session, lifeline, peer, opened: now, heard: None, wrote: now, failures }
+        Self {
+            session,
+            lifeline,
+            peer,
+            opened: now,
+            heard: None,
+            wrote: now,
+            resumed: now,
+            failures,
+        }
     }
 
     /// What the peer's next link starts with, if this one ends now.
@@ -77,7 +104,14 @@ impl Link {
     }
 
     pub fn is_up(&self) -> bool {
-        self.heard.is_some()
+        self.heard.is_some() && !self.session.is_suspended()
+    }
+
+    /// Takes it that this process has been stopped, and tells the peer that it runs again.
+    pub fn resume(&mut self, now: Instant) {
+        self.resumed = now;
+        self.session.resume();
+        self.session.ping();
     }
 
     /// Whether `source` is on the host at the other end of the TCP connection. The port may differ,
@@ -168,8 +202,12 @@ impl Link {
                 cost += HANDLING_COST_BYTES;
                 deliver(message);
             };
+            let was_suspended = self.session.is_suspended();
             if self.session.read(head, packets, now, &mut deliver)? {
                 self.heard = Some(now);
+                if was_suspended {
+                    self.resumed = now;
+                }
             }
             packets = &mut packets[head.len..];
         }
@@ -213,7 +251,7 @@ impl Link {
         packets
     }
 
-    /// Keeps an idle link alive, and gives up on a dead one.
+    /// Keeps an idle link alive, suspends a silent one, and gives up on a dead one.
     pub fn tend(
         &mut self,
         outlet: &Outlet,
@@ -224,15 +262,26 @@ impl Link {
             self.failures = 0;
             SockRef::from(&self.lifeline).set_keepalive(false)?;
         }
-        let (link_silence, keep_alive) = (self.patience(timers.link_silence), timers.keep_alive);
-        if now > self.heard.unwrap_or(self.opened) + link_silence {
-            return Err(if self.is_up() { LinkError::Silent } else { LinkError::NoPackets });
+        let patience = self.patience(timers.link_silence);
+        let silence = now.saturating_duration_since(self.heard.unwrap_or(self.opened));
+        let is_owed = |since: Instant| now > since.max(self.resumed) + patience;
+        if self.session.is_suspended() {
+            if silence > patience * SILENCES_UNTIL_ENDED {
+                return Err(LinkError::Silent);
+            }
+        } else if silence > patience || self.session.unacknowledged_since().is_some_and(is_owed) {
+            // In an outage the acknowledgements are overdue a little before the silence is.
+            if silence <= patience / 2 {
+                return Err(LinkError::Stalled);
+            } else if self.session.measured_distance().is_none() {
+                return Err(if self.is_up() { LinkError::Silent } else { LinkError::NoPackets });
+            }
+            self.session.suspend();
         }
-        if self.session.unacknowledged_since().is_some_and(|since| now > since + link_silence) {
-            return Err(LinkError::Stalled);
-        }
+        let idle =
+            if self.session.is_suspended() { SUSPENDED_PING_EVERY } else { timers.keep_alive };
         let has_socket = outlet.sockets[self.peer.index()].is_some();
-        if has_socket && (!self.is_up() || now > self.wrote + keep_alive) {
+        if has_socket && (self.heard.is_none() || now > self.wrote + idle) {
             self.session.ping();
         }
         Ok(())

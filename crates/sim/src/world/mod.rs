@@ -13,6 +13,7 @@ mod threads;
 mod time;
 mod wiring;
 
+use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
@@ -70,6 +71,8 @@ pub(super) struct World<'a> {
     rng: ChaCha8Rng,
     agenda: Agenda,
     network: Network,
+    /// When each pair of hosts last lost its link.
+    severed_at: BTreeMap<(HostId, HostId), Duration>,
     /// Validator `i` runs on host `i`. The second of each pair of twins comes after.
     hosts: Vec<Host>,
     /// The numbers of the incidents that have begun and not ended.
@@ -113,6 +116,7 @@ impl<'a> World<'a> {
             judge: Judge::new(chain.clone(), plan.size),
             agenda: Agenda::default(),
             current: Vec::new(),
+            severed_at: BTreeMap::new(),
             act: Act::Trouble,
             timekeeper: Timekeeper::new(plan),
             calm_since: Some(SETTLING),

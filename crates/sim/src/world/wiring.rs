@@ -10,8 +10,8 @@ use super::World;
 use super::hosts::Host;
 use crate::agenda::Event;
 use crate::judge::tolerated;
-use crate::network::{HostId, SILENCE};
-use crate::plan::{Fault, Traitor};
+use crate::network::{HostId, SILENCE, SUSPENSION};
+use crate::plan::{Fault, Traitor, ms};
 
 impl World<'_> {
     /// Cuts the links that a liar no longer wants, and lets it make those that it does.
@@ -66,6 +66,7 @@ impl World<'_> {
         for (a, b) in self.pairs() {
             if self.network.is_linked(a, b) && !self.can_link(a, b) {
                 self.network.sever(a, b, &mut self.agenda, &mut self.rng);
+                self.severed_at.insert((a, b), self.agenda.now());
             }
         }
         self.agenda.after(Duration::from_millis(self.rng.random_range(1..200)), Event::Dial);
@@ -77,10 +78,23 @@ impl World<'_> {
             if !self.plan.links.start_cold {
                 self.link(a, b);
             } else if self.lacks_link(a, b) {
-                let dialled = Duration::from_millis(self.rng.random_range(0..200));
-                self.agenda.after(dialled + self.network.handshake(a, b), Event::Handshake(a, b));
+                let takes = match self.is_suspended(a, b) {
+                    true => self.network.delay(a, b),
+                    // It waits for its dial. TCP, TLS and the first packet then take three round trips.
+                    false => ms(self.rng.random_range(0..200)) + 6 * self.network.delay(a, b),
+                };
+                self.agenda.after(takes, Event::Handshake(a, b));
             }
         }
+    }
+
+    /// Whether both ends still have the keys of their last link.
+    fn is_suspended(&self, a: HostId, b: HostId) -> bool {
+        self.severed_at.get(&(a, b)).is_some_and(|&at| {
+            let has_run =
+                |host: HostId| self.hosts[host].process.as_ref().is_some_and(|it| it.started < at);
+            has_run(a) && has_run(b) && self.agenda.now() < at + SUSPENSION
+        })
     }
 
     fn lacks_link(&self, a: HostId, b: HostId) -> bool {

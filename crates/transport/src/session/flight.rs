@@ -49,6 +49,8 @@ pub(super) struct Flight {
     /// The last packet that asked for a prompt answer, until it or a later one is acknowledged.
     awaited: Option<(u64, Instant)>,
     unanswered_probes: u32,
+    /// Packets below this number were sent into an outage, and so tell nothing of the path.
+    telling_from: u64,
     /// What has been given up for lost since this was last taken.
     pub lost_bytes: u64,
     pub mtu: Mtu,
@@ -98,6 +100,11 @@ impl Flight {
         pieces.for_each(|sent| sent.packet_bytes = bytes as u16);
     }
 
+    /// Takes it that an outage has ended, and that `next_packet` is the first to be sent after it.
+    pub fn resume(&mut self, next_packet: u64) {
+        (self.telling_from, self.window) = (next_packet, CongestionWindow::default());
+    }
+
     pub fn await_prompt_ack(&mut self, packet: u64, now: Instant) {
         self.awaited = Some((packet, now));
     }
@@ -115,7 +122,9 @@ impl Flight {
         if ack.next > self.ack.next {
             self.unanswered_probes = 0;
             self.awaited.take_if(|(packet, _)| *packet < ack.next);
-            if let Ok(highest) = self.sent.binary_search_by_key(&ack.next, |sent| sent.packet + 1) {
+            if let Ok(highest) = self.sent.binary_search_by_key(&ack.next, |sent| sent.packet + 1)
+                && ack.next > self.telling_from
+            {
                 self.round_trip.sample(now - self.sent[highest].at, delay);
             }
         }
@@ -157,8 +166,10 @@ impl Flight {
             } else if sent.packet + REORDERING_PACKETS < self.ack.next
                 || sent.at + self.round_trip.reordering() <= now
             {
-                self.window.lost(&sent, &self.round_trip, now);
-                self.mtu.lost(&sent);
+                if sent.packet >= self.telling_from {
+                    self.window.lost(&sent, &self.round_trip, now);
+                    self.mtu.lost(&sent);
+                }
                 self.lost_bytes += u64::from(sent.bytes);
                 settle(sent.piece, Fate::Lost);
             } else {
