@@ -18,6 +18,9 @@ use crate::record::{CatchUp, Tally};
 const READ_EVERY_MS: u64 = 1000;
 /// Just after a return is when a read is likeliest to go backwards.
 const READ_WHILE_RETURNING_EVERY_MS: u64 = 100;
+/// A machine that is cut off with its validators has seen no newer header than they have. So a
+/// current one is also at most this much older than the return.
+const OLDER_THAN_ITS_RETURN_MS: u64 = 2000;
 const LOOKUPS_EACH: usize = 12;
 
 /// What the probes are told once the venues have stopped waiting.
@@ -119,7 +122,10 @@ impl Probe {
             id,
             account: read.value,
         });
-        if header.timestamp + CURRENT_WITHIN_MS >= tip_timestamp {
+        let returned = self.returns.front().map(|&ms| outlook.clock.timestamp(ms));
+        if header.timestamp + CURRENT_WITHIN_MS >= tip_timestamp
+            && returned.is_some_and(|it| header.timestamp + OLDER_THAN_ITS_RETURN_MS >= it)
+        {
             self.time_return(asked_ms).await;
         }
         Some(header.height)
