@@ -347,6 +347,7 @@ Idle peers do not count. Liars and a few slow honest validators [can keep this u
 | Longer waits while a height is overdue | `proposer/pacemaker` | Most stalls end before lockstep begins | `the_wait_grows` |
 | Asking twice as many peers for a late chunk | `fetcher` | Liars that claim a chunk and never serve it cost six doublings of 100 ms | `the_next_height_reaches_an_honest_peer` |
 | Asking only three at a time while rounds behind | `sync/fetch` | Three answers of up to 2 MB wait to be checked, and not 149 | `asks_only_a_few_peers_at_a_time` |
+| Asking for the spans of a gap only once in a return | `sync/spans` | Five more answers of up to 2 MB wait, and near liars that sit on them cost one stall each | `spans_that_are_never_answered` |
 | Asking for whole rounds by lot | `sync/fetch` | Near liars that serve slowly cost every other request | `by_turns_of_the_nearest` |
 | Subscribing to one peer at a time, and stopping those whose relays are needless | `sync/fetch`, `sync/push` | A hidden vertex is relayed to its victim by a few peers, and not by all that it ever asked | `between_a_subscription_and_a_stop` |
 | Reading a debtor's parcel in the end, if a batch in it is still not ordered | `parcels/debtors` | Debt costs an honest carrier's batch 12 rounds, and gains a liar 64 KiB a round | `indebting::` |

@@ -115,6 +115,7 @@ Under `overload` the larger half of the venues offer five times what execution c
 | `last_cycle_ms` | The same, of the cycles that fell due in the last 15 s, or in the last half of a run under 30 s. The table shows its p99. |
 | `small_cycle_ms`, `committed_per_s` | `cycle_ms` of the thirty smallest venues, and the committed rate over the span of `last_cycle_ms`. They are for overload, which `--execution-slowdown` brings about at a small load. |
 | `catch_up_ms` | Under `away`, or under `wipe`, in which `f` validators lose their disks and start again 10 s later: until each proposes in its current round and serves reads. |
+| `returns_ms` | By kind of return, until the validator also has a height within 0.5 s of the newest. It is sampled every 100 ms. Pass `--cold-links`, or links have no handshake and no congestion window. |
 | `wait_ms` | From an honest validator taking a batch to its certifying the answer. |
 | `round_ms` | From one vertex of an honest validator to its next. Its `max` also counts a round that had not ended when the run did. |
 | `unanswered` | What had no answer 10 s after the end. It counts as having waited that long. |

@@ -103,6 +103,33 @@ fn a_peer_that_lacks_whole_rounds_is_sent_only_the_history_that_it_asks_about() 
     assert_eq!(network.relays_to[&6], 2 * 6 + 1);
 }
 
+/// An answer may be cut off anywhere, and the next span does not reach below its own rounds.
+#[test]
+fn whole_rounds_are_served_with_a_vertex_that_was_cited_late_in_its_own_round() {
+    let mut network = Network::of(7);
+    let late = network.round(1, 6..7, &[]);
+    let mut rounds = vec![network.round(1, 1..6, &[])];
+    for round in 2..=8 {
+        let mut next = network.round(round, 1..6, rounds.last().unwrap());
+        if round == 5 {
+            let mut draft = next[0].draft().clone();
+            draft.layers.extend(network.vertex(2, 1, 0, &late).layers().to_vec());
+            next[0] = network.sign_draft(draft);
+        }
+        rounds.push(next);
+    }
+    network.start_holding(0, &[late, rounds.concat()].concat());
+    let fetch = Fetch { wanted: Vec::new(), held: Holdings::default(), subscribes: false };
+    network.say(6, 0, Message::Fetch(fetch));
+    network.run_ms(20);
+    let answer = network.overhear().into_iter().find_map(|(.., message)| match message {
+        Message::Fetched(answer) => Some(answer),
+        _ => None,
+    });
+    let served = Vec::from_iter(answer.unwrap().iter().map(|it| it.vertex.round()));
+    assert!(served.len() == 41 && served.is_sorted(), "{served:?}");
+}
+
 /// The API holds back only the batches that it finds in the log, and that may have been pruned.
 #[test]
 fn a_batch_that_committed_before_the_start_is_not_carried() {
