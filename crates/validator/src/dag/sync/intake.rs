@@ -8,11 +8,11 @@
 //! Signatures cost a third as much when checked in dozens, and most vertices change nothing until
 //! a quorum of them is in. So checking is put off until it could matter, which delays nothing.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_consensus::{Citation, Equivocation, Graph, Rejection, Slot, Valid, Vertex};
+use tidewater_consensus::{Citation, Equivocation, Graph, Layer, Rejection, Slot, Valid, Vertex};
 use tidewater_types::{Chain, Digest, Height, Round, ValidatorId, ValidatorSet};
 use tracing::field::display;
 
@@ -513,22 +513,39 @@ impl Intake {
         if cx.now <= overdue {
             return;
         }
-        let (mut late, mut unexplored) = (BTreeSet::new(), vec![citer]);
+        // This goes by sets of authors, since after an absence a thousand citers each have a
+        // thousand late vertices beneath them.
+        let mut unvisited = BTreeMap::<Round, ValidatorSet>::new();
+        let (mut late, mut unexplored) = (ValidatorSet::EMPTY, vec![citer]);
         while let Some(child) = unexplored.pop() {
-            let layers = child.layers().iter();
-            let parents =
-                layers.flat_map(|layer| self.graph.parents(child.citation(), layer.round));
-            let is_late = |parent: &&Vertex| {
-                self.arrivals.get(&parent.slot()).is_some_and(|(at, _)| *at > overdue)
-            };
-            unexplored
-                .extend(parents.filter(is_late).filter(|parent| late.insert(parent.citation())));
+            for Layer { round, authors, .. } in child.layers() {
+                let left =
+                    unvisited.entry(*round).or_insert_with(|| self.came_after(overdue, *round));
+                let found = *left & *authors;
+                if found.is_empty() {
+                    continue;
+                }
+                *left = *left - found;
+                for parent in self.graph.parents(child.citation(), *round) {
+                    if found.contains(parent.author()) {
+                        late.insert(parent.author());
+                        unexplored.push(parent);
+                    }
+                }
+            }
+            // If more than `f` are late at once, the fault is our own.
+            if late.len() > self.graph.committee().max_faulty() {
+                return;
+            }
         }
-        // If more than `f` are late at once, the fault is our own.
-        let late: ValidatorSet = late.into_iter().map(|parent| parent.slot.author).collect();
-        if late.len() <= self.graph.committee().max_faulty() {
-            late.iter().for_each(|author| cx.peers.report(author, Fault::Withholding, cx.now));
-        }
+        late.iter().for_each(|author| cx.peers.report(author, Fault::Withholding, cx.now));
+    }
+
+    /// The authors whose first vertex of `round` came after `time`.
+    fn came_after(&self, time: Duration, round: Round) -> ValidatorSet {
+        let first_of = |round| Slot { round, author: ValidatorId(0) };
+        let arrivals = self.arrivals.range(first_of(round)..first_of(round + 1));
+        arrivals.filter(|(_, (at, _))| *at > time).map(|(slot, _)| slot.author).collect()
     }
 
     /// Whether it cites a slot in which nothing has come.
