@@ -453,7 +453,8 @@ impl Ordering {
         let depth = self.config.chain.protocol().collection_depth;
         self.fetcher.ask_for_spans(&self.intake.graph, behind.then_some(depth), cx);
         if !self.is_reading_rounds()
-            && let Some((peer, answer)) = self.fetcher.next_span(&self.intake.graph, cx.now)
+            && let Some((peer, answer)) =
+                self.fetcher.next_span(&self.intake.graph, self.intake.backlogged(), cx.now)
         {
             self.intake.hear_answer(answer, peer, cx.now);
         }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tidewater_consensus::{Citation, Graph, Obstacle, Slot};
 use tidewater_types::{Committee, Domain, Round, ValidatorId, ValidatorSet};
 
-use super::spans::Spans;
+use super::spans::{Reading, Spans};
 use super::{Holdings, Parked, Parking};
 use crate::context::Context;
 use crate::{Fetch, Hinted, Message, Tuning};
@@ -232,35 +232,39 @@ impl VertexFetcher {
     /// only the last `depth` rounds of it.
     pub(crate) fn ask_for_spans(&mut self, graph: &Graph, depth: Option<u64>, cx: &mut Context) {
         let (network, now) = (cx.peers.round(), cx.now);
-        let floors = self.spans.plan(graph, network, depth);
-        if floors.is_empty() {
+        let spans = self.spans.plan(graph, network, depth);
+        if spans.is_empty() {
             return;
         }
         let suitable = self.holders_of(network - REPAIRED_AHEAD, cx).into_iter();
         let mut nearest =
             Vec::from_iter(suitable.filter_map(|id| Some((cx.peers.get(id).round_trip?, id))));
         nearest.sort_unstable();
-        for (floor, (round_trip, peer)) in floors.into_iter().zip(nearest) {
-            let held = match floor == graph.top() {
+        for (tops, (round_trip, peer)) in spans.into_iter().zip(nearest) {
+            let held = match tops.start == graph.top() {
                 true => Holdings::of(graph, &BTreeSet::new()),
-                false => Holdings::up_to(floor),
+                false => Holdings::up_to(tops.start),
             };
             self.send(graph, peer, Vec::new(), held, cx);
             let patience = self.tuning.widen_after + round_trip * ROUND_TRIPS_FOR_A_SPAN;
-            self.spans.asked(floor, peer, now + patience.min(self.tuning.stall));
+            self.spans.asked(tops, peer, now + patience.min(self.tuning.stall));
             self.asked_for_rounds.insert(peer);
         }
     }
 
-    /// The answer of the span that the graph has come to. It counts as the last about whole rounds.
+    /// The answer of the span that the graph has come to, and who sent it.
     pub(crate) fn next_span(
         &mut self,
         graph: &Graph,
+        backlogged: ValidatorSet,
         now: Duration,
     ) -> Option<(ValidatorId, Vec<Hinted>)> {
-        let (peer, answer) = self.spans.take_next(graph.top())?;
-        self.rounds = Some((peer, now, reach(graph)));
-        Some((peer, answer))
+        let Reading { peer, vertices, is_first } = self.spans.next(graph, backlogged)?;
+        // If later readings put off the next request too, a liar could let a span out round by round.
+        if is_first {
+            self.rounds = Some((peer, now, reach(graph)));
+        }
+        Some((peer, vertices))
     }
 
     /// The peers that claim to have passed `round`, and may be asked for whole rounds.

@@ -3,17 +3,19 @@
 //! One answer holds about a second of a large committee's rounds, and takes several round trips on
 //! a new link. So once in each return the gap is cut into **spans** of one answer each, which are
 //! asked of the nearest peers together. They begin where the graph will be collected once the
-//! heights have come. An answer waits here until the graph has reached its span.
+//! heights have come. An answer stays here until the graph has passed its span. If it
+//! rests on a vertex that must first be fetched, the rest of it is read again after that.
 //!
 //! This only saves time. A span that fails is left to the [fetcher](super::fetch), so liars that
 //! are asked can cost one wait each.
 //!
 //! Invariant: at most [`MOST_SPANS`] answers are held, and only while we are whole rounds behind.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tidewater_consensus::Graph;
-use tidewater_types::{Round, ValidatorId};
+use tidewater_types::{Round, ValidatorId, ValidatorSet};
 
 use super::fetch::REPAIRED_AHEAD;
 use super::intake::{HORIZON_ROUNDS, KEPT_BEHIND_ROUNDS};
@@ -26,20 +28,27 @@ const MOST_SPANS: usize = 5;
 /// The last height of a validator that is level is up to this many rounds below its peers' round.
 const ROUNDS_TO_CERTIFY: u64 = 4;
 /// An answer is cut off within a round, and the rounds' sizes are only estimated.
-const OVERLAP_ROUNDS: usize = 1;
+const OVERLAP_ROUNDS: usize = 2;
 /// For a graph that has no vertex to go by.
 const ASSUMED_VERTEX_BYTES: usize = 1 << 10;
 
 struct Span {
-    /// It is of the rounds above this one.
-    floor: Round,
+    /// It is for a graph whose top is one of these.
+    tops: Range<Round>,
     peer: ValidatorId,
     state: State,
 }
 
 enum State {
     Asked { given_up_at: Duration },
-    Answered(Vec<Hinted>),
+    Answered { vertices: Vec<Hinted>, read_from: Option<Round> },
+}
+
+/// What is left of a span's answer.
+pub(super) struct Reading {
+    pub(super) peer: ValidatorId,
+    pub(super) vertices: Vec<Hinted>,
+    pub(super) is_first: bool,
 }
 
 #[derive(Default)]
@@ -51,9 +60,14 @@ pub(super) struct Spans {
 }
 
 impl Spans {
-    /// The floors of the spans to ask for now, if peers have reached round `network`. `depth` is the
+    /// The spans to ask for now, if peers have reached round `network`. `depth` is the
     /// collection depth, if heights are being fetched.
-    pub(super) fn plan(&mut self, graph: &Graph, network: Round, depth: Option<u64>) -> Vec<Round> {
+    pub(super) fn plan(
+        &mut self,
+        graph: &Graph,
+        network: Round,
+        depth: Option<u64>,
+    ) -> Vec<Range<Round>> {
         // A validator that was paused first hears what its peers said long ago.
         let has_jumped = network > std::mem::replace(&mut self.network, network) + HORIZON_ROUNDS;
         let (top, last) = (graph.top(), network - REPAIRED_AHEAD);
@@ -65,15 +79,16 @@ impl Spans {
         if self.spans.is_some() || last <= top || first > top + KEPT_BEHIND_ROUNDS {
             return Vec::new();
         }
-        let floors = (first.0..last.0).step_by(rounds_in_an_answer(graph)).map(Round);
-        let floors = Vec::from_iter(floors.take(MOST_SPANS));
+        let rounds = rounds_in_an_answer(graph);
+        let floors = (first.0..last.0).step_by(rounds).map(Round).take(MOST_SPANS);
+        let spans = Vec::from_iter(floors.map(|floor| floor..floor + rounds as u64));
         // Without heights, the fetcher asks for the first span by itself.
-        if depth.is_none() && floors.len() == 1 { Vec::new() } else { floors }
+        if depth.is_none() && spans.len() == 1 { Vec::new() } else { spans }
     }
 
-    pub(super) fn asked(&mut self, floor: Round, peer: ValidatorId, given_up_at: Duration) {
+    pub(super) fn asked(&mut self, tops: Range<Round>, peer: ValidatorId, given_up_at: Duration) {
         let state = State::Asked { given_up_at };
-        self.spans.get_or_insert_default().push(Span { floor, peer, state });
+        self.spans.get_or_insert_default().push(Span { tops, peer, state });
     }
 
     /// The next answer of `peer`, if one comes, is not that of its span.
@@ -95,22 +110,31 @@ impl Spans {
             bytes += bytes_of(hinted);
             bytes <= MAX_MESSAGE_BYTES
         });
-        span.state = State::Answered(answer);
+        span.state = State::Answered { vertices: answer, read_from: None };
         None
     }
 
-    /// The lowest answer that can take a graph beyond `top`.
-    pub(super) fn take_next(&mut self, top: Round) -> Option<(ValidatorId, Vec<Hinted>)> {
-        let is_due = |it: &mut Span| it.floor <= top && matches!(it.state, State::Answered(_));
-        self.spans.as_mut()?.extract_if(.., is_due).find_map(|span| {
-            let State::Answered(answer) = span.state else { return None };
-            answer.iter().any(|it| it.vertex.round() > top).then_some((span.peer, answer))
+    /// What to read now, once for each top of the graph, unless its sender is `backlogged`.
+    pub(super) fn next(&mut self, graph: &Graph, backlogged: ValidatorSet) -> Option<Reading> {
+        let (top, spans) = (graph.top(), self.spans.as_mut()?);
+        spans.retain(|it| top < it.tops.end);
+        let span = spans.first_mut().filter(|it| it.tops.contains(&top))?;
+        let State::Answered { vertices, read_from } = &mut span.state else { return None };
+        if *read_from == Some(top) || backlogged.contains(span.peer) {
+            return None;
+        }
+        let (peer, is_first) = (span.peer, read_from.replace(top).is_none());
+        vertices.retain(|it| graph.get(it.vertex.citation()).is_none());
+        vertices.iter().any(|it| it.vertex.round() > top).then(|| Reading {
+            peer,
+            vertices: vertices.clone(),
+            is_first,
         })
     }
 
     /// Whether an answer that could take a graph beyond `top` is still hoped for.
     pub(super) fn is_next_awaited(&self, top: Round, now: Duration) -> bool {
-        let next = self.spans.iter().flatten().rfind(|it| it.floor <= top);
+        let next = self.spans.iter().flatten().find(|it| it.tops.contains(&top));
         next.is_some_and(|it| matches!(it.state, State::Asked { given_up_at } if now < given_up_at))
     }
 }
