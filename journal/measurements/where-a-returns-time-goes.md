@@ -14,7 +14,8 @@ These are the 78 returns of [the run with faults on 150 machines](three-slow-cas
 peers. Executing 200,000 transactions takes 0.15 s, and checking 5,400 vertices 0.2 s.
 
 ## What it waited for
-In its first 4 s, one paused validator's ordering thread computed for under half of the time, backlog included. The rest was waiting.
+In its first 4 s, one paused validator's ordering thread computed for 2.4 s, where the work needs about 0.5. A profile on one machine put a third of such a thread in
+`Intake::blame`, which walked all the late vertices beneath each one that had waited. The rest of the time it waited.
 
 - **Rounds, 2.4 s.** They were asked for only once the heights had come, of one peer at a time, 13 rounds to an answer, and every other request went
   to a peer drawn by lot. Between answers lay 0.6 to 1.4 s: a far peer's new link needs four round trips for one, and a request that takes over 0.6 s counts as failed, so
