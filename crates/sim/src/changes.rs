@@ -14,10 +14,10 @@ use tidewater_types::{
 };
 use tidewater_workload::Behaviour;
 
+use crate::council;
 use crate::judge::tolerated;
 use crate::plan::{Crash, Fault, Harm, Moment, Plan, Traitor, ms, pick};
 use crate::venues::{VENUES, key, validator_key};
-use crate::{council, cycles};
 
 impl Plan {
     /// The same plan with `spares` more machines, and a council that begins a new epoch as often as
@@ -63,7 +63,7 @@ impl Plan {
         let mut plan = self.changing_epochs(leavers.len());
         let spares = ValidatorSet::below(plan.size) - ValidatorSet::below(plan.founders());
         let changes = [
-            vec![Order::Admit(VenueId(VENUES + cycles::VENUES))],
+            vec![Order::Admit(VenueId(VENUES + plan.venues))],
             vec![set_checkpoint_heights(512)],
             vec![Order::Rekey(VenueId(1))],
             spares.iter().map(Order::Seat).chain(leavers.iter().map(Order::Unseat)).collect(),
