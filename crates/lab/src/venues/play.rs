@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use tidewater_client::{Cycle, Error, Sender, Settled, Settlement};
 use tidewater_types::VenueId;
 use tidewater_workload::Line;
-use tokio::task::JoinSet;
+use tokio::sync::oneshot;
+use tokio::task::{JoinSet, spawn_blocking};
 
 use super::Ration;
 use super::tap::SharedLog;
@@ -17,6 +18,10 @@ use crate::clock::RunClock;
 /// A line is expanded this long before it is due. A real venue already holds its transactions, so
 /// that is not part of its wait. Cutting and signing are.
 const EXPAND_AHEAD_MS: u64 = 100;
+/// A longer line is expanded on a thread of its own, and a millisecond sooner for each so many
+/// transactions. It would otherwise be late, and hold up other venues' clients.
+const LONG_LINE: usize = 10_000;
+const EXPANDED_IN_A_MS: u64 = 1000;
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// A forced line that cannot commit may wait for ever.
 const FORCED_PATIENCE: Duration = Duration::from_secs(30);
@@ -36,12 +41,24 @@ pub async fn play(
     ration: Arc<Ration>,
 ) {
     let mut settling = JoinSet::new();
-    for (index, Played { line, log }) in lines.iter().enumerate() {
-        if line.venue != id {
-            continue;
-        }
+    let own = lines.iter().enumerate().filter(|(_, played)| played.line.venue == id);
+    let mut expanding = JoinSet::new();
+    let mut expand_if_long = |line: &Line, index| {
+        let (expanded, cycle) = oneshot::channel();
+        let expand = expand_ahead(lines.clone(), index, clock);
+        (line.items > LONG_LINE).then(|| {
+            expanding.spawn(async { _ = expanded.send(expand.await) });
+            cycle
+        })
+    };
+    let own =
+        Vec::from_iter(own.map(|(at, played)| (at, played, expand_if_long(&played.line, at))));
+    for (index, Played { line, log }, long) in own {
         clock.reach(line.at_ms.saturating_sub(EXPAND_AHEAD_MS)).await;
-        let cycle = cycle_of(line);
+        let cycle = match long {
+            Some(cycle) => cycle.await.expect("expanding does not panic"),
+            None => cycle_of(line),
+        };
         clock.reach(line.at_ms).await;
         let (count, ration) = (line.items as u64, ration.clone());
         ration.take(count).await;
@@ -63,6 +80,13 @@ pub async fn play(
     settling.join_all().await;
 }
 
+async fn expand_ahead(lines: Arc<[Played]>, index: usize, clock: RunClock) -> Option<Cycle> {
+    let line = &lines[index].line;
+    let ahead_ms = EXPAND_AHEAD_MS + line.items as u64 / EXPANDED_IN_A_MS;
+    clock.reach(line.at_ms.saturating_sub(ahead_ms)).await;
+    spawn_blocking(move || cycle_of(&lines[index].line)).await.expect("expanding does not panic")
+}
+
 fn cycle_of(line: &Line) -> Option<Cycle> {
     Some(Cycle {
         not_after: None,
@@ -82,7 +106,9 @@ async fn settle(settlement: Settlement, lines: Arc<[Played]>, index: usize) {
     match log.records(settlement).await {
         Ok(settled) => {
             let finished = Instant::now();
-            let faithful = is_faithful(line, &settled);
+            let lines = lines.clone();
+            let faithful = spawn_blocking(move || is_faithful(&lines[index].line, &settled));
+            let faithful = faithful.await.expect("comparing does not panic");
             let mut log = log.lock();
             log.finished = Some(finished);
             if !faithful {
