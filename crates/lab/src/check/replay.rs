@@ -28,7 +28,8 @@ pub struct Replay {
     nonces: BTreeMap<(VenueId, Nonce), (Nonce, Position)>,
     /// Each watched account, at every height that changed it.
     watched: HashMap<AccountId, Vec<(Height, Option<Account>)>>,
-    /// What the viewers of a private chain should see.
+    /// The venues whose views of a private chain are followed, and what they should see.
+    viewers: Vec<VenueId>,
     views: Sums,
     /// After one difference, every later root would differ too, and say nothing new.
     diverged: bool,
@@ -36,8 +37,9 @@ pub struct Replay {
 }
 
 impl Replay {
-    /// Starts at genesis. Reads can be checked for the `watched` accounts only.
-    pub fn new(chain: Arc<Chain>, watched: &[AccountId]) -> Self {
+    /// Starts at genesis. Reads can be checked for the `watched` accounts only, and views for
+    /// the `viewers`.
+    pub fn new(chain: Arc<Chain>, watched: &[AccountId], viewers: Vec<VenueId>) -> Self {
         let state = State::genesis(chain.genesis());
         Self {
             watched: watched.iter().map(|&id| (id, vec![(Height(0), state.account(id))])).collect(),
@@ -49,6 +51,7 @@ impl Replay {
             netting: Netting::default(),
             committed: HashMap::new(),
             nonces: BTreeMap::new(),
+            viewers,
             views: Sums::default(),
             diverged: false,
             violations: Violations::default(),
@@ -134,7 +137,7 @@ impl Replay {
             self.violations.add(Promise::SerialState, format!("at height {height}, {difference}"));
         }
         if self.state.is_private() && !self.diverged {
-            self.views.add_filtered(record, &self.state);
+            self.views.add_filtered(&self.viewers, record, &self.state);
         }
         for (&id, changes) in &mut self.watched {
             let account = self.state.account(id);

@@ -114,7 +114,7 @@ impl Story {
 fn broken_by(doctor: impl FnOnce(&mut Story)) -> Vec<Promise> {
     let mut story = Story::honest();
     doctor(&mut story);
-    let mut replay = Replay::new(story.chain.clone(), &[PAYER]);
+    let mut replay = Replay::new(story.chain.clone(), &[PAYER], Vec::new());
     story.log.iter().for_each(|record| replay.add(record));
     promises(check(&story.evidence, &replay))
 }
@@ -208,7 +208,7 @@ fn a_receipt_that_moved_or_was_lost_does_not_hold() {
 #[test]
 fn what_lies_beyond_the_log_that_could_be_fetched_is_unchecked_and_not_broken() {
     let story = Story::honest();
-    let mut replay = Replay::new(story.chain.clone(), &[PAYER]);
+    let mut replay = Replay::new(story.chain.clone(), &[PAYER], Vec::new());
     replay.add(&story.log[0]);
     assert_eq!(promises(check(&story.evidence, &replay)), []);
     let said = unchecked(&story.evidence, &replay).unwrap();

@@ -1,6 +1,6 @@
 //! Comparing the views that venues were given with an auditor's log, filtered.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use tidewater_client::movements;
@@ -43,8 +43,13 @@ impl Sums {
         }
     }
 
-    /// Adds what each venue should see of a height, by other code than makes the views.
-    pub(super) fn add_filtered(&mut self, record: &HeightRecord, after: &State) {
+    /// Adds what the `viewers` should see of a height, by other code than makes the views.
+    pub(super) fn add_filtered(
+        &mut self,
+        viewers: &[VenueId],
+        record: &HeightRecord,
+        after: &State,
+    ) {
         let height = record.height();
         if !height.0.is_multiple_of(1 + record.header().transactions / COMPARED_TRANSACTIONS) {
             return;
@@ -55,6 +60,9 @@ impl Sums {
         }
         for it in movements(record) {
             let of = after.profiles().get(it.account).expect("an account that moved exists");
+            if !viewers.contains(&of.venue) {
+                continue;
+            }
             let line = (
                 it.position,
                 it.signer,
@@ -66,7 +74,7 @@ impl Sums {
             );
             sums[of.venue.index()].add(line);
         }
-        self.0.extend(viewers(sums.len()).map(|venue| ((venue, height), sums[venue.index()])));
+        self.0.extend(viewers.iter().map(|&venue| ((venue, height), sums[venue.index()])));
     }
 
     /// Takes in another venue's.
@@ -93,9 +101,9 @@ impl Sums {
     }
 }
 
-/// The venues whose views are followed, of so many: the first, the last and one between.
-pub fn viewers(venues: usize) -> impl Iterator<Item = VenueId> {
-    std::collections::BTreeSet::from([0, venues / 2, venues - 1])
-        .into_iter()
-        .map(|it| VenueId(it as u16))
+/// Whose views are followed, of the `venues` that a machine plays: the first, the last and one
+/// between.
+pub fn viewers(venues: &[VenueId]) -> Vec<VenueId> {
+    let places = BTreeSet::from([0, venues.len() / 2, venues.len().saturating_sub(1)]);
+    places.into_iter().filter_map(|place| venues.get(place).copied()).collect()
 }

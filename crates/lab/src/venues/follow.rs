@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use futures_util::future::select_ok;
 use rand::seq::IndexedRandom;
 use tidewater_client::Fault;
-use tidewater_types::{AccountId, Chain, Height, HeightRecord, ValidatorId};
+use tidewater_types::{AccountId, Chain, Height, HeightRecord, ValidatorId, VenueId};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
@@ -36,10 +36,15 @@ pub struct Replayer {
 
 impl Replayer {
     /// Starts on the genesis state at once, so that it is built before anything is timed.
-    pub fn start(chain: Arc<Chain>, watched: Vec<AccountId>, mut export: Option<Export>) -> Self {
+    pub fn start(
+        chain: Arc<Chain>,
+        watched: Vec<AccountId>,
+        viewers: Vec<VenueId>,
+        mut export: Option<Export>,
+    ) -> Self {
         let (heights, mut queue) = mpsc::channel::<HeightRecord>(QUEUED_HEIGHTS);
         let thread = thread::spawn(move || {
-            let mut replay = Replay::new(chain, &watched);
+            let mut replay = Replay::new(chain, &watched, viewers);
             while let Some(record) = queue.blocking_recv() {
                 replay.add(&record);
                 export.as_mut().map(|export| export.add(&record)).transpose()?;

@@ -71,6 +71,7 @@ pub struct Venues {
     options: VenueOptions,
     lines: Arc<[Played]>,
     watched: Arc<[AccountId]>,
+    viewers: Vec<VenueId>,
     replayer: Replayer,
     /// The cuts to imitate, and where every client of this machine learns their times.
     cuts: Vec<Cut>,
@@ -96,6 +97,8 @@ impl Venues {
         let watched = accounts_to_watch(&trace.lines, run.accounts);
         let export = export.map(Export::create).transpose().context("starting the export")?;
         let ours = trace.lines.into_iter().filter(|line| share.plays(line.venue));
+        let venues = (0..testnet.chain().genesis().venues.len()).map(|id| VenueId(id as u16));
+        let viewers = check::viewers(&Vec::from_iter(venues.filter(|&id| share.plays(id))));
         Ok(Self {
             testnet: testnet.clone(),
             run: run.clone(),
@@ -104,7 +107,8 @@ impl Venues {
             options: options.clone(),
             lines: ours.map(|line| Played { line, log: Default::default() }).collect(),
             watched: watched.as_slice().into(),
-            replayer: Replayer::start(testnet.chain().clone(), watched, export),
+            replayer: Replayer::start(testnet.chain().clone(), watched, viewers.clone(), export),
+            viewers,
             cuts: Vec::new(),
             outages: Vec::new(),
             ration: Arc::default(),
@@ -165,7 +169,7 @@ impl Venues {
         let outlook = Outlook::new(&self.testnet, self.run.clone(), clock, self.outages.clone());
         let outlook = Arc::new(outlook?);
         let follower = self.replayer.follow(outlook.clone());
-        let viewers = Viewers::start(&self.testnet, &self.outages);
+        let viewers = Viewers::start(&self.testnet, &self.viewers, &self.outages);
         let (end, ending) = watch::channel(None);
         let (mut probes, mut counters) = (JoinSet::new(), JoinSet::new());
         let ours =

@@ -7,11 +7,11 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tidewater_cli::testnet::Testnet;
 use tidewater_client::{Client, LogStart, Options, Outages};
-use tidewater_types::{Height, Seen};
+use tidewater_types::{Height, Seen, VenueId};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use crate::check::{Sums, viewers};
+use crate::check::Sums;
 
 /// The last height that is wanted, and how long to wait for each height until then.
 type End = Option<(Height, Duration)>;
@@ -22,10 +22,10 @@ pub struct Viewers {
 }
 
 impl Viewers {
-    pub fn start(testnet: &Testnet, outages: &[Outages]) -> Self {
+    pub fn start(testnet: &Testnet, viewers: &[VenueId], outages: &[Outages]) -> Self {
         let (chain, end, mut following) =
             (testnet.chain(), watch::Sender::new(None), JoinSet::new());
-        for venue in viewers(chain.genesis().venues.len()).filter(|_| chain.is_private()) {
+        for &venue in viewers.iter().filter(|_| chain.is_private()) {
             let identity = Some(testnet.reader(venue));
             let options = Options { identity, outages: outages.to_vec(), ..Options::default() };
             let (client, end) = (Client::connect(chain.clone(), options), end.subscribe());
