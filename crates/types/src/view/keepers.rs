@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use crate::protocol::PAGE_ACCOUNTS;
-use crate::{AccountId, AssetId, VenueId};
+use crate::{AccountId, AssetId, VenueId, prefetch};
 
 type Kept = (VenueId, AssetId);
 
@@ -110,9 +110,20 @@ impl Keepers {
     /// The keeper and the asset of an account that it has.
     #[inline]
     pub(super) fn get(&self, account: AccountId) -> Kept {
+        self.page_of(account).get(account.index() % PAGE_ACCOUNTS)
+    }
+
+    /// Starts loading what [`Keepers::get`] reads first.
+    #[inline]
+    pub(super) fn prefetch(&self, account: AccountId) {
+        prefetch(self.page_of(account));
+    }
+
+    #[inline]
+    fn page_of(&self, account: AccountId) -> &Page {
         debug_assert!(account.index() < self.count);
         let volume = &self.volumes[account.index() / VOLUME_ACCOUNTS];
-        volume[account.index() / PAGE_ACCOUNTS % VOLUME_PAGES].get(account.index() % PAGE_ACCOUNTS)
+        &volume[account.index() / PAGE_ACCOUNTS % VOLUME_PAGES]
     }
 }
 

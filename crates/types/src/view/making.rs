@@ -15,6 +15,9 @@ use crate::{
 /// A venue's lines are hashed once they come to this much, so a huge view is never held whole.
 const HASHED_TOGETHER_BYTES: usize = 16 << 10;
 
+/// The keepers of so many postings are loaded side by side. On a large chain each is a cache miss.
+const LOADED_TOGETHER: usize = 64;
+
 /// How many lines make one of a view's [`Stretches`].
 const LINES_IN_A_STRETCH: usize = 256;
 
@@ -61,7 +64,7 @@ pub fn view_digests(
 ) -> Vec<(VenueId, Digest)> {
     let mut lines = Vec::from_iter((0..venues).map(|_| LineWriter::default()));
     let mut begun: Vec<Option<Box<Contents>>> = vec![None; venues];
-    for_each_line(batches, results, rules, |origin, account, delta, cause| {
+    for_each_line(batches, results, keepers, rules, |origin, account, delta, cause| {
         let (keeper, asset) = keepers.get(account);
         let lines = &mut lines[keeper.index()];
         lines.put(origin, (account, asset), delta, cause);
@@ -136,7 +139,7 @@ impl HeightRecord {
             }
         };
         let (rules, mut hidden) = (certified.header.rules(), Vec::new());
-        for_each_line(batches, results, rules, |origin, account, delta, cause| {
+        for_each_line(batches, results, keepers, rules, |origin, account, delta, cause| {
             let (keeper, asset) = keepers.get(account);
             if keeper == venue {
                 lines.put(origin, (account, asset), delta, cause);
@@ -184,15 +187,18 @@ pub(super) fn decrees(batches: &[Batch], results: &[BatchResult]) -> Vec<Passed>
     passed
 }
 
-/// Calls `moved` with every movement of a height, in order. A plain `settle` is read in place.
+/// Calls `moved` with every movement of a height, in order. A plain `settle` is read in place, and
+/// a little ahead, so that its accounts' `keepers` are loaded by then.
 #[inline(always)]
 fn for_each_line(
     batches: &[Batch],
     results: &[BatchResult],
+    keepers: &Keepers,
     rules: Rules,
     mut moved: impl FnMut(Origin<'_>, AccountId, i64, Cause),
 ) {
     let (mut offsets, mut earlier, mut nets) = (0.., None, 0);
+    let mut read = Vec::with_capacity(2 * LOADED_TOGETHER);
     for (batch, result) in committed(batches, results) {
         let (_, mut reader) = batch.open();
         if !earlier.replace(batch).is_some_and(|earlier| batch.joins(earlier, rules)) {
@@ -200,24 +206,31 @@ fn for_each_line(
         }
         let net = batch.is_net().then_some(nets);
         let mut outcomes = result.outcomes.reader();
-        for (_, offset) in (0..batch.count()).zip(&mut offsets) {
+        let origin_at = |offset, reference| {
+            let signer = result.venue;
+            Origin { offset, signer, net, trade: None, reference, hides_nets_reference: false }
+        };
+        for (left, offset) in (0..batch.count()).rev().zip(&mut offsets) {
             let reference = take_reference(&mut reader).expect(CHECKED);
-            let origin = Origin {
-                offset,
-                signer: result.venue,
-                net,
-                trade: None,
-                reference,
-                hides_nets_reference: false,
-            };
-            if reader.peek() == Ok(SETTLE_TAG) && outcomes.skip_mark(&[Outcome::OK_TAG]) {
+            let is_plain =
+                reader.peek() == Ok(SETTLE_TAG) && outcomes.skip_mark(&[Outcome::OK_TAG]);
+            if is_plain {
                 let (_, postings): (u8, usize) = reader.take().expect(CHECKED);
                 for _ in 0..postings {
                     let (account, delta) = reader.two_integers().expect(CHECKED);
-                    moved(origin, AccountId(account), delta, Cause::Posting);
+                    keepers.prefetch(AccountId(account));
+                    read.push((offset, reference, AccountId(account), delta));
                 }
+            }
+            if !is_plain || left == 0 || read.len() >= LOADED_TOGETHER {
+                for (offset, reference, account, delta) in read.drain(..) {
+                    moved(origin_at(offset, reference), account, delta, Cause::Posting);
+                }
+            }
+            if is_plain {
                 continue;
             }
+            let origin = origin_at(offset, reference);
             let outcome: Outcome = outcomes.take().expect("outcomes are well-formed");
             let transaction: Transaction = take_apart(&mut reader).expect(CHECKED);
             for_each_movement_by_trade(&transaction, &outcome, |trade, account, delta, cause| {
