@@ -38,6 +38,7 @@ pub(crate) use self::waste::Spent;
 use self::waste::{Contents, Waste};
 pub use self::watch::{Look, Watch};
 use crate::context::Context;
+use crate::dag::bounded::most_acknowledgements;
 use crate::data::mempool::Uplink;
 use crate::data::mempool::{Capacity, Elsewhere, Queue};
 use crate::data::mempool::{CarrierWindow, MAX_LEAD};
@@ -56,6 +57,9 @@ const ROUNDS_TO_COUNT: u32 = 1;
 /// An attested parcel is given this long to be acknowledged by enough more. If liars acknowledge
 /// nothing, those are far away.
 const ROUNDS_TO_SPREAD: u32 = 2;
+
+/// The most parcels that a carrier sends in one round, of those that had room for as much again.
+const MOST_LIGHT_PARCELS: usize = 2;
 
 /// A parcel's carrier, and how many batches it holds.
 type Carried = (ValidatorId, usize);
@@ -97,6 +101,8 @@ pub(crate) struct Parcels {
     /// start, unless that parcel had a [lead](CarrierWindow::lead). In that case the slot may get two parcels,
     /// of which one is ordered and the other lapses.
     next_round: Option<Round>,
+    /// How many [light parcels](MOST_LIGHT_PARCELS) we have sent since our last vertex.
+    light_parcels: usize,
     deadline: Option<Duration>,
     fetched: u64,
     refused: u64,
@@ -128,6 +134,7 @@ impl Parcels {
             requests: Requests::default(),
             clock: StandbyClock::new(config, now),
             next_round: None,
+            light_parcels: 0,
             deadline: None,
             fetched: 0,
             refused: 0,
@@ -380,10 +387,12 @@ impl Parcels {
         let acks = self.store.acknowledge(round, most, resume, &withheld);
         // A vertex holds no more acknowledgements than there are carriers. So a backlog of
         // acknowledgements drains only if carriers skip a round, and we skip one when our own parcel is
-        // in that backlog.
+        // in that backlog. Other carriers are skipping too, so no standby should replace them.
         if self.store.is_unacknowledged_up_to(Slot { round, author: self.config.id }) {
             self.next_round = self.next_round.max(Some(round + self.window.lead() + 1));
+            self.queue.note_blocked(self.clock.showed);
         }
+        self.light_parcels = 0;
         acks
     }
 
@@ -563,7 +572,8 @@ impl Parcels {
             cx.outbox.push(Effect::Lapsed(round));
         }
         let clock = self.clock.read(cx.now);
-        while let Some(slot) = self.free_slot(at)
+        while !self.has_sent_enough()
+            && let Some(slot) = self.free_slot(at)
             && let Some(due) = self.queue.due()
         {
             if due > clock {
@@ -592,10 +602,22 @@ impl Parcels {
                 self.next_round = Some(slot.round + 1);
                 let opened = self.open(parcel);
                 let opened = opened.expect("checked batches make a good parcel");
+                self.light_parcels += usize::from(opened.id.weight < MAX_PARCEL_WEIGHT / 2);
                 self.window.sent(&opened.id, self.queue.sorter.last_carried().kind);
                 self.keep(opened, cx);
             }
         }
+    }
+
+    /// Whether further batches should wait for our next vertex, and then share a parcel.
+    ///
+    /// A vertex has room for fewer acknowledgements than there are carriers, and a parcel takes one
+    /// however light it is. If each batch of a crowd went as it came, all carriers would spend their
+    /// past rounds at once, and none could send again for as many rounds as those took to acknowledge.
+    fn has_sent_enough(&self) -> bool {
+        let room = most_acknowledgements(self.config.chain.committee());
+        let is_filling = 2 * self.store.unacknowledged() >= room;
+        self.light_parcels >= if is_filling { 1 } else { MOST_LIGHT_PARCELS }
     }
 
     /// The lowest recent round that has had no parcel of ours. A carrier has one parcel for each round, and

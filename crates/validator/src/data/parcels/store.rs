@@ -168,6 +168,11 @@ impl ParcelStore {
         }
     }
 
+    /// How many parcels are yet to be acknowledged.
+    pub(crate) fn unacknowledged(&self) -> usize {
+        self.unacknowledged.len()
+    }
+
     /// Whether the carrier of `slot` has a parcel there or earlier that is yet to be acknowledged.
     pub(crate) fn is_unacknowledged_up_to(&self, slot: Slot) -> bool {
         let due = self.unacknowledged.range(..ParcelId::after(slot.round));

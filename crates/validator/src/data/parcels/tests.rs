@@ -353,3 +353,77 @@ fn after_a_start_no_slot_that_has_a_logged_parcel_of_ours_is_used_again() {
     let free = [5, 6, 7].map(|round| parcels.free_slot(at(round)));
     assert_eq!(free, [None, None, Some(slot(7, 0))]);
 }
+
+/// Hands validator 0 each batch in a step of its own, after its vertex of `round`. Gives how many
+/// batches each parcel has that it then sends.
+fn carry_each(
+    parcels: &mut Parcels,
+    round: u64,
+    batches: &[Batch],
+    cx: &mut Context,
+) -> Vec<usize> {
+    let (resume, acks) = (&genesis(), &Acknowledgements::new(config(7).chain.committee()));
+    let (top, proposed) = (Round(round), Round(round));
+    let at = Progress { resume, acks, latest: &[], cited_acks: None, top, proposed };
+    parcels.step(at, cx);
+    for batch in batches {
+        parcels.submit(Verified::vouch(batch.clone()), Duration::ZERO, cx.now).unwrap();
+        parcels.step(at, cx);
+    }
+    let count = |effect| match effect {
+        Effect::Append(Record::Parcel(parcel)) => Some(parcel.batches()?.len()),
+        _ => None,
+    };
+    cx.outbox.take().into_iter().filter_map(count).collect()
+}
+
+/// Validator 0 at round 10, with every past round to spare.
+fn rested() -> (Parcels, Context) {
+    let (mut parcels, mut cx) = parcels_of_first();
+    assert!(carry_each(&mut parcels, 1, &[], &mut cx).is_empty());
+    (parcels, cx)
+}
+
+#[test]
+fn a_crowds_batches_share_a_parcel_and_do_not_spend_their_carriers_past_rounds() {
+    let crowd = Vec::from_iter((0..20).map(small));
+    for (others, at_once) in [(0, 2), (4, 1)] {
+        let (mut parcels, mut cx) = rested();
+        for other in (1..=others).flat_map(|id| parcel(10, id, &[small(99)]).open()) {
+            parcels.store.put(other, true, Duration::ZERO);
+        }
+        assert_eq!(carry_each(&mut parcels, 10, &crowd, &mut cx), vec![1; at_once]);
+        parcels.acknowledge(Round(11), 7, &genesis(), |_| None);
+        assert_eq!(carry_each(&mut parcels, 11, &[], &mut cx), [crowd.len() - at_once]);
+    }
+}
+
+#[test]
+fn heavy_parcels_may_still_use_past_rounds() {
+    let (chain, (mut parcels, mut cx)) = (config(7).chain, rested());
+    // Each turns to another page, so that few bytes weigh much.
+    let amend = |at: u32| Transaction::Funder { account: AccountId(at % 2 * 1024), from: None };
+    let terms = |nth: u64| *small(nth << 20).terms();
+    let heavy =
+        |nth| Batch::sign(&chain, &key(0), terms(nth), &Vec::from_iter((0..600).map(amend)));
+    let heavy = Vec::from_iter((0..3).flat_map(heavy));
+    assert!(weight_of(&heavy[0]) > MIB / 2);
+    assert_eq!(carry_each(&mut parcels, 10, &heavy, &mut cx), [1; 3]);
+}
+
+#[test]
+fn a_standbys_hold_starts_again_while_its_own_parcel_finds_no_room_in_a_vertex() {
+    for (room, copies) in [(7, vec![1]), (0, vec![])] {
+        let (mut parcels, mut cx) = rested();
+        let hold = Duration::from_millis(150);
+        parcels.submit(Verified::vouch(small(1)), hold, cx.now).unwrap();
+        assert_eq!(carry_each(&mut parcels, 10, &[small(0)], &mut cx), [1]);
+        cx.now += 2 * hold / 3;
+        carry_each(&mut parcels, 11, &[], &mut cx);
+        parcels.acknowledge(Round(11), room, &genesis(), |_| None);
+        cx.now += 2 * hold / 3;
+        assert_eq!(carry_each(&mut parcels, 12, &[], &mut cx), copies);
+        cx.now += hold;
+        assert_eq!(carry_each(&mut parcels, 13, &[], &mut cx).len() + copies.len(), 1);
+    }
+}

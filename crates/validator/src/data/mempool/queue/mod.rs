@@ -205,7 +205,7 @@ pub(crate) struct Queue {
     arrivals: u64,
     by_digest: HashMap<Digest, u64>,
     weight: usize,
-    /// When our window or uplink was last too full for a batch. Other carriers were probably as full,
+    /// When our window, our uplink or our vertex last had no room. Other carriers were probably as full,
     /// so every hold starts again then. Otherwise all the standbys would send copies as soon as the
     /// congestion ended.
     blocked_at: Duration,
@@ -347,6 +347,11 @@ impl Queue {
         self.chains.enter(round);
         self.round = round;
         self.look_at(clock);
+    }
+
+    /// Notes that we can send nothing for now, as is probably so of other carriers.
+    pub(crate) fn note_blocked(&mut self, clock: Duration) {
+        (self.blocked_at, self.held_back_in) = (self.blocked_at.max(clock), Some(self.round));
     }
 
     /// Keeps a venue's batches out of other venues' parcels for a while, since peers may take them
