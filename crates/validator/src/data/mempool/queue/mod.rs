@@ -35,7 +35,9 @@ use std::time::Duration;
 
 use tidewater_consensus::Slot;
 use tidewater_types::protocol::MAX_PARCEL_WEIGHT;
-use tidewater_types::{Batch, Digest, Nonce, Round, Time, Timestamp, VenueId, Verified};
+use tidewater_types::{
+    Batch, BatchTerms, Digest, Nonce, Round, Time, Timestamp, VenueId, Verified,
+};
 
 use super::chains::Chains;
 use super::kinds::Sorter;
@@ -112,6 +114,12 @@ impl Entry {
         let terms = self.batch.terms();
         let depth = if self.is_early { chains.depth(terms.venue, terms.first_nonce) } else { 0 };
         depth * weight_of(&self.batch) / self.batch.count()
+    }
+
+    fn is_overtaken(&self, chains: &Chains) -> bool {
+        let BatchTerms { venue, first_nonce, .. } = *self.batch.terms();
+        let depth = if self.is_early { chains.depth(venue, first_nonce) } else { 0 };
+        chains.is_overtaken(venue, first_nonce, depth)
     }
 }
 
@@ -363,7 +371,7 @@ impl Queue {
     /// Notes a batch in another carrier's parcel, which may bring ours within reach.
     pub(crate) fn saw(&mut self, batch: &Batch) {
         let venue = batch.terms().venue;
-        self.chains.saw(venue, batch.nonces(), self.round);
+        self.chains.saw(batch);
         if self.lines.get(&venue).is_some_and(|line| line.held_back_since.is_some()) {
             self.look_at(Duration::ZERO);
         }
@@ -447,6 +455,10 @@ impl Queue {
                 (offer.due[0], capacity.weight.saturating_sub(packed));
             let (cost, depth) =
                 (line.entries[&arrival].cost, line.entries[&arrival].depth(&self.chains));
+            // Carriers judge execution's room by their own speeds. If the slowest waited for that, a
+            // cycle that is most of the load would go at its pace.
+            let fills_a_gap = self.limiter.is_dominant(venue)
+                && line.entries[&arrival].is_overtaken(&self.chains);
             if !offer.is_forced && depth > 0 && depth > self.limiter.reach(venue) {
                 self.held_back_in = Some(self.round);
                 continue;
@@ -456,7 +468,11 @@ impl Queue {
                 true => cost,
                 false => cost.saturating_mul(offer.waiting) / weight,
             };
-            if !offer.is_forced && !self.limiter.allows(venue, cost, waiting) {
+            let allows = match fills_a_gap {
+                true => RateLimiter::is_within_limit,
+                false => RateLimiter::allows,
+            };
+            if !offer.is_forced && !allows(&self.limiter, venue, cost, waiting) {
                 line.limited_at = clock;
                 self.limiter.refused(venue);
                 if !line.entries[&arrival].stage.is_standby() {
@@ -513,7 +529,7 @@ impl Queue {
             self.sorter.carried(sort);
             (packed, offer.under_way) = (packed + weight, offer.under_way + weight);
             self.limiter.carry(slot, venue, cost);
-            self.chains.saw(venue, entry.batch.nonces(), self.round);
+            self.chains.saw(&entry.batch);
             offer.due.pop_front();
             offer.waiting -= weight;
             if offer.due.is_empty() {

@@ -438,3 +438,28 @@ fn a_standby_waits_in_an_auction_of_many_venues_while_it_has_a_queue_itself() {
     assert_eq!(carried_at_once(20, MB, false).len(), 3);
     assert_eq!(carried_at_once(3, 7 * MB, true).len(), 3);
 }
+
+#[test]
+fn an_overtaken_batch_passes_a_full_execution_only_if_its_venue_is_most_of_the_load() {
+    let goes = |own_percent: usize, is_overtaken: bool| {
+        let mut config = config(1);
+        config.tuning.venue_window = 1000 * MB;
+        let mut queue = Queue::new(&config);
+        let full = 2 * queue.limiter.reach(VenueId(0));
+        queue.limiter.carry(slot(1, 0), VenueId(0), full / 100 * own_percent);
+        queue.limiter.carry(slot(1, 0), VenueId(1), full / 100 * (100 - own_percent));
+        queue.saw(&link(0, 0));
+        is_overtaken.then(|| queue.saw(&link(0, 2)));
+        assert!(submit(&mut queue, &link(0, 1), 0));
+        !pack(&mut queue, 0, 0).is_empty()
+    };
+    assert_eq!([goes(60, true), goes(60, false), goes(10, true)], [true, false, false]);
+}
+
+#[test]
+fn an_overtaken_batch_keeps_to_its_venues_limit() {
+    let mut queue = queue();
+    queue.limiter.carry(slot(1, 0), VenueId(0), 100 * MB);
+    [0, 2].into_iter().for_each(|place| queue.saw(&link(0, place)));
+    assert!(submit(&mut queue, &link(0, 1), 0) && pack(&mut queue, 0, 0).is_empty());
+}

@@ -20,6 +20,8 @@ use super::{RateLimiter, Weight};
 
 /// A venue may have one part in this many of what is left of the reserve.
 const RESERVE_PARTS: usize = 4;
+/// A venue is dominant while it has over one part in this many of all that is under way.
+const DOMINANT_ONE_IN: usize = 3;
 
 impl RateLimiter {
     /// How [deep](crate::data::mempool::chains) a venue's batch may be: the room that others leave.
@@ -28,6 +30,11 @@ impl RateLimiter {
         let Weight { all, ours } = self.under_way;
         let others = (all - self.usage(venue).under_way.all).min(self.validators * ours);
         self.speed.busy_weight().saturating_sub(others)
+    }
+
+    /// Whether a venue has so large a part of what is under way that only a few can.
+    pub(crate) fn is_dominant(&self, venue: VenueId) -> bool {
+        DOMINANT_ONE_IN * self.usage(venue).under_way.all > self.under_way.all
     }
 
     /// Whether execution has room for a batch that costs `weight`, of a venue with `waiting` due.

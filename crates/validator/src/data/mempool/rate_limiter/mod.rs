@@ -181,11 +181,14 @@ impl RateLimiter {
     /// If many carriers have such a batch, there may be room for only some of them. So the batch counts
     /// for a random part of its weight, and as many go, on average, as there is room for.
     pub(crate) fn allows(&self, venue: VenueId, weight: usize, waiting: usize) -> bool {
+        self.has_room(venue, weight.min(DEAREST), waiting)
+            && self.is_within_limit(venue, weight, waiting)
+    }
+
+    /// The same by the venue's own limit alone, whether or not execution has room.
+    pub(crate) fn is_within_limit(&self, venue: VenueId, weight: usize, waiting: usize) -> bool {
         // However dear a batch is, it must have a fair chance. It is charged in full once it goes.
         let weight = weight.min(DEAREST);
-        if !self.has_room(venue, weight, waiting) {
-            return false;
-        }
         let (own, share) = (self.usage(venue), self.share(venue));
         let case = usize::from(self.is_peer_catching_up);
         let others_lately = self.lent[case] - self.lent_by(venue, &own)[case];
