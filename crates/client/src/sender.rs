@@ -25,7 +25,7 @@ pub(crate) use self::signatory::Signatory;
 use crate::{Client, Cycle, DraftError, Error, Observation, Options, Settled};
 
 /// How many batches one thread signs. A cycle of no more is signed where it is awaited.
-const SIGNED_TOGETHER: usize = 512;
+const SIGNED_TOGETHER: usize = 64;
 /// How far the chain's time may be ahead of a signer's clock.
 const CLOCK_SLACK: Duration = Duration::from_secs(2);
 
