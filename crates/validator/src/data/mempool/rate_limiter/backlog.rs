@@ -8,11 +8,15 @@
 //!   [`speed`](super::speed).
 //! - Half as much again is a reserve. A venue may use it while all that it has, and has lately had,
 //!   is less than a part of what is left. So the smallest are the last to wait.
+//! - Machines differ in speed, and a cycle needs all its carriers. So the [overtaken] batches of a
+//!   venue that is much of the load do not wait for a slow carrier's room.
 //!
 //! Liars can show parcels that they never let be ordered. So the total counts for no more than our
 //! own weight under way times the number of carriers, which no other carrier can raise.
 //!
 //! See `journal/decisions/341-a-bound-on-executions-backlog.md`.
+//!
+//! [overtaken]: crate::data::mempool::chains
 
 use tidewater_types::VenueId;
 
