@@ -6,7 +6,7 @@
 
 The folder holds every validator's log and every machine's record, at any depth. The machines' clocks
 must agree to a millisecond. Only the first epoch is followed. `--reduce` replaces each log with a
-summary of a tenth of its size, to copy it from another machine.
+summary of a tenth of its size, to copy it from another machine. A liar counts only as a carrier.
 """
 
 import argparse
@@ -15,10 +15,11 @@ import gzip
 import json
 import re
 import statistics
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -27,6 +28,17 @@ EVENT = re.compile(r"(\d{16}) ([a-z]+)((?: \d+)*);")
 SUMMARY = ".timeline.json.gz"
 # A vertex that is signed this soon after another was accepted had waited for it.
 PROMPT_MS = 1.0
+# These fill the time from one vertex's leaving to the next's. A log does not say who leads, so a
+# parent that ends a wait is either the leader's or a vote.
+WAITS = (
+    "a quorum's vertices",
+    "one more parent",
+    "a parent's history",
+    "peers that go ahead",
+    "a timer, or words",
+    "its own sync",
+)
+QUORUM, PARENT, HISTORY, AHEAD, TIMER, SYNC = WAITS
 
 # For each kind of event, the wall clock in ms at which it first happened to each subject.
 Times = dict[str, dict[str, float]]
@@ -43,29 +55,44 @@ class Validator:
     parcel_rounds: dict[str, int]
 
 
+def cause_of(signed: int, just_accepted: set[int]) -> str:
+    """What ended the wait to sign in a round, by the rounds of the vertices that came just before."""
+    if signed - 1 in just_accepted:
+        return HISTORY if min(just_accepted) < signed - 1 else PARENT
+    return AHEAD if max(just_accepted, default=0) >= signed else TIMER
+
+
 def summarise(log: Path, quorum: int) -> Validator:
     text = log.read_text(errors="replace")
     events = [(int(us) / 1000, name, rest.split()) for us, name, rest in EVENT.findall(text)]
     it = Validator(defaultdict(dict), defaultdict(list), [], {}, {})
     accepted: Counter[int] = Counter()
     syncing: list[float] = []
-    last_accepted = last_sent = 0.0
+    recent: deque[tuple[float, int]] = deque(maxlen=4 * quorum)
+    unsent: dict[str, float] = {}
+    last_sent = 0.0
     for ms, name, of in sorted(events, key=lambda event: event[0]):
         if name == "accepted":
             accepted[int(of[0])] += 1
-            last_accepted = ms
+            recent.append((ms, int(of[0])))
             if accepted[int(of[0])] == quorum:
                 it.times["quorum"][of[0]] = ms
         elif name == "signed":
             accepted[int(of[0])] += 1
             had_quorum = min(ms, max(last_sent, it.times["quorum"].get(str(int(of[0]) - 1), ms)))
             if last_sent:
-                it.spans["a quorum's vertices"].append((last_sent, had_quorum))
-                cause = "the leader's vertex" if ms - last_accepted < PROMPT_MS else "a timer"
+                it.spans[QUORUM].append((last_sent, had_quorum))
+                cause = cause_of(int(of[0]), {round for at, round in recent if ms - at < PROMPT_MS})
                 it.spans[cause].append((had_quorum, ms))
+            # A vertex may be signed before the last has left. Its wait for the disk then begins later.
+            unsent[of[0]], last_sent = ms, 0.0
         elif name == "sent":
-            last_sent = ms
-            it.times[name].setdefault(of[0], ms)
+            if of[0] not in unsent:
+                continue
+            signed, syncs = unsent.pop(of[0]), it.spans[SYNC]
+            syncs.append((max(signed, syncs[-1][1]) if syncs else signed, ms))
+            it.times["signed"][of[0]], it.times[name][of[0]] = signed, ms
+            last_sent = 0.0 if unsent else ms
         elif name == "syncing":
             syncing.append(ms)
         elif name == "synced" and syncing:
@@ -113,16 +140,16 @@ class Cycle:
     phases: dict[str, dict[int, float]]
 
 
-def follow(line: dict[str, Any], validators: dict[int, Validator]) -> Cycle | None:
+def follow(line: dict[str, Any], validators: dict[int, Validator], honest: Iterable[int]) -> Cycle | None:
     """The phases of the batch that the line waited for, as its first carrier took it."""
     last = line["last_batch"]
     batch, height, due = f"{line['venue']} {last['first_nonce']}", str(last["height"]), last["due"]
 
-    def when(name: str, of: str, among: Iterable[int] = validators) -> dict[int, float]:
+    def when(name: str, of: str, among: Iterable[int] = honest) -> dict[int, float]:
         times = ((id, validators[id].times.get(name, {}).get(of)) for id in among)
         return {id: ms - due for id, ms in times if ms is not None}
 
-    carried = when("carried", batch)
+    carried = when("carried", batch, validators)
     anchor = max(it.anchor_rounds.get(height, 0) for it in validators.values())
     if not carried or not anchor:
         return None
@@ -187,7 +214,7 @@ def activity_rows(groups: list[list[Cycle]], validators: dict[int, Validator]) -
         "Executing, on its own threads": lambda it, window: overlap(it.spans.get("executing", []), window),
         "On disk: a sync is awaited": lambda it, window: overlap(it.spans.get("syncing", []), window),
     }
-    for cause in ("a quorum's vertices", "the leader's vertex", "a timer"):
+    for cause in WAITS:
         measures[f"The next vertex waits for {cause}"] = lambda it, window, cause=cause: overlap(  # type: ignore[misc]
             it.spans.get(cause, []), window
         )
@@ -202,6 +229,29 @@ def activity_rows(groups: list[list[Cycle]], validators: dict[int, Validator]) -
                 whole += len(executed) * (window[1] - window[0])
             row.append(f"{100 * spent / whole:.1f}%")
         yield row
+
+
+def round_rows(validators: dict[int, Validator], window: Span) -> Iterator[list[str]]:
+    """Of the vertices that were sent within the window."""
+    rounds: list[float] = []
+    waits: dict[str, list[float]] = defaultdict(list)
+    for it in validators.values():
+        sent = {round: ms for round, ms in it.times.get("sent", {}).items() if window[0] <= ms <= window[1]}
+        rounds += [late - early for early, late in pairwise(sorted(sent.values()))]
+        for round, ms in sent.items():
+            waits[round].append(ms - it.times["signed"][round])
+    ends = ([end for _, end in it.spans.get("syncing", [])] for it in validators.values())
+    syncs = [sum(window[0] <= end <= window[1] for end in each) for each in ends]
+    measures = {
+        "A round, ms": rounds,
+        "From signed to sent, ms": [ms for each in waits.values() for ms in each],
+        "The same, each round's slowest": [max(each) for each in waits.values()],
+        "A validator's syncs a second": [1000 * count / (window[1] - window[0]) for count in syncs],
+    }
+    for name, values in measures.items():
+        if values:
+            figures = [statistics.mean(values), *(rank(values, share) for share in (0.5, 0.9, 0.99))]
+            yield [name, *(f"{figure:,.1f}" for figure in figures)]
 
 
 def region_rows(cycles: list[Cycle], validators: dict[int, Validator], regions: list[str]) -> Iterator[list[str]]:
@@ -233,21 +283,29 @@ def report(folder: Path, paths: dict[int, Path], records: list[dict[str, Any]], 
         validators = {id: it for id, it in zip(paths, loaded) if len(it.worked) > 1}
     if not validators:
         raise SystemExit(f"no log in {folder} has a timeline; set TIDEWATER_LOG=info,timeline=trace")
-    warm_ms = records[0]["run"]["scenario"]["warmup_s"] * 1000
+    scenario = records[0]["run"]["scenario"]
+    liars = {id for entry in scenario.get("liars", []) for id in entry["validators"]}
+    honest = {id: it for id, it in validators.items() if id not in liars}
+    warm_ms = scenario["warmup_s"] * 1000
     lines = [line for record in records if record["venues"] for line in record["venues"]["lines"]]
     lines = [line for line in lines if line["kind"] == "ordinary" and line["due_ms"] >= warm_ms]
-    followed = (follow(line, validators) for line in lines if line["cycle_ms"] and line["last_batch"])
+    followed = (follow(line, validators, honest) for line in lines if line["cycle_ms"] and line["last_batch"])
     cycles = sorted((cycle for cycle in followed if cycle), key=lambda cycle: cycle.wait)
     tenth = max(1, len(cycles) // 10)
     slowest = cycles[-max(1, len(cycles) // 100) :]
     groups = [cycles[len(cycles) // 2 - tenth : len(cycles) // 2 + tenth], slowest]
 
-    print(f"{len(cycles)} of {len(lines)} timed cycles were followed through {len(validators)} validators.\n")
+    print(f"{len(cycles)} of {len(lines)} timed cycles were followed through {len(honest)} honest validators.\n")
     heading = ["Ms since due: half / 90% / last machine", "Typical cycle", "Slowest 1%"]
-    print(table(heading, *phase_rows(groups), *activity_rows(groups, validators)))
+    print(table(heading, *phase_rows(groups), *activity_rows(groups, honest)))
+    onset_s = min((it["at_s"] for it in scenario.get("liars", []) + scenario.get("faults", [])), default=0)
+    began = cycles[0].due - 1000 * cycles[0].at_s
+    window = (began + max(warm_ms, 1000 * onset_s), max(cycle.due for cycle in cycles))
+    heading = ["From the first fault or lie, if any", "Mean", "Median", "90%", "99%"]
+    print(table(heading, *round_rows(honest, window)))
     heading = ["Region", "Of the last 10% to execute", "Ordering's CPU", "That of its last", "Its cycles, p50 / max"]
     regions = WORLD.read_text().splitlines()[0].split(",")[1:]
-    print(table(heading, *region_rows(cycles, validators, regions)))
+    print(table(heading, *region_rows(cycles, honest, regions)))
     rows = (
         [f"{cycle.at_s:.1f}", cycle.venue, f"{cycle.txs:,}", cycle.carrier]
         + [f"{rank(ends.values(), 0.5):,.0f}" if ends else "" for ends in list(cycle.phases.values())[1:]]
