@@ -289,7 +289,7 @@ impl Pacemaker {
         let parents = Parents::choose(view, slot, vote, (avoided, hoped));
         // A leader that has failed is not waited for, even if its anchor is here and may not be cited.
         let lacks_vote = vote.is_some_and(|id| !(parents.cited | given_up).contains(id));
-        let is_limited = parents.is_limited() || lacks_vote;
+        let is_limited = parents.is_limited(hoped) || lacks_vote;
         self.is_limited |= is_limited;
         self.citable = Some((round - 1, parents.cited));
 

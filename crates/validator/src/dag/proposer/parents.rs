@@ -35,8 +35,8 @@ pub(super) struct Parents<'a> {
     avoided: ValidatorSet,
     /// The barred authors on whom a needed vertex of another may rest all the same.
     tolerated: ValidatorSet,
-    /// For each goal, the authors in the previous round that count towards it.
-    goals: Vec<ValidatorSet>,
+    /// The authors in the previous round who vote for the anchor, or for each of its twins.
+    votes: Vec<ValidatorSet>,
     /// The authors whose vertex of the previous round may yet come, and who are neither barred nor
     /// suspects.
     hoped: ValidatorSet,
@@ -67,7 +67,7 @@ impl<'a> Parents<'a> {
             barred: if lifted { ValidatorSet::default() } else { barred },
             avoided: barred | suspects,
             tolerated: barred - known,
-            goals: goals(graph, orderer, slot.round),
+            votes: votes(graph, orderer, slot.round),
             hoped: coming - barred - suspects,
             cited: ValidatorSet::default(),
             preferred: ValidatorSet::default(),
@@ -83,7 +83,7 @@ impl<'a> Parents<'a> {
         parents.preferred = parents.cited;
 
         let is_quorum = |authors| graph.committee().is_quorum(authors);
-        for goal in parents.goals.clone().into_iter().filter(|goal| is_quorum(*goal)) {
+        for goal in Vec::from_iter(parents.goals().filter(|goal| is_quorum(*goal))) {
             let reserves = goal - parents.cited;
             for author in (reserves - suspects).iter().chain((reserves & suspects).iter()) {
                 let hoped =
@@ -96,22 +96,39 @@ impl<'a> Parents<'a> {
         parents
     }
 
-    /// Whether the graph has all that some goal needs, and we may not yet cite it. Those who are still to come
-    /// make no difference, since a liar can always seem to be on its way.
-    pub(super) fn is_limited(&self) -> bool {
+    /// For each goal, the authors in the previous round that count towards it.
+    fn goals(&self) -> impl Iterator<Item = ValidatorSet> {
+        self.votes.iter().copied().chain([self.graph.authors(self.slot.round - 1)])
+    }
+
+    /// Whether the graph has all that some goal needs, and we may not yet cite it.
+    ///
+    /// A liar can always seem to be on its way, so those still `coming` are no reason to leave a
+    /// vote uncited. But the votes that we wait for in any case will be a quorum by themselves.
+    /// Abstentions are then not needed, or liars could have the slow path run in every round.
+    pub(super) fn is_limited(&self, coming: ValidatorSet) -> bool {
         let is_quorum = |authors| self.graph.committee().is_quorum(authors);
-        self.goals
-            .iter()
-            .any(|goal| is_quorum(*goal - self.barred) && !is_quorum(*goal & self.cited))
+        let mut awaited = self.too_few_votes(coming).peekable();
+        let needs_only_votes =
+            awaited.peek().is_some() && awaited.all(|votes| (votes - self.cited).is_empty());
+        let is_barred = |goal| is_quorum(goal - self.barred) && !is_quorum(goal & self.cited);
+        !needs_only_votes && self.goals().any(is_barred)
+    }
+
+    /// The votes that have come, if too few are cited and those still `coming` could make them up.
+    fn too_few_votes(&self, coming: ValidatorSet) -> impl Iterator<Item = ValidatorSet> {
+        let is_quorum = |authors| self.graph.committee().is_quorum(authors);
+        let usable = self.votes.iter().map(|votes| *votes - (self.barred - self.cited));
+        usable.filter(move |votes| !is_quorum(*votes & self.cited) && is_quorum(*votes | coming))
     }
 
     /// Whether some goal could be met, or met with nothing that rests on a suspect, by those still `coming`.
     pub(super) fn could_improve(&self, coming: ValidatorSet) -> bool {
         let is_quorum = |authors| self.graph.committee().is_quorum(authors);
         let could_meet = |have, more| !is_quorum(have) && is_quorum(have | more);
-        self.goals.iter().any(|goal| {
-            could_meet(*goal & self.preferred, self.hoped)
-                || could_meet(*goal & self.cited, coming | (*goal - self.barred))
+        self.goals().any(|goal| {
+            could_meet(goal & self.preferred, self.hoped)
+                || could_meet(goal & self.cited, coming | (goal - self.barred))
         })
     }
 
@@ -195,7 +212,7 @@ fn only(author: ValidatorId) -> ValidatorSet {
 }
 
 /// The votes that count are those for the first leader of two rounds back that could still commit.
-fn goals(graph: &Graph, orderer: &Orderer, round: Round) -> Vec<ValidatorSet> {
+fn votes(graph: &Graph, orderer: &Orderer, round: Round) -> Vec<ValidatorSet> {
     let slots = orderer
         .leaders_in(graph, round - 2)
         .into_iter()
@@ -205,5 +222,5 @@ fn goals(graph: &Graph, orderer: &Orderer, round: Round) -> Vec<ValidatorSet> {
             && abstainers(graph, *slot).len() <= graph.committee().max_faulty()
     };
     let votes = slots.filter(could_commit).take(1).flat_map(|slot| candidates(graph, slot));
-    votes.map(|(_, votes)| votes.firsts).chain([graph.authors(round - 1)]).collect()
+    votes.map(|(_, votes)| votes.firsts).collect()
 }

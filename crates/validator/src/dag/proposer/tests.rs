@@ -711,6 +711,30 @@ fn a_vertex_that_rests_on_a_fresh_convict_is_cited_only_if_it_is_needed() {
     }
 }
 
+/// The vertex of f rests on a convict, and completes the round's quorum before the vote of e has come.
+#[test]
+fn the_slow_path_begins_at_once_for_a_vote_and_only_once_late_for_an_abstention() {
+    for (by_f, active, is_limited) in
+        [("all", "abcdef", true), ("all but d", "abcdef", false), ("all but d", "abcdf", true)]
+    {
+        let figure = Figure::run(&format!(
+            "validators a b c d e f g
+             rounds 1-5: a b c d e cite all
+             order all heights
+             round 6 lines up d e c a f b g
+             round 7 lines up a b g d e c f
+             round 6: all cite all
+             round 7: a b c d cite all but g; f cites {by_f}"
+        ));
+        let mut pacemaker = pacemaker(&figure, 8);
+        let advice = poll(&mut pacemaker, &figure, outlook(active, "g"), NOW);
+        assert_eq!(advice, Advice::WaitForQuorum);
+        let limited = Holdup::Limited { parents: Round(7), cited: set("abcd") };
+        assert_eq!(pacemaker.holdup(NOW) == limited, is_limited, "{by_f}, {active}");
+        assert_eq!(pacemaker.holdup(NOW + Duration::from_secs(2)), limited);
+    }
+}
+
 #[test]
 fn a_fresh_convicts_own_vertex_is_not_cited_even_for_a_quorum() {
     let figure = Figure::run("round 1: a b d cite all");
