@@ -11,6 +11,7 @@ mod pacemaker;
 mod parents;
 mod refusals;
 pub(crate) mod rejoin;
+mod reserve;
 pub(crate) mod suspects;
 #[cfg(test)]
 mod tests;

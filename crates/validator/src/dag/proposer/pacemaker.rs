@@ -6,7 +6,8 @@
 //!
 //! Liars can cause any wait, so all of a round's waits share one deadline. Nothing that a peer sends can
 //! put it off, since a liar can imitate whatever makes an honest anchor late. It grows while an undecided
-//! slot holds back the heights, and when more than `f` distinct anchors have failed.
+//! slot holds back the heights, and when more than `f` distinct anchors have failed. Only the wait
+//! for votes may outlast it, by a [reserve](super::reserve).
 //!
 //! Those waits end early on this validator's own opinion of who leads and who may yet come, and liars can
 //! sway both. So they only save time. Liveness rests on [lockstep](super::lockstep).
@@ -21,6 +22,7 @@ use super::complaints::Complaints;
 use super::lockstep::{self, Lockstep, ROUNDS_TO_GROW};
 use super::parents::Parents;
 use super::refusals::Refusals;
+use super::reserve::Reserve;
 use super::suspects::Suspects;
 use crate::Waits;
 use crate::dag::bounded::Holdup;
@@ -113,6 +115,8 @@ pub(crate) struct Pacemaker {
     /// Whether the limit on history has kept the next proposal from citing a quorum, a quorum of votes,
     /// or the anchor that it would vote for.
     is_limited: bool,
+    /// How much of the reserve the next proposal may use, since it waits for votes.
+    extension: Duration,
     /// The round of its parents, and whom it could last cite there, once the graph has had a quorum for it.
     citable: Option<(Round, ValidatorSet)>,
     /// The round that it last entered, if it echoes everything there.
@@ -126,6 +130,7 @@ pub(crate) struct Pacemaker {
     complaints: Complaints,
     refusals: Refusals,
     backoff: Backoff,
+    reserve: Reserve,
     lockstep: Lockstep,
 }
 
@@ -142,6 +147,7 @@ impl Pacemaker {
             entered: None,
             waiting_since: None,
             is_limited: false,
+            extension: Duration::ZERO,
             citable: None,
             echoing: None,
             last_wait: None,
@@ -150,6 +156,7 @@ impl Pacemaker {
             complaints: Complaints::default(),
             refusals: Refusals::default(),
             backoff: Backoff::new(committee, waits.round, floor),
+            reserve: Reserve::default(),
             lockstep: Lockstep::new(committee.size(), waits),
         }
     }
@@ -208,14 +215,15 @@ impl Pacemaker {
         if let Some(round) = self.echoing {
             return Holdup::Limited { parents: round - 1, cited: ValidatorSet::EMPTY };
         }
-        let is_late = self.late_from().is_some_and(|from| now >= from);
+        let is_late_by = |more| self.late_from().is_some_and(|from| now >= from + more);
         match self.citable {
             Some((parents, cited))
-                if self.is_limited || is_late && !self.committee.is_quorum(cited) =>
+                if self.is_limited
+                    || is_late_by(self.extension) && !self.committee.is_quorum(cited) =>
             {
                 Holdup::Limited { parents, cited }
             }
-            _ if is_late => Holdup::Late,
+            _ if is_late_by(Duration::ZERO) => Holdup::Late,
             _ => Holdup::None,
         }
     }
@@ -269,7 +277,7 @@ impl Pacemaker {
         };
         let seen = (round, visibility.version(), outlook);
         if let Some((_, advice)) = self.last_wait.as_ref().filter(|(then, _)| *then == seen)
-            && (now < deadline || *advice == Advice::WaitForQuorum)
+            && (now < deadline + self.extension || *advice == Advice::WaitForQuorum)
         {
             return advice.clone();
         }
@@ -292,6 +300,14 @@ impl Pacemaker {
         let is_limited = parents.is_limited(hoped) || lacks_vote;
         self.is_limited |= is_limited;
         self.citable = Some((round - 1, parents.cited));
+        if anchor.is_some_and(|id| parents.cited.contains(id)) {
+            // Nothing is looked at before the quorum, so an anchor may have come long before it.
+            let since = self.proposed_at.filter(|_| now > entered).unwrap_or(now);
+            self.reserve.has_anchor(now - since, self.waits.round);
+        }
+        let awaits_votes = !is_pause_all && parents.awaits_votes(hoped);
+        self.extension = if awaits_votes { self.reserve.for_votes() } else { Duration::ZERO };
+        let deadline = deadline + self.extension;
 
         // Even when others are ahead, the limit on history may forbid us to cite what they cited. Then
         // we wait for the slow path to make it public.
@@ -320,6 +336,8 @@ impl Pacemaker {
 
     fn propose(&mut self, proposal: Proposal, now: Duration) -> Advice {
         (self.floor, self.is_limited, self.citable) = (proposal.round + 1, false, None);
+        self.reserve.proposed(now - self.proposed_at.unwrap_or(now), self.waits.round);
+        self.extension = Duration::ZERO;
         self.proposed_before = self.proposed_at.replace(now);
         self.waiting_since = Some(now);
         Advice::Propose(proposal)

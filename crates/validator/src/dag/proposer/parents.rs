@@ -115,6 +115,11 @@ impl<'a> Parents<'a> {
         !needs_only_votes && self.goals().any(is_barred)
     }
 
+    /// Whether the proposal is no certificate yet, and those still `coming` could make it one.
+    pub(super) fn awaits_votes(&self, coming: ValidatorSet) -> bool {
+        self.too_few_votes(coming).next().is_some()
+    }
+
     /// The votes that have come, if too few are cited and those still `coming` could make them up.
     fn too_few_votes(&self, coming: ValidatorSet) -> impl Iterator<Item = ValidatorSet> {
         let is_quorum = |authors| self.graph.committee().is_quorum(authors);

@@ -214,6 +214,58 @@ fn votes_that_may_yet_make_a_quorum_are_waited_for() {
     assert_eq!(wait(&figure, 8, outlook("abcdf", "")), NO_WAIT);
 }
 
+/// How long each of seven rounds lasts, and how many of them end in a certificate. The primaries
+/// are d and f, and b and g abstain. The anchor comes `anchor_ms` into each round, and the vote
+/// of e after `vote_ms(round)`.
+fn beside_abstainers(anchor_ms: u64, vote_ms: impl Fn(u64) -> u64) -> (Vec<u64>, usize) {
+    let mut figure =
+        Figure::run("validators a b c d e f g \n rounds 1-3: all cite all \n order all heights");
+    let (mut pacemaker, all) = (pacemaker(&figure, 4), outlook("abcdefg", ""));
+    proposal(&mut pacemaker, &figure, all);
+    let (mut began, mut lengths, mut certificates) = (NOW, Vec::new(), 0);
+    for round in 4..11 {
+        let (leader, last) = if round % 2 == 0 { ('d', 'f') } else { ('f', 'd') };
+        let mut arrivals = vec![
+            (10, format!("round {round}: a c {last} cite all; b g cite all but {last}")),
+            (anchor_ms, format!("round {round}: {leader} cites all")),
+            (vote_ms(round), format!("round {round}: e cites all")),
+        ];
+        let signed = (5..2000).step_by(5).find_map(|ms| {
+            arrivals.extract_if(.., |(at, _)| *at <= ms).for_each(|(_, it)| figure.extend(&it));
+            match poll(&mut pacemaker, &figure, all, began + Duration::from_millis(ms)) {
+                Advice::Propose(proposal) => Some((ms, proposal.layers[0].authors)),
+                _ => None,
+            }
+        });
+        let (ms, cited) = signed.expect("every wait ends");
+        arrivals.iter().for_each(|(_, it)| figure.extend(it));
+        figure.extend("order all heights");
+        certificates += usize::from((set("acdef") - cited).is_empty());
+        lengths.push(ms);
+        began += Duration::from_millis(ms);
+    }
+    (lengths, certificates)
+}
+
+#[test]
+fn a_vote_that_is_late_now_and_then_is_waited_for_past_the_timeout() {
+    let (lengths, certificates) =
+        beside_abstainers(100, |round| [150, 150, 600][round as usize % 3]);
+    assert_eq!(certificates, 7, "{lengths:?}");
+}
+
+#[test]
+fn votes_that_are_always_late_cost_one_timeout_more_in_all() {
+    let (lengths, _) = beside_abstainers(100, |round| if round == 4 { 150 } else { 5000 });
+    assert_eq!(lengths, [150, 680, 340, 340, 340, 340, 340]);
+}
+
+#[test]
+fn an_anchor_that_comes_at_the_last_moment_earns_no_longer_wait_for_votes() {
+    let (lengths, _) = beside_abstainers(315, |round| if round == 4 { 150 } else { 5000 });
+    assert_eq!(lengths, [315, 340, 340, 340, 340, 340, 340]);
+}
+
 /// One more would make its vertex invalid. Seven others and it have each stopped in another round.
 #[test]
 fn a_proposal_cites_eight_rounds_at_most_and_its_own_last_vertex_among_them() {
@@ -711,10 +763,10 @@ fn a_vertex_that_rests_on_a_fresh_convict_is_cited_only_if_it_is_needed() {
     }
 }
 
-/// The vertex of f rests on a convict, and completes the round's quorum before the vote of e has come.
+/// The vertex of c rests on a convict, and completes a quorum before the vote of e has come.
 #[test]
 fn the_slow_path_begins_at_once_for_a_vote_and_only_once_late_for_an_abstention() {
-    for (by_f, active, is_limited) in
+    for (by_c, active, is_limited) in
         [("all", "abcdef", true), ("all but d", "abcdef", false), ("all but d", "abcdf", true)]
     {
         let figure = Figure::run(&format!(
@@ -722,15 +774,15 @@ fn the_slow_path_begins_at_once_for_a_vote_and_only_once_late_for_an_abstention(
              rounds 1-5: a b c d e cite all
              order all heights
              round 6 lines up d e c a f b g
-             round 7 lines up a b g d e c f
+             round 7 lines up f b g d e c a
              round 6: all cite all
-             round 7: a b c d cite all but g; f cites {by_f}"
+             round 7: a b d f cite all but g; c cites {by_c}"
         ));
         let mut pacemaker = pacemaker(&figure, 8);
         let advice = poll(&mut pacemaker, &figure, outlook(active, "g"), NOW);
         assert_eq!(advice, Advice::WaitForQuorum);
-        let limited = Holdup::Limited { parents: Round(7), cited: set("abcd") };
-        assert_eq!(pacemaker.holdup(NOW) == limited, is_limited, "{by_f}, {active}");
+        let limited = Holdup::Limited { parents: Round(7), cited: set("abdf") };
+        assert_eq!(pacemaker.holdup(NOW) == limited, is_limited, "{by_c}, {active}");
         assert_eq!(pacemaker.holdup(NOW + Duration::from_secs(2)), limited);
     }
 }
