@@ -62,6 +62,17 @@ fn a_vote_that_rests_on_a_fresh_convict_keeps_no_cycle_waiting_for_a_judge() {
     });
 }
 
+/// The liars' vertices come to rest on convicts, and once started the slow path in every round.
+#[test]
+fn such_convictions_leave_no_slot_undecided_and_seldom_start_the_slow_path() {
+    let plan = Plan { liars_never_lead: true, ..among(Spoil, 31, 5) };
+    let tally = is_within_the_target(&plan);
+    assert!(tally.of(Count::Convictions) >= 5, "{tally:?}");
+    assert_eq!(tally.of(Count::AnchorsIndirect), 0, "{tally:?}");
+    // To make one vertex public, each of 21 honest validators vouches to the 30 others.
+    assert!(tally.of(Count::VouchesForTraitors) <= 2 * 21 * 30, "{tally:?}");
+}
+
 #[test]
 fn liars_that_are_aimed_at_fresh_convictions_keep_the_target() {
     assert!(keeps_the_target(BaitHeirs, 31, 5).of(Count::Convictions) >= 5);

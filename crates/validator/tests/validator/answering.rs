@@ -209,7 +209,7 @@ fn a_parent_that_two_peers_lack_is_sent_to_everyone_but_not_for_the_same_two_aga
     others.run_ms(&mut network, 1000, 0..1, &[]);
     let mut spread = |askers: &[u16]| spreads(&mut network, &mut others, askers);
     assert_eq!([spread(&[1]), spread(&[1, 2, 3]), spread(&[3, 4])], [0, 1, 1]);
-    assert_eq!((0..70).map(|_| spread(&[1, 2])).position(|count| count > 0), Some(62));
+    assert_eq!((0..70).map(|_| spread(&[1, 2])).position(|count| count > 0), Some(2));
 }
 
 /// Peer 6 accuses validator 1, and fetches a vertex of that one's.

@@ -23,9 +23,8 @@ use crate::{Effect, Hinted, Message, Urgency};
 const ASKERS_TO_SPREAD: usize = 2;
 /// No more than this many are spread for one vertex of ours.
 const MAX_SPREAD: usize = 4;
-/// Each peer's fetches can cause a broadcast once in this many rounds, which bounds the traffic that
-/// liars can cause by pretending to lack vertices.
-const ROUNDS_BETWEEN_SPREADS: u64 = 64;
+/// The least [`rounds_for_a_spread`].
+const LEAST_ROUNDS_FOR_A_SPREAD: usize = 4;
 /// After a peer has fetched an author's vertex from us, it has this many rounds to accuse that author.
 /// If it does not, we forget the fetch.
 const ROUNDS_TO_ACCUSE: u64 = 8;
@@ -34,12 +33,21 @@ const PUSHES_FOR_A_USE: usize = 4;
 /// How many needless pushes a peer starts with, if `f` is fewer.
 const LEAST_GRACE: usize = 8;
 
+/// For each vertex that a peer has had spread, its fetches do not count for this many rounds.
+///
+/// Liars that pretend to lack vertices can so have two spread in a round, whatever the committee's
+/// size. The honest peers in one region of eight can keep up with a liar that hides one in every
+/// third round.
+fn rounds_for_a_spread(committee: Committee) -> u64 {
+    committee.max_faulty().div_ceil(4).max(LEAST_ROUNDS_FOR_A_SPREAD) as u64
+}
+
 #[derive(Default)]
 pub(crate) struct Pusher {
     /// Who lacks each of a few parents of our latest vertex.
     lacked: BTreeMap<Citation, ValidatorSet>,
-    /// When each peer last had one of those spread.
-    spread_at: BTreeMap<ValidatorId, Round>,
+    /// From which round each peer's fetches count again, after it has had some of those spread.
+    counts_from: BTreeMap<ValidatorId, Round>,
     /// Whose vertices each subscriber has fetched here, and in which round it last did.
     fetched: BTreeMap<ValidatorId, (ValidatorSet, Round)>,
 }
@@ -51,18 +59,19 @@ impl Pusher {
         &mut self,
         (asker, of_own): (ValidatorId, bool),
         history: &[&Hinted],
-        top: Round,
+        graph: &Graph,
         cx: &mut Context,
     ) {
+        let top = graph.top();
         if let Some((authors, at)) = self.fetched.get_mut(&asker) {
             *authors |= history.iter().map(|hinted| hinted.vertex.author()).collect();
             *at = top;
         }
 
-        let is_too_soon = |at: &Round| top < *at + ROUNDS_BETWEEN_SPREADS;
+        let is_too_soon = |from: &Round| top < *from;
         if !of_own
             || history.len() > MAX_SPREAD
-            || self.spread_at.get(&asker).is_some_and(is_too_soon)
+            || self.counts_from.get(&asker).is_some_and(is_too_soon)
         {
             return;
         }
@@ -72,7 +81,10 @@ impl Pusher {
                 && askers.insert(asker)
                 && askers.len() == ASKERS_TO_SPREAD
             {
-                self.spread_at.extend(askers.iter().map(|asker| (asker, top)));
+                for asker in askers.iter() {
+                    let from = self.counts_from.entry(asker).or_default();
+                    *from = top.max(*from) + rounds_for_a_spread(graph.committee());
+                }
                 cx.outbox.broadcast(&Message::Relay(hinted.clone()), Urgency::Now);
             }
         }

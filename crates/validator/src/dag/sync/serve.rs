@@ -109,7 +109,7 @@ impl Server {
                 if *subscribes {
                     self.pusher.subscribe(*peer);
                 }
-                self.pusher.served((*peer, of_own), &history, graph.top(), cx);
+                self.pusher.served((*peer, of_own), &history, graph, cx);
 
                 // An asker from whom some authors are hidden would gain one round for each round trip, and
                 // fall ever further behind a quorum whose rounds are shorter. So it gets their later vertices.
