@@ -429,6 +429,7 @@ impl Ordering {
                 is_bound_lifted,
                 bytes_for_convicts,
                 has_laggards,
+                lags_heavily: cx.peers.lag_heavily(),
                 waits_for_holders: self.far_holders.waits(),
                 doubted,
                 unheard,

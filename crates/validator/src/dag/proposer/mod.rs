@@ -18,6 +18,7 @@ mod tests;
 
 use std::time::Duration;
 
+use tidewater_consensus::commit::abstainers;
 use tidewater_consensus::leaders::lot_input;
 use tidewater_consensus::{Commit, Graph, Orderer, ParcelId, Slot, UnsignedVertex, Vertex};
 use tidewater_types::{Note, Round, Ticket, ValidatorSet, Wire};
@@ -196,6 +197,7 @@ impl Proposer {
         let vertex = Vertex::sign(chain, key, draft);
         let is_critical = round <= self.critical_until
             || self.is_narrow(outlook.active)
+            || !outlook.lags_heavily && self.has_few_voters(view, round, suspects)
             || orderer.leaders_of(round).first() == Some(id);
         let urgency = if is_critical { Urgency::Critical } else { Urgency::Now };
 
@@ -220,6 +222,18 @@ impl Proposer {
         outbox.push(Effect::Broadcast(message, urgency));
         self.last_sent = Some(hinted.clone());
         Some(hinted)
+    }
+
+    /// Whether the anchor that our vertex of `round` would certify can have few votes to spare. Its
+    /// commit would show that too, but liars that begin to abstain may keep that from coming.
+    fn has_few_voters(&self, view: &View<'_>, round: Round, suspects: ValidatorSet) -> bool {
+        let View { graph, orderer, outlook, .. } = *view;
+        let leader = orderer.leaders_in(graph, round - 2).first().copied();
+        leader.is_some_and(|author| {
+            let abstainers = abstainers(graph, Slot { round: round - 2, author });
+            abstainers.len() <= graph.committee().max_faulty()
+                && self.is_narrow(outlook.active - abstainers - suspects)
+        })
     }
 
     /// Whether `validators` are a quorum with at most `f / 4` to spare, which is 12 at 150. A round

@@ -64,6 +64,8 @@ pub(crate) struct Outlook {
     /// Whether a linked peer is many rounds behind. What a validator keeps for a peer is counted in
     /// rounds, so rounds are then no quicker than by default. A liar gains no more than that.
     pub(crate) has_laggards: bool,
+    /// See [`Lag::is_heavy`](crate::peers::lag::Lag::is_heavy).
+    pub(crate) lags_heavily: bool,
     /// A round lasts at least so many waits, since a parcel needs a holder that is far away.
     pub(crate) waits_for_holders: u32,
     /// Those whose stamps in the parents' round the [clock](crate::clock) doubts.

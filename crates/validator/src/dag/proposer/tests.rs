@@ -16,7 +16,7 @@ use crate::dag::bounded::{Holdup, Visibility};
 use crate::dag::sync::intake::{MAX_UNCERTIFIED_ROUNDS, ROUNDS_FOR_A_LONG_STALL, rounds_for_liars};
 use crate::fixture::config;
 use crate::outbox::Outbox;
-use crate::{Effect, Now, Record};
+use crate::{Effect, Now, Record, Urgency};
 
 const NOW: Duration = Duration::from_secs(100);
 const LATER: Duration = Duration::from_secs(200);
@@ -842,6 +842,38 @@ fn a_hoard_is_brought_in_a_few_vertices_at_a_time() {
     figure.extend("rounds 6-19: d cites all");
     let proposal = proposal(&mut pacemaker, &figure, outlook("abcd", ""));
     assert_eq!(layers(&proposal), [(19, set("abc")), (13, set("d"))]);
+}
+
+/// No height has yet shown how few the votes for d6 are.
+#[test]
+fn a_vertex_is_sent_in_copies_as_soon_as_many_abstain_unless_the_committee_lags() {
+    for (abstention, lags_heavily, expected) in [
+        ("", false, Urgency::Now),
+        (" but d", false, Urgency::Critical),
+        (" but d", true, Urgency::Now),
+    ] {
+        let figure = Figure::run(&format!(
+            "validators a b c d e f g
+             rounds 1-5: a b c d e cite all
+             order all heights
+             round 6 lines up d e c a f b g
+             round 6: all cite all
+             round 7: a b d e f cite all; c g cite all{abstention}"
+        ));
+        let (graph, orderer) = (&figure.graph, &figure.orderer);
+        let mut visibility = Visibility::new(ValidatorId(0));
+        graph.upwards_from(Round(1)).for_each(|it| _ = visibility.accepted(graph, it));
+        let outlook = Outlook { lags_heavily, ..outlook("abcdefg", "") };
+        let view = View { graph, visibility: &visibility, orderer, outlook };
+        let (mut proposer, mut outbox) = (Proposer::new(config(7), None), Outbox::default());
+        let now = Some(Now { elapsed: NOW, timestamp: Default::default() });
+        proposer.allow(Round(8));
+        proposer.poll(&view, set(""), |_| Default::default(), now, &mut outbox).unwrap();
+        let Effect::Append(Record::Signed(signed)) = outbox.take().remove(0) else { panic!() };
+        proposer.synced(signed.vertex, &mut outbox);
+        let Effect::Broadcast(_, urgency) = outbox.take().remove(0) else { panic!() };
+        assert_eq!(urgency, expected, "{abstention}, {lags_heavily}");
+    }
 }
 
 /// The vertex may be a twin of one that was signed from a newer copy of the disk.
