@@ -1,7 +1,8 @@
 //! Has a validator of the panel canvass the committee, so that the client need not reach all of it.
 //!
 //! The client checks the quorum's signatures itself, so a lying canvasser can only fail. One is
-//! asked at first, and twice as many each time that those fail or take too long.
+//! asked at first, and twice as many each time that those fail or take too long. While all
+//! answers are late they get longer, since more requests would only add to that.
 
 use std::time::Duration;
 
@@ -35,11 +36,13 @@ impl Client {
     pub(crate) async fn ask_canvassers(&self, chain: &Chain, is_patient: bool) -> bool {
         let (challenge, mut unasked) =
             (Digest(rand::random()), self.canvassers().await.into_iter());
-        let ask = |(id, is_patient)| async move {
+        let delay = || 2 * self.ranking().health.delay();
+        let ask = |id| async move {
             (id, self.validator(id).canvass(chain, challenge, is_patient).await)
         };
-        let mut asked = FuturesUnordered::from_iter(unasked.next().map(|id| ask((id, is_patient))));
-        let mut more_at = Instant::now() + if is_patient { PATIENT_TIME } else { URGENT_TIME };
+        let mut asked = FuturesUnordered::from_iter(unasked.next().map(ask));
+        let mut more_at =
+            Instant::now() + delay() + if is_patient { PATIENT_TIME } else { URGENT_TIME };
         while chain.end_of(chain.epoch()).is_none() && !asked.is_empty() {
             let more = tokio::select! {
                 Some((id, answer)) = asked.next() => match answer {
@@ -50,11 +53,11 @@ impl Client {
                     Err(_) => 2,
                 },
                 () = sleep_until(more_at) => {
-                    more_at = Instant::now() + DOUBLE_EVERY;
+                    more_at = Instant::now() + delay() + DOUBLE_EVERY;
                     asked.len()
                 }
             };
-            asked.extend(unasked.by_ref().take(more).map(|id| ask((id, false))));
+            asked.extend(unasked.by_ref().take(more).map(ask));
         }
         false
     }

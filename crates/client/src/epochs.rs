@@ -34,7 +34,8 @@ use crate::{Client, Error};
 
 /// While every dial is refused at once, the background canvass begins no more often than this.
 const LEAST_INTERVAL: Duration = Duration::from_secs(1);
-/// How long canvassers have before the client asks every validator too.
+/// How long canvassers have before the client asks every validator too. It is up to 3 s more while
+/// all answers are late.
 const HEAD_START: Duration = Duration::from_secs(2);
 /// If they are only slow, CPU may be short, so the dials for that are this far apart.
 const DIAL_GAP: Duration = Duration::from_millis(20);
@@ -270,7 +271,9 @@ impl Client {
                 return self.canvass_if(is_due).await;
             }
             let by_canvassers = async {
-                if self.ask_canvassers(&chain, following.is_confirmed()).await {
+                // Only a new client's first call is sure to come soon.
+                let is_patient = following.leases().last.is_some();
+                if self.ask_canvassers(&chain, is_patient).await {
                     following.asks_everyone.store(false, Relaxed);
                     following.confirm(drawn);
                 }
@@ -321,10 +324,12 @@ impl Client {
             return everyone(DIAL_GAP).await;
         }
         let mut served = std::pin::pin!(self.ask_canvassers(chain, false));
-        let unserved = match timeout(HEAD_START, &mut served).await {
+        let delay = self.ranking().health.delay();
+        let unserved = match timeout(HEAD_START + 3 * delay, &mut served).await {
             Ok(true) => None,
             Ok(false) if chain.end_of(chain.epoch()).is_some() => return (drawn, Ok(0)),
-            Ok(false) => Some(everyone(Duration::ZERO).await),
+            Ok(false) if drawn.0.elapsed() < HEAD_START => Some(everyone(Duration::ZERO).await),
+            Ok(false) => Some(everyone(DIAL_GAP).await),
             Err(_) => tokio::select! {
                 true = &mut served => None,
                 counted = everyone(DIAL_GAP) => Some(counted),

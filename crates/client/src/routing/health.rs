@@ -36,6 +36,9 @@ pub const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 const ROTATION_GAP: Duration = Duration::from_millis(100);
 /// The least time for one lap, in a committee that is larger than its panel.
 const LAP: Duration = Duration::from_secs(15);
+/// A client that has sent nothing for a lap checks a member that is up in one of so many. Validators
+/// close a connection that has been idle for four.
+const IDLE_LAPS: usize = 3;
 /// One that is outside the panel is knocked at in one of so many laps, or if it is down of so many.
 const LAPS_FOR_A_KNOCK: [usize; 2] = [32, 4];
 /// The most checks a second that all venues' rotations together give one validator. That is about
@@ -66,6 +69,8 @@ pub struct Health {
     /// The next turn of the rotation, counting from the `first`, and its time.
     rotation: (usize, Instant),
     first: usize,
+    /// The turn in which a part was last sent.
+    sent_in_turn: Option<usize>,
     rotation_gap: Duration,
     slack: Duration,
     /// Until then any check may be queued behind a large cycle.
@@ -121,6 +126,7 @@ impl Health {
             panel: Panel::new(first, now),
             rotation: (0, now + ROTATION_GAP),
             first: first % validators,
+            sent_in_turn: None,
             rotation_gap: ROTATION_GAP,
             slack: SLACK,
             uplink_free_at: now,
@@ -205,11 +211,19 @@ impl Health {
     fn rotate(&mut self, now: Instant) {
         let (ids, turn) = (Vec::from_iter(self.ids()), self.rotation.0);
         let id_of = |turn: usize| ids[(self.first + turn) % ids.len()];
+        let is_idle = ids.len() > PANEL
+            && self.rotation_gap * ids.len() as u32 <= LAP
+            && self.sent_in_turn.is_none_or(|sent| sent + ids.len() < turn);
         let is_taken = |turn: usize| {
             let (id, lap) = (id_of(turn), turn / ids.len());
             let laps = LAPS_FOR_A_KNOCK[usize::from(self.down.contains(id))];
+            let laps = match self.panel().contains(id) {
+                true if is_idle && !self.down.contains(id) => IDLE_LAPS,
+                true => 1,
+                false => laps,
+            };
             // The first knocks were all at once, and so may have made each other late.
-            self.panel().contains(id) || lap == 0 || (lap + id.index()) % laps == 0
+            lap == 0 || (lap + id.index()) % laps == 0
         };
         let turns =
             (1..).find(|more| is_taken(turn + more)).expect("each is knocked at in the end");
@@ -238,6 +252,7 @@ impl Health {
     /// A part is being sent to a validator, so it joins the panel, and a check of it is due.
     pub fn sending(&mut self, id: ValidatorId, bytes: usize) {
         self.peers[id.index()].uploaded_bytes += bytes;
+        self.sent_in_turn = Some(self.rotation.0);
         self.panel.members |= self.members & ValidatorSet::from_iter([id]);
         self.wanted.insert(id);
     }
@@ -270,6 +285,11 @@ impl Health {
             self.wanted.insert(id);
         }
         self.slack = MOST_SLACK.min(SLACK + SLACK_FOR_LATENESS * self.median_lateness());
+    }
+
+    /// How much longer than usual to allow an answer, since most have been late.
+    pub(crate) fn delay(&self) -> Duration {
+        self.slack - SLACK
     }
 
     /// Liars are too few to raise it beyond an honest validator's.

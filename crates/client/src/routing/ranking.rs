@@ -81,11 +81,13 @@ impl Ranking {
     /// The order to try validators in. Those who have not answered yet count as the furthest.
     pub fn order(&self, now: Instant) -> Order {
         let Self { health, conducts, .. } = self;
-        let is_ailing = health.is_ailing();
+        let is_avoided = |id: ValidatorId| conducts[id.index()].avoided_until > Some(now);
+        // If most of the panel is late or busy then so are the rest, who would each cost a dial.
+        let fit = (health.panel() - health.down()).iter().filter(|&id| !is_avoided(id)).count();
+        let is_ailing = 2 * fit < health.panel().len() && health.seem_most_in_reach();
         let is_bad = |id: ValidatorId| {
             let (is_down, is_outside) = (health.down().contains(id), !health.panel().contains(id));
-            let is_avoided = conducts[id.index()].avoided_until > Some(now);
-            [is_ailing && is_outside, is_avoided, is_down, is_outside]
+            [is_ailing && is_outside, is_avoided(id), is_down, is_outside]
         };
         let round_trip = |id| health.round_trip(id).unwrap_or(MAX_ROUND_TRIP).min(MAX_ROUND_TRIP);
         let usable = || health.ids().filter(|&id| is_bad(id) == [false; 4]);

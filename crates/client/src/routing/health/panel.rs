@@ -97,9 +97,13 @@ impl Health {
 
     /// Whether most of the panel is down, and the rest of the committee is not known to be. The chain
     /// has then stalled, or everything is slow, and further validators would be no better.
-    pub(in crate::routing) fn is_ailing(&self) -> bool {
-        3 * (self.down & self.panel()).len() > 2 * self.panel().len()
-            && 3 * self.down.len() <= 2 * self.members.len()
+    fn is_ailing(&self) -> bool {
+        3 * (self.down & self.panel()).len() > 2 * self.panel().len() && self.seem_most_in_reach()
+    }
+
+    /// False if a firewall, say, lets this client reach only a few, which may be outside the panel.
+    pub(in crate::routing) fn seem_most_in_reach(&self) -> bool {
+        3 * self.down.len() <= 2 * self.members.len()
     }
 
     /// Gives every group its share at once.
@@ -253,7 +257,7 @@ mod tests {
             let (dialled, checks) = (venue.dialled, venue.checks);
             venue.run(600, ValidatorSet::EMPTY);
             assert!(venue.dialled == dialled && dialled.len() < 40, "{:?}", venue.dialled);
-            assert!(venue.checks - checks < 3 * 600, "{}", venue.checks - checks);
+            assert!(venue.checks - checks < 600, "{}", venue.checks - checks);
             let usable = venue.usable();
             assert!(usable[..NEAREST].iter().all(|&id| round_trip(id) == ms(1)), "{usable:?}");
             // The first far standby is beyond the nearest two regions.
