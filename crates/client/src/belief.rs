@@ -198,22 +198,22 @@ impl Remote {
             .ok_or(ProofError::Irrelevant("does not confirm the newest epoch"))?)
     }
 
-    /// The same, and succeeds only if it shows a quorum's signatures that cover `challenge`.
+    /// The same with a quorum's signatures that cover `challenge`. It gives false if the epoch has ended.
     pub(crate) async fn canvass(
         &self,
         chain: &Chain,
         challenge: Digest,
         is_patient: bool,
-    ) -> Result<(), Fault> {
+    ) -> Result<bool, Fault> {
         let after = chain.epoch_id();
         let path =
             format!("{EPOCHS}/canvass?after={after}&challenge={challenge}&patient={is_patient}");
         self.client().0.costs.note(Cost::Canvass);
         let answer = Canvass::decode(&self.get(&path, MAX_LONG_BYTES).await?)?;
         self.follow(&answer.hand_overs)?;
-        let confirms = chain.end_of(chain.epoch()).is_none() && answer.confirms(chain, challenge);
-        Ok(confirms
-            .then_some(())
+        let lasts = chain.end_of(chain.epoch()).is_none();
+        Ok((!lasts || answer.confirms(chain, challenge))
+            .then_some(lasts)
             .ok_or(ProofError::Irrelevant("does not confirm the newest epoch"))?)
     }
 

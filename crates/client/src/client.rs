@@ -9,7 +9,8 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tidewater_types::api::{Identity, NonceRead};
 use tidewater_types::{
-    CertifiedHeader, Chain, Committee, Epoch, Header, Height, ProofError, ValidatorId, VenueId,
+    CertifiedHeader, Chain, Committee, Epoch, Header, Height, ProofError, Time, ValidatorId,
+    VenueId,
 };
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until};
@@ -67,6 +68,10 @@ pub(crate) struct Shared {
     pub(crate) answered_parts: AtomicU64,
     pub(crate) outflow: Outflow,
     pub(crate) costs: Arc<Costs>,
+    /// The member of the panel that last gave [`Client::ask_panel`] its answer.
+    pub(crate) last_to_serve: Mutex<Option<ValidatorId>>,
+    /// The chain's time at a read of the present, and when that ended.
+    pub(crate) pulse: Mutex<Option<(Time, Instant)>>,
     /// How much of the log it has ever received.
     pub(crate) log_bytes: AtomicU64,
 }
@@ -127,6 +132,8 @@ impl Client {
             )),
             wakes_survey,
             costs,
+            last_to_serve: Mutex::default(),
+            pulse: Mutex::default(),
             health_news: watch::Sender::default(),
             identity: options.identity.clone().map(OnceLock::from).unwrap_or_default(),
             chain,

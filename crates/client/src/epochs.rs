@@ -8,8 +8,8 @@
 //! [`CONFIRMED_FOR`]. A hand-over that gives heights up waits that out. The lease is renewed in the
 //! background at half its life, so a running client never waits for it.
 //!
-//! In a large committee a [canvasser](crate::canvassers) gathers those signatures. The client asks
-//! every validator itself only if that fails, and then only for a caller who is waiting.
+//! In a large committee one member of the panel, the *canvasser*, gathers those signatures. The
+//! client checks them, and asks every validator itself only if canvassers fail while a caller waits.
 //!
 //! A canvass that finds no quorum lets answers through as [unanchored](Client::is_anchored), for
 //! as long again as it took. A venue that reaches few validators can so still work.
@@ -26,14 +26,17 @@ use tidewater_types::{Chain, Digest, Epoch, ValidatorId, ValidatorSet, VenueId};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::canvassers::can_canvass;
 use crate::client::Shared;
 use crate::denials::Denials;
+use crate::routing::PANEL;
 use crate::undoing::Undone;
-use crate::{Client, Error};
+use crate::{Client, Error, Remote};
 
 /// While every dial is refused at once, the background canvass begins no more often than this.
 const LEAST_INTERVAL: Duration = Duration::from_secs(1);
+/// A canvasser may wait a second for more patient callers, and then needs one long round trip.
+const PATIENT_TIME: Duration = Duration::from_millis(1500);
+const URGENT_TIME: Duration = Duration::from_millis(750);
 /// How long canvassers have before the client asks every validator too. It is up to 3 s more while
 /// all answers are late.
 const HEAD_START: Duration = Duration::from_secs(2);
@@ -46,8 +49,6 @@ pub(crate) struct Following {
     /// False for a client that talks only to the validators that its caller names.
     canvasses: AtomicBool,
     canvassing: tokio::sync::Mutex<()>,
-    /// The validator that last canvassed for this client.
-    canvasser: Mutex<Option<ValidatorId>>,
     /// Whether canvassers have failed a caller, and none has served since.
     asks_everyone: AtomicBool,
     renewed: Notify,
@@ -94,10 +95,6 @@ impl Following {
         self.canvasses.load(Relaxed)
     }
 
-    pub fn canvasser(&self) -> MutexGuard<'_, Option<ValidatorId>> {
-        self.canvasser.lock().expect("no panic under the lock")
-    }
-
     /// Whether a canvass must come before a header of the newest known epoch is believed.
     pub fn is_in_doubt(&self) -> bool {
         self.canvasses() && !self.has_asked()
@@ -127,6 +124,14 @@ impl Following {
     fn leases(&self) -> MutexGuard<'_, Leases> {
         self.leases.lock().expect("no panic under the lock")
     }
+}
+
+/// Whether to use canvassers. A small committee is all in the panel, and a client that awaits a
+/// trusted hand-over must hear every validator.
+fn can_canvass(chain: &Chain) -> bool {
+    chain.rules().validators_canvass()
+        && chain.committee().size() > PANEL
+        && chain.awaited().is_none()
 }
 
 fn now() -> (Instant, SystemTime) {
@@ -337,6 +342,15 @@ impl Client {
         };
         asks_everyone.store(unserved.is_some(), Relaxed);
         unserved.unwrap_or((drawn, self.check_unrivalled().map(|()| chain.committee().quorum())))
+    }
+
+    /// Whether a canvasser has shown that a quorum confirms the epoch of `chain`. It stops early if
+    /// that epoch is shown to have ended.
+    async fn ask_canvassers(&self, chain: &Chain, is_patient: bool) -> bool {
+        let challenge = Digest(rand::random());
+        let ask =
+            |remote: Remote| async move { remote.canvass(chain, challenge, is_patient).await };
+        self.ask_panel(if is_patient { PATIENT_TIME } else { URGENT_TIME }, ask).await == Some(true)
     }
 
     /// Asks the committee of one epoch, with a `gap` between two dials. It stops early if that epoch

@@ -35,7 +35,6 @@ mod ancestries;
 mod ancestry;
 mod backoff;
 mod belief;
-mod canvassers;
 mod certificates;
 mod class;
 mod client;
@@ -53,6 +52,7 @@ mod draft;
 mod epochs;
 mod error;
 mod freed;
+mod hedging;
 mod id;
 #[allow(clippy::disallowed_methods, reason = "a venue calls it only through `on_disk`")]
 mod journal;

@@ -10,13 +10,17 @@ use std::time::Duration;
 use futures_util::TryFutureExt;
 use tidewater_types::api::Code;
 use tidewater_types::{CertifiedHeader, Header, Height, Timestamp};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
+use crate::routing::PANEL;
 use crate::witness::place;
 use crate::{Client, Error, Fault, Remote, sender};
 
 /// An honest validator says that it lacks a height only after waiting for it. A liar need not wait.
 const PAUSE_AFTER_NOT_HELD: Duration = Duration::from_millis(200);
+/// How long this machine's steady clock is trusted to keep pace with the chain's time.
+const PULSE_LASTS: Duration = Duration::from_secs(600);
+const USUAL_COMMIT: Duration = Duration::from_secs(1);
 /// One who watches a leaf asks `f + 1` validators once in this many times, so that a near liar cannot
 /// keep it waiting with an old read.
 pub(crate) const WIDELY_ONE_IN: usize = 16;
@@ -43,7 +47,8 @@ impl Client {
         let ask = || {
             // Read now: the answers beside this one may raise it before a validator is asked.
             let known = self.verified_height();
-            self.ask(Height(0), move |it| self.header_stamped_after(called_at, known, it, seen))
+            let is_new = move |header: &Header| header.timestamp > called_at;
+            self.ask(Height(0), move |it| self.first_header_that(is_new, known, it, seen))
         };
         let fresh = async { Ok(ask().await) };
         let decided = async { Ok(self.header_decided_from_now().await) };
@@ -61,6 +66,31 @@ impl Client {
             return Err(Error::NotCurrent { height, age_ms: sender::now().since(timestamp) });
         };
         Ok(highest([vouched, fresh, decided]))
+    }
+
+    /// A header that shows the chain to be committing, for a health check that is made again and
+    /// again. **It is not the present,** and may miss the last second's receipts. In a stall it may
+    /// wait for ever.
+    ///
+    /// In a large committee it reads the present only now and then. In between, one validator's header
+    /// will do, if its stamp is later than this machine's clock, and later than that present by as
+    /// long as has passed. So a liar gains nothing from a slow clock.
+    pub async fn sign_of_life(&self) -> Result<Arc<CertifiedHeader>, Error> {
+        let pulse = || self.0.pulse.lock().expect("no panic under the lock");
+        let last = pulse().filter(|(_, at)| at.elapsed() < PULSE_LASTS);
+        if let Some((time, at)) = last.filter(|_| self.committee().size() > PANEL) {
+            let (called_at, due) = (sender::now(), time + at.elapsed().as_millis() as u64);
+            let is_new = |header: &Header| header.timestamp > called_at && header.time() > due;
+            let (known, seen) = (self.verified_height(), &Mutex::new(None));
+            let ask = |remote| self.first_header_that(is_new, known, remote, seen);
+            // If all refuse, only the whole committee can say why.
+            if let Some(certified) = self.ask_panel(USUAL_COMMIT, ask).await {
+                return Ok(certified);
+            }
+        }
+        let present = self.latest_header().await?;
+        *pulse() = Some((present.header.time(), Instant::now()));
+        Ok(present)
     }
 
     async fn header_decided_from_now(&self) -> Result<Arc<CertifiedHeader>, Error> {
@@ -92,10 +122,10 @@ impl Client {
         self.ask_several(|it| it.one_honest(), Height(0), latest).map_ok(highest).await
     }
 
-    /// Follows one validator's headers above `known` until one is stamped after `time`, and notes the highest.
-    async fn header_stamped_after(
+    /// Follows one validator's headers above `known` until one `is_new`, and notes the highest.
+    async fn first_header_that(
         &self,
-        time: Timestamp,
+        is_new: impl Fn(&Header) -> bool,
         mut known: Height,
         remote: Remote,
         seen: &Mutex<Option<Arc<CertifiedHeader>>>,
@@ -107,7 +137,7 @@ impl Client {
                 Ok(certified) => {
                     let mut seen = seen.lock().expect("no panic under the lock");
                     *seen = Some(highest(seen.take().into_iter().chain([certified.clone()])));
-                    if certified.header.timestamp > time {
+                    if is_new(&certified.header) {
                         return Ok(certified);
                     }
                     known = self.verified_height();

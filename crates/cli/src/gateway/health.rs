@@ -129,7 +129,7 @@ async fn present(gateway: &Gateway) -> Result<Header, Failure> {
         let why = "the chain is stalled or out of reach, or this machine's clock is ahead";
         Failure::new("not_current", format!("no commit was seen within {CHAIN_PATIENCE:?}: {why}"))
     };
-    Ok(timeout(CHAIN_PATIENCE, gateway.client.latest_header()).await.map_err(stalled)??.header)
+    Ok(timeout(CHAIN_PATIENCE, gateway.client.sign_of_life()).await.map_err(stalled)??.header)
 }
 
 async fn unless_hung(

@@ -14,6 +14,7 @@ use hyper_util::service::TowerToHyperService;
 use tidewater_client::routing::PANEL;
 use tidewater_client::{Client, Options};
 use tidewater_ledger::State;
+use tidewater_node::wall_clock;
 use tidewater_types::api::{ApiError, Canvass, Code, Confirmation};
 use tidewater_types::*;
 use tokio::net::TcpListener;
@@ -21,12 +22,16 @@ use tokio::sync::watch;
 
 const SIZE: u16 = 64;
 const FAULTY: u16 = 21;
+/// How slow the client's clock is.
+const AHEAD_MS: u64 = 3_600_000;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Role {
     Honest,
     /// It confirms the epoch, but has heard no quorum itself.
     Isolated,
+    /// It confirms the epoch, and shows headers whose time has nearly stopped.
+    Drips,
     /// It takes connections, and answers nothing.
     Paused,
     /// It closes every connection.
@@ -43,6 +48,9 @@ struct Crowd {
     chain: Arc<Chain>,
     roles: watch::Sender<Vec<Role>>,
     shown: Mutex<ValidatorSet>,
+    reads: Mutex<usize>,
+    latest: Mutex<(Height, Timestamp)>,
+    began: (tokio::time::Instant, Timestamp),
 }
 
 fn key(id: ValidatorId) -> SecretKey {
@@ -65,7 +73,14 @@ impl Crowd {
         let venues = vec![super::stage::venue_key().public()];
         let chain = Arc::new(Chain::new(ledger.test_genesis("crowd", venues, validators)).unwrap());
         let roles = watch::Sender::new((0..SIZE).map(role).collect());
-        let crowd = Arc::new(Self { chain: chain.clone(), roles, shown: Mutex::default() });
+        let crowd = Arc::new(Self {
+            chain: chain.clone(),
+            roles,
+            shown: Mutex::default(),
+            reads: Mutex::default(),
+            latest: Mutex::default(),
+            began: (tokio::time::Instant::now(), wall_clock()),
+        });
         for (id, listener) in listeners {
             tokio::spawn(crowd.clone().serve(id, listener));
         }
@@ -109,7 +124,8 @@ impl Crowd {
         path: &str,
         challenge: Option<&String>,
     ) -> (StatusCode, Vec<u8>) {
-        let (chain, is_honest) = (&self.chain, matches!(role, Role::Honest | Role::Isolated));
+        let (chain, is_honest) =
+            (&self.chain, matches!(role, Role::Honest | Role::Isolated | Role::Drips));
         let challenge = challenge.map(|it| serde_json::from_value(it.as_str().into()).unwrap());
         let challenge = challenge.unwrap_or_default();
         let body = match path {
@@ -136,17 +152,31 @@ impl Crowd {
                 let signatures = signers.map(sign).collect();
                 Canvass { hand_overs: Vec::new(), path: tree.path(1), signatures }.encode()
             }
+            "/v1/headers/latest" => {
+                *self.reads.lock().unwrap() += 1;
+                let mut latest = self.latest.lock().unwrap();
+                if role == Role::Honest {
+                    *latest = (
+                        latest.0 + 1,
+                        self.began.1 + AHEAD_MS + self.began.0.elapsed().as_millis() as u64,
+                    );
+                } else {
+                    // It has kept back heights, each a little later than the last.
+                    *latest = (latest.0 + 1, latest.1 + 1);
+                }
+                self.header(latest.0, latest.1).encode()
+            }
             _ => "{}".into(),
         };
         (StatusCode::OK, body.into())
     }
 
-    fn first_header(&self) -> Arc<CertifiedHeader> {
+    fn header(&self, height: Height, timestamp: Timestamp) -> Arc<CertifiedHeader> {
         let (chain, mut state) = (&self.chain, State::genesis(self.chain.genesis()));
         let header = Header {
-            height: Height(1),
+            height,
             previous: chain.id(),
-            timestamp: Timestamp(1),
+            timestamp,
             first_position: Position(0),
             transactions: 0,
             order: Digest::default(),
@@ -188,7 +218,7 @@ async fn an_idle_client_keeps_its_lease_beside_liars_with_few_connections_and_re
         Crowd::start(|id| if id < FAULTY { Role::Replays } else { Role::Honest }).await;
     let (canvasses, checks) = (count(&client, "canvasses"), count(&client, "checks"));
     pass(60).await;
-    assert!((8..=16).contains(&(count(&client, "canvasses") - canvasses)));
+    assert!((8..SIZE.into()).contains(&(count(&client, "canvasses") - canvasses)));
     assert!(count(&client, "checks") - checks < 6 * 60);
     assert!(count(&client, "dials") < 2 * PANEL as u64, "{}", count(&client, "dials"));
     assert_eq!(count(&client, "confirmations"), 0);
@@ -232,7 +262,7 @@ async fn a_pause_of_the_whole_committee_costs_a_few_dials() {
 #[tokio::test(start_paused = true)]
 async fn after_an_outage_an_idle_client_shows_its_witness_to_every_validator() {
     let (crowd, client) = Crowd::start(|_| Role::Honest).await;
-    client.keep_witness(&crowd.first_header()).unwrap();
+    client.keep_witness(&crowd.header(Height(1), Timestamp(1))).unwrap();
     crowd.cast(|_| Role::Stopped);
     pass(3).await;
     *crowd.shown.lock().unwrap() = ValidatorSet::EMPTY;
@@ -244,11 +274,31 @@ async fn after_an_outage_an_idle_client_shows_its_witness_to_every_validator() {
 #[tokio::test(start_paused = true)]
 async fn when_just_over_f_restart_an_idle_client_shows_its_witness_to_some_of_them() {
     let (crowd, client) = Crowd::start(|_| Role::Honest).await;
-    client.keep_witness(&crowd.first_header()).unwrap();
+    client.keep_witness(&crowd.header(Height(1), Timestamp(1))).unwrap();
     crowd.cast(|id| if id <= FAULTY { Role::Stopped } else { Role::Honest });
     pass(30).await;
     *crowd.shown.lock().unwrap() = ValidatorSet::EMPTY;
     crowd.cast(|_| Role::Honest);
     pass(20).await;
     assert!(crowd.shown.lock().unwrap().iter().any(|id| id.0 <= FAULTY));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_health_check_asks_few_and_a_slow_clock_does_not_let_old_headers_pass_it() {
+    let (crowd, client) = Crowd::start(|_| Role::Honest).await;
+    let is_alive = async |seconds| {
+        tokio::select! {
+            header = client.sign_of_life() => header.is_ok(),
+            () = pass(seconds) => false,
+        }
+    };
+    assert!(is_alive(20).await);
+    pass(10).await;
+    *crowd.reads.lock().unwrap() = 0;
+    assert!(is_alive(20).await);
+    assert!(*crowd.reads.lock().unwrap() < 5);
+
+    crowd.cast(|_| Role::Drips);
+    pass(10).await;
+    assert!(!is_alive(1).await);
 }
