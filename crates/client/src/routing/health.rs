@@ -50,6 +50,8 @@ const SLACK: Duration = Duration::from_millis(50);
 /// thousand is about ten times as late as the median, and the usual round trips allow for the rest.
 const SLACK_FOR_LATENESS: u32 = 8;
 const MOST_SLACK: Duration = Duration::from_secs(1);
+/// While most answers are late, a large committee's sweeps are up to ten seconds apart.
+const SWEEP_GAP_FOR_DELAY: u32 = 8;
 /// How many round trips are remembered for each validator.
 const SAMPLES: usize = 8;
 /// This many are taken at once, since the first are slowed by all the other handshakes.
@@ -190,7 +192,9 @@ impl Health {
             }
         }
         if self.wants_sweep && self.next_sweep_at <= now {
-            (self.wants_sweep, self.next_sweep_at) = (false, now + CHECK_TIMEOUT);
+            let delay = if self.members.len() > PANEL { self.delay() } else { Duration::ZERO };
+            self.next_sweep_at = now + CHECK_TIMEOUT + SWEEP_GAP_FOR_DELAY * delay;
+            self.wants_sweep = false;
             self.wanted |= self.panel();
         }
         self.review_panel(now);
