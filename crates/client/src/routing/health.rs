@@ -15,7 +15,7 @@
 //! much of what CPU is left. So checks are given longer while most answers come late.
 //!
 //! Whatever validators do, each has at most one check under way, and there is at most one sweep
-//! in each [`CHECK_TIMEOUT`]. A usual panel so gets 14 checks a second at most, beside those for parts.
+//! in each [`CHECK_TIMEOUT`]. A usual panel so gets 17 checks a second at most, beside those for parts.
 
 mod panel;
 
@@ -39,6 +39,9 @@ const LAP: Duration = Duration::from_secs(15);
 /// A client that has sent nothing for a lap checks a member that is up in one of so many. Validators
 /// close a connection that has been idle for four.
 const IDLE_LAPS: usize = 3;
+/// A client that is working checks one of its next carriers this often, so that it seldom sends a
+/// cycle to a region that has just gone dark.
+const WATCH_GAP: Duration = Duration::from_millis(300);
 /// One that is outside the panel is knocked at in one of so many laps, or if it is down of so many.
 const LAPS_FOR_A_KNOCK: [usize; 2] = [32, 4];
 /// The most checks a second that all venues' rotations together give one validator. That is about
@@ -73,6 +76,8 @@ pub struct Health {
     first: usize,
     /// The turn in which a part was last sent.
     sent_in_turn: Option<usize>,
+    /// How many checks of the nearest there have been, and when the next is due.
+    watch: (usize, Instant),
     rotation_gap: Duration,
     slack: Duration,
     /// Until then any check may be queued behind a large cycle.
@@ -129,6 +134,7 @@ impl Health {
             rotation: (0, now + ROTATION_GAP),
             first: first % validators,
             sent_in_turn: None,
+            watch: (0, now),
             rotation_gap: ROTATION_GAP,
             slack: SLACK,
             uplink_free_at: now,
@@ -201,6 +207,12 @@ impl Health {
         if self.rotation.1 <= now {
             self.rotate(now);
         }
+        if self.watches_at().is_some_and(|at| at <= now) {
+            let mut up = Vec::from_iter((self.panel() - self.down).iter());
+            up.sort_by_key(|&id| self.round_trip(id).unwrap_or(Duration::MAX));
+            self.wanted |= up.into_iter().skip(self.watch.0 % NEAREST).take(1).collect();
+            self.watch = (self.watch.0 + 1, now + WATCH_GAP + self.delay());
+        }
         let wanted = std::mem::take(&mut self.wanted).iter();
         let checks: ValidatorSet =
             wanted.filter(|id| self.peers[id.index()].asked_at.is_none()).collect();
@@ -211,13 +223,22 @@ impl Health {
         checks
     }
 
+    /// Whether it has sent a part within the last lap.
+    fn is_working(&self) -> bool {
+        self.sent_in_turn.is_some_and(|sent| self.rotation.0 <= sent + self.members.len())
+    }
+
+    /// When one of the nearest is next checked. A panel of everyone has a quick rotation instead.
+    fn watches_at(&self) -> Option<Instant> {
+        (self.is_working() && self.panel() != self.members).then_some(self.watch.1)
+    }
+
     /// Takes the turn that is due, and passes over those in which there is nothing to do.
     fn rotate(&mut self, now: Instant) {
         let (ids, turn) = (Vec::from_iter(self.ids()), self.rotation.0);
         let id_of = |turn: usize| ids[(self.first + turn) % ids.len()];
-        let is_idle = ids.len() > PANEL
-            && self.rotation_gap * ids.len() as u32 <= LAP
-            && self.sent_in_turn.is_none_or(|sent| sent + ids.len() < turn);
+        let is_idle =
+            ids.len() > PANEL && self.rotation_gap * ids.len() as u32 <= LAP && !self.is_working();
         let is_taken = |turn: usize| {
             let (id, lap) = (id_of(turn), turn / ids.len());
             let laps = LAPS_FOR_A_KNOCK[usize::from(self.down.contains(id))];
@@ -241,6 +262,7 @@ impl Health {
         let late =
             up.filter_map(|id| self.peers[id.index()].late_at(self.slack, self.uplink_free_at));
         late.chain(self.wants_sweep.then_some(self.next_sweep_at))
+            .chain(self.watches_at())
             .fold(self.rotation.1, Instant::min)
     }
 

@@ -290,6 +290,17 @@ mod tests {
     }
 
     #[test]
+    fn a_working_venue_learns_within_a_second_that_its_own_region_is_dark() {
+        for seed in 0..20 {
+            let (mut venue, dark) = (Venue::started(seed), set((0..150).step_by(8)));
+            venue.ranking.health.sending(venue.usable()[0], 1000);
+            venue.run(5, ValidatorSet::EMPTY);
+            venue.run(1, dark);
+            assert!(venue.usable().iter().all(|&id| !dark.contains(id)));
+        }
+    }
+
+    #[test]
     fn a_large_cycle_has_every_near_carrier_and_the_panel_narrows_again() {
         let mut venue = Venue::started(0);
         venue.ranking.health.make_room_for(550_000, venue.now);
