@@ -19,7 +19,7 @@ Of 30 strangers 28 were refused, as their address had its share of the readers o
 share of 40 is 37. Strangers at one address are one party by design, so the API is unchanged, and the report counts the two kinds apart.
 
 ## Two of 49 wiped validators were not current after 30 s
-**The cause is found, and not mended.** We first suspected a fault in opening reads, which 56ff682 had mended, but it happens there too.
+**The cause was found, and [mended later](../decisions/731-a-gap-is-fetched-in-spans.md).** We first suspected a fault in opening reads, which 56ff682 had mended, but it happens there too.
 
 | `wipe`, on `internet` | Seconds until current |
 | --- | --- |
@@ -34,4 +34,4 @@ it got about 52, while the chain made more than that. So it fell 16 heights behi
 Whole rounds are asked of one peer at a time, taken in turn from anywhere in the world, in answers of 1.5 MB. A link's congestion
 window starts at 128 kB, so by our arithmetic a far peer's answer takes about a second, and at 150 validators holds little more than a second of the
 graph. The simulator has no congestion window, which would explain why it shows nothing. Asking near peers, or several for different
-rounds, should mend it. Neither has been tried.
+rounds, should mend it. Neither had been tried.

@@ -1,0 +1,26 @@
+# A silent link is suspended, and not ended
+
+**State:** in force
+**Area:** links
+**Decision:** After 4 s of silence a link is reported as lost and dialled again, as before. But it keeps its keys and its socket for a minute, and any packet brings it back.
+**Cost:** Five small packets a second to each such peer. One end may drop messages while the other has noticed nothing. No packet changes.
+
+## The problem
+After a pause or a cut, [a validator had `f + 1` links only after 0.9 s](../measurements/where-a-returns-time-goes.md). Each waited for a dial, or for the kernel to repeat one, and then for three round trips.
+
+## The options
+- **A longer silence.** It suits one length of pause. Meanwhile peers queue everything for a dead machine, and one that was reset or has moved waits longer for its links. Not built.
+- **Dial more often.** It leaves the round trips, and a start is already near the limit of 1,000 dials a second. Not built.
+- **Suspend, and do not dial.** A peer that has moved, or whose NAT has forgotten it, would wait a minute. Not built.
+- **Suspend, and dial beside it.** Taken. [The median return from a pause](../measurements/returns-at-150-on-one-machine.md) fell from 1.1 to 2.0 s to 0.6 to 1.1, and from a cut from 2.7 to 4.2 s to 1.6 to 3.2.
+
+## Why it is sound
+- **Memory.** Suspending drops every message that is not begun. What stays is no more than a peer could have held on a live link.
+- **Dropped messages.** The end that dropped them is told of a new link, and greets its peer as on any other. The peer's own lost requests time out.
+- **The guards of a start.** Only the same process has the keys. An image of a running machine has them too, but is sent acknowledgements of packets that it never sent. That ends the link, and the
+  new one challenges it. An image that is less than a ping older than the silence can slip through, as it could before if it came back within 4 s.
+- **The path.** What was sent into the outage changes neither the round trip, the window nor the packet size. Otherwise the window would grow by one packet a round trip for 10 s, just when it is needed.
+- **The race with the dial.** A dial is dropped when the link comes back, unless our proof has already gone. A process that finds it was stopped pings every peer first. If the dial wins, it replaces the link as before.
+- **Earlier releases** end their side after 4 s, so with them nothing changes.
+
+The emulator does not delay a handshake, so in the lab the dial usually wins after a pause.
