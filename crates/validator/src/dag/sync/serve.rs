@@ -171,7 +171,8 @@ fn lowest_first(
         let authors = shown - graph.equivocators() - held.authors(at);
         authors.iter().map(|author| row.node(Place::First(author)).vertex().citation())
     });
-    lacked.take(MAX_FETCHED)
+    // In a dispute each root is dear, and no honest request for whole rounds has one.
+    lacked.take(if held.is_disputed() { 0 } else { MAX_FETCHED })
 }
 
 /// The vertices whose history is sent to a peer that asks for whole rounds. They are our own last
