@@ -506,6 +506,18 @@ fn a_start_that_the_chain_needs_still_waits_for_silent_peers() {
     assert!(network.status(0).proposals > 0);
 }
 
+/// The chain goes on, but validator 1 of its quorum cannot be heard.
+#[test]
+fn a_start_waits_for_silent_peers_unless_a_whole_quorum_has_said_that_it_runs() {
+    let mut network = returning_beside(2);
+    network.cut(0, 1);
+    network.run_ms(1900);
+    assert!(network.status(0).round + 5 > network.status(1).round);
+    assert_eq!(network.status(0).proposals, 0);
+    network.run_ms(500);
+    assert!(network.status(0).proposals > 0);
+}
+
 /// Validator 0 signs a few more rounds, which no running peer is sent, and starts on an image from
 /// before those. Validator 6 is silent, and the test speaks for it.
 fn on_an_image_that_no_running_peer_exposes() -> (Network, Round) {
