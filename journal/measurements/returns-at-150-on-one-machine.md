@@ -26,4 +26,8 @@ link was written with the change. A paused validator there finds all that was se
 | As before | 0.8, 1.1; 0.9, 1.0 | 2.2, 3.8; 2.1, 3.6 | 1,303; 1,433 | 40; 35 |
 | With spans and suspended links | 0.6, 0.9; 0.7, 1.8 | 1.2, 1.3; 1.2, 2.0 | 1,252; 1,205 | 38; 42 |
 
+**The longest cycles** were traced with `--slowest`, at 49 validators for 60 s, with the shorter start too. On seeds 1 and 2 they took 1.3 and 1.6 s. The slowest came in a few bunches.
+Some lost 0.1 to 0.2 s to a carrier that had gone, and the rest of the wait was slower rounds, with at most 0.6 s between two heights.
+Nothing was changed for them, and they were not traced on real processes.
+
 Runs on a machine that was busy with other work gave anything from half a second to a minute for the same program, and are left out.
