@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
-use tidewater_sim::{
-    Bounds, Count, Figures, Plan, Promise, Rigour, Tally, Traitor, simulate, sweep,
-};
+use tidewater_sim::{Bounds, Count, Figures, Plan, Rigour, Tally, Traitor, simulate, sweep};
 use tidewater_types::{Committee, ValidatorId};
 use tidewater_workload::Behaviour::{self, *};
 
@@ -178,15 +176,13 @@ fn a_liar_that_follows_a_failed_leader_keeps_no_batch_waiting_beyond_the_bound()
 
 /// The heights go on, with no other fault. Parcels live for six rounds here.
 #[test]
-#[should_panic(expected = "known issue one-batch-waits-while-heights-go-on")]
 fn no_batch_waits_beyond_the_bound_beside_a_validator_that_runs_twice() {
-    let (traitors, calm) = ([(ValidatorId(0), Traitor::Twin)].into(), Duration::from_secs(10));
-    let drawn = Plan::draw(4, 77_600_154, Rigour::Full);
-    let plan = Plan { seed: 30, traitors, incidents: Vec::new(), calm, ..drawn };
-    if let Some(violation) = simulate(&plan).violation {
-        assert_eq!(violation.promise, Promise::BoundedWait, "{}", violation.evidence);
-        panic!("known issue one-batch-waits-while-heights-go-on: {}", violation.evidence);
-    }
+    [14, 23, 30, 34].into_par_iter().for_each(|seed| {
+        let (traitors, calm) = ([(ValidatorId(0), Traitor::Twin)].into(), Duration::from_secs(10));
+        let drawn = Plan::draw(4, 77_600_154, Rigour::Full);
+        let plan = Plan { seed, traitors, incidents: Vec::new(), calm, ..drawn };
+        assert_eq!(simulate(&plan).violation, None, "network {seed}");
+    });
 }
 
 /// A batch once waited through fourteen heights and a change of epoch, beside two `omit` liars.

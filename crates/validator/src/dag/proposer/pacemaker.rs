@@ -253,7 +253,9 @@ impl Pacemaker {
             return Advice::WaitForQuorum;
         }
         if self.entered.is_none_or(|(at, _)| at != round) {
-            self.missed = orderer.missed(graph, &self.record.acks, round - ROUNDS_TO_ACKNOWLEDGE);
+            // A parcel that waits for a suspect must still have time to be ordered.
+            let patience = ROUNDS_TO_ACKNOWLEDGE.min(orderer.collection_depth() / 4);
+            self.missed = orderer.missed(graph, &self.record.acks, round - patience);
         }
         let entered = self.entered.filter(|(at, _)| *at == round).map_or(now, |(_, since)| since);
         self.entered = Some((round, entered));
