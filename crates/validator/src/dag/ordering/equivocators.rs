@@ -26,10 +26,8 @@ impl Ordering {
             lost.insert(self.config.id);
         }
         let are_too_many = (convicted | lost).len() > committee.max_faulty();
-        let is_stuck = matches!(
-            self.proposer.pacemaker.as_ref()?.holdup(cx.now, cx.peers.lag.allowance()),
-            Holdup::Stuck { .. }
-        );
+        let is_stuck =
+            matches!(self.proposer.pacemaker.as_ref()?.holdup(cx.now), Holdup::Stuck { .. });
         (is_stuck && are_too_many && !convicted.is_empty() && !lost.is_empty())
             .then(|| twin_stock(committee, &self.config.tuning) / PARTS_OF_A_STOCK)
     }

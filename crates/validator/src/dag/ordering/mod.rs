@@ -443,8 +443,7 @@ impl Ordering {
         // A validator that is not yet cleared to sign sends no echo or vouch. It may be on an old copy
         // of its disk, and could contradict one that it sent before.
         if let Some(pacemaker) = &self.proposer.pacemaker {
-            let holdup = pacemaker.holdup(cx.now, cx.peers.lag.allowance());
-            self.slow_path.speak(graph, visibility, holdup, cx);
+            self.slow_path.speak(graph, visibility, pacemaker.holdup(cx.now), cx);
         }
     }
 

@@ -206,10 +206,7 @@ impl Pacemaker {
     }
 
     /// How the next proposal stands, for the slow path.
-    ///
-    /// What it lacks is given the `allowance` for the committee's lag to come by itself. If busy
-    /// validators started the slow path whenever they were late, that would keep them late.
-    pub(crate) fn holdup(&self, now: Duration, allowance: Duration) -> Holdup {
+    pub(crate) fn holdup(&self, now: Duration) -> Holdup {
         let waited = now.saturating_sub(self.waiting_since.unwrap_or(now));
         let shares =
             waited.div_duration_f64(self.waits.at_least_usual() * WAITS_UNTIL_STUCK) as usize;
@@ -224,8 +221,7 @@ impl Pacemaker {
         match self.citable {
             Some((parents, cited))
                 if self.is_limited
-                    || is_late_by(self.extension + allowance)
-                        && !self.committee.is_quorum(cited) =>
+                    || is_late_by(self.extension) && !self.committee.is_quorum(cited) =>
             {
                 Holdup::Limited { parents, cited }
             }

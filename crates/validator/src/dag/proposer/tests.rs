@@ -304,15 +304,9 @@ fn a_suspect_is_cited_for_a_quorum_only_if_nobody_else_may_yet_come() {
         let advice = poll(&mut pacemaker, &figure, outlook(active, ""), NOW);
         assert_eq!(matches!(advice, Advice::Propose(_)), is_cited);
         let limited = Holdup::Limited { parents: Round(1), cited: set("ab") };
-        assert_eq!(
-            pacemaker.holdup(NOW, Duration::ZERO),
-            if is_cited { Holdup::None } else { limited }
-        );
+        assert_eq!(pacemaker.holdup(NOW), if is_cited { Holdup::None } else { limited });
         let late = NOW + Waits::default().round;
-        assert_eq!(
-            pacemaker.holdup(late, Duration::ZERO),
-            if is_cited { Holdup::Late } else { limited }
-        );
+        assert_eq!(pacemaker.holdup(late), if is_cited { Holdup::Late } else { limited });
     }
 }
 
@@ -474,7 +468,7 @@ fn nothing_is_echoed_while_only_certification_lags() {
         poll(&mut pacemaker, &figure, outlook("abcd", ""), NOW),
         Advice::WaitUntil(_)
     ));
-    assert_eq!(pacemaker.holdup(NOW, Duration::ZERO), Holdup::None);
+    assert_eq!(pacemaker.holdup(NOW), Holdup::None);
 }
 
 /// Nothing is missing, and nothing is too heavy. Liars could change the latter at the last moment.
@@ -483,10 +477,7 @@ fn in_lockstep_every_vertex_takes_the_slow_path_and_only_an_honest_proposal_ends
     let mut figure = Figure::run("rounds 1-19: all cite all \n round 20: b cites all");
     let (mut pacemaker, all) = (suspecting(&figure, 20, "c"), outlook("abcd", ""));
     assert!(matches!(poll(&mut pacemaker, &figure, all, NOW), Advice::WaitUntil(_)));
-    assert_eq!(
-        pacemaker.holdup(NOW, Duration::ZERO),
-        Holdup::Limited { parents: Round(19), cited: set("") }
-    );
+    assert_eq!(pacemaker.holdup(NOW), Holdup::Limited { parents: Round(19), cited: set("") });
     figure.extend("round 20: c cites all");
     assert!(matches!(poll(&mut pacemaker, &figure, all, NOW), Advice::Propose(_)));
 }
@@ -791,15 +782,8 @@ fn the_slow_path_begins_at_once_for_a_vote_and_only_once_late_for_an_abstention(
         let advice = poll(&mut pacemaker, &figure, outlook(active, "g"), NOW);
         assert_eq!(advice, Advice::WaitForQuorum);
         let limited = Holdup::Limited { parents: Round(7), cited: set("abdf") };
-        assert_eq!(
-            pacemaker.holdup(NOW, Duration::ZERO) == limited,
-            is_limited,
-            "{by_c}, {active}"
-        );
-        let (late, lag) = (NOW + Waits::default().round, Duration::from_secs(1));
-        assert_eq!(pacemaker.holdup(late, Duration::ZERO), limited);
-        assert_eq!(pacemaker.holdup(late, lag), if is_limited { limited } else { Holdup::Late });
-        assert_eq!(pacemaker.holdup(late + lag, lag), limited);
+        assert_eq!(pacemaker.holdup(NOW) == limited, is_limited, "{by_c}, {active}");
+        assert_eq!(pacemaker.holdup(NOW + Duration::from_secs(2)), limited);
     }
 }
 
