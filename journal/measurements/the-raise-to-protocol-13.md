@@ -41,7 +41,7 @@ Each is `tidewater-lab sim --seeds A..B` with these flags, at 4 to 16 validators
 | 1301300..1301700 | `--private --decrees-and-nets` | 76,322 | 0 | 0 | None |
 | 1301700..1302000 | `--epochs --private --decrees-and-nets` | 63,557 | 713 | 60 | None |
 
-No promise of safety broke. In seed 1300848 [a batch waited 2 s, where 1.98 s is allowed](../bugs/mempool/one-batch-waits-while-heights-go-on.md).
+No promise of safety broke. In seed 1300848 [a batch waited 2 s, where 1.98 s is allowed](../bugs/mempool/a-newcomer-takes-batches-before-it-may-sign.md).
 
 The rules changed meanwhile. The first 1,300 ran before the ration of dear batches, a net's room at each draw, the dating of a freeze, and the mark of joined lines. The next 400 had that mark, and the last 300 ran on `a104bd9f`, which has them all. None ran with `77ae59ac`, which dates the end of a halt or a freeze.
 
