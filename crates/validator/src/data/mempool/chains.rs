@@ -24,8 +24,6 @@ const MOVING_ROUNDS: u64 = 8;
 const MOST_CYCLES: usize = 64;
 /// Of one venue. The largest cycle has half as many gaps at most, if its batches are full.
 const MOST_AHEAD: usize = 1024;
-/// The most runs on either side of a batch that say whether it is overtaken.
-const MOST_COUNTED: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Chains {
@@ -94,15 +92,18 @@ impl Chains {
         first.since(front.unwrap_or(start_of_id(first))) as usize
     }
 
-    /// Whether the batch that begins at `first`, and has this `depth`, is overtaken.
-    pub(crate) fn is_overtaken(&self, venue: VenueId, first: Nonce, depth: usize) -> bool {
-        let Some(Seen { begun, ahead }) = self.venues.get(&venue) else { return false };
+    /// If the batch that begins at `first` and has this `depth` is overtaken, by how many
+    /// transactions.
+    pub(crate) fn overtaken_by(&self, venue: VenueId, first: Nonce, depth: usize) -> Option<usize> {
+        let Seen { begun, ahead } = self.venues.get(&venue)?;
         let length = |(first, run): (&Nonce, &Run)| run.end.since(*first);
         let next_cycle = begun.range(first..).next().map(|(begins, _)| begins);
-        let beyond = ahead.range((Excluded(first), Unbounded)).take(MOST_COUNTED);
+        let beyond = ahead.range((Excluded(first), Unbounded));
         let beyond = beyond.take_while(|(begins, _)| next_cycle.is_none_or(|it| *begins < it));
-        let before = ahead.range(first - depth as u64..first).take(MOST_COUNTED);
-        beyond.map(length).sum::<u64>() > (depth as u64).saturating_sub(before.map(length).sum())
+        let before = ahead.range(first - depth as u64..first);
+        let missing = || (depth as u64).saturating_sub(before.map(length).sum());
+        let beyond: u64 = beyond.map(length).sum();
+        (beyond > 0 && beyond > missing()).then_some(beyond as usize)
     }
 }
 
@@ -231,11 +232,11 @@ mod tests {
         [0, 9000].into_iter().for_each(|first| show(&mut chains, first, false));
         let mut overtaken_after = |first| {
             show(&mut chains, first, true);
-            [100, 200].map(|it| chains.is_overtaken(VENUE, at(it), chains.depth(VENUE, at(it))))
+            [100, 200].map(|it| chains.overtaken_by(VENUE, at(it), chains.depth(VENUE, at(it))))
         };
-        assert_eq!(overtaken_after(9400), [false, false]);
-        assert_eq!(overtaken_after(500), [true, false]);
-        assert_eq!(overtaken_after(700), [true, true]);
+        assert_eq!(overtaken_after(9400), [None, None]);
+        assert_eq!(overtaken_after(500), [Some(100), None]);
+        assert_eq!(overtaken_after(700), [Some(200); 2]);
     }
 
     #[test]

@@ -116,10 +116,12 @@ impl Entry {
         depth * weight_of(&self.batch) / self.batch.count()
     }
 
-    fn is_overtaken(&self, chains: &Chains) -> bool {
+    /// If it is overtaken, about how much weight waits for it.
+    fn holds_up(&self, chains: &Chains) -> Option<usize> {
         let BatchTerms { venue, first_nonce, .. } = *self.batch.terms();
         let depth = if self.is_early { chains.depth(venue, first_nonce) } else { 0 };
-        chains.is_overtaken(venue, first_nonce, depth)
+        let beyond = chains.overtaken_by(venue, first_nonce, depth)?;
+        Some(beyond.saturating_mul(weight_of(&self.batch) / self.batch.count()))
     }
 }
 
@@ -457,9 +459,9 @@ impl Queue {
                 (line.entries[&arrival].cost, line.entries[&arrival].depth(&self.chains));
             // Carriers judge execution's room by their own speeds. If the slowest waited for that, a
             // cycle that is most of the load would go at its pace.
-            let fills_a_gap = self.limiter.is_dominant(venue)
-                && line.entries[&arrival].is_overtaken(&self.chains);
-            if !offer.is_forced && depth > 0 && depth > self.limiter.reach(venue) {
+            let held_up = line.entries[&arrival].holds_up(&self.chains);
+            let fills_a_gap = held_up.is_some_and(|it| self.limiter.is_dominant(venue, it));
+            if !offer.is_forced && !fills_a_gap && depth > 0 && depth > self.limiter.reach(venue) {
                 self.held_back_in = Some(self.round);
                 continue;
             }

@@ -36,9 +36,10 @@ impl RateLimiter {
         self.speed.busy_weight().saturating_sub(others)
     }
 
-    /// Whether a venue has so large a part of what is under way that only a few can.
-    pub(crate) fn is_dominant(&self, venue: VenueId) -> bool {
-        DOMINANT_ONE_IN * self.usage(venue).under_way.all > self.under_way.all
+    /// Whether a venue's weight under way, or that which is `held_up` behind a gap in its cycle, is
+    /// a large part of the load. A cycle that is stuck has little under way.
+    pub(crate) fn is_dominant(&self, venue: VenueId, held_up: usize) -> bool {
+        self.usage(venue).under_way.all.max(held_up) > self.under_way.all / DOMINANT_ONE_IN
     }
 
     /// Whether execution has room for a batch that costs `weight`, of a venue with `waiting` due.
