@@ -10,7 +10,7 @@ An independent review checked [the proof that no command can end a split](last-s
 A last signer signs only once, whatever it is shown.
 
 ## Why the obvious rule forks
-It was to let a signer move once `2f + 1` have signed one other plan. Take five validators, of which 0 and 1 have signed A, and 2 and 3 have signed B. Validator 4 lies, and signs both. It shows validator 0 a B with three signatures, and validator 2 an A with three. Each sees just the uneven split of the review, and moves. Both plans then have four signatures. Any rule that moves every such minority on the signatures alone does this, so it was not built. Nobody else has checked this argument.
+It was to let a signer move once `2f + 1` have signed one other plan. Take five validators, of which 0 and 1 have signed A, and 2 and 3 have signed B. Validator 4 lies, and signs both. It shows validator 0 a B with three signatures, and validator 2 an A with three. Each sees just the uneven split of the review, and moves. Both plans then have four signatures. Any rule that moves every such minority on the signatures alone does this, so it was not built. An independent review has checked this. The same happens among three councillors who must all sign, if one lies.
 
 ## What is left to try
 To move only towards the plan with the higher digest ends half of the splits. To end all, the majority must first promise to stay, by a second signature that its folders remember, and a signer moves only on `2f + 1` such promises. That is a new step and a new seal, and has not been attempted.
