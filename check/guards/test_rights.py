@@ -116,6 +116,31 @@ def test_a_report_passes_over_no_note_of_an_epoch_that_it_has_forgotten(disaster
     chain.run(*report)
 
 
+def test_a_note_of_a_forgotten_epoch_gives_way_to_the_restarted_chains(disaster: Disaster) -> None:
+    chain = disaster
+    chain.leave_behind(3)
+    for epoch in 1, 2:
+        chain.decree([{"set": {"checkpoint_heights": 512 * epoch}}])
+        await_epoch(chain, epoch)
+    await_proof(chain, 2)
+    chain.lose([0, 1, 2])
+    for file in [*chain.home.glob("v*/epochs.json"), chain.home / "journal-0"]:
+        file.unlink()
+    chain.report(EVERYONE)
+    chain.draft()
+    assert code(chain.call("--waive", "epoch-1")) == "ok"
+    chain.finish("--discard-to", 10**9)
+    chain.reopen(next(chain.ids))
+
+    chain.leave_behind(3)
+    chain.decree([SUSPEND])
+    await_proof(chain, 1)
+    chain.lose([0, 1, 2])
+    chain.report(EVERYONE)
+    chain.draft()
+    assert suspended(chain) == [1]
+
+
 def test_a_restart_carries_out_no_pending_decree_that_a_lost_one_had_replaced(disaster: Disaster) -> None:
     chain = disaster
     give_notice(chain)

@@ -137,7 +137,7 @@ impl NodeConfig {
                 && file.hand_overs.iter().zip(&ours.hand_overs).all(same)
         };
         let write = |path: &Path| write_unless(path, &ours, || read(path).is_ok_and(is_later));
-        self.keep_twice("", write).map(drop)
+        self.keep_twice("", write).into_iter().collect()
     }
 
     /// Fails if that would, for lack of a place. Call it before any step that cannot be undone.
@@ -148,7 +148,7 @@ impl NodeConfig {
             Err(error) if is_full(&error) => Ok(()),
             written => written.and_then(|()| fs::remove_file(path)),
         };
-        self.keep_twice(&format!("{:016x}", rand::random::<u64>()), probe).map(drop)
+        self.keep_twice(&format!("{:016x}", rand::random::<u64>()), probe).into_iter().collect()
     }
 
     /// Durably keeps a hand-over that [forks](Chain::is_forked_by) the chain, beside the epochs file.
@@ -194,7 +194,7 @@ impl NodeConfig {
 
     /// Durably keeps proof of what the council has decided, for a restart that loses those heights.
     pub fn save_council(&self, council: &CouncilRead) -> Result<(), FileError> {
-        self.keep_twice("council", |path| write(path, council)).map(drop)
+        self.keep_twice("council", |path| write(path, council)).into_iter().collect()
     }
 
     /// The latest that was kept. It is not verified.
@@ -204,9 +204,7 @@ impl NodeConfig {
             let refuse = |why| EPOCHS.error(&path, format!("it is damaged ({why}); remove it"));
             all.push(serde_json::from_str(&read_text(&path)?).map_err(refuse)?);
         }
-        Ok(all
-            .into_iter()
-            .max_by_key(|it| (it.certified.header.epoch(), it.certified.header.height)))
+        Ok(all.into_iter().max_by_key(council_rank))
     }
 
     /// Durably keeps the proofs against validators that have signed twins.
@@ -284,12 +282,12 @@ impl NodeConfig {
             .all(|it| Some(it) == disk(&self.data_dir))
     }
 
-    /// As [`Self::keep`], and then again on any second disk.
+    /// As [`Self::keep`], and then again on any second disk, whatever became of the first.
     pub(crate) fn keep_twice<T>(
         &self,
         extension: &str,
         write: impl Fn(&Path) -> io::Result<T>,
-    ) -> Result<Vec<T>, FileError> {
+    ) -> Vec<Result<T, FileError>> {
         let copy = |path: PathBuf| write(&path).map_err(|error| io_error(&path, error));
         [self.keep(extension, &write)]
             .into_iter()
@@ -319,6 +317,15 @@ impl NodeConfig {
         let set = self.number.filter(|number| number.index() < MAX_VALIDATORS);
         held.next().flatten().or(set).or_else(|| held.flatten().next())
     }
+}
+
+/// Orders the proofs of one chain's council, the latest last.
+///
+/// A restart may reuse the numbers of epochs and heights that everyone has forgotten. But it sets
+/// the time back, which no decree's epoch does.
+pub fn council_rank(read: &CouncilRead) -> impl Ord + use<> {
+    let header = &read.certified.header;
+    (header.time().setbacks, header.epoch(), header.height)
 }
 
 fn replaced_in(chain: &Chain) -> String {

@@ -25,7 +25,7 @@ pub use accounts_file::{
 };
 pub use config::{Emulation, NodeConfig, Share, cores, execution_threads};
 pub use delay::DelayProfile;
-pub use epochs_file::{load_epochs, save_epochs};
+pub use epochs_file::{council_rank, load_epochs, save_epochs};
 pub use file::{
     FileError, FileKind, check_secret_mode, create_folder, create_private, printable, publish,
     sync_name,

@@ -15,7 +15,7 @@ use crate::{FileError, NodeConfig, sync_name};
 
 /// That file and its copy, open for writing.
 pub struct SeenIdsFile {
-    files: Vec<File>,
+    files: Vec<Result<File, FileError>>,
     chain: Digest,
 }
 
@@ -34,7 +34,11 @@ impl SeenIdsFile {
 
     /// One that fails must not keep the other behind.
     fn for_each(&self, step: impl Fn(&File) -> io::Result<()>) -> io::Result<()> {
-        Vec::from_iter(self.files.iter().map(step)).into_iter().collect()
+        let each = |file: &Result<File, FileError>| match file {
+            Ok(file) => step(file),
+            Err(unopened) => Err(io::Error::other(unopened.to_string())),
+        };
+        Vec::from_iter(self.files.iter().map(each)).into_iter().collect()
     }
 }
 
@@ -51,8 +55,10 @@ impl NodeConfig {
     }
 
     /// Opens the file that keeps those, and empties it if it is of another chain.
+    ///
+    /// If only one disk fails, the other is still written, and each write reports the failure.
     pub fn open_seen_ids(&self, chain: Digest, id: ValidatorId) -> Result<SeenIdsFile, FileError> {
-        let files = self.keep_twice(&extension(id), |path| {
+        let mut files = self.keep_twice(&extension(id), |path| {
             // The ids tell how much each venue trades.
             let mut options = File::options();
             let file = options.write(true).create(true).truncate(false).mode(0o600).open(path)?;
@@ -60,7 +66,10 @@ impl NodeConfig {
                 file.set_len(0)?;
             }
             sync_name(path).map(|()| file)
-        })?;
+        });
+        if files.iter().all(Result::is_err) {
+            files.remove(0)?;
+        }
         Ok(SeenIdsFile { files, chain })
     }
 }
@@ -99,5 +108,17 @@ mod tests {
 
         config.open_seen_ids(new, id).unwrap().write(&[1]).unwrap();
         assert_eq!(config.load_seen_ids(new, id).unwrap(), [1]);
+    }
+
+    #[test]
+    fn a_failed_second_disk_keeps_no_ids_from_the_first() {
+        let folder = tempfile::tempdir().unwrap();
+        let epochs_file = folder.path().join("epochs.json");
+        let config = NodeConfig { epochs_file, ..NodeConfig::default() };
+        std::os::unix::fs::symlink("unmounted", config.second_disk()).unwrap();
+        let (chain, id) = (Digest([1; 32]), ValidatorId(0));
+        let failure = config.open_seen_ids(chain, id).unwrap().write(&[7]).unwrap_err();
+        assert!(failure.to_string().contains("second-disk"), "{failure}");
+        assert_eq!(config.load_seen_ids(chain, id).unwrap(), [7]);
     }
 }

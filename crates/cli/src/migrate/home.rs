@@ -96,8 +96,9 @@ impl Home {
             let message = format!(
                 "this validator's `epochs.json.council` is of epoch {}, and its epochs file ends \
                  with epoch {}. Ask operators and venues for a later `epochs.json`, and have all \
-                 `migrate apply` it. If nobody has one, move that note away, and tell the council \
-                 that a restart will lose its decrees up to number {}. These venues were suspended: [{}]",
+                 `migrate apply` it. If nobody has one, move that note and any copy in \
+                 `second-disk` away, and tell the council that a restart will lose its decrees up \
+                 to number {}. These venues were suspended: [{}]",
                 later.charter.epoch,
                 chain.epoch(),
                 later.serial,

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 
 use tidewater_ledger::State;
+use tidewater_settings::council_rank;
 use tidewater_types::api::CouncilRead;
 use tidewater_types::state::{CouncilProof, CouncilState};
 use tidewater_types::{CertifiedHeader, Digest};
@@ -53,7 +54,6 @@ pub(crate) fn keep(
 ) -> Result<(Watcher, Sender<Half>), NodeError> {
     let ((sender, halves), config) = (mpsc::channel(), config.clone());
     supervisor.spawn("decisions", move || {
-        let place = |it: &CouncilRead| (it.certified.header.epoch(), it.certified.header.height);
         // A file that cannot be read is replaced.
         let mut saved = config.load_council().ok().flatten();
         let mut waiting = Vec::new();
@@ -71,7 +71,8 @@ pub(crate) fn keep(
             let read = CouncilRead { certified, proof };
             let is_of_this_chain =
                 |it: &&CouncilRead| it.proof.state.chain == read.proof.state.chain;
-            if Some(place(&read)) > saved.as_ref().filter(is_of_this_chain).map(place) {
+            if Some(council_rank(&read)) > saved.as_ref().filter(is_of_this_chain).map(council_rank)
+            {
                 match config.save_council(&read) {
                     Ok(()) => saved = Some(read),
                     Err(error) => tracing::warn!(%error, "the council's decisions are not saved"),

@@ -163,8 +163,8 @@ impl Target<'_> {
             let message = format!(
                 "no other validator showed height {last}, so the files may be of a fork's other \
                  side, and nothing was added; repeat this once this validator has a seat and \
-                 another that holds that height is running, or with --unconfirmed if you know that \
-                 they are of the chain's history"
+                 another that holds that height is running this release, or with --unconfirmed if \
+                 you know that they are of the chain's history"
             );
             return Err(damage.unwrap_or(Failure::new("history_gap", message)));
         }
