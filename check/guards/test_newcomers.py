@@ -35,6 +35,8 @@ def test_an_admitted_payee_proves_a_payment_by_its_export_and_guesses_no_currenc
     past.run("history", "export", "whole", *AUDITOR, "--until", "now")
     past.run("index", "--venue", 4, *AUDITOR, "--history", "whole", "--books", "audit.db", "--until", "now")
     assert "<Ccy>EUR" in camt("audit.db")
+    past.run("index", "--venue", 4, *AUDITOR, "--books", "followed.db", "--until", "now")
+    assert "<Ccy>EUR" in camt("followed.db")
     past.kill()
     past.run(
         "index", "--venue", 4, "--history", "exported", "--books", "judge.db", "--until", f"height:{end}"

@@ -146,11 +146,11 @@ fn index_known_epochs(
     })?;
     tracing::info!(height = %keeper.height(), "opened the books");
     let is_auditor = identity.is_some() && reader.is_none();
+    let unseen = venue.and_then(|venue| last_unseen_height(&chain, venue));
     // Whole heights have each asset's kind as it was, where a proof has only the present one.
     let sees_all = || match &options.history {
         None => is_auditor,
         Some(folder) => {
-            let unseen = venue.and_then(|venue| last_unseen_height(&chain, venue));
             matches!(
                 Reader::open(folder, chain.clone(), unseen).and_then(|mut it| it.next()),
                 Ok(Some(_))
@@ -175,11 +175,13 @@ fn index_known_epochs(
     let (first, history) = (keeper.height() + 1, options.history.clone());
     let booking =
         Some(Booking::after(keeper.last_certified().map(|last| last.header), keeper.booked()));
+    // An auditor has taken no proof, and the venue's views from before its admission are empty.
+    let needs_whole = is_auditor && unseen.is_some_and(|unseen| first <= unseen);
     let feed = Feed {
         outwaits_a_stall: true,
         chain: chain.clone(),
         identity: identity.clone(),
-        venue,
+        venue: venue.filter(|_| !needs_whole),
         first,
         until: options.until,
         history,
