@@ -13,10 +13,10 @@ The journal's word counts for a receipt that can no longer be anchored, if the c
 
 ## The fix
 
-The one function that finishes an id does so on a withdrawal only once a quorum has confirmed the epoch, and the header has any anchor that it needs. Otherwise the journal keeps the receipts as it does those of a partly paid id. The three answers that have no place for a mark, which are `withdraw`, `unpaid` and `too_late`, make the same check for an id that is not finished.
+The one function that finishes an id does so on a withdrawal only once a quorum has confirmed the epoch, and the header has any anchor that it needs. Otherwise the journal keeps the receipts as it does those of a partly paid id. The three answers that have no place for a mark, which are `withdraw`, `unpaid` and `too_late`, make the same check for an id that is not finished. At first `withdraw` skipped it for an id that was partly paid, as an independent review found.
 
 To leave the receipt out was the first idea. But the journal would then forget that the venue had withdrawn, and a `resume` could pay the cycle. No format changes, so what an earlier program has written is still believed.
 
 ## The tests
 
-`a_withdrawal_that_retired_keys_forged_never_becomes_the_journals_word` and the one after it, in `crates/cli/tests/cli/following/leases.rs`.
+`a_withdrawal_that_retired_keys_forged_never_becomes_the_journals_word` and the two after it, in `crates/cli/tests/cli/following/leases.rs`.

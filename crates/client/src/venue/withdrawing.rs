@@ -37,7 +37,7 @@ impl Venue {
     ///
     /// Given a read key's [revoking id](Delegation::revoking_id), it revokes that key.
     ///
-    /// An empty list can carry no mark, so it fails instead unless a quorum confirms the epoch. The
+    /// The list has no mark for a withdrawal, so that fails unless a quorum confirms the epoch. The
     /// journal's receipt stands though keys have since retired, unless its heights were given up.
     pub async fn withdraw(&self, id: u64) -> Result<Vec<Settled>, Error> {
         let confirmed = || async {
@@ -65,7 +65,7 @@ impl Venue {
         let is_new = self.find_ending(None, id, &mut recorded).await?;
         let batches = &recorded.committed_batches;
         if is_new {
-            if !is_marked && batches.iter().all(CommittedBatch::is_withdrawal) {
+            if !is_marked {
                 Box::pin(self.confirm_withdrawals(id, batches)).await?;
             }
             self.record_committed_batches(id, batches.clone()).await?;

@@ -140,3 +140,19 @@ async fn a_doubted_withdrawal_counts_once_a_quorum_has_confirmed_its_epoch() {
     assert!(in_time(venue.withdraw(1)).await.unwrap().is_empty());
     assert_eq!(venue.stage(1).await, tidewater_client::Stage::Finished);
 }
+
+/// The chain has paid both batches, and the first is truly anchored.
+#[tokio::test]
+async fn a_doubted_withdrawal_of_the_rest_of_a_cycle_is_not_passed_on_unmarked() {
+    let (stage, whole) = Stage::start().await;
+    in_time(stage.venue().await.settle(1, Cycle::new(vec![payment(); 1025]))).await.unwrap();
+    std::fs::remove_file(stage.path("journal")).unwrap();
+    let half = whole.fork_at(3).idle(2);
+    stage.serve(&half);
+    (2..4).for_each(|id| stage.cast(id, Role::Replays(half.clone())));
+    let venue = stage.venue().await;
+    let answer = in_time(venue.withdraw(1)).await.map(|paid| paid.len());
+    assert_eq!(answer.map_err(|why| why.code()), Err("unanswered"));
+    stage.serve(&half);
+    assert_eq!(in_time(venue.withdraw(1)).await.unwrap().len(), 1);
+}
