@@ -68,6 +68,8 @@ Release builds before and after both changes, on one machine of 32 cores. [The m
 **This shows fewer bytes under `spoil`, and no gain in the wait.** The host starved the old program more, which may explain all of the gap in `standard`.
 Under `spoil` the new one was slower in two pairs of three, by 17% in the only quiet one. That may be the cost of sending a word once, or chance: three pairs cannot tell.
 
+[Three later pairs](../measurements/beside-liars-that-abstain.md#150-processes-on-one-machine), on a quiet host, can: without the first change p99 was 25 to 63% higher under `spoil`.
+
 ## What is left
 **Whether the slide ends is not known.** The new program still reached 5 s on a busy host. Each word still takes a sync, so the slow path doubles a validator's syncs.
 [The other targets' page](../measurements/what-stands-in-the-way.md) has the profile.

@@ -32,7 +32,7 @@ A smaller step could lose against liars that hold back votes. It did not, on thr
 | `seesaw`, 64 | 2.4, 2.6, 3.2 | 2.4, 2.6, 3.0 |
 | `spoil --ordering-slowdown 90`, 31 | 4.7, 5.8, 7.5 | 4.7, 5.7, 6.0 |
 
-**It was not run on real processes at 150.** [Two earlier changes](490-refusing-a-leader.md#why-steady-and-patient-were-left-out) that slowed this growth passed in the simulator, and lost under `spoil` on a busy machine. Those stopped the growth, which this does not.
+**On 150 real processes** under `spoil`, [three pairs showed no clear difference](../measurements/beside-liars-that-abstain.md#150-processes-on-one-machine) between the steps. [Two earlier changes](490-refusing-a-leader.md#why-steady-and-patient-were-left-out) that slowed this growth passed in the simulator, and lost under `spoil` on a busy machine. Those stopped the growth, which this does not.
 
 ## What is left
 

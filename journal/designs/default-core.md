@@ -89,6 +89,8 @@ With a quorum of round `r − 1` that it may cite, a validator proposes in `r` a
 - The round has timed out: it is 340 ms since its last proposal, and 150 ms since it had the quorum. These two timeouts are the **waits**. The first
   is long enough for an honest anchor whose parent must be fetched, or a liar could make that anchor fail by showing a vertex to its author alone.
 
+For votes alone it may wait one timeout longer, out of [what earlier rounds have saved](../decisions/741-a-reserve-for-the-last-votes.md).
+
 The anchor that it waits for is that of the first leader that is up, has not just failed, and is no [suspect or convict](#defences). A peer that has been
 silent for a whole round and 340 ms is not up, so leaders that go dark together are waited for once.
 
@@ -122,7 +124,7 @@ None of this changes what is valid or ordered.
    public one, and otherwise the first that it accepted.
 2. **Every proof is passed on** to everyone, and on each new link. Rounds are divided into periods of 1,024. A proof convicts during the period of its own round and the next,
    which is two to four minutes. A conviction ends because an honest validator on an old copy of its disk can sign twins once. Each vertex lists those whom its author has convicted.
-3. **A validator that is held up runs Bracha's reliable broadcast** on digests. It is **limited** when it holds vertices that it needs for a quorum or a vote and may not cite, and it is **late** 340 ms after it last signed.
+3. **A validator that is held up runs Bracha's reliable broadcast** on digests. It is **limited** when it holds vertices that it needs for a quorum or a vote and may not cite, and it is **late** 340 ms after it last signed. [An abstention is not needed](../decisions/740-no-slow-path-for-abstentions.md) while votes that would be a quorum are awaited.
    - It may **echo** a vertex of the last two rounds that could be an honest one: its author has no twins but from before a public vertex of its own, and it obeys rule 1 if what is backed counts as public.
    - Which of those it does echo depends on its state. Any validator echoes a vertex that `f + 1` have echoed. A late one also echoes a vertex that anyone has echoed.
      A limited one does both, and also echoes the vertices that it cannot cite. Outside [lockstep](#advancing-rounds) an honest validator starts a broadcast only when it is limited or stuck, so a network that is merely slow sends no echoes.

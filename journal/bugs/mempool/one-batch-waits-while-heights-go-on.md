@@ -34,6 +34,7 @@ A parcel now waits for a suspect for a quarter of the depth at most. These are a
 
 One fault test failed with it, of the 93 in the simulator that it could affect. `commits_agree_under_collection_with_twins_and_odd_orders_of_delivery` kept every promise on its 24 seeds,
 but also demanded an indirect decision in its first three. It has the same seeds and faults, and now demands one in any three of them. An independent review accepted that as strict.
+[The changes beside liars that abstain](../../measurements/beside-liars-that-abstain.md) had by then failed the old form in the same way.
 
 ## The other seeds
 **77300136** is no fault of a validator. The batch that waited names an `after` which its venue sent only 1.4 s later. The simulator counts that time against the carrier.

@@ -29,3 +29,13 @@ Waits that are really too short do run out. Liveness rests on [lockstep](../../.
 ## What is left
 By reading, liars can also run out the wait in an honest leader's round, by holding back a vote that it needs. While honest leaders fail they can so still make the waits grow, at the price of using up each on the way. [`seesaw` did not get there in 50 s.](three-attacks-that-nobody-has-played.md)
 It would be one more way to [a wait of over 6 s](C5-waits-over-six-seconds.md), which is open, and so are the two seeds above.
+
+**The test's 10 s are not a hard bound.** With a first build of [the changes beside liars that abstain](../../measurements/beside-liars-that-abstain.md), its seed 6 waited 11.0 s, which was the only one of 60 over 10 s.
+In the trace honest slots stayed undecided into lockstep, while the validators suspected each other and the liar used up two grown waits. That seed passes again since other changes moved its timing, and nothing was mended.
+
+| A batch's longest wait, on 150 seeds of the later build | Mean | Most | Over 6 s |
+| --- | ---: | ---: | ---: |
+| With those changes switched off | 3.7 s | 7.6 s | 7 |
+| With them | 3.8 s | 9.9 s | 6 |
+
+So they leave the usual wait as it was. These are too few seeds to say whether they lengthen the rarest.
