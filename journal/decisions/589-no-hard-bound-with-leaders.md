@@ -43,4 +43,4 @@ This holds for [heads](../set-aside/heads.md) too. It does not hold for a design
 
 ## The test
 
-`crates/sim/tests/sim/scripted_leaders.rs` chooses the liars for their places. Four in a row must keep to 6 s. Eight are expected to fail that, and must keep to 15 s.
+`crates/sim/tests/sim/scripted_leaders.rs` chooses the liars for their places. Four in a row must keep to 6 s. Eight or ten are expected to fail that, and must keep to 15 s.

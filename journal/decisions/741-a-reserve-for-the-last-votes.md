@@ -3,7 +3,7 @@
 **State:** in force
 **Area:** ordering
 **Decision:** A validator saves up to one timeout that its rounds have not used. It spends that only on votes that could still make its vertex a certificate, and only if their anchor came within three quarters of its timeout.
-**Cost:** A lying leader that is aimed at this can add 340 ms to a stall, each time that quick rounds have filled the reserve again.
+**Cost:** A lying leader that is aimed at this adds 340 ms to a stall, and 0.4 to 0.6 s to its p99, each time that quick rounds have filled the reserve again.
 
 ## The problem
 With 49 crashed, no round has a quorum until the slowest of the 101 has signed, so no timeout can run out. Liars that abstain supply the quorum.
@@ -34,7 +34,10 @@ By itself, against liars that keep striking, it took p99 from 2,110 to 1,651, an
 With an honest leader the wait is never wasted, since the honest votes are a quorum and will come. To waste it, a lying leader must have an honest validator abstain, while its accomplices seem to be on their way.
 But a prompt anchor is spread by the votes for it. `usurp` therefore sends its anchor at the last moment, and that earns nothing.
 
-A leader could still send promptly to most, and leave out a remote region. No liar does that yet. It gains one timeout, and no more until rounds have been quick again.
+A leader can still send promptly to most, and hide its anchor from the rest. It gains one timeout, and no more until rounds have been quick again.
+**An independent test built that liar.** Its p99 rose from 1,609 to 2,160 ms at 7 validators, in all four seeds, and from 1,758 to 2,180 at 13. Its builds differed in other changes too.
+Spending the reserve only while few votes are lacking would narrow that, and was not tried.
+
 On seven more seeds `usurp` took 2,490 ms before and 2,312 after, and `usurp-dangling` 2,390 and 2,372. [Single seeds moved by up to 1.3 s, either way.](../measurements/beside-liars-that-abstain.md#other-liars)
 
 Safety asks only that rounds rise. Liveness rests on lockstep, where the reserve is not used once the pause has taken over.

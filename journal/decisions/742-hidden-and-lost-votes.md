@@ -3,7 +3,7 @@
 **State:** in force
 **Area:** ordering
 **Decision:** A peer's fetches can have one vertex sent to everyone in each `f / 4` rounds, where it was four at once in 64. Vertices go in copies as soon as the graph shows that few can vote, and not only after a commit has.
-**Cost:** Liars can have each validator broadcast two more vertices in a round, where at 150 it was one and a half. Liars that abstain start the copies a few rounds sooner.
+**Cost:** By count, liars can have each validator broadcast up to two more vertices in a round. That is 1.2 times as many as before at 150, and four times as many below 50. No liar of the lab does so. Liars that abstain start the copies a few rounds sooner.
 
 Both are about one honest vote that comes late, when all are needed. [The measurements](../measurements/beside-liars-that-abstain.md) have the commands.
 
@@ -34,4 +34,4 @@ Copies began once an anchor had committed with few votes. In a trace the losses 
 At 64 there are a fifth as many losses, and no gain. We nearly dropped it for that reason. [While the committee lags](520-fewer-packets.md) there are still no copies.
 
 ## The tests
-`a_parent_that_two_peers_lack_is_sent_to_everyone_but_not_for_the_same_two_again_soon` now expects the shorter pause. `a_vertex_is_sent_in_copies_as_soon_as_many_abstain_unless_the_committee_lags` is new.
+`a_parent_that_two_peers_lack_is_sent_to_everyone_but_not_for_the_same_two_again_soon` now expects the shorter pause. It has seven validators and one vertex, so no test holds the price of several, or its growth with the committee. `a_vertex_is_sent_in_copies_as_soon_as_many_abstain_unless_the_committee_lags` is new.

@@ -116,6 +116,8 @@ We traced one of the two worse seeds of `usurp-dangling`. Its first rounds were 
 | `usurp` | 1,928; 3,763; 2,463; 2,177; 3,239; 1,967; 1,890 | 1,890; 2,447; 2,498; 2,270; 3,231; 1,956; 1,892 |
 | `usurp-dangling` | 1,847; 2,551; 2,426; 2,166; 3,819; 1,957; 1,966 | 1,838; 3,161; 2,429; 2,169; 3,082; 1,957; 1,965 |
 
+An independent test, of five other seeds at 31, found three liars slightly worse: `veto` at 1,693 for 1,567, `withhold` at 2,159 for 2,005, and `bait-heirs` at 1,497 for 1,394. Its builds differed in other changes too.
+
 ## What stands in the way of 1.5 s
 - **`crash` is the floor.** Liars that abstain make every honest validator necessary, so each round waits for the slowest machine. On 150 machines `crash` took 1.5 s by itself.
 - **Starved machines make every round late,** and lateness still starts the slow path. A longer delay for that, while only votes are lacking, was not tried. A lying leader could use it.

@@ -25,7 +25,8 @@ Lockstep does not make the growing wait needless. Without it, on two seeds at 64
 [Other schedules of leaders](B3-liars-lead-every-third-round.md#other-schedules-that-were-tried) did not help either.
 
 ## The test
-`eight_lying_leaders_in_a_row…`, in `crates/sim/tests/sim/scripted_leaders.rs`, is expected to fail.
+`eight_or_ten_lying_leaders_in_a_row…`, in `crates/sim/tests/sim/scripted_leaders.rs`, is expected to fail. Its first case alone stopped failing with [the changes beside liars that abstain](../../measurements/beside-liars-that-abstain.md).
+Eight in a row now take 5.5, 4.9, 3.6, 3.5, 3.6 and 6.9 s on seeds 0 to 5, and ten take 10.2, 6.6, 6.5 and 4.5 s on seeds 0 to 3.
 `heights_go_on` holds `spoil` to 5 s at 31 validators, and `seesaw` at 64 and 100.
 **Its bounds hold for its seeds' leaders, and not for every draw.** One more byte in each acknowledgement [changed the draws](../time/cut-off-validators-take-an-old-draft.md#the-fix), and two of its tests failed:
 a wait of 2.1 s where 2.04 s is allowed, and cycles of 5.4 s under `spoil`. They passed once the old bytes were back. Nothing was mended by that, and neither run was traced.

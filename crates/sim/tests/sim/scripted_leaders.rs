@@ -51,8 +51,9 @@ fn four_lying_leaders_in_a_row_keep_no_cycle_waiting_for_six_seconds() {
 
 #[test]
 #[should_panic(expected = "known issue C5")]
-fn eight_lying_leaders_in_a_row_keep_no_cycle_waiting_for_six_seconds() {
-    let longest_ms = longest_ms(8, 1);
+fn eight_or_ten_lying_leaders_in_a_row_keep_no_cycle_waiting_for_six_seconds() {
+    let cases = [(8, 1), (10, 0), (10, 1)].into_par_iter();
+    let longest_ms = cases.map(|(count, seed)| longest_ms(count, seed)).max().unwrap();
     assert!(longest_ms <= 15_000, "it took {longest_ms} ms");
     assert!(longest_ms <= 6000, "known issue C5: {longest_ms} ms");
 }
