@@ -6,17 +6,22 @@
 //!
 //! Invariant: the validator is given all that a link has brought, or never hears of that link. So a
 //! long load, which would keep too much, closes every link and begins again when it is over.
+//!
+//! A peer's newest link wins. So a machine that a supervisor restarts in vain would keep taking the
+//! links of the one that has replaced it. A start therefore links early only if the last one loaded.
 
-use std::io;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{fs, io, thread};
 
 use tidewater_transport::{Event, Mesh};
 
 use crate::NodeError;
 use crate::port::Port;
 
+/// This file is in the data folder from when a load begins until one has succeeded.
+const LOADING: &str = "loading";
 /// After this long, the second that early links save is not worth misleading the peers' operators.
 const LONGEST_LOAD: Duration = Duration::from_secs(5);
 const MOST_KEPT_BYTES: usize = 32 << 20;
@@ -25,9 +30,26 @@ const LEAST_EVENT_BYTES: usize = 1 << 10;
 /// How often it looks whether the load is over.
 const TURN: Duration = Duration::from_millis(2);
 
-/// Runs `load`, while another thread tends the mesh that `open` makes on `port`. That mesh has
-/// yet to tell of all that happened on it.
+/// Runs `load` on `folder`, and gives the mesh that `open` makes on `port`. That has yet to tell of
+/// all that has happened on it.
 pub(crate) fn link_beside<T>(
+    folder: &Path,
+    port: Port,
+    open: impl Fn(Port) -> Result<Mesh, NodeError>,
+    load: impl FnOnce() -> Result<T, NodeError>,
+) -> Result<(T, Mesh), NodeError> {
+    let marker = folder.join(LOADING);
+    let ready = match fs::File::create_new(&marker) {
+        Ok(_) => link_during(port, open, load)?,
+        Err(_) => (load()?, open(port)?),
+    };
+    // If it stays, the next start is only slower.
+    _ = fs::remove_file(marker);
+    Ok(ready)
+}
+
+/// Has another thread tend the mesh meanwhile.
+fn link_during<T>(
     port: Port,
     open: impl Fn(Port) -> Result<Mesh, NodeError>,
     load: impl FnOnce() -> Result<T, NodeError>,
@@ -86,9 +108,20 @@ mod tests {
     const LOADER: ValidatorId = ValidatorId(0);
     const PEER: ValidatorId = ValidatorId(1);
 
+    fn load_beside_a_peer(load: impl FnOnce(&mut Mesh)) -> (Vec<Event>, usize) {
+        let (events, opened) = start_on(tempfile::tempdir().unwrap().path(), |peer| {
+            load(peer);
+            Ok(())
+        });
+        (events.unwrap(), opened)
+    }
+
     /// Loads for as long as `load` drives the peer's mesh. Gives what the validator would be told,
     /// and how many meshes it has opened.
-    fn load_beside_a_peer(load: impl FnOnce(&mut Mesh)) -> (Vec<Event>, usize) {
+    fn start_on(
+        folder: &Path,
+        load: impl FnOnce(&mut Mesh) -> Result<(), NodeError>,
+    ) -> (Option<Vec<Event>>, usize) {
         let key = |id: ValidatorId| SecretKey::from_seed([id.0 as u8; 32]);
         let claim = || Port::claim("peer_listen", SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
         let listener = claim().listen().unwrap();
@@ -110,12 +143,9 @@ mod tests {
             opened.fetch_add(1, Relaxed);
             Ok(mesh(LOADER, port.listen()?))
         };
-        let load = || {
-            load(&mut peer);
-            Ok(())
-        };
-        let ((), mut mesh) = link_beside(claim(), open, load).unwrap();
-        (mesh.receive(Duration::ZERO).unwrap().collect(), opened.into_inner())
+        let started = link_beside(folder, claim(), open, || load(&mut peer)).ok();
+        let events = started.map(|((), mut mesh)| mesh.receive(Duration::ZERO).unwrap().collect());
+        (events, opened.into_inner())
     }
 
     fn turn(mesh: &mut Mesh) -> Vec<Event> {
@@ -148,5 +178,14 @@ mod tests {
             }
         });
         assert_eq!((events, opened), (Vec::new(), 2));
+    }
+
+    #[test]
+    fn after_a_load_that_failed_no_link_is_made_until_one_has_succeeded() {
+        let folder = tempfile::tempdir().unwrap();
+        let fail = || start_on(folder.path(), |_| Err(NodeError::ThreadDied("loading"))).1;
+        assert_eq!([fail(), fail(), fail()], [1, 0, 0]);
+        assert_eq!(start_on(folder.path(), |_| Ok(())).1, 1);
+        assert_eq!([fail(), fail()], [1, 0]);
     }
 }
