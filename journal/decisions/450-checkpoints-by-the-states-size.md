@@ -38,4 +38,6 @@ At 200,000 tx/s, with 150 validators and eight heights a second. Batches write 3
 | 250 million, grouped | 1,400 | 4,370 | 307 | 87 |
 | 250 million, in no order | 3,300 | 10,300 | 345 | 174 |
 
+[A start at the worst point](../measurements/where-a-start-goes.md#250-million-accounts) was timed later.
+
 **An idle chain still writes checkpoints,** up to 8 kB a height and 200 bytes for each validator. Its log must be pruned, and a validator that has lost its disk must check every height since the last one.

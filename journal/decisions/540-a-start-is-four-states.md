@@ -7,6 +7,8 @@
 
 ## The problem
 
+[A fifth state came later](720-an-overtaken-start-awaits-no-straggler.md).
+
 A review found that a new engineer could not carry on a validator's start. Two flags and a round in `Rejoin` were changed by five
 methods, and callers rebuilt the state from them, as in `is_cleared() || !has_forgotten()`. Four waits were one nested condition.
 The protocol's code also had 9 comments inside functions and 1.5 assertions in 1,000 lines, where its peers have 51 to 176 and 4 to 8.

@@ -26,6 +26,8 @@ A straggler can do three things.
 2. **Make us answer as one that has forgotten,** so that no lost disk counts our old vertex. The state `Following` answers so until a new vertex is sent.
 3. **Show heights that the others contradict,** because they are images and liars. But `n − f` of them run, which is a quorum without us. Whatever our vertex could help them to order, they can order alone. A witness or a far certificate that has come still holds us back.
 
+A validator that has forgotten skips the wait on the same terms. The first two points hold for it already, and the third does not depend on its disk.
+
 ## The options
 Only the last was built.
 
@@ -38,7 +40,7 @@ Only the last was built.
 | **Wait until the anchor is as high as the answers** | The floor stays where the disk put it, so nothing changes for liveness. |
 
 ## What it gives
-From enough answers until it is cleared, the median fell from 2.0 s to 0.26. [The runs](../measurements/where-a-start-goes.md) are with the other changes.
+From enough answers until it is cleared, the median fell from 2.0 s to 0.26 by itself, in one run. With early links the answers come sooner, and it is 0.7 to 0.9. [The runs](../measurements/where-a-start-goes.md) are with the other changes.
 
 ## What is left
 With exactly `f` others down, nobody can overtake it, and the chain stands for the 2 s. That is the case that the wait is for.

@@ -3,7 +3,7 @@
 **State:** in force
 **Area:** storage
 **Decision:** Helpers check a checkpoint's pieces and read the log ahead. Heights that the validator has checked before are redone from their logged outcomes. The links are made, and the heap is warmed, while that goes on.
-**Cost:** About 15 MB more at a start. Peers count a validator as linked for up to 5 s before it answers. A start checks the results of only its last 64 heights, and the state root.
+**Cost:** 15 to 40 MB more at a start. Peers count a validator as linked for up to 5 s before it answers. A start checks the results of only its last 64 heights, and the state root.
 
 ## The problem
 [One thread did everything in turn](../measurements/where-a-start-goes.md): the checkpoint, the log, the heap, and only then the links. That page also has each change's gain.
