@@ -463,3 +463,20 @@ fn an_overtaken_batch_keeps_to_its_venues_limit() {
     [0, 2].into_iter().for_each(|place| queue.saw(&link(0, place)));
     assert!(submit(&mut queue, &link(0, 1), 0) && pack(&mut queue, 0, 0).is_empty());
 }
+
+#[test]
+fn a_gap_that_much_waits_behind_is_filled_though_its_venue_has_nothing_under_way() {
+    let goes = |beyond: u64| {
+        let mut config = config(1);
+        config.tuning.venue_window = 4 * MB;
+        let mut queue = Queue::new(&config);
+        // This machine is slow, and the steady load alone leaves it no room.
+        queue.limiter.executed(Height(1), MB as isize, ms(60_000), ms(0));
+        let full = 2 * queue.limiter.reach(VenueId(0));
+        queue.limiter.carry(slot(1, 0), VenueId(1), full);
+        (3..3 + beyond).chain([0]).for_each(|place| queue.saw(&link(0, place)));
+        assert!(submit(&mut queue, &link(0, 2), 0));
+        !pack(&mut queue, 0, 0).is_empty()
+    };
+    assert_eq!([5, 200].map(goes), [false, true]);
+}
