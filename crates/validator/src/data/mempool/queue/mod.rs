@@ -212,6 +212,8 @@ pub(crate) struct Queue {
     level: usize,
     /// The last round in which we had to hold back a batch.
     held_back_in: Option<Round>,
+    /// The first and the last round that we have skipped for one crowd.
+    skipped: Option<(Round, Round)>,
     arrivals: u64,
     by_digest: HashMap<Digest, u64>,
     weight: usize,
@@ -240,6 +242,7 @@ impl Queue {
             round: Round(0),
             level: 0,
             held_back_in: None,
+            skipped: None,
             arrivals,
             by_digest,
             weight,
@@ -359,9 +362,15 @@ impl Queue {
         self.look_at(clock);
     }
 
-    /// Notes that we can send nothing for now, as is probably so of other carriers.
+    /// Notes that we skip a round, as other carriers probably do. A crowd that lasts must not shield
+    /// a censor, so only its first rounds start holds again.
     pub(crate) fn note_blocked(&mut self, clock: Duration) {
-        (self.blocked_at, self.held_back_in) = (self.blocked_at.max(clock), Some(self.round));
+        let goes_on = self.skipped.filter(|&(_, last)| self.round < last + ROUNDS_IN_A_CROWD);
+        let first = goes_on.map_or(self.round, |(first, _)| first);
+        self.skipped = Some((first, self.round));
+        if self.round < first + ROUNDS_IN_A_CROWD {
+            (self.blocked_at, self.held_back_in) = (self.blocked_at.max(clock), Some(self.round));
+        }
     }
 
     /// Keeps a venue's batches out of other venues' parcels for a while, since peers may take them

@@ -480,3 +480,15 @@ fn a_gap_that_much_waits_behind_is_filled_though_its_venue_has_nothing_under_way
     };
     assert_eq!([5, 200].map(goes), [false, true]);
 }
+
+#[test]
+fn a_lasting_crowd_does_not_keep_a_standby_from_carrying() {
+    let mut queue = queue();
+    assert!(submit(&mut queue, &batch(0, 7), 300));
+    let carried_in = (1..ROUNDS_TO_FORCE).find(|&round| {
+        queue.enter(Round(round), ms(100 * round));
+        queue.note_blocked(ms(100 * round));
+        !pack(&mut queue, 0, 100 * round).is_empty()
+    });
+    assert!(carried_in.is_some_and(|round| (4..=2 * ROUNDS_IN_A_CROWD).contains(&round)));
+}
