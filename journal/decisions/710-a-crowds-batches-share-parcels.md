@@ -2,7 +2,7 @@
 
 **State:** in force
 **Area:** mempool
-**Decision:** Between two of its vertices a carrier sends at most two parcels that are under half full, or one if its next vertex is already half full of acknowledgements. While its own parcel finds no room in a vertex, its holds start again.
+**Decision:** Between two of its vertices a carrier sends at most two parcels that are under half full, or one if its next vertex is already half full of acknowledgements. While its own parcel finds no room in a vertex, its holds start again, for a crowd's first 16 rounds.
 **Cost:** A third small batch at one carrier in one round waits for the next round. Liars can make that the second.
 
 ## The problem
@@ -36,4 +36,5 @@ With all of this, `standard` at 150 gave the same figures to the millisecond on 
 
 ## Liars
 Acknowledgements go to carriers in turn, so `f` liars cannot keep an honest carrier's first parcel out of a vertex. They can keep out a second one, which starts that carrier's holds again once. They can also keep vertices half full, which is the row "always one".
+At first holds started again for as long as a crowd lasted. An independent reading found that a censored batch would then wait 64 rounds, and the table is of that version.
 A hostile venue pays 32 KiB of its limit for each parcel that it causes.

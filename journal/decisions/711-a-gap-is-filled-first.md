@@ -2,8 +2,8 @@
 
 **State:** in force
 **Area:** mempool
-**Decision:** A batch does not wait for execution's room once more of its cycle has been seen beyond it than is missing before it, if its venue has over a third of all that is under way. A cycle's front is followed wherever its nonces begin.
-**Cost:** One or two venues can have more under way than a slow carrier would allow. Their own limits, and the window over a cycle's nonces, still hold.
+**Decision:** A batch does not wait for execution's room once more of its cycle has been seen beyond it than is missing before it, if what its venue has under way, or what waits behind the batch, is over a third of all that is under way. A cycle's front is followed wherever its nonces begin.
+**Cost:** A few venues can have more under way than a slow carrier would allow, within their own limits. With decision 710, small venues' p99 in an overload [rose by 2 to 11%](../measurements/where-a-national-auction-waits.md#after-the-changes).
 
 ## The problem
 Each carrier bounds [execution's backlog](341-a-bound-on-executions-backlog.md) by its own speed, and real machines differ twofold. [In a national auction](../measurements/where-a-national-auction-waits.md) the quick ones sent their parts of the largest cycle, which waited in the ledger for the slow ones' parts.
@@ -34,7 +34,10 @@ In an overload thirty cycles are overtaken at once, and each brings in as much a
 A **patient watcher** also takes a batch to be held back if it is deeper than the room that all venues leave, and is not overtaken. It gained nothing that we could tell from chance, and was left out.
 On seed 0 the chosen rule took the burst from 5,133 to 4,497.
 
+Two further conditions did not lower what a giant cycle costs others where execution is slow, which is up to 350 ms on one seed. They were a cap of 1.5 times the bound, which gave a burst of 4,613, and little weight waiting for our own execution, which gave 4,842 and 5,137.
+
 ## Wrong guesses
+- **That a large cycle always has much under way.** On 150 machines it had little exactly when it was stuck, and a saturated carrier also found its gaps too deep. So what waits behind a gap now counts too, and depth does not hold a gap back. The table is of the rule before that.
 - **That slow carriers only needed their equal part.** While the largest cycle waits for them, the mean falls to what they carry.
 - **That the simulator would show it.** With machines all alike it showed nothing, and its cycles began where the carriers expected.
 
