@@ -83,6 +83,8 @@ One seed of `overload` varies from 1.2 to 3.5 s, but the mean is worse at each s
 
 **On 150 machines,** one run each, on hosts that were far busier than in the run above: `0bf2a5b8` took 12.2 s with other cycles at 13.2 s, and `b8e90a3e` 11.5 s with others at 4.9 s. The second also has lighter clients and a lighter lab.
 Its onset sent 342 parcels, and did not stall. But its largest cycle's gaps still waited 3 to 10 s at carriers whose execution was busy for 85% of the time. A cycle that is stuck has little under way, so it did not count as a third of the load. [The rule](../decisions/711-a-gap-is-filled-first.md) now also counts what waits behind the gap.
+On a second seed the two took 11.6 and 12.7 s, with others at 8.9 and 4.0 s, and the older run could not be checked. **So on those machines `b8e90a3e` at least halved other cycles' p99, and did not shorten the burst.**
+The wider rule has only a unit test for its gain. With it, `overload` gave 1,502 at 7 and 2,413 at 16, on the seeds above.
 
 ## What stands in the way
 - **CPU.** The limit above is over the target of 4 s. Nearly half of a transaction's cost there is the tunnel's and the kernel's.
