@@ -5,6 +5,7 @@ mod answers;
 mod bad_input;
 mod behind;
 mod bounds;
+mod canvass;
 mod cosigning;
 mod fairness;
 mod health;
