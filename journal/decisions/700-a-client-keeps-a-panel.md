@@ -41,7 +41,7 @@ That last chance is the one thing that is weaker. It needs a third of the commit
 A client says `forked` once `f + 1` validators have. So the panel also becomes everyone if a quarter of it says that.
 
 ## The gateway
-Its health check read the present every ten seconds, from 99 validators, which would have kept all those connections. A payment needs no such read. The check now takes one validator's header, if it is stamped later than this machine's clock, and later than the last true present by as long as has passed. It reads the present every ten minutes. So beside a slow clock a liar gains the half second by which that present was old.
+Its health check read the present every ten seconds, from 99 validators, which would have kept all those connections. A payment needs no such read. The check now takes one validator's header, if it is stamped later than this machine's clock, and later than the last true present by as long as has passed. It reads the present every ten minutes, and after any check that fails, so a stall costs it 75 dials once. A gateway that only reads still reads the present each time, since that is its job. So beside a slow clock a liar gains the half second by which that present was old.
 
 ## Wrong guesses
 - **We thought that the panel's sweep made the slower rotation harmless.** In the simulator the p99 of `dark-regions` rose by 50 to 330 ms. Nearly every venue in a dark region now met it with a cycle, where the rotation had warned most in 0.3 s. A client that is working now checks one of its three nearest every 300 ms.

@@ -77,14 +77,26 @@ impl Client {
     /// long as has passed. So a liar gains nothing from a slow clock.
     pub async fn sign_of_life(&self) -> Result<Arc<CertifiedHeader>, Error> {
         let pulse = || self.0.pulse.lock().expect("no panic under the lock");
-        let last = pulse().filter(|(_, at)| at.elapsed() < PULSE_LASTS);
+        // It is put back only on success, so the check after one that was given up reads the present.
+        let last = pulse().take().filter(|(_, at)| at.elapsed() < PULSE_LASTS);
         if let Some((time, at)) = last.filter(|_| self.committee().size() > PANEL) {
             let (called_at, due) = (sender::now(), time + at.elapsed().as_millis() as u64);
             let is_new = |header: &Header| header.timestamp > called_at && header.time() > due;
             let (known, seen) = (self.verified_height(), &Mutex::new(None));
             let ask = |remote| self.first_header_that(is_new, known, remote, seen);
+            // Heights that come, and never reach `due`, may show only that a clock has been slewed.
+            let is_adrift = async {
+                sleep(2 * USUAL_COMMIT).await;
+                let seen = seen.lock().expect("no panic under the lock");
+                seen.as_ref().is_some_and(|it| it.header.timestamp > called_at)
+            };
             // If all refuse, only the whole committee can say why.
-            if let Some(certified) = self.ask_panel(USUAL_COMMIT, ask).await {
+            let answer = tokio::select! {
+                answer = self.ask_panel(USUAL_COMMIT, ask) => answer,
+                true = is_adrift => None,
+            };
+            if let Some(certified) = answer {
+                *pulse() = last;
                 return Ok(certified);
             }
         }

@@ -12,7 +12,7 @@ use futures_util::TryFutureExt;
 use schemars::JsonSchema;
 use serde::Serialize;
 use tidewater_client::Error;
-use tidewater_types::{Header, Height, SigningError};
+use tidewater_types::{CertifiedHeader, Header, Height, SigningError};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
 
@@ -94,7 +94,7 @@ fn trouble(verdict: &Verdict) -> Option<&Failure> {
 async fn judge(gateway: &Gateway) -> Verdict {
     let Some(venue) = &gateway.venue else { return judge_reader(gateway).await };
     let chain = async {
-        let height = present(gateway).await?.height;
+        let height = in_time(gateway.client.sign_of_life()).await?.height;
         match venue.check_standing().await {
             Err(hold @ Error::OnHold(_)) => Ok(Present { height, warning: Some(hold.into()) }),
             standing => Ok(standing.map(|()| Present { height, warning: None })?),
@@ -105,9 +105,9 @@ async fn judge(gateway: &Gateway) -> Verdict {
     tokio::try_join!(chain, journal, key).map(|(present, (), ())| present)
 }
 
-/// One that only reads needs the chain to take its key, and its books to keep up.
+/// One that only reads needs the chain to take its key and show it the present, and its books to keep up.
 async fn judge_reader(gateway: &Gateway) -> Verdict {
-    let present = present(gateway).await?;
+    let present = in_time(gateway.client.latest_header()).await?;
     let hung = |_| Failure::new("database_failed", "the books have not answered in time");
     if !timeout(2 * PATIENCE, gateway.shelf.reach(&present)).await.map_err(hung)?? {
         // No indexer can read for a venue that is suspended.
@@ -124,12 +124,14 @@ async fn judge_reader(gateway: &Gateway) -> Verdict {
     Ok(Present { height: present.height, warning: None })
 }
 
-async fn present(gateway: &Gateway) -> Result<Header, Failure> {
+async fn in_time(
+    read: impl Future<Output = Result<Arc<CertifiedHeader>, Error>>,
+) -> Result<Header, Failure> {
     let stalled = |_| {
         let why = "the chain is stalled or out of reach, or this machine's clock is ahead";
         Failure::new("not_current", format!("no commit was seen within {CHAIN_PATIENCE:?}: {why}"))
     };
-    Ok(timeout(CHAIN_PATIENCE, gateway.client.sign_of_life()).await.map_err(stalled)??.header)
+    Ok(timeout(CHAIN_PATIENCE, read).await.map_err(stalled)??.header)
 }
 
 async fn unless_hung(

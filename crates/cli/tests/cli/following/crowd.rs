@@ -49,6 +49,7 @@ struct Crowd {
     roles: watch::Sender<Vec<Role>>,
     shown: Mutex<ValidatorSet>,
     reads: Mutex<usize>,
+    slewed_ms: Mutex<u64>,
     latest: Mutex<(Height, Timestamp)>,
     began: (tokio::time::Instant, Timestamp),
 }
@@ -78,6 +79,7 @@ impl Crowd {
             roles,
             shown: Mutex::default(),
             reads: Mutex::default(),
+            slewed_ms: Mutex::default(),
             latest: Mutex::default(),
             began: (tokio::time::Instant::now(), wall_clock()),
         });
@@ -158,7 +160,9 @@ impl Crowd {
                 if role == Role::Honest {
                     *latest = (
                         latest.0 + 1,
-                        self.began.1 + AHEAD_MS + self.began.0.elapsed().as_millis() as u64,
+                        self.began.1
+                            + (AHEAD_MS - *self.slewed_ms.lock().unwrap())
+                            + self.began.0.elapsed().as_millis() as u64,
                     );
                 } else {
                     // It has kept back heights, each a little later than the last.
@@ -301,4 +305,16 @@ async fn a_repeated_health_check_asks_few_and_a_slow_clock_does_not_let_old_head
     crowd.cast(|_| Role::Drips);
     pass(10).await;
     assert!(!is_alive(1).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_health_check_goes_on_passing_after_the_chains_clocks_have_been_slewed_back() {
+    let (crowd, client) = Crowd::start(|_| Role::Honest).await;
+    for slewed_ms in [0, 60_000] {
+        *crowd.slewed_ms.lock().unwrap() = slewed_ms;
+        tokio::select! {
+            header = client.sign_of_life() => _ = header.unwrap(),
+            () = pass(20) => panic!("the check waits for a time that is a minute away"),
+        }
+    }
 }
