@@ -30,6 +30,24 @@ Each then sent its first cycle, one venue from each of eight regions. The dark 4
 
 The three in bold are venues in dark regions, which had to dial their further carriers.
 
+With fewer checks while idle, three later runs on such a machine took **2.8, 2.7 and 2.6 ms a second,** with 30 or 31 connections. The target of 2 is missed. Those runs did not alternate with the first panel's, and timed no cycle. They count seconds 16 to 31 of a client's life, and no later time was measured. A profile of the first panel was flat: a sixth signatures, and the rest the wakes, timers and sockets of its checks and of the emulation.
+
+## Dark regions, on real processes
+The same kind of machine ran the build from before and the final panel in turn.
+
+```sh
+tidewater-lab generate dark-regions w --validators 100 --accounts 1000000 --rate 20000 --seconds 24 --private
+tidewater-lab run w --out out --tls
+```
+
+| | Before | After |
+| --- | --- | --- |
+| Cycles' p50, ms | 822, 813, 803 | 812, 804, 821 |
+| p99 | 1,229, 1,143, 1,165 | 1,092, 1,057, 1,053 |
+| The longest | 1,688, 1,545, 1,490 | 1,318, 1,446, 1,298 |
+| The lab's cores, with 60 venues | 0.98, 0.96, 0.92 | 0.65, 0.63, 0.66 |
+| Cores waited for the host, s | 59, 8, 0 | 44, 4, 8, with the idle runs above |
+
 ## Faults, in the simulator
 Its venues run the client's routing, but a dial takes them no time. These are cycles' p99 in ms, on three seeds.
 
