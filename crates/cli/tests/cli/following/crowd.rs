@@ -313,7 +313,7 @@ async fn a_health_check_goes_on_passing_after_the_chains_clocks_have_been_slewed
     for slewed_ms in [0, 60_000] {
         *crowd.slewed_ms.lock().unwrap() = slewed_ms;
         tokio::select! {
-            header = client.sign_of_life() => _ = header.unwrap(),
+            header = client.sign_of_life() => drop(header.unwrap()),
             () = pass(20) => panic!("the check waits for a time that is a minute away"),
         }
     }
