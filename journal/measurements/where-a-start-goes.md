@@ -73,6 +73,8 @@ These are builds with assertions, on a machine that was far too busy, with nothi
 | 250 million and 87 million, one run each | 40.8 | 20.4 | 19.0 |
 | Of that, the checkpoint | 9.4 | 1.7 | 1.8 |
 
+The large folder was tried in turn too, at a load of 200 to 400: 86.3 and 56.1 s before, 34.8 after, and the fourth run was cut off. No quiet machine was free, so a release build has not been timed on it.
+
 In the first row the second core was mostly taken by others, so it shows little of reading ahead. Much of the checkpoint's fall is not ours either: the kernel took 7.8 s for fresh pages in the first run, and 1.5 s in the others.
 
 ## What stands in the way

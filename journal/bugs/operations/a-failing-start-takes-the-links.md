@@ -15,6 +15,8 @@ An independent test of returns found it, before any release. A validator moved t
 
 A start links early only once the survey has accepted the folder, and only if it can create the file `loading`. That file is removed when a load succeeds. So only the first failure in a row can take links, and that usually comes before there is a replacement.
 
+In that test's two cases the replacement was already running at the first failure, and lost 3 and 24 links.
+
 ## The test
 
 `after_a_load_that_failed_no_link_is_made_until_one_has_succeeded` in `crates/node/src/linking.rs`.
