@@ -15,7 +15,7 @@ They are all the runs. Each passed the lab's checks and answered every cycle. Th
 | `standard --seconds 26` | 811 | 1,051 | 1,118 | 0.2% | |
 | `auction --venues 2000 --accounts 250000000 --rate 200000 --seconds 30` | 1,864 | 4,059 | 9,372 | 16.2% | The burst took 9,372, and other cycles meanwhile 5,146 at p99 |
 | `spoil --without-leader --seconds 34` | 2,544 | 5,277 | 5,432 | 3.4% | |
-| `standard --seconds 62`, with 40 restarts after 2 s, 20 pauses of 5 s, a region cut for 5 s, and 12 liars | 841 | 1,165 | 1,294 | 1.4% | Current again after 6.5 s, 4.0 s and 2.2 s at the median. Its venues connected late, in the warm-up. |
+| `standard --seconds 62`, with 40 restarts after 2 s, 20 pauses of 5 s, a region cut for 5 s, and 12 liars | 841 | 1,165 | 1,294 | 1.4% | Current again after 6.5 s, 4.0 s and 3.7 s at the median. Its venues connected late, in the warm-up. |
 
 ## Where the time went
 | Ms since due: half / 90% / the last machine | `standard`, typical | slowest 1% | The auction, typical | slowest 1% | `spoil`, typical | slowest 1% |
