@@ -146,6 +146,26 @@ fn a_challenge_is_repeated_until_it_is_answered_by_a_peer_that_is_sure() {
     }
 }
 
+/// Only the other end may know that the link was silent, and that end may hold what an image lacks.
+#[test]
+fn a_peer_that_challenges_again_is_challenged_back_once() {
+    let mut network = Network::of(4);
+    (1..4).for_each(|id| network.start(id));
+    network.run_ms(500);
+    network.say(0, 3, answer(false, None));
+    // Open challenges are repeated at each second.
+    network.run_ms(100);
+    network.overhear();
+    (0..2).for_each(|_| network.say(0, 3, Message::Challenge([1; 8])));
+    network.run_ms(20);
+    let asked = network.overhear().into_iter().filter_map(|(from, _, message)| match message {
+        Message::Challenge(_) if from == 3 => Some(true),
+        Message::Answer { .. } if from == 3 => Some(false),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(asked), [true, false, false]);
+}
+
 /// The chain has run, and validator 3 is left with its heights and no vertex. Returns the last of them.
 fn beside_a_lone_peer() -> (Network, Header) {
     let mut network = patient(4);

@@ -71,9 +71,18 @@ impl Ordering {
         due.iter().for_each(|peer| self.challenge(peer, cx));
     }
 
+    /// Answers a challenge, and returns it: a suspended link that comes back may be new only to the
+    /// peer. Ours goes first, so the peer still awaits our answer, and does not return it again.
+    pub(crate) fn hear_challenge(&mut self, from: ValidatorId, salt: [u8; 8], cx: &mut Context) {
+        if !self.is_closed && !self.challenges.open.contains(from) {
+            self.challenge(from, cx);
+        }
+        self.answer(from, salt, cx);
+    }
+
     /// Answers a challenge, even while we are starting, so that a restart of all validators can
     /// end. We may yet learn that our disk is old, so until we are running we answer "forgotten".
-    pub(crate) fn hear_challenge(&mut self, to: ValidatorId, challenge: [u8; 8], cx: &mut Context) {
+    fn answer(&mut self, to: ValidatorId, challenge: [u8; 8], cx: &mut Context) {
         self.challenges.salts.insert(to, challenge);
         let budget = &mut cx.peers.get_mut(to).relayed_out;
         // A signer of the hand-over helps nobody to rejoin this epoch: see `succession`.
@@ -93,7 +102,7 @@ impl Ordering {
     /// Answers every peer's latest challenge again.
     pub(super) fn answer_again(&mut self, cx: &mut Context) {
         for (peer, challenge) in self.challenges.salts.clone() {
-            self.hear_challenge(peer, challenge, cx);
+            self.answer(peer, challenge, cx);
         }
     }
 
