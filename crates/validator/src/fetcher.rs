@@ -4,7 +4,7 @@
 //! Each peer has at most one request open. An idle peer is given the wanted chunks that the fewest
 //! others are being asked for. A chunk that is slow to come is hedged: it may be asked of twice as
 //! many peers each time that `hedge_after` passes, up to `f + 1`. One of those is honest, so no
-//! request is ever given up, and peers take turns. A liar holds up only its own request.
+//! request is ever given up, and no peer is ranked. A liar holds up only its own request.
 //!
 //! ```text
 //!            assign           answered
@@ -23,7 +23,7 @@
 //! Invariant: a request stays open until its reply has been checked. So whoever uses this holds at
 //! most one unchecked reply of each peer.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_types::{Committee, ValidatorId, ValidatorSet};
@@ -91,8 +91,8 @@ pub(crate) struct ChunkFetcher<K> {
     sought: BTreeMap<K, Sought>,
     /// The peers whose last reply was not useful.
     unhelpful: ValidatorSet,
-    /// The order in which peers are asked. It begins after the last one that was.
-    turns: VecDeque<ValidatorId>,
+    /// The last peer to be asked. The others come first next time.
+    last_asked: usize,
     /// Even. A request's probes have the odd number after it.
     last_id: u64,
 }
@@ -100,8 +100,6 @@ pub(crate) struct ChunkFetcher<K> {
 impl<K: Copy + Ord> ChunkFetcher<K> {
     /// `salt` should differ between starts, so that no old reply fits a new request.
     pub(crate) fn new(committee: Committee, tuning: &Tuning, salt: u64) -> Self {
-        let mut turns = VecDeque::from_iter(committee.members());
-        turns.rotate_left(salt as usize % committee.size() + 1);
         let idle = |_| Source::Idle { rests_until: Duration::ZERO };
         Self {
             committee,
@@ -111,7 +109,7 @@ impl<K: Copy + Ord> ChunkFetcher<K> {
             sources: committee.members().map(idle).collect(),
             sought: BTreeMap::new(),
             unhelpful: ValidatorSet::default(),
-            turns,
+            last_asked: salt as usize % committee.size(),
             last_id: salt & !1,
         }
     }
@@ -119,11 +117,6 @@ impl<K: Copy + Ord> ChunkFetcher<K> {
     /// The peers whose last reply brought nothing.
     pub(crate) fn unhelpful(&self) -> ValidatorSet {
         self.unhelpful
-    }
-
-    /// Has the nearest peers take the next turns. Each still has only one before all the others.
-    pub(crate) fn begin_with_the_nearest(&mut self, distance: impl Fn(ValidatorId) -> Duration) {
-        self.turns.make_contiguous().sort_by_key(|peer| distance(*peer));
     }
 
     /// Begins a step. A request goes with its link.
@@ -148,9 +141,8 @@ impl<K: Copy + Ord> ChunkFetcher<K> {
         let mut due =
             self.due(wanted, if terms.is_urgent { self.committee.one_honest() } else { 1 }, now);
         let open = self.sources.iter().filter(|it| !matches!(it, Source::Idle { .. })).count();
-        let (mut asks, mut turns_taken) = (Vec::new(), 0);
-        for turn in 0..self.turns.len() {
-            let peer = self.turns[turn];
+        let (size, first, mut asks) = (self.sources.len(), self.last_asked + 1, Vec::new());
+        for peer in (first..first + size).map(|at| ValidatorId((at % size) as u16)) {
             if due.is_empty() || open + asks.len() >= terms.most_open {
                 break;
             }
@@ -173,12 +165,11 @@ impl<K: Copy + Ord> ChunkFetcher<K> {
                 }
                 it.sought.asked.len() < it.copies
             });
-            (turns_taken, self.last_id) = (turn + 1, self.last_id.wrapping_add(2));
+            (self.last_asked, self.last_id) = (peer.index(), self.last_id.wrapping_add(2));
             let (id, probe_at) = (self.last_id, now + self.probe_after);
             self.sources[peer.index()] = Source::Asked { id, chunks: chunks.clone(), probe_at };
             asks.push(Ask { peer, id, chunks, bytes });
         }
-        self.turns.rotate_left(turns_taken);
         asks
     }
 
