@@ -38,3 +38,7 @@ With all of this, `standard` at 150 gave the same figures to the millisecond on 
 Acknowledgements go to carriers in turn, so `f` liars cannot keep an honest carrier's first parcel out of a vertex. They can keep out a second one, which starts that carrier's holds again once. They can also keep vertices half full, which is the row "always one".
 At first holds started again for as long as a crowd lasted. An independent reading found that a censored batch would then wait 64 rounds, and the table is of that version.
 A hostile venue pays 32 KiB of its limit for each parcel that it causes.
+
+## A test that it outdated
+`a_backlog_of_acknowledgements_drains_although_every_carrier_stays_busy` made its backlog with light parcels, which no longer spend a burst. It then failed, since it takes a slot's age for the wait, and an unspent burst keeps that at 8.
+Full parcels made no backlog there either, as the limiter held them. So the test now lifts `light_parcels`, and keeps its load and its limit.

@@ -2,7 +2,7 @@
 
 **State:** in force
 **Area:** catching-up
-**Decision:** Once in a return, up to five of the nearest peers are each asked for one answer's worth of the rounds that the heights will leave. Heights are asked of the nearest peers first.
+**Decision:** Once in a return, up to five of the nearest peers are each asked for one answer's worth of the rounds that the heights will leave.
 **Cost:** Up to five answers of 2 MB wait while a validator is behind. Near liars that sit on a span cost up to 0.6 s each. No message changes.
 
 ## The problem
@@ -29,3 +29,16 @@ from 2.4 to 4.2 s down to 1.3 to 3.9. The two were not timed apart.
 
 ## What is left
 A late chunk of heights is asked of twice as many peers every 100 ms, which is less than most round trips. By arithmetic a return receives its heights about six times. That was not measured.
+
+## Undone: heights from the nearest peers first
+It was never timed by itself, and a review read that an unasked answer lets a liar pose as the nearest. It is in [`heights-from-the-nearest.patch`](../set-aside/README.md). The runs on many machines had it.
+
+What prompted this was a fault test, `one_from_which_liars_hide_large_vertices_is_current_once_its_gap_is_collected`, whose seed 0 took 7.0 s where 6.5 are allowed. The test is unchanged, and **it now passes by timing, and not because a cause was removed.** On its four seeds and twelve more:
+
+| | Mean, s | Longest |
+| --- | ---: | ---: |
+| Spans, and heights from the nearest | 4.8 | 7.0 |
+| Spans alone, as today | 4.8 | 6.1 |
+| Neither, and no answers round by round | 4.8 | 7.0 |
+
+So the tail is older than these changes, and they gain nothing beside such liars. Its cause was not traced.

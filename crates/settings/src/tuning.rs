@@ -61,6 +61,9 @@ pub struct Tuning {
 
     /// The most weight of venues' batches to hold until they are ordered.
     pub queue_bytes: usize,
+    /// The most parcels that a carrier sends in one round, of those that had room for as much again.
+    /// It sends half as many while vertices are filling with acknowledgements.
+    pub light_parcels: usize,
     /// The weight that all carriers together may have under way for a venue, however little the others send.
     pub venue_window: usize,
     /// How many of those a venue may have carried beyond its limit, after a quiet minute.
@@ -169,6 +172,7 @@ impl Default for Tuning {
             serving: Allowance { total_per_s: 32 << 20, burst: 2 << 20 },
             waste: Allowance { total_per_s: 8 << 20, burst: 128 << 10 },
             queue_bytes: 32 << 20,
+            light_parcels: 2,
             // About 170,000 settles, which is five times the largest cycle at 40,000 transactions a
             // second.
             venue_window: 8 << 20,

@@ -262,6 +262,8 @@ fn a_backlog_of_acknowledgements_drains_although_every_carrier_stays_busy() {
     let mut network = Network::of(7);
     // The one venue stands for many, since by itself it would be kept from doing this.
     network.tuning.venue_window = 1 << 30;
+    // Its small parcels stand for full ones, since light ones spend no burst.
+    network.tuning.light_parcels = 1 << 30;
     (0..7).for_each(|id| network.start(id));
     network.run_ms(1500);
     let mut nonces = 0..;

@@ -58,9 +58,6 @@ const ROUNDS_TO_COUNT: u32 = 1;
 /// nothing, those are far away.
 const ROUNDS_TO_SPREAD: u32 = 2;
 
-/// The most parcels that a carrier sends in one round, of those that had room for as much again.
-const MOST_LIGHT_PARCELS: usize = 2;
-
 /// A parcel's carrier, and how many batches it holds.
 type Carried = (ValidatorId, usize);
 
@@ -101,7 +98,7 @@ pub(crate) struct Parcels {
     /// start, unless that parcel had a [lead](CarrierWindow::lead). In that case the slot may get two parcels,
     /// of which one is ordered and the other lapses.
     next_round: Option<Round>,
-    /// How many [light parcels](MOST_LIGHT_PARCELS) we have sent since our last vertex.
+    /// How many [light parcels](crate::Tuning::light_parcels) we have sent since our last vertex.
     light_parcels: usize,
     deadline: Option<Duration>,
     fetched: u64,
@@ -617,7 +614,8 @@ impl Parcels {
     fn has_sent_enough(&self) -> bool {
         let room = most_acknowledgements(self.config.chain.committee());
         let is_filling = 2 * self.store.unacknowledged() >= room;
-        self.light_parcels >= if is_filling { 1 } else { MOST_LIGHT_PARCELS }
+        let most = self.config.tuning.light_parcels;
+        self.light_parcels >= if is_filling { most / 2 } else { most }
     }
 
     /// The lowest recent round that has had no parcel of ours. A carrier has one parcel for each round, and
