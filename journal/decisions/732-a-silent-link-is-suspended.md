@@ -25,3 +25,7 @@ After a pause or a cut, [a validator had `f + 1` links only after 0.9 s](../meas
 - **Earlier releases** end their side after 4 s, so with them nothing changes.
 
 The emulator does not delay a handshake, so in the lab the dial usually wins after a pause.
+
+## A test that the returned challenge moved
+In `a_crash_in_the_middle_of_fetching_a_checkpoint_among_forgers_only_delays_it`, one run of 96 was then served every height, and fetched no checkpoint. It broke no promise, but the test demanded that scene of each seed.
+It now plays the same twelve seeds and two more, and demands the scene of twelve.
