@@ -19,7 +19,8 @@ After a pause or a cut, [a validator had `f + 1` links only after 0.9 s](../meas
 - **Dropped messages.** The end that dropped them is told of a new link, and greets its peer as on any other. The peer's own lost requests time out.
 - **The guards of a start.** Only the same process has the keys. An image of a running machine has them too, but is sent acknowledgements of packets that it never sent. That ends the link, and the
   new one challenges it. An image that is less than a ping older than one link's silence keeps that link for a minute, and sees no new one.
-  We had overlooked that, and an independent review found it by reading. So a validator now returns a challenge, unless its own is open, and the end that suspended the link always sends one.
+  We had overlooked that, and an independent review found it by reading. So a cleared validator now returns a challenge, unless its own is open, and the end that suspended the link always sends one.
+  Our first form could bounce for ever, as a second review showed, so it is returned once in 4 s. An image that was taken within that pause, or during a start, learns of its later vertices only when the peer cites them.
 - **The path.** What was sent into the outage changes neither the round trip, the window nor the packet size. Otherwise the window would grow by one packet a round trip for 10 s, just when it is needed.
 - **The race with the dial.** A dial is dropped when the link comes back, unless our proof has already gone. A process that finds it was stopped pings every peer first. If the dial wins, it replaces the link as before.
 - **Earlier releases** end their side after 4 s, so with them nothing changes.

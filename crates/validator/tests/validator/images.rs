@@ -152,18 +152,19 @@ fn a_peer_that_challenges_again_is_challenged_back_once() {
     let mut network = Network::of(4);
     (1..4).for_each(|id| network.start(id));
     network.run_ms(500);
-    network.say(0, 3, answer(false, None));
-    // Open challenges are repeated at each second.
-    network.run_ms(100);
-    network.overhear();
-    (0..2).for_each(|_| network.say(0, 3, Message::Challenge([1; 8])));
-    network.run_ms(20);
-    let asked = network.overhear().into_iter().filter_map(|(from, _, message)| match message {
-        Message::Challenge(_) if from == 3 => Some(true),
-        Message::Answer { .. } if from == 3 => Some(false),
-        _ => None,
-    });
-    assert_eq!(Vec::from_iter(asked), [true, false, false]);
+    let returned = |network: &mut Network| {
+        network.say(0, 3, answer(false, None));
+        network.run_ms(50);
+        network.overhear();
+        (0..2).for_each(|_| network.say(0, 3, Message::Challenge([1; 8])));
+        network.run_ms(20);
+        let heard = network.overhear().into_iter();
+        heard.filter(|(from, _, it)| *from == 3 && matches!(it, Message::Challenge(_))).count()
+    };
+    assert_eq!(returned(&mut network), 1);
+    assert_eq!(returned(&mut network), 0, "two validators could go on so for ever");
+    network.run_ms(4000);
+    assert_eq!(returned(&mut network), 1);
 }
 
 /// The chain has run, and validator 3 is left with its heights and no vertex. Returns the last of them.

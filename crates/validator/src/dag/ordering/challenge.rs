@@ -16,6 +16,10 @@ use crate::context::Context;
 use crate::dag::proposer::rejoin::{Answer, State};
 use crate::{Effect, Hinted, Message};
 
+/// A peer's challenge is returned once in this many waits for an answer, or two validators could
+/// return each other's for ever. A link is silent for as long before it is suspended.
+const RETURNS_APART: u32 = 4;
+
 /// The challenges that this start has sent and heard.
 #[derive(Default)]
 pub(super) struct Challenges {
@@ -23,6 +27,8 @@ pub(super) struct Challenges {
     open: ValidatorSet,
     /// When challenges are next repeated.
     repeat_at: Duration,
+    /// When each peer's challenge may next be returned.
+    returns_from: BTreeMap<ValidatorId, Duration>,
     /// The round of each peer's latest vertex when it first answered that it had not forgotten.
     answered_in: BTreeMap<ValidatorId, Round>,
     /// Each peer's latest challenge, which is the salt of what it has signed since it started.
@@ -72,9 +78,12 @@ impl Ordering {
     }
 
     /// Answers a challenge, and returns it: a suspended link that comes back may be new only to the
-    /// peer. Ours goes first, so the peer still awaits our answer, and does not return it again.
+    /// peer. A start returns none, since ever newer answers would keep it from catching up with them.
     pub(crate) fn hear_challenge(&mut self, from: ValidatorId, salt: [u8; 8], cx: &mut Context) {
-        if !self.is_closed && !self.challenges.open.contains(from) {
+        let Challenges { open, returns_from, .. } = &mut self.challenges;
+        let is_due = !open.contains(from) && returns_from.get(&from).is_none_or(|at| cx.now >= *at);
+        if is_due && self.rejoin.is_cleared() && !self.is_closed {
+            returns_from.insert(from, cx.now + self.config.tuning.answer_within * RETURNS_APART);
             self.challenge(from, cx);
         }
         self.answer(from, salt, cx);
