@@ -30,4 +30,4 @@ The emulator does not delay a handshake, so in the lab the dial usually wins aft
 ## A test that the returned challenge moved
 In `a_crash_in_the_middle_of_fetching_a_checkpoint_among_forgers_only_delays_it`, one run of 96 was then served every height, and fetched no checkpoint. It broke no promise, but the test demanded that scene of each seed.
 It now plays the same twelve seeds and two more, and demands the scene of twelve.
-Its final form left `a_slow_minority_that_holds_the_time_back_pays_no_pledgee_late` with no debit in time on either of its two seeds, beside liars. That too broke no promise. It now plays four more.
+Its final form left `a_slow_minority_that_holds_the_time_back_pays_no_pledgee_late` with no debit in time on either of its two seeds, beside liars. That too broke no promise. That case now plays four more, and needs a payment in only one of the six, which a review found looser. Payments were not compared over more seeds.

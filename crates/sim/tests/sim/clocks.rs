@@ -75,10 +75,9 @@ fn a_slow_minority(liars: &[u16]) -> Script {
 
 #[test]
 fn a_slow_minority_that_holds_the_time_back_pays_no_pledgee_late() {
-    for liars in [&[][..], &LEADERS] {
-        // In some seeds no debit is in time.
-        a_slow_minority(liars).keeps_its_promises_on(6, &[PledgesPaid]);
-    }
+    on_two_seeds(&[PledgesPaid], || a_slow_minority(&[]));
+    // Beside liars, some seeds have no debit that is in time.
+    a_slow_minority(&LEADERS).keeps_its_promises_on(6, &[PledgesPaid]);
 }
 
 #[test]

@@ -158,13 +158,17 @@ fn a_peer_that_challenges_again_is_challenged_back_once() {
         network.overhear();
         (0..2).for_each(|_| network.say(0, 3, Message::Challenge([1; 8])));
         network.run_ms(20);
-        let heard = network.overhear().into_iter();
-        heard.filter(|(from, _, it)| *from == 3 && matches!(it, Message::Challenge(_))).count()
+        let said = network.overhear().into_iter().filter_map(|(from, _, it)| match it {
+            Message::Challenge(_) if from == 3 => Some("challenge"),
+            Message::Answer { .. } if from == 3 => Some("answer"),
+            _ => None,
+        });
+        Vec::from_iter(said)
     };
-    assert_eq!(returned(&mut network), 1);
-    assert_eq!(returned(&mut network), 0, "two validators could go on so for ever");
+    assert_eq!(returned(&mut network), ["challenge", "answer", "answer"]);
+    assert_eq!(returned(&mut network), ["answer", "answer"], "two could go on so for ever");
     network.run_ms(4000);
-    assert_eq!(returned(&mut network), 1);
+    assert_eq!(returned(&mut network), ["challenge", "answer", "answer"]);
 }
 
 /// The chain has run, and validator 3 is left with its heights and no vertex. Returns the last of them.
